@@ -1,0 +1,41 @@
+cmake_minimum_required(VERSION 3.25)
+project(talvik VERSION 0.1.0 LANGUAGES C CXX)
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release CACHE STRING "Build type" FORCE)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+
+option(TALVIK_BUILD_TESTS "Build the tests" ON)
+
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
+
+include(cmake/targets.cmake)
+if(TALVIK_BUILD_TESTS)
+  enable_testing()
+  find_package(GTest REQUIRED)
+endif()
+
+file(GLOB component_files CONFIGURE_DEPENDS
+  src/*/CMakeLists.txt plugins/CMakeLists.txt python/CMakeLists.txt bench/CMakeLists.txt
+  packaging/CMakeLists.txt)
+if(TALVIK_BUILD_TESTS)
+  file(GLOB test_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
+  list(APPEND component_files ${test_files})
+endif()
+foreach(component_file IN LISTS component_files)
+  cmake_path(GET component_file PARENT_PATH component_directory)
+  add_subdirectory(${component_directory})
+endforeach()

@@ -1,0 +1,1 @@
+talvik_add_library(config talvik_protocol)

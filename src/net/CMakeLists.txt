@@ -1,0 +1,1 @@
+talvik_add_library(net talvik_config OpenSSL::Crypto)

@@ -1,0 +1,1 @@
+talvik_add_library(protocol talvik_common)

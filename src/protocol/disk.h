@@ -1,0 +1,57 @@
+// The boundary between a role's state machine and its data directory.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <system_error>
+
+#include "common/types.h"
+
+namespace talvik {
+
+/// Blocking file access. Every method throws std::system_error on failure.
+class File {
+ public:
+  virtual ~File() = default;
+  virtual uint64_t get_size() = 0;
+  /// Fills `buffer` unless the file ends first. Returns the number of bytes read.
+  virtual size_t read(uint64_t offset, MutableByteView buffer) = 0;
+  virtual void write(uint64_t offset, ByteView data) = 0;
+  virtual void truncate(uint64_t size) = 0;
+  /// Makes the contents and size durable, but not the file's name.
+  virtual void sync() = 0;
+};
+
+/// Blocking directory access, with paths relative to the node's data directory ("" is that
+/// directory). Every method throws std::system_error on failure. A created, renamed or removed
+/// name is durable only after sync_directory on its parent.
+class FileSystem {
+ public:
+  virtual ~FileSystem() = default;
+  /// Opens `path` for reading and writing, and creates it if it does not exist.
+  virtual std::unique_ptr<File> open_file(const std::string& path) = 0;
+  /// Creates `path` and its parents durably. Does nothing if it exists.
+  virtual void create_directories(const std::string& path) = 0;
+  /// Returns the sorted names in `path`, or nothing if it does not exist.
+  virtual std::vector<std::string> list_directory(const std::string& path) = 0;
+  virtual void rename_file(const std::string& from, const std::string& to) = 0;
+  virtual void remove_file(const std::string& path) = 0;
+  virtual void sync_directory(const std::string& path) = 0;
+  virtual uint64_t get_free_bytes() = 0;
+};
+
+/// Runs jobs one at a time, in order, outside the state machine's thread.
+class DiskQueue {
+ public:
+  using Job = std::function<void(FileSystem&)>;
+  /// Receives the code of the std::system_error that the job threw, if any.
+  using Completion = std::function<void(std::error_code, Time now)>;
+
+  virtual ~DiskQueue() = default;
+  /// `job` must not touch data that the state machine uses before `completion`, which runs later
+  /// on the state machine's thread.
+  virtual void submit(Job job, Completion completion) = 0;
+};
+
+}  // namespace talvik
