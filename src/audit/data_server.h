@@ -1,0 +1,25 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+
+namespace talvik {
+
+/// Serves the read-only HTTP routes of docs/data-access.md on the `second_port` of a trigger or
+/// storage node. It reads only the node's files, on its own threads, which sleep while idle.
+class DataServer {
+ public:
+  /// Throws InputError if the port cannot be bound.
+  DataServer(const Config& config, NodeId node);
+  /// Cancels the requests in progress and joins the threads.
+  ~DataServer();
+  DataServer(const DataServer&) = delete;
+  DataServer& operator=(const DataServer&) = delete;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace talvik
