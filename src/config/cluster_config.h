@@ -1,0 +1,72 @@
+// The [cluster], [security], [[host]] and [[node]] tables.
+#pragma once
+
+#include <filesystem>
+
+#include "config/node_selector.h"
+
+namespace talvik {
+
+inline constexpr uint16_t kMaxReadouts = 4096;
+inline constexpr uint16_t kMaxFilters = 8192;
+
+struct ClusterConfig {
+  uint16_t readouts = 8;
+  uint16_t filters = 2;
+  uint16_t storage_nodes = 2;
+  uint16_t managers = 3;
+  uint16_t etcd_members = 3;
+  /// Readouts and filters fill the racks in consecutive ranges; other roles go round-robin.
+  uint16_t racks = 1;
+  std::string name = "talvik";  ///< Nodes refuse peers of a cluster with another name.
+  std::filesystem::path data_directory = "/var/lib/talvik";  ///< The default of every host.
+  uint16_t base_port = 21000;                                ///< The default of every host.
+  std::string secret;  ///< Not a key: the contents of `security.secret_file`.
+};
+
+/// A non-loopback address requires all three paths, unless `private_network` is set.
+struct SecurityConfig {
+  std::filesystem::path secret_file;
+  std::filesystem::path api_token_file;
+  std::filesystem::path tls_directory;  ///< The certificates of etcd's members and clients.
+  bool private_network = false;         ///< The addresses are in the launcher's own namespaces.
+  std::string api_token;                ///< Not a key: the contents of `api_token_file`.
+};
+
+/// One machine. Its nodes take consecutive ports from `base_port`, in the order of `nodes`.
+struct HostConfig {
+  std::string address = "127.0.0.1";
+  bool address_per_node = false;  ///< The nodes take consecutive IPv4 addresses from `address`.
+  std::filesystem::path data_directory;
+  uint16_t base_port = 0;
+  std::vector<NodeSelector> nodes;
+};
+
+/// A [[node]] table: settings of the nodes in `target`.
+struct NodeOverride {
+  NodeSelector target;
+  std::optional<double> speed;
+  std::optional<uint16_t> rack;
+  std::optional<double> link_rate;  ///< Bits per second.
+  std::optional<uint64_t> buffer_size;
+};
+
+struct Endpoint {
+  std::string host = "127.0.0.1";  ///< An IPv4 address or a name. The node binds to it.
+  uint16_t port = 0;
+};
+
+/// The resolved settings of one process.
+struct NodeConfig {
+  Endpoint endpoint;  ///< The node protocol; the client port for etcd. Filters have port 0.
+  /// HTTP for a manager, a storage node or the trigger; the peer port for etcd.
+  uint16_t second_port = 0;
+  std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
+  uint32_t max_payload_size = 0;         ///< Readout.
+  uint64_t buffer_size = 0;              ///< Readout.
+  uint16_t rack = 0;
+  double speed = 1;      ///< 0.5 means half as fast.
+  double link_rate = 0;  ///< Bits per second, from [network] and [[node]]; 0 means unlimited.
+};
+
+}  // namespace talvik

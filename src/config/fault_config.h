@@ -1,0 +1,72 @@
+// The [[fault]] and [restart] tables.
+#pragma once
+
+#include "config/node_selector.h"
+
+namespace talvik {
+
+enum class FaultAction : uint8_t {
+  kKill,
+  kRestart,
+  kPause,
+  kJoin,
+  kDrain,
+  kPartition,
+  kDelayResponses,
+  kDelayFragments,
+  kThrottle,
+  kSlowSync,
+  kFullDisk,
+  kIoError,
+  kClockStep,
+  kDropFragments,
+  kDuplicateFragments,
+  kReorderFragments,
+  kCorruptFragments,
+  kMisnumberFragments,
+};
+
+enum class DiskState : uint8_t { kIntact, kOld, kEmpty };
+
+struct FaultConfig {
+  FaultAction action = FaultAction::kKill;
+  NodeSelector target;
+  Duration at{};  ///< Since the start of the run.
+  /// The key is `for`. Absent means until the end of the run; for a restart, no downtime.
+  std::optional<Duration> length;
+  std::optional<Duration> every;  ///< Repeats the fault.
+  std::optional<uint32_t> count;  ///< Absent means until the end of the run, if repeated.
+  /// Draws the gaps between occurrences, from `at`, exponentially with the mean `every`.
+  bool random = false;
+  std::optional<RunNumber> run;         ///< Absent means every run.
+  DiskState disk = DiskState::kIntact;  ///< restart
+  std::vector<NodeSelector> peers;      ///< partition; empty means all other nodes.
+  bool one_way = false;                 ///< partition: drops only what `target` sends.
+  Duration delay{};                     ///< delay_responses, delay_fragments, slow_sync
+  double rate = 0;                      ///< throttle, in bits per second.
+  Duration step{};                      ///< clock_step; may be negative.
+  double fraction = 1;                  ///< The share of fragments that a fragment fault affects.
+  bool valid_checksum = false;          ///< corrupt_fragments: recomputes the checksum.
+};
+
+/// What the launcher does when a node exits without being told to.
+enum class RestartPolicy : uint8_t { kNever, kOnFailure };
+
+struct RestartConfig {
+  RestartPolicy policy = RestartPolicy::kOnFailure;
+  uint32_t budget = 3;  ///< The most restarts of one node within `window`.
+  Duration window = 60s;
+  Duration delay = 100ms;
+};
+
+/// Returns the value of the `action` key, such as "delay_responses".
+std::string_view get_action_name(FaultAction action);
+
+struct Config;
+
+/// Returns each occurrence of each fault in `run`, sorted by `at`. Repetitions and random draws
+/// are resolved from the seed, so every process computes the same list: no result has `every`, and
+/// "any" targets have become indices.
+std::vector<FaultConfig> expand_faults(const Config& config, RunNumber run);
+
+}  // namespace talvik

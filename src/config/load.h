@@ -1,0 +1,38 @@
+// Reads scenario and cluster files. Every function throws InputError on bad input.
+#pragma once
+
+#include <functional>
+
+#include "config/config.h"
+
+namespace talvik {
+
+/// Parses `text` and resolves Config::nodes. Reads no file, so the secrets stay empty.
+/// `name` appears in errors, and relative paths in `text` start at its directory.
+/// Each of `overrides` has the form "TABLE.KEY=VALUE".
+Config parse_config(std::string_view text, const std::string& name = "config",
+                    const std::vector<std::string>& overrides = {});
+
+/// Parses the file at `path`, and reads the secret and the API token that it names.
+Config load_config(const std::filesystem::path& path,
+                   const std::vector<std::string>& overrides = {});
+
+/// Where the launcher runs a scenario.
+struct LocalDeployment {
+  std::filesystem::path data_directory;
+  std::string cluster_name = "talvik";
+  uint16_t base_port = 21000;  ///< The first of count_ports() consecutive ports.
+  /// Used unless the scenario has a lower `readout.total_buffer_limit`.
+  std::optional<uint64_t> total_buffer_limit;
+  /// If set, returns the IPv4 address of a node in the launcher's private network, which needs no
+  /// credentials. Equal or consecutive addresses for consecutive nodes keep Config::text small.
+  std::function<std::string(NodeId)> get_address;
+};
+
+/// The number of ports that all nodes together listen on.
+size_t count_ports(const Config& config);
+
+/// Returns `scenario` with all nodes on this host. Its `text` is the cluster file.
+Config resolve_local_cluster(const Config& scenario, const LocalDeployment& deployment);
+
+}  // namespace talvik

@@ -1,0 +1,37 @@
+// The [readout], [manager] and [filter] tables.
+#pragma once
+
+#include <optional>
+
+#include "common/types.h"
+
+namespace talvik {
+
+struct ReadoutConfig {
+  Duration buffer_time = 2s;
+  std::optional<uint64_t> buffer_size;  ///< Replaces `buffer_time`. See NodeConfig::buffer_size.
+  /// Scales down the buffers derived from `buffer_time` so that their sum fits.
+  std::optional<uint64_t> total_buffer_limit;
+  Duration gap_timeout = 100ms;  ///< A fragment is lost this long after a later one has arrived.
+};
+
+struct ManagerConfig {
+  Duration source_timeout = 5s;
+  std::optional<Duration> auto_mask_after;
+  Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
+  Duration commit_interval = 5ms;     ///< The shortest time between two ledger entries.
+  Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
+  Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
+  Duration block_time = 80ms;         ///< The time that a filter should need for one block.
+  uint64_t max_block_size = 64'000'000;
+  uint32_t block_events = 0;  ///< A fixed block size; 0 means adaptive.
+};
+
+struct FilterConfig {
+  uint64_t memory = 256 << 20;  ///< The default grows to hold two events of maximum size.
+  uint32_t blocks = 2;          ///< The blocks that a filter accepts at a time.
+  bool shaping = true;
+  bool straggler_mitigation = true;
+};
+
+}  // namespace talvik
