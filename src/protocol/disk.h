@@ -21,6 +21,21 @@ class File {
   virtual void truncate(uint64_t size) = 0;
   /// Makes the contents and size durable, but not the file's name.
   virtual void sync() = 0;
+  /// Makes a range inside the file read as zeros, and frees its disk space.
+  virtual void punch_hole(uint64_t offset, uint64_t size) = 0;
+  /// Reserves disk space, and extends the file with zeros to `size` bytes if it is shorter.
+  virtual void allocate(uint64_t size) = 0;
+  /// Evicts the synced contents from the page cache, so that later reads come from the disk.
+  virtual void drop_cache() = 0;
+};
+
+/// Buffers, offsets and sizes of OpenMode::kCreateDirect files must be multiples of this.
+inline constexpr size_t kDirectIoAlignment = 4096;
+
+enum class OpenMode : uint8_t {
+  kCreate,        ///< Creates the file if it does not exist.
+  kCreateDirect,  ///< Like kCreate, and bypasses the page cache.
+  kExisting,      ///< Fails with std::errc::no_such_file_or_directory if it does not exist.
 };
 
 /// Blocking directory access, with paths relative to the node's data directory ("" is that
@@ -29,13 +44,18 @@ class File {
 class FileSystem {
  public:
   virtual ~FileSystem() = default;
-  /// Opens `path` for reading and writing, and creates it if it does not exist.
-  virtual std::unique_ptr<File> open_file(const std::string& path) = 0;
+  /// Opens `path` for reading and writing.
+  virtual std::unique_ptr<File> open_file(const std::string& path, OpenMode mode) = 0;
+  std::unique_ptr<File> open_file(const std::string& path) {
+    return open_file(path, OpenMode::kCreate);
+  }
   /// Creates `path` and its parents durably. Does nothing if it exists.
   virtual void create_directories(const std::string& path) = 0;
   /// Returns the sorted names in `path`, or nothing if it does not exist.
   virtual std::vector<std::string> list_directory(const std::string& path) = 0;
+  /// Replaces `to` atomically, also across a power loss.
   virtual void rename_file(const std::string& from, const std::string& to) = 0;
+  /// Removes a file or an empty directory. Does nothing if `path` does not exist.
   virtual void remove_file(const std::string& path) = 0;
   virtual void sync_directory(const std::string& path) = 0;
   virtual uint64_t get_free_bytes() = 0;
