@@ -28,6 +28,9 @@ class ControlClient {
   /// Returns `std::nullopt` if no active manager answers within `timeout`.
   std::optional<ClusterStatus> get_status(Duration timeout,
                                           StatusDetail detail = StatusDetail::kSummary);
+  /// Like get_status, but returns the JSON text, which also has rates, the diagnosis and alarms.
+  std::optional<std::string> get_status_document(Duration timeout,
+                                                 StatusDetail detail = StatusDetail::kSummary);
 
   /// Repeats `command` with one `request_id` (drawn if 0) until it is committed or refused. After
   /// `timeout` the result is kNotActive, and the command may still take effect.

@@ -1,0 +1,1 @@
+talvik_add_library(control talvik_http talvik_net)

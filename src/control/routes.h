@@ -1,0 +1,12 @@
+// Names that the server and the client of the HTTP API share.
+#pragma once
+
+namespace talvik {
+
+inline constexpr const char* kStatusPath = "/v1/status";
+inline constexpr const char* kCommandsPath = "/v1/commands";
+/// Marks the status of an active manager that cannot commit, and may thus have been replaced.
+/// The value is its epoch.
+inline constexpr const char* kUnconfirmedEpochHeader = "Talvik-Unconfirmed-Epoch";
+
+}  // namespace talvik

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <set>
+
+#include "config/config.h"
+
+namespace talvik {
+
+/// Returns a URL such as "http://127.0.0.1:7001" for the HTTP port of `node`.
+std::string get_http_origin(const Config& config, NodeId node);
+
+/// Decides from its headers whether an HTTP request to one node may be served.
+class AccessPolicy {
+ public:
+  AccessPolicy(const Config& config, NodeId node);
+
+  /// Without a token, only loopback names pass, which defeats DNS rebinding. With a token, every
+  /// name passes: the browser does not give the token to a page of another origin.
+  bool allows_host(std::string_view host_header) const;
+  /// True for a page from the requested host itself or from one of the cluster's managers.
+  bool allows_origin(const std::string& origin_header, const std::string& host_header) const;
+  /// The comparison takes the same time wherever the tokens differ.
+  bool allows_authorization(std::string_view authorization_header) const;
+
+ private:
+  std::string token_;
+  std::string host_;
+  std::set<std::string> manager_origins_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,118 @@
+#include "unit/control/fake_cluster.h"
+
+#include "http/access_policy.h"
+
+namespace talvik {
+namespace {
+
+/// Binds `descriptor` without listening: a server with SO_REUSEADDR can still take the port.
+uint16_t reserve_port(int descriptor) {
+  const int enabled = 1;
+  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  socklen_t size = sizeof address;
+  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
+  check_system_call(bind(descriptor, generic_address, size) == 0 &&
+                        getsockname(descriptor, generic_address, &size) == 0,
+                    "reserve a port");
+  return ntohs(address.sin_port);
+}
+
+template <class Report>
+Report create_fresh_report() {
+  Report report;
+  report.connected = true;
+  report.age = 10ms;
+  return report;
+}
+
+}  // namespace
+
+ClusterStatus create_healthy_status(const Config& config) {
+  ClusterStatus status{.active = true, .epoch = 1, .sequence = 50, .run = 3};
+  status.state = RunState::kRunning;
+  status.first_event = 1000;
+  status.decided_below = 1990;
+  status.counts = {.accepted = 10, .rejected = 978, .incomplete = 2};
+  status.triggered = 1000;
+  status.run_time = 10s;
+  status.ready = true;
+  status.trigger = create_fresh_report<NodeReport<TriggerStatus>>();
+  auto readout = create_fresh_report<ReadoutReport>();
+  readout.status.capacity_bytes = 1000;
+  status.readouts.assign(config.cluster.readouts, readout);
+  status.filters.assign(config.cluster.filters, create_fresh_report<FilterReport>());
+  auto storage = create_fresh_report<StorageReport>();
+  storage.up = true;
+  storage.status.writable = true;
+  storage.status.free_bytes = 1'000'000'000'000;
+  status.storage_nodes.assign(config.cluster.storage_nodes, storage);
+  return status;
+}
+
+FakeManager::FakeManager(const Config& config, uint16_t index)
+    : status(create_healthy_status(config)),
+      server_(config, index, loop_, *this),
+      thread_([this] { loop_.run(); }) {}
+
+FakeManager::~FakeManager() {
+  loop_.stop();
+  thread_.join();
+}
+
+void FakeManager::submit_command(const Command& command,
+                                 std::function<void(CommandResult)> callback, Time /*now*/) {
+  if (!status.active) return callback({CommandResult::kNotActive});
+  commands_.push_back(command);
+  if (result) callback(*result);
+}
+
+void FakeManager::run_on_loop(const std::function<void()>& function) {
+  const auto task = std::make_shared<std::packaged_task<void()>>(function);
+  std::future<void> completion = task->get_future();
+  loop_.post([task](Time) { (*task)(); });
+  completion.get();
+}
+
+std::vector<Command> FakeManager::get_commands() {
+  std::vector<Command> commands;
+  run_on_loop([&] { commands = commands_; });
+  return commands;
+}
+
+FakeCluster::FakeCluster() {
+  for (const NodeId node :
+       {NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
+        NodeId{Role::kStorage, 0}, NodeId{Role::kStorage, 1}}) {
+    reserved_ports_[node] = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    config_.nodes[node].second_port = reserve_port(reserved_ports_[node].get());
+  }
+}
+
+void FakeCluster::start_managers() {
+  for (uint16_t index = 0; index < config_.cluster.managers; ++index) {
+    managers_.push_back(std::make_unique<FakeManager>(config_, index));
+  }
+  activate_manager(1, 1);
+}
+
+void FakeCluster::activate_manager(uint16_t index, uint64_t epoch) {
+  for (const auto& manager : managers_) {
+    if (!manager) continue;
+    manager->run_on_loop([&] {
+      manager->status.active = manager == managers_[index];
+      manager->status.active_manager = index;
+      manager->status.epoch = epoch;
+    });
+  }
+}
+
+void FakeCluster::listen_silently(NodeId node) {
+  check_system_call(listen(reserved_ports_.at(node).get(), SOMAXCONN) == 0, "listen");
+}
+
+httplib::Client FakeCluster::connect_to_manager(uint16_t index) const {
+  return httplib::Client(get_http_origin(config_, {Role::kManager, index}));
+}
+
+}  // namespace talvik
