@@ -1,1 +1,3 @@
+pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 talvik_add_library(config talvik_protocol)
+target_link_libraries(talvik_config PRIVATE PkgConfig::tomlplusplus)

@@ -61,6 +61,7 @@ struct NodeConfig {
   Endpoint endpoint;  ///< The node protocol; the client port for etcd. Filters have port 0.
   /// HTTP for a manager, a storage node or the trigger; the peer port for etcd.
   uint16_t second_port = 0;
+  uint16_t third_port = 0;               ///< The supervisor of an etcd member.
   std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
   uint32_t max_payload_size = 0;         ///< Readout.
   uint64_t buffer_size = 0;              ///< Readout.

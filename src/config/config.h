@@ -4,6 +4,7 @@
 #include <map>
 
 #include "config/cluster_config.h"
+#include "config/etcd_config.h"
 #include "config/fault_config.h"
 #include "config/fragments_config.h"
 #include "config/network_config.h"
@@ -25,6 +26,7 @@ struct Config {
   FilterConfig filter;
   SelectionConfig selection;
   StorageConfig storage;
+  EtcdConfig etcd;
   NetworkConfig network;
   TcpConfig tcp;
   RestartConfig restart;

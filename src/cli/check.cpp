@@ -1,0 +1,33 @@
+#include <fmt/core.h>
+
+#include "cli/subcommand.h"
+#include "config/describe.h"
+#include "config/load.h"
+
+namespace talvik {
+namespace {
+
+struct CheckOptions {
+  std::string file;
+  std::vector<std::string> overrides;
+  bool list_nodes = false;
+};
+
+SubcommandAction define_check(CLI::App& parser) {
+  auto options = std::make_shared<CheckOptions>();
+  parser.add_option("file", options->file, "Scenario or cluster file")->required();
+  parser.add_option("--set", options->overrides, "Override a key: TABLE.KEY=VALUE")
+      ->allow_extra_args(false);
+  parser.add_flag("--nodes", options->list_nodes, "List each node's address, ports and directory");
+  return [options] {
+    const Config config = load_config(options->file, options->overrides);
+    fmt::print("{}", options->list_nodes ? describe_nodes(config) : describe_config(config));
+    return 0;
+  };
+}
+
+const bool kRegistered = register_subcommand(
+    "check", "Validate a scenario or cluster file and print the resolved sizes", define_check);
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,59 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "config/sections.h"
+
+namespace talvik {
+
+std::string parse_name(std::string_view text) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '.' || character == '_' || character == '-';
+  };
+  if (text.empty() || text.size() > 253 || !std::ranges::all_of(text, is_allowed)) {
+    throw InputError("expected 1 to 253 letters, digits, '.', '_' and '-'");
+  }
+  return std::string(text);
+}
+
+NodeSelector parse_cluster_selector(std::string_view text, const ClusterConfig& cluster) {
+  NodeSelector selector = parse_node_selector(text);
+  const uint16_t count = selector.kind == NodeSelector::Kind::kRack
+                             ? cluster.racks
+                             : get_node_count(cluster, selector.role);
+  if (!selector.indices.empty() && selector.indices.back() >= count) {
+    throw InputError(fmt::format("the highest index in this cluster is {}", count - 1));
+  }
+  return selector;
+}
+
+NodeSelector parse_static_selector(std::string_view text, const ClusterConfig& cluster) {
+  NodeSelector selector = parse_cluster_selector(text, cluster);
+  if (selector.indices.empty() && selector.kind != NodeSelector::Kind::kAll) {
+    throw InputError("only a fault can select leader, busiest or any");
+  }
+  return selector;
+}
+
+void read_cluster(TableReader& table, Config& config) {
+  ClusterConfig& cluster = config.cluster;
+  table.read_integer("readouts", cluster.readouts, 1, kMaxReadouts);
+  table.read_integer("filters", cluster.filters, 1, kMaxFilters);
+  table.read_integer("storage_nodes", cluster.storage_nodes, 2, 256);
+  table.read_integer("managers", cluster.managers, 1, 9);
+  table.read_integer("etcd_members", cluster.etcd_members, 1, 9);
+  table.read_integer("racks", cluster.racks, 1, 256);
+  table.read_value("name", cluster.name, parse_name);
+  table.read_path("data_directory", cluster.data_directory);
+  table.read_integer("base_port", cluster.base_port, 1);
+}
+
+void read_security(TableReader& table, Config& config) {
+  SecurityConfig& security = config.security;
+  table.read_path("secret_file", security.secret_file);
+  table.read_path("api_token_file", security.api_token_file);
+  table.read_path("tls_directory", security.tls_directory);
+  table.read_boolean("private_network", security.private_network);
+}
+
+}  // namespace talvik

@@ -1,0 +1,88 @@
+#include "config/load.h"
+
+#include <fmt/core.h>
+
+#include <cstring>
+#include <fstream>
+
+#include "config/sections.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxFileSize = 1 << 20;
+constexpr size_t kMinSecretSize = 16;
+
+void read_root(TableReader& root, Config& config) {
+  const auto bind_config = [&](void (*reader)(TableReader&, Config&)) {
+    return [&config, reader](TableReader& table) { reader(table, config); };
+  };
+  root.read_integer("seed", config.seed);
+  root.read_table("cluster", bind_config(read_cluster));
+  root.read_table("security", bind_config(read_security));
+  root.read_table("trigger", bind_config(read_trigger));
+  root.read_table("fragments", bind_config(read_fragments));
+  config.network.enabled = root.contains("network");
+  root.read_table("network", bind_config(read_network));
+  root.read_table("tcp", bind_config(read_tcp));
+  read_nodes(root, config);
+  root.read_table("readout", bind_config(read_readout));
+  root.read_table("manager", bind_config(read_manager));
+  root.read_table("filter", bind_config(read_filter));
+  root.read_table("selection", bind_config(read_selection));
+  root.read_table("storage", bind_config(read_storage));
+  root.read_table("etcd", bind_config(read_etcd));
+  root.read_table("restart", bind_config(read_restart));
+  root.read_tables("fault", bind_config(read_fault));
+}
+
+/// `description` names the file's purpose in errors.
+std::string read_text_file(const std::filesystem::path& path, std::string_view description) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::array<char, 4096> chunk{};
+  while (file && text.size() <= kMaxFileSize) {
+    file.read(chunk.data(), chunk.size());
+    text.append(chunk.data(), file.gcount());
+  }
+  if (text.size() > kMaxFileSize) {
+    throw InputError(fmt::format("{} {} exceeds 1 MiB", description, path.string()));
+  }
+  if (!file.eof()) {
+    throw InputError(
+        fmt::format("cannot read {} {}: {}", description, path.string(), std::strerror(errno)));
+  }
+  return text;
+}
+
+/// Returns an empty string if `path` is empty.
+std::string read_secret(const std::filesystem::path& path, std::string_view key) {
+  if (path.empty()) return {};
+  std::string secret = read_text_file(path, key);
+  secret.erase(secret.find_last_not_of(" \t\r\n") + 1);
+  if (secret.size() < kMinSecretSize) {
+    throw InputError(
+        fmt::format("{} {} must have at least {} characters", key, path.string(), kMinSecretSize));
+  }
+  return secret;
+}
+
+}  // namespace
+
+Config parse_config(std::string_view text, const std::string& name,
+                    const std::vector<std::string>& overrides) {
+  Config config;
+  config.text = TableReader::read_document(text, name, overrides,
+                                           [&](TableReader& root) { read_root(root, config); });
+  return config;
+}
+
+Config load_config(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
+  Config config = parse_config(read_text_file(path, "the configuration"), path, overrides);
+  config.cluster.secret = read_secret(config.security.secret_file, "security.secret_file");
+  config.security.api_token =
+      read_secret(config.security.api_token_file, "security.api_token_file");
+  return config;
+}
+
+}  // namespace talvik

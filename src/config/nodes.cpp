@@ -1,0 +1,159 @@
+// Resolves each node's rack, link, address, ports and directory.
+#include <arpa/inet.h>
+#include <fmt/core.h>
+
+#include <set>
+
+#include "config/ipv4.h"
+#include "config/sections.h"
+
+namespace talvik {
+namespace {
+
+double get_link_rate(const NetworkConfig& network, Role role) {
+  if (role == Role::kReadout) return network.readout_link_rate;
+  if (role == Role::kFilter) return network.filter_link_rate;
+  if (role == Role::kStorage) return network.storage_link_rate;
+  return network.link_rate;
+}
+
+void create_nodes(Config& config) {
+  const uint16_t rack_count = config.cluster.racks;
+  for (size_t role_index = 0; role_index < kRoleCount; ++role_index) {
+    const auto role = static_cast<Role>(role_index);
+    const uint16_t count = get_node_count(config.cluster, role);
+    const bool fills_racks = role == Role::kReadout || role == Role::kFilter;
+    for (uint16_t index = 0; index < count; ++index) {
+      NodeConfig& settings = config.nodes[{role, index}];
+      settings.rack = fills_racks ? index * rack_count / count : index % rack_count;
+      settings.link_rate = get_link_rate(config.network, role);
+      if (role != Role::kReadout) continue;
+      settings.max_payload_size = get_max_payload_size(config.fragments, index);
+    }
+  }
+}
+
+void read_node_override(TableReader& table, Config& config) {
+  NodeOverride& entry = config.node_overrides.emplace_back();
+  table.require_keys({"target"});
+  table.read_value("target", entry.target,
+                   [&](auto text) { return parse_static_selector(text, config.cluster); });
+  table.read_number("speed", entry.speed, 0.001, 1000);
+  table.read_integer("rack", entry.rack, 0, config.cluster.racks - 1);
+  table.read_bit_rate("link_rate", entry.link_rate);
+  table.read_size("buffer_size", entry.buffer_size, 1);
+  if (entry.link_rate && !config.network.enabled) table.fail("link_rate", "requires [network]");
+  for (const NodeId node : select_nodes(config, entry.target)) {
+    NodeConfig& settings = config.nodes.at(node);
+    settings.speed = entry.speed.value_or(settings.speed);
+    settings.rack = entry.rack.value_or(settings.rack);
+    settings.link_rate = entry.link_rate.value_or(settings.link_rate);
+    if (!entry.buffer_size) continue;
+    if (node.role != Role::kReadout) table.fail("buffer_size", "applies only to readouts");
+    check_buffer_size(table, *entry.buffer_size, settings);
+    settings.buffer_size = *entry.buffer_size;
+  }
+}
+
+void check_credentials(const TableReader& table, const std::string& address,
+                       const SecurityConfig& security) {
+  const std::optional<uint32_t> number = parse_ipv4_address(address);
+  if (number == INADDR_ANY) table.fail("address", "expected an address that peers can connect to");
+  const bool is_loopback = number ? *number >> 24 == IN_LOOPBACKNET : address == "localhost";
+  if (is_loopback || security.private_network) return;
+  if (security.secret_file.empty() || security.api_token_file.empty() ||
+      security.tls_directory.empty()) {
+    table.fail("address",
+               "a non-loopback address requires security.secret_file, security.api_token_file and "
+               "security.tls_directory; `talvik credentials DIR` generates them");
+  }
+}
+
+/// Assigns nodes to hosts, and detects repeated nodes and ports.
+class HostAssigner {
+ public:
+  explicit HostAssigner(Config& config) : config_(config) {}
+
+  /// Errors locate the keys of `table`.
+  void add_host(const TableReader& table, const HostConfig& host) {
+    std::optional<uint32_t> next_address = parse_ipv4_address(host.address);
+    if (host.address_per_node && !next_address) table.fail("address", "expected an IPv4 address");
+    int next_port = host.base_port;
+    for (const NodeSelector& selector : host.nodes) {
+      for (const NodeId node : select_nodes(config_, selector)) {
+        NodeConfig& settings = config_.nodes.at(node);
+        if (!settings.data_directory.empty()) {
+          table.fail("nodes", fmt::format("{} already has a host", format_node_id(node)));
+        }
+        settings.data_directory =
+            host.data_directory / fmt::format("{}-{}", get_role_name(node.role), node.index);
+        settings.endpoint.host =
+            host.address_per_node ? format_ipv4_address((*next_address)++) : host.address;
+        check_credentials(table, settings.endpoint.host, config_.security);
+        const std::array ports = {&settings.endpoint.port, &settings.second_port,
+                                  &settings.third_port};
+        for (int index = 0; index < get_port_count(node.role); ++index) {
+          *ports.at(index) = reserve_port(table, settings.endpoint.host, next_port++);
+        }
+      }
+    }
+  }
+
+ private:
+  uint16_t reserve_port(const TableReader& table, const std::string& address, int port) {
+    if (port > UINT16_MAX) table.fail("base_port", "the nodes need ports above 65535");
+    if (!used_ports_.emplace(port, address).second) {
+      table.fail("base_port", fmt::format("another node listens on {}:{}", address, port));
+    }
+    return port;
+  }
+
+  Config& config_;
+  std::set<std::pair<int, std::string>> used_ports_;
+};
+
+HostConfig create_default_host(const ClusterConfig& cluster) {
+  return {.data_directory = cluster.data_directory, .base_port = cluster.base_port};
+}
+
+HostConfig read_host(TableReader& table, const ClusterConfig& cluster) {
+  HostConfig host = create_default_host(cluster);
+  table.require_keys({"nodes"});
+  table.read_value("address", host.address, parse_name);
+  table.read_boolean("address_per_node", host.address_per_node);
+  table.read_path("data_directory", host.data_directory);
+  table.read_integer("base_port", host.base_port, 1);
+  table.read_list("nodes", host.nodes,
+                  [&](auto text) { return parse_static_selector(text, cluster); });
+  return host;
+}
+
+}  // namespace
+
+int get_port_count(Role role) {
+  if (role == Role::kFilter) return 0;
+  if (role == Role::kReadout) return 1;
+  return role == Role::kEtcd ? 3 : 2;
+}
+
+void read_nodes(TableReader& root, Config& config) {
+  create_nodes(config);
+  root.read_tables("node", [&](TableReader& table) { read_node_override(table, config); });
+  HostAssigner assigner(config);
+  root.read_tables("host", [&](TableReader& table) {
+    assigner.add_host(table, config.hosts.emplace_back(read_host(table, config.cluster)));
+  });
+  if (config.hosts.empty()) {
+    HostConfig host = create_default_host(config.cluster);
+    for (size_t role = 0; role < kRoleCount; ++role) {
+      host.nodes.push_back({.role = static_cast<Role>(role)});
+    }
+    root.inspect_table("cluster", [&](TableReader& table) { assigner.add_host(table, host); });
+  }
+  for (const auto& [node, settings] : config.nodes) {
+    if (!settings.data_directory.empty()) continue;
+    root.fail("host", fmt::format("no [[host]] lists {}", format_node_id(node)));
+  }
+}
+
+}  // namespace talvik

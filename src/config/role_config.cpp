@@ -1,0 +1,101 @@
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "config/sections.h"
+#include "protocol/fragment.h"
+
+namespace talvik {
+namespace {
+
+constexpr uint64_t kPageSize = 4096;
+constexpr uint64_t kMinDerivedBufferSize = 4 << 20;
+constexpr uint64_t kMinDerivedBufferFragments = 64;
+constexpr uint64_t kMinBufferFragments = 4;
+constexpr double kMaxDerivedBufferSize = 0x1p40;
+/// FragmentLocation addresses event memory in 2^32 words of 8 bytes.
+constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
+/// Covers the location tables and the alignment of a filter's blocks.
+constexpr uint64_t kFilterMemorySlack = 1 << 20;
+
+/// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
+void derive_buffer_sizes(Config& config) {
+  const double event_count =
+      to_seconds(config.readout.buffer_time) * get_sustained_rate(config.trigger);
+  std::vector<std::pair<NodeConfig*, double>> demands;
+  double total_size = 0;
+  for (auto& [node, settings] : config.nodes) {
+    if (node.role != Role::kReadout || settings.buffer_size != 0) continue;
+    const double payload_size = get_mean_payload_size(config.fragments, node.index);
+    const auto fragment_size = get_fragment_size(static_cast<size_t>(payload_size));
+    demands.emplace_back(&settings, event_count * static_cast<double>(fragment_size));
+    total_size += demands.back().second;
+  }
+  const auto limit = static_cast<double>(config.readout.total_buffer_limit.value_or(UINT64_MAX));
+  const double scale = total_size > limit ? limit / total_size : 1;
+  for (const auto& [settings, demand] : demands) {
+    const auto size = static_cast<uint64_t>(std::min(demand * scale, kMaxDerivedBufferSize));
+    const uint64_t fragments_size =
+        kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
+    settings->buffer_size =
+        round_up(std::max({size, kMinDerivedBufferSize, fragments_size}), kPageSize);
+  }
+}
+
+}  // namespace
+
+void check_buffer_size(const TableReader& table, uint64_t size, const NodeConfig& readout) {
+  const uint64_t min_size = kMinBufferFragments * get_fragment_size(readout.max_payload_size);
+  if (size >= min_size) return;
+  table.fail("buffer_size", fmt::format("must be at least {}B, for {} fragments of maximum size",
+                                        min_size, kMinBufferFragments));
+}
+
+void read_readout(TableReader& table, Config& config) {
+  ReadoutConfig& readout = config.readout;
+  table.read_duration("buffer_time", readout.buffer_time, 1ms, 1h);
+  table.read_size("buffer_size", readout.buffer_size, 1);
+  table.read_size("total_buffer_limit", readout.total_buffer_limit, 1);
+  table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
+  for (auto& [node, settings] : config.nodes) {
+    if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
+    check_buffer_size(table, *readout.buffer_size, settings);
+    settings.buffer_size = *readout.buffer_size;
+  }
+  derive_buffer_sizes(config);
+}
+
+void read_manager(TableReader& table, Config& config) {
+  ManagerConfig& manager = config.manager;
+  table.read_duration("source_timeout", manager.source_timeout, 10ms);
+  table.read_duration("auto_mask_after", manager.auto_mask_after);
+  table.read_duration("failover_timeout", manager.failover_timeout, 30ms);
+  table.read_duration("commit_interval", manager.commit_interval, 0s, 1s);
+  table.read_duration("hedge_timeout", manager.hedge_timeout, 1ms);
+  table.read_duration("flush_timeout", manager.flush_timeout);
+  table.read_duration("block_time", manager.block_time, 1ms);
+  table.read_size("max_block_size", manager.max_block_size, 1, kMaxFilterMemory);
+  table.read_integer("block_events", manager.block_events, 0, UINT16_MAX);
+}
+
+void read_filter(TableReader& table, Config& config) {
+  FilterConfig& filter = config.filter;
+  const uint64_t min_memory = 2 * get_max_event_size(config);
+  if (min_memory > kMaxFilterMemory) {
+    table.fail("memory", fmt::format("two events of maximum size need {}, above the limit of "
+                                     "32GiB; lower fragments.mean_size or fragments.max_size",
+                                     format_size(min_memory)));
+  }
+  filter.memory = std::clamp(round_up(min_memory + kFilterMemorySlack, kPageSize), filter.memory,
+                             kMaxFilterMemory);
+  table.read_size("memory", filter.memory, 1, kMaxFilterMemory);
+  if (filter.memory < min_memory) {
+    table.fail("memory",
+               fmt::format("must be at least {}B, for two events of maximum size", min_memory));
+  }
+  table.read_integer("blocks", filter.blocks, 1, 1024);
+  table.read_boolean("shaping", filter.shaping);
+  table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
+}
+
+}  // namespace talvik
