@@ -39,6 +39,20 @@ void read_delay(TableReader& table, FaultConfig& fault) {
   table.read_duration("delay", fault.delay, 1us);
 }
 
+void read_throttle(TableReader& table, FaultConfig& fault) {
+  table.read_bit_rate("rate", fault.rate);
+  table.read_size("queue", fault.queue, 576, 1'000'000'000);
+  table.read_duration("delay", fault.delay, 0s, 10s);
+  table.read_fraction("loss", fault.loss);
+  table.read_boolean("uplink", fault.uplink);
+  if (fault.rate == 0 && !fault.queue && fault.delay == 0s && fault.loss == 0) {
+    table.fail("rate", "throttle requires rate, queue, delay or loss");
+  }
+  if (fault.uplink && fault.target.kind != NodeSelector::Kind::kRack) {
+    table.fail("uplink", "requires a target like rack:1");
+  }
+}
+
 /// Reads only the keys that the action uses, so that any other is an error.
 void read_action_keys(TableReader& table, FaultConfig& fault, const ClusterConfig& cluster) {
   switch (fault.action) {
@@ -67,8 +81,7 @@ void read_action_keys(TableReader& table, FaultConfig& fault, const ClusterConfi
       read_delay(table, fault);
       break;
     case FaultAction::kThrottle:
-      table.read_bit_rate("rate", fault.rate);
-      if (fault.rate == 0) table.fail("rate", "throttle requires a bit rate above 0");
+      read_throttle(table, fault);
       break;
     case FaultAction::kClockStep:
       table.require_keys({"step"});

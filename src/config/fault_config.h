@@ -42,11 +42,14 @@ struct FaultConfig {
   DiskState disk = DiskState::kIntact;  ///< restart
   std::vector<NodeSelector> peers;      ///< partition; empty means all other nodes.
   bool one_way = false;                 ///< partition: drops only what `target` sends.
-  Duration delay{};                     ///< delay_responses, delay_fragments, slow_sync
+  Duration delay{};                     ///< delay_responses, delay_fragments, slow_sync, throttle
   double rate = 0;                      ///< throttle, in bits per second.
-  Duration step{};                      ///< clock_step; may be negative.
-  double fraction = 1;                  ///< The share of fragments that a fragment fault affects.
-  bool valid_checksum = false;          ///< corrupt_fragments: recomputes the checksum.
+  std::optional<uint64_t> queue;        ///< throttle: the port queue in bytes.
+  double loss = 0;                      ///< throttle: the fraction of packets.
+  bool uplink = false;          ///< throttle: the uplink of a rack, not the links of its nodes.
+  Duration step{};              ///< clock_step; may be negative.
+  double fraction = 1;          ///< The share of fragments that a fragment fault affects.
+  bool valid_checksum = false;  ///< corrupt_fragments: recomputes the checksum.
 };
 
 /// What the launcher does when a node exits without being told to.
