@@ -1,0 +1,16 @@
+#!/bin/bash
+# Checks the format, lint and types of all tracked sources. Needs the build of scripts/test.sh.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+install_packages lint
+status=0
+git ls-files -z '*.c' '*.cpp' '*.h' | xargs -0 clang-format --dry-run --Werror || status=1
+git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck || status=1
+git ls-files -z '*.py' | xargs -0 -r /usr/bin/python3 -m flake8 || status=1
+git ls-files -z '*.py' '*.pyi' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy || status=1
+# Files outside the build, such as the examples, take the flags of the most similar file in it.
+git ls-files -z '*.cpp' |
+  xargs -0 -n 1 -P "$(count_jobs)" clang-tidy -p build --quiet 2>&1 |
+  sed '/^[0-9]* warnings\? generated\.$/d' || status=1
+exit "$status"

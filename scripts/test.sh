@@ -1,0 +1,8 @@
+#!/bin/bash
+# Installs the dependencies, builds, and runs all tests. The arguments go to ctest.
+# shellcheck source=scripts/common.sh
+source "$(dirname "$0")/common.sh"
+
+install_packages build test
+build_project -DTALVIK_BUILD_TESTS=ON
+ctest --test-dir build --output-on-failure --no-tests=error --parallel $((($(count_cores) + 7) / 8)) "$@"
