@@ -20,7 +20,7 @@ class SyntheticOracle {
   SyntheticOracle(SyntheticOracle&&) noexcept;
   ~SyntheticOracle();
 
-  /// Returns the fault-free fragment; its payload follows the header. It stays valid until the
+  /// Returns the fragment as it is stored; its payload follows the header. It is valid until the
   /// next call with the same `source`, so the fragments of one event can be held together.
   const FragmentHeader& generate_fragment(SourceId source, const talvik_trigger& trigger);
   /// True if a configured fault drops, corrupts or misnumbers this fragment.

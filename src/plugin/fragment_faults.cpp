@@ -1,0 +1,165 @@
+#include "plugin/fragment_faults.h"
+
+#include <algorithm>
+#include <deque>
+
+#include "common/random.h"
+#include "plugin/plugin_setup.h"
+
+namespace talvik {
+namespace {
+
+/// The longest time that a reordered fragment waits for its successor.
+constexpr Duration kReorderTimeout = 20ms;
+
+bool is_fragment_fault(const FaultConfig& fault) {
+  using enum FaultAction;
+  constexpr std::array kActions{kDelayFragments,   kDropFragments,    kDuplicateFragments,
+                                kReorderFragments, kCorruptFragments, kMisnumberFragments};
+  return std::ranges::find(kActions, fault.action) != kActions.end();
+}
+
+void add_fault(FragmentFaults& faults, const FaultConfig& fault) {
+  using enum FaultAction;
+  if (fault.action == kDelayFragments) faults.delay = std::max(faults.delay, fault.delay);
+  faults.drop |= fault.action == kDropFragments;
+  faults.duplicate |= fault.action == kDuplicateFragments;
+  faults.reorder |= fault.action == kReorderFragments;
+  faults.corrupt |= fault.action == kCorruptFragments && !fault.valid_checksum;
+  faults.corrupt_before_checksum |= fault.action == kCorruptFragments && fault.valid_checksum;
+  faults.misnumber |= fault.action == kMisnumberFragments;
+}
+
+class FaultySource final : public FragmentSource {
+ public:
+  FaultySource(std::unique_ptr<FragmentSource> plugin, Config config, SourceId source)
+      : plugin_(std::move(plugin)),
+        config_(std::move(config)),
+        schedule_(config_),
+        source_(source),
+        payload_limit_(get_payload_limit(config_, source)) {}
+
+  void add_triggers(std::span<const talvik_trigger> triggers, Time now) override {
+    for (const talvik_trigger& trigger : triggers) {
+      delayed_triggers_.push_back({trigger, now + schedule_.find_faults(source_, trigger).delay});
+    }
+  }
+
+  bool read_fragment(FragmentHeader* fragment, Time now) override {
+    forward_due_triggers(now);
+    if (pop_copy(fragment, now)) return true;
+    while (plugin_->read_fragment(fragment, now)) {
+      if (fragment->payload_size > payload_limit_ || apply_faults(*fragment, now)) return true;
+    }
+    return false;
+  }
+
+ private:
+  struct DelayedTrigger {
+    talvik_trigger trigger;
+    Time due_time;
+  };
+  struct FragmentCopy {
+    Bytes bytes;
+    Time due_time;
+  };
+
+  // A delayed trigger also holds back the later ones, as a slow link would.
+  void forward_due_triggers(Time now) {
+    while (!delayed_triggers_.empty() && delayed_triggers_.front().due_time <= now) {
+      plugin_->add_triggers({&delayed_triggers_.front().trigger, 1}, now);
+      delayed_triggers_.pop_front();
+    }
+  }
+
+  /// Returns false if `fragment` is withheld.
+  bool apply_faults(FragmentHeader& fragment, Time now) {
+    const FragmentFaults faults =
+        schedule_.find_faults(source_, {fragment.event, fragment.trigger_time_ns, fragment.run});
+    if (faults.drop) return false;
+    damage_fragment(fragment, faults);
+    const bool withhold = faults.reorder && copies_.empty();
+    for (FragmentCopy& copy : copies_) copy.due_time = now;
+    const Time due_time = withhold ? now + kReorderTimeout : now;
+    if (withhold) push_copy(fragment, due_time);
+    if (faults.duplicate) push_copy(fragment, due_time);
+    return !withhold;
+  }
+
+  void push_copy(const FragmentHeader& fragment, Time due_time) {
+    const auto* start = reinterpret_cast<const uint8_t*>(&fragment);
+    copies_.push_back({Bytes(start, start + sizeof fragment + fragment.payload_size), due_time});
+  }
+
+  bool pop_copy(FragmentHeader* fragment, Time now) {
+    if (copies_.empty() || copies_.front().due_time > now) return false;
+    std::memcpy(fragment, copies_.front().bytes.data(), copies_.front().bytes.size());
+    copies_.pop_front();
+    return true;
+  }
+
+  std::unique_ptr<FragmentSource> plugin_;
+  Config config_;
+  FragmentFaultSchedule schedule_;
+  SourceId source_;
+  uint32_t payload_limit_;
+  std::deque<DelayedTrigger> delayed_triggers_;
+  std::deque<FragmentCopy> copies_;  // Duplicates and reordered fragments.
+};
+
+}  // namespace
+
+void FragmentFaultSchedule::load_run(RunNumber run) {
+  run_ = run;
+  windows_.clear();
+  for (const FaultConfig& fault : expand_faults(config_, run)) {
+    if (!is_fragment_fault(fault)) continue;
+    std::vector<bool> sources(config_.cluster.readouts);
+    for (const NodeId node : select_nodes(config_, fault.target)) {
+      if (node.role == Role::kReadout) sources.at(node.index) = true;
+    }
+    windows_.push_back({fault, std::move(sources)});
+  }
+}
+
+FragmentFaults FragmentFaultSchedule::find_faults(SourceId source, const talvik_trigger& trigger) {
+  if (run_ != trigger.run) load_run(trigger.run);
+  FragmentFaults faults;
+  const Duration time(trigger.time_ns);
+  for (const Window& window : windows_) {
+    const FaultConfig& fault = window.fault;
+    if (time < fault.at) break;
+    if (!window.sources[source] || (fault.length && time - fault.at >= *fault.length)) continue;
+    const uint64_t window_seed = combine_seeds(config_.seed, &window - windows_.data());
+    Random random(combine_seeds(combine_seeds(window_seed, trigger.run),
+                                combine_seeds(trigger.event, source)));
+    if (random.draw_uniform() < fault.fraction) add_fault(faults, fault);
+  }
+  return faults;
+}
+
+void damage_fragment(FragmentHeader& fragment, const FragmentFaults& faults) {
+  Random random(fragment.checksum);
+  const auto flip_payload_bit = [&] {
+    const uint64_t bit = random.draw_below(uint64_t{8} * fragment.payload_size);
+    reinterpret_cast<uint8_t*>(&fragment + 1)[bit / 8] ^= 1U << (bit % 8);
+  };
+  if (faults.corrupt_before_checksum && fragment.payload_size > 0) flip_payload_bit();
+  if (faults.misnumber) {
+    constexpr std::array<int64_t, 4> kOffsets{1, -1, 7, 1 << 24};
+    fragment.event += kOffsets[random.draw_below(kOffsets.size())];
+  }
+  if (faults.corrupt_before_checksum || faults.misnumber) {
+    fragment.checksum = compute_fragment_checksum(fragment);
+  }
+  if (faults.corrupt && fragment.payload_size > 0) flip_payload_bit();
+  if (faults.corrupt && fragment.payload_size == 0) fragment.checksum ^= 1;
+}
+
+std::unique_ptr<FragmentSource> add_fragment_faults(std::unique_ptr<FragmentSource> plugin,
+                                                    const Config& config, SourceId source) {
+  if (std::ranges::none_of(config.faults, is_fragment_fault)) return plugin;
+  return std::make_unique<FaultySource>(std::move(plugin), config, source);
+}
+
+}  // namespace talvik
