@@ -1,0 +1,5 @@
+file(GLOB scenario_files CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/*.toml)
+foreach(scenario_file IN LISTS scenario_files)
+  cmake_path(GET scenario_file STEM scenario_name)
+  add_test(NAME check_${scenario_name} COMMAND talvik check ${scenario_file})
+endforeach()
