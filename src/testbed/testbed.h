@@ -10,10 +10,6 @@
 
 namespace talvik {
 
-struct Config;
-struct FaultConfig;
-enum class FaultAction : uint8_t;
-
 /// True if `scenario` has links, a partition or a throttle. Its nodes then need the addresses of
 /// get_private_address, and are unreachable from outside the launcher's process tree.
 bool needs_private_network(const Config& scenario);

@@ -1,0 +1,5 @@
+# A program of its own, because it moves into a private network before it starts a thread.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(talvik_testbed_tests ${sources})
+target_link_libraries(talvik_testbed_tests PRIVATE talvik_testbed GTest::gtest GTest::gmock)
+add_test(NAME testbed COMMAND talvik_testbed_tests)
