@@ -1,0 +1,124 @@
+#include "ledger/member_store.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <thread>
+
+#include "ledger/etcd_files.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDirectoryPrefix = "member-";
+/// Exists in a member directory that has held the whole log.
+constexpr const char* kCaughtUpMarker = "caught-up";
+constexpr Duration kLockTimeout = 5s;
+
+void sync_directory(const fs::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  check_system_call(directory && fsync(directory.get()) == 0, "fsync " + path.string());
+}
+
+FileDescriptor open_or_create(const fs::path& path) {
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  check_system_call(static_cast<bool>(file), "open " + path.string());
+  return file;
+}
+
+/// Returns `std::nullopt` if `directory` is unreadable or has not received the head.
+std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
+  try {
+    MemberContents contents = read_member_contents(directory);
+    if (contents.keys.contains(kHeadKey)) return contents;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read {}: {}", directory.string(), error.what());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) {
+  try {
+    fs::create_directories(directory_);
+    sync_directory(directory_ / "..");
+    lock_ = open_or_create(directory_ / "lock");
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot use etcd's data directory: {}", error.what()));
+  }
+  const Time deadline = get_monotonic_time() + kLockTimeout;
+  while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (get_monotonic_time() > deadline) {
+      throw InputError(fmt::format("another process has locked {}", directory_.string()));
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+StoredLog MemberStore::read_log() const {
+  StoredLog log;
+  fs::path best_directory;
+  std::vector<fs::path> failed_starts;
+  for (const auto& [directory, generation] : list_member_directories()) {
+    log.highest_generation = std::max(log.highest_generation, generation);
+    const bool caught_up = fs::exists(directory / kCaughtUpMarker);
+    if (!caught_up) failed_starts.push_back(directory);
+    std::optional<MemberContents> contents = read_seeded_contents(directory);
+    if (!contents) {
+      if (caught_up) spdlog::error("the log in {} is damaged", directory.string());
+      log.damaged |= caught_up;
+    } else if (const LogPosition position{generation, contents->term, contents->index};
+               position > log.position) {
+      log.position = position;
+      log.keys = std::move(contents->keys);
+      best_directory = directory;
+    }
+  }
+  for (const fs::path& directory : failed_starts) {
+    if (directory != best_directory) fs::remove_all(directory);
+  }
+  return log;
+}
+
+fs::path MemberStore::create_member_directory(uint64_t generation) const {
+  fs::path path =
+      directory_ / fmt::format("{}{}-{:016x}", kDirectoryPrefix, generation, draw_system_random());
+  // etcd does not sync the directories above "member".
+  for (const fs::path& created : {path, path / "member"}) {
+    fs::create_directory(created);
+    fs::permissions(created, fs::perms::owner_all);
+    sync_directory(created.parent_path());
+  }
+  return path;
+}
+
+void MemberStore::retire_old_directories(const fs::path& current) const {
+  open_or_create(current / kCaughtUpMarker);
+  sync_directory(current);
+  sync_directory(current / "member/snap");
+  for (const auto& [directory, generation] : list_member_directories()) {
+    if (directory == current) continue;
+    fs::remove(directory / kCaughtUpMarker);  // A partly removed directory is not a damaged one.
+    fs::remove_all(directory);
+  }
+}
+
+std::map<fs::path, uint64_t> MemberStore::list_member_directories() const {
+  std::map<fs::path, uint64_t> directories;
+  for (const auto& entry : fs::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDirectoryPrefix)) continue;
+    uint64_t generation = 0;
+    std::from_chars(name.data() + kDirectoryPrefix.size(), name.data() + name.size(), generation);
+    if (generation != 0) directories[entry.path()] = generation;
+  }
+  return directories;
+}
+
+}  // namespace talvik
