@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace talvik {
+
+/// The first payload byte of source 0 tells the scripted selection what to do. The second byte is
+/// the value of `paths`.
+enum class Script : uint8_t {
+  kReturn,
+  kThrow,
+  kAbort,
+  kWriteToPayload,
+  kExit,        ///< No signal handler sees this.
+  kKillWorker,  ///< As the kernel's out-of-memory killer would.
+  kHang,
+  kWaitForGate,  ///< Returns once the file "gate" exists.
+};
+
+}  // namespace talvik
