@@ -6,7 +6,25 @@
 namespace talvik {
 
 struct StorageConfig {
-  Duration timeout = 10s;  ///< The silence after which a node's copies are restored elsewhere.
+  Duration timeout = 10s;       ///< The silence after which a node's copies are restored elsewhere.
+  uint64_t memory = 256 << 20;  ///< For batches in transit. One larger batch is admitted alone.
+  /// Writes stop below this much free space, which is left to the ledger and to rewrites.
+  uint64_t reserved_space = 1'000'000'000;
+
+  uint64_t segment_size = 256 << 20;  ///< A segment is closed at this size,
+  Duration segment_idle_time = 2s;    ///< after this long without a write,
+  Duration segment_max_age = 30s;     ///< or at this age.
+
+  uint64_t max_unsynced_size = 16 << 20;  ///< The most that is written between two syncs.
+  uint64_t max_write_size = 4 << 20;      ///< The most in one system call.
+  bool direct_io = true;
+  bool preallocate = false;
+
+  // In bytes per second.
+  double max_write_rate = 0;  ///< 0 means no limit.
+  double repair_rate = 200e6;
+  double scrub_rate = 20e6;
+  Duration scrub_interval = 30s;  ///< The wait before each pass over all files.
 };
 
 }  // namespace talvik
