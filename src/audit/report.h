@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <nlohmann/json_fwd.hpp>
+#include <optional>
 #include <string>
 
 #include "common/types.h"
@@ -10,13 +11,15 @@
 namespace talvik {
 
 struct Config;
+struct DataSource;
 
 struct ReportOptions {
   std::vector<RunNumber> runs;  ///< Empty means every run.
   /// Without it, no event file is read and the report has no "audit" member.
   bool audit = true;
-  /// The number of rejected events per run whose verdict is recomputed.
-  uint64_t rejected_sample_size = 2000;
+  /// The most rejected events per run whose verdict is recomputed, at equal intervals. The default
+  /// is as many as fit in about 2 GB of generated data, and at least 2,000.
+  std::optional<uint64_t> rejected_sample_size;
 };
 
 /// Returns the report of docs/audit.md for the nodes' directories below `data_directory`. Damage
@@ -29,7 +32,11 @@ nlohmann::json create_report(const std::filesystem::path& data_directory,
 /// Like create_report, with the data left on the running trigger and storage nodes of `cluster`.
 nlohmann::json create_cluster_report(const Config& cluster, const ReportOptions& options);
 
+nlohmann::json create_report(const DataSource& source, const ReportOptions& options);
+
 /// Returns `report` as lines of text for a terminal, with the audit's result last.
 std::string format_summary(const nlohmann::json& report);
+/// Returns a table with one line for each luminosity block of `report`.
+std::string format_luminosity_table(const nlohmann::json& report);
 
 }  // namespace talvik

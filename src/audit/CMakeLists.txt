@@ -1,0 +1,1 @@
+talvik_add_library(audit talvik_reader talvik_config talvik_plugin talvik_http)

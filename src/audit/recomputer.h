@@ -1,0 +1,37 @@
+#pragma once
+
+#include "plugin/selector.h"
+#include "plugin/synthetic_oracle.h"
+#include "protocol/ledger.h"
+
+namespace talvik {
+
+/// Returns the configuration that `start` records. Throws std::runtime_error if it is invalid.
+Config parse_run_config(const RunStart& start);
+
+/// Returns the verdict of `selector` for `fragments`; other sources are presented as masked.
+Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint16_t source_count,
+                         std::span<const FragmentHeader* const> fragments);
+
+/// Repeats the work of the built-in plug-ins. It never loads another plug-in, because the path of
+/// that library would come from the audited files. Each thread needs its own.
+class Recomputer {
+ public:
+  /// `config` must outlive it.
+  explicit Recomputer(const Config& config);
+
+  /// Returns the first fragment that differs from the synthetic source's, or null.
+  const FragmentHeader* find_wrong_fragment(const StoredEventView& event);
+  /// Returns `std::nullopt` unless the selection is the built-in one and `event` has a fragment.
+  std::optional<Verdict> select_stored_event(const StoredEventView& event);
+  /// Generates the event without `masked_sources`. Both plug-ins must be the built-in ones.
+  Verdict select_generated_event(const talvik_trigger& trigger,
+                                 std::span<const SourceId> masked_sources);
+
+ private:
+  uint16_t source_count_;
+  std::optional<SyntheticOracle> oracle_;
+  std::optional<Selector> selector_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,28 @@
+#pragma once
+
+#include "audit/data_source.h"
+#include "cli/subcommand.h"
+
+namespace talvik {
+
+/// The arguments that say where a subcommand reads data: DIRECTORY or --config FILE.
+struct DataOptions {
+  std::filesystem::path directory;
+  std::filesystem::path cluster_file;
+
+  /// This object must outlive the parsing.
+  void add_options(CLI::App& parser);
+  /// Throws InputError if neither argument was given.
+  DataSource open_source() const;
+};
+
+/// DataOptions and a required --run.
+struct RunOptions {
+  DataOptions data;
+  RunNumber run = 0;
+
+  void add_options(CLI::App& parser);
+  DataSource open_source() const { return data.open_source(); }
+};
+
+}  // namespace talvik

@@ -1,0 +1,1 @@
+talvik_add_library(reader talvik_protocol nlohmann_json::nlohmann_json)

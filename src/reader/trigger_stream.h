@@ -1,0 +1,54 @@
+#pragma once
+
+#include <functional>
+
+#include "reader/error_list.h"
+#include "reader/node_files.h"
+
+namespace talvik {
+
+struct TriggerTime {
+  enum Accuracy : uint8_t {
+    kExact,
+    kLowerBound,  ///< The trigger lost its disk, and recovered only the event number.
+    kAbsent,      ///< The trigger record does not have the event.
+  };
+  Duration time{};
+  uint32_t luminosity_block = 0;
+  Accuracy accuracy = kAbsent;
+};
+
+/// Reads the trigger record of one run in order, with one luminosity block in memory.
+class TriggerStream {
+ public:
+  using ChunkObserver = std::function<void(const TriggerChunk&)>;
+
+  /// `block_count` is the number of luminosity blocks that must exist. Adds defects to `errors`,
+  /// which must outlive the stream.
+  TriggerStream(NodeFilesPointer trigger, RunNumber run, size_t block_count, ErrorList& errors);
+
+  /// `observer` receives each valid chunk once, in order.
+  void set_observer(ChunkObserver observer) { observer_ = std::move(observer); }
+  /// Returns the times of `count` events. `first_event` must not decrease between calls.
+  std::vector<TriggerTime> get_times(EventNumber first_event, uint32_t count);
+  /// Passes the rest of the record to the observer.
+  void read_remaining_chunks();
+
+ private:
+  /// Returns false at the end of the record.
+  bool read_next_block();
+  bool validate_chunk(const TriggerChunk& chunk);
+
+  NodeFilesPointer trigger_;
+  RunNumber run_;
+  size_t block_count_;
+  ErrorList& errors_;
+  ChunkObserver observer_;
+  uint32_t next_block_ = 0;
+  bool finished_ = false;
+  std::vector<TriggerChunk> chunks_;
+  size_t chunk_index_ = 0;
+  std::optional<TriggerChunk> previous_;  ///< Without its times.
+};
+
+}  // namespace talvik
