@@ -10,9 +10,9 @@ namespace talvik {
 struct Findings {
   ErrorList errors;
   ErrorList warnings;
-  uint64_t verified_bytes = 0;           ///< Of both copies.
-  uint64_t verified_event_count = 0;     ///< Kept events with two good copies.
-  uint64_t recomputed_kept_count = 0;    ///< Verdicts of kept events.
+  uint64_t verified_bytes = 0;         ///< Of both copies.
+  uint64_t verified_event_count = 0;   ///< Kept events with two good copies.
+  uint64_t recomputed_kept_count = 0;  ///< Verdicts of kept events.
   uint64_t recomputed_rejected_count = 0;
 };
 

@@ -44,8 +44,7 @@ struct BatchManifest {
   uint64_t content_hash = 0;
   uint32_t event_count = 0;
   std::vector<EventManifest> events;
-  TALVIK_FIELDS(first_event, batch_id, size, defect, content_hash, event_count,
-                events)
+  TALVIK_FIELDS(first_event, batch_id, size, defect, content_hash, event_count, events)
 };
 
 struct ScanManifest {

@@ -151,4 +151,8 @@ json create_report(const std::filesystem::path& data_directory, const ReportOpti
   return create_report(open_local_source(data_directory), options);
 }
 
+json create_cluster_report(const Config& cluster, const ReportOptions& options) {
+  return create_report(open_cluster_source(cluster), options);
+}
+
 }  // namespace talvik

@@ -53,7 +53,8 @@ void Totals::add_totals(const Totals& other) {
   counts.incomplete += other.counts.incomplete;
   counts.reassigned += other.counts.reassigned;
   active_time += other.active_time;
-  for (const DeadTime& time : other.dead_times) add_dead_time(dead_times, time.cause, time.duration);
+  for (const DeadTime& time : other.dead_times)
+    add_dead_time(dead_times, time.cause, time.duration);
 }
 
 json Totals::format_json() const {

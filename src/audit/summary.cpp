@@ -44,11 +44,11 @@ std::string format_totals(const json& report) {
       "Triggers", fmt::format("{} offered = {} triggered + {} vetoed, in {:.2f} s",
                               get_count(report, "offered"), get_count(report, "triggered"),
                               get_count(report, "vetoed"), duration));
-  text += format_line(
-      "Outcomes",
-      fmt::format("{} accepted ({:.2f}%), {} rejected, {} incomplete", get_count(report, "accepted"),
-                  100 * get_number(report, "accepted") / std::max(triggered, 1.0),
-                  get_count(report, "rejected"), get_count(report, "incomplete")));
+  text += format_line("Outcomes",
+                      fmt::format("{} accepted ({:.2f}%), {} rejected, {} incomplete",
+                                  get_count(report, "accepted"),
+                                  100 * get_number(report, "accepted") / std::max(triggered, 1.0),
+                                  get_count(report, "rejected"), get_count(report, "incomplete")));
   text += format_line("Throughput",
                       fmt::format("{:.0f} Hz, {:.3f} GB/s", duration > 0 ? triggered / duration : 0,
                                   get_number(report, "built_gb_per_s")));
@@ -58,10 +58,10 @@ std::string format_totals(const json& report) {
                                   causes.empty() ? "" : ": ", causes));
   text += format_line("Latency", format_latency(report.at("latency_ms")));
   text += format_line("  when accepted", format_latency(report.at("accepted_latency_ms")));
-  text += format_line("Events", fmt::format("{} over 250 ms, {} reassigned, {} selection errors",
-                                            get_count(report, "late"),
-                                            get_count(report, "reassigned"),
-                                            get_count(report, "selection_errors")));
+  text +=
+      format_line("Events", fmt::format("{} over 250 ms, {} reassigned, {} selection errors",
+                                        get_count(report, "late"), get_count(report, "reassigned"),
+                                        get_count(report, "selection_errors")));
   if (!report.at("missing_sources").empty()) {
     text += format_line("Missing sources", format_largest(report["missing_sources"], 0, "events"));
   }
@@ -90,8 +90,8 @@ std::string format_audit(const json& audit) {
   return format_line("Verified", checked) +
          format_messages(audit.at("warnings"), get_count(audit, "warning_count"), "warning") +
          format_messages(audit.at("errors"), error_count, "error") +
-         format_line("Audit", audit.at("ok") ? "clean"
-                                             : fmt::format("FAILED with {} errors", error_count));
+         format_line("Audit",
+                     audit.at("ok") ? "clean" : fmt::format("FAILED with {} errors", error_count));
 }
 
 }  // namespace
@@ -107,9 +107,9 @@ std::string format_summary(const json& report) {
   }
   text += format_totals(report);
   if (report.contains("process_count") && report.contains("cpu_seconds")) {
-    text += format_line("Processes", fmt::format("{}, with {:.1f} CPU seconds",
-                                                 get_count(report, "process_count"),
-                                                 get_number(report, "cpu_seconds")));
+    text += format_line(
+        "Processes", fmt::format("{}, with {:.1f} CPU seconds", get_count(report, "process_count"),
+                                 get_number(report, "cpu_seconds")));
   }
   if (report.contains("defects")) {
     text += format_messages(report["defects"], report["defects"].size(), "error");

@@ -122,8 +122,8 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
         fmt::format("run={} is not in the ledger, whose last run is {}", run, summary_.run));
   }
   for (const RelocationSpan& span : summary_.relocations) {
-    const bool relevant = !event || (span.lowest_event <= *event &&
-                                     *event < span.highest_event + kMaxBlockEvents);
+    const bool relevant =
+        !event || (span.lowest_event <= *event && *event < span.highest_event + kMaxBlockEvents);
     if (span.run == run && relevant) read_moves(span, header);
   }
   return header;

@@ -122,7 +122,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
                          .start_sequence = sequence,
                          .end_sequence = sequence,
                          .last_sequence = sequence,
-.outages = inherited_outages_});
+                         .outages = inherited_outages_});
   unclosed_outcomes_.clear();
 }
 

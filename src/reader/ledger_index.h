@@ -51,8 +51,8 @@ struct RunIndex {
   std::vector<SourceOutage> outages;
   std::vector<BatchMove> moves;  ///< In ledger order.
   std::vector<OperatorAction> actions;
-  TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence,
-                counts, luminosity_blocks, outages, moves, actions)
+  TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
+                luminosity_blocks, outages, moves, actions)
 };
 
 struct LedgerIndex {

@@ -1,6 +1,7 @@
 #include "reader/outcome_stream.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -13,7 +14,7 @@ bool is_well_formed(const BlockOutcome& outcome) {
   }
   const auto is_in_block = [&](const MissingRange& range) {
     return uint64_t{range.first_index} + range.count <= outcome.event_count &&
- range.reason <= MissingReason::kMasked;
+           range.reason <= MissingReason::kMasked;
   };
   return outcome.event_count > 0 && outcome.event_count <= kMaxBlockEvents &&
          std::ranges::all_of(outcome.missing, is_in_block);
@@ -110,6 +111,24 @@ std::optional<DecidedBlock> OutcomeStream::read_block() {
     }
     next_event_ = block.get_end_event();
     return block;
+  }
+  return std::nullopt;
+}
+
+std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
+                                               EventNumber event) {
+  const auto is_decided = [&](const LedgerSummary& summary) {
+    return summary.is_decided(run.start.run, {event, event + 1});
+  };
+  if (!is_decided(ledger.get_summary())) return std::nullopt;
+  CommitStream commits(ledger, run, std::max(ledger.find_file(is_decided), run.start_sequence));
+  for (auto blocks = commits.read_blocks(); !blocks.empty(); blocks = commits.read_blocks()) {
+    for (DecidedBlock& block : blocks) {
+      if (block.outcome.first_event <= event && event < block.get_end_event() &&
+          is_well_formed(block.outcome)) {
+        return std::move(block);
+      }
+    }
   }
   return std::nullopt;
 }

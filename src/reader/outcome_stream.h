@@ -79,6 +79,10 @@ class OutcomeStream {
   std::multimap<EventNumber, DecidedBlock> buffer_;
 };
 
+/// Returns the outcome that contains `event`, if there is one. It reads O(log n) ledger files.
+std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
+                                               EventNumber event);
+
 enum class OutcomeKind : uint8_t { kRejected, kAccepted, kIncomplete };
 
 /// `kept` is null for a rejected event.

@@ -31,7 +31,8 @@ SegmentIndex read_segment_index(const NodeFiles& node, RunNumber run, const Segm
   if (!index) throw_defect(run, file.name, "the index is damaged");
   for (const SegmentEntry& entry : index->entries) {
     if (!file.name.covers(entry.first_event)) {
-      throw_defect(run, file.name, fmt::format("first_event={} is out of range", entry.first_event));
+      throw_defect(run, file.name,
+                   fmt::format("first_event={} is out of range", entry.first_event));
     }
   }
   return std::move(*index);

@@ -3,6 +3,31 @@
 #include <algorithm>
 
 namespace talvik {
+namespace {
+
+bool is_consistent(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  return interval.first_event <= interval.end_event && interval.start_time >= 0ns &&
+         interval.start_time <= interval.end_time &&
+         (chunk.time_offsets.empty() ||
+          chunk.time_offsets.size() == interval.end_event - interval.first_event);
+}
+
+}  // namespace
+
+std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, uint32_t block) {
+  std::vector<TriggerChunk> chunks;
+  for (ByteView rest = input; const auto body = read_record(rest, kTriggerRecordFormat);) {
+    std::optional<TriggerChunk> chunk = decode<TriggerChunk>(*body);
+    if (!chunk || chunk->run != run || chunk->interval.luminosity_block != block ||
+        !is_consistent(*chunk)) {
+      break;
+    }
+    chunks.push_back(std::move(*chunk));
+    input = rest;
+  }
+  return chunks;
+}
 
 TriggerStream::TriggerStream(NodeFilesPointer trigger, RunNumber run, size_t block_count,
                              ErrorList& errors)
@@ -17,11 +42,7 @@ std::vector<TriggerTime> TriggerStream::get_times(EventNumber first_event, uint3
       const TriggerInterval& interval = chunk.interval;
       const EventNumber end = std::min(end_event, interval.end_event);
       for (EventNumber event = std::max(first_event, interval.first_event); event < end; ++event) {
-        TriggerTime& time = times[event - first_event];
-        time = {interval.start_time, interval.luminosity_block, TriggerTime::kLowerBound};
-        if (chunk.time_offsets.empty()) continue;
-        time.time += Duration(chunk.time_offsets[event - interval.first_event]);
-        time.accuracy = TriggerTime::kExact;
+        times[event - first_event] = get_trigger_time(chunk, event);
       }
       if (interval.end_event >= end_event) return times;
     }
@@ -49,12 +70,10 @@ bool TriggerStream::read_next_block() {
     return !finished_;
   }
   ByteView input = *file;
-  while (const auto body = read_record(input, kTriggerRecordFormat)) {
-    std::optional<TriggerChunk> chunk = decode<TriggerChunk>(*body);
-    if (!chunk || chunk->run != run_ || chunk->interval.luminosity_block != block) break;
-    if (!validate_chunk(*chunk)) continue;
-    if (observer_) observer_(*chunk);
-    chunks_.push_back(std::move(*chunk));
+  chunks_ = parse_trigger_chunks(input, run_, block);
+  for (const TriggerChunk& chunk : chunks_) {
+    check_continuity(chunk);
+    if (observer_) observer_(chunk);
   }
   const bool closed = !chunks_.empty() && chunks_.back().ends_luminosity_block;
   if (block < block_count_ && !(closed && input.empty())) {
@@ -64,22 +83,14 @@ bool TriggerStream::read_next_block() {
   return true;
 }
 
-bool TriggerStream::validate_chunk(const TriggerChunk& chunk) {
+void TriggerStream::check_continuity(const TriggerChunk& chunk) {
   const TriggerInterval& interval = chunk.interval;
-  if (interval.end_event < interval.first_event || interval.end_time < interval.start_time ||
-      (!chunk.time_offsets.empty() &&
-       chunk.time_offsets.size() != interval.end_event - interval.first_event)) {
-    errors_.add_error("run={}: the trigger chunk at first_event={} is inconsistent", run_,
-                      interval.first_event);
-    return false;
-  }
   if (previous_ && (previous_->ends_run || previous_->interval.end_event != interval.first_event ||
                     previous_->interval.end_time != interval.start_time)) {
     errors_.add_error("run={}: the trigger chunk at first_event={} does not follow end_event={}",
                       run_, interval.first_event, previous_->interval.end_event);
   }
   previous_ = TriggerChunk{.interval = interval, .ends_run = chunk.ends_run};
-  return true;
 }
 
 }  // namespace talvik

@@ -18,6 +18,20 @@ struct TriggerTime {
   Accuracy accuracy = kAbsent;
 };
 
+/// Returns the chunks of one luminosity block's file up to the first that is torn or inconsistent,
+/// and advances `input` past them.
+std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, uint32_t block);
+
+/// `chunk` must contain `event`.
+inline TriggerTime get_trigger_time(const TriggerChunk& chunk, EventNumber event) {
+  const TriggerInterval& interval = chunk.interval;
+  if (chunk.time_offsets.empty()) {
+    return {interval.start_time, interval.luminosity_block, TriggerTime::kLowerBound};
+  }
+  return {interval.start_time + Duration(chunk.time_offsets[event - interval.first_event]),
+          interval.luminosity_block, TriggerTime::kExact};
+}
+
 /// Reads the trigger record of one run in order, with one luminosity block in memory.
 class TriggerStream {
  public:
@@ -37,7 +51,7 @@ class TriggerStream {
  private:
   /// Returns false at the end of the record.
   bool read_next_block();
-  bool validate_chunk(const TriggerChunk& chunk);
+  void check_continuity(const TriggerChunk& chunk);
 
   NodeFilesPointer trigger_;
   RunNumber run_;

@@ -1,0 +1,13 @@
+// Limits that DataServer and its client share. docs/data-access.md lists the routes.
+#pragma once
+
+#include <cstddef>
+
+namespace talvik {
+
+/// The most bytes of a segment that one request may read.
+inline constexpr size_t kMaxSegmentReadSize = 8 << 20;
+/// The status of a request for a file that does not exist.
+inline constexpr int kNoContentStatus = 204;
+
+}  // namespace talvik
