@@ -1,0 +1,157 @@
+#include "launcher/resources.h"
+
+#include <fmt/core.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "launcher/memory_usage.h"
+#include "plugin/loader.h"
+
+namespace talvik {
+namespace {
+
+constexpr double kBufferMemoryShare = 0.4;
+constexpr uint64_t kSpareFileCount = 64;
+/// Kernel and process memory for one end of an idle connection.
+constexpr uint64_t kSocketBytes = 8'000;
+/// The memory of a process without event data, indexed by Role.
+constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {8'000'000, 5'000'000,  30'000'000,
+                                                            8'000'000, 64'000'000, 128'000'000};
+/// The threads and child processes of a node, indexed by Role.
+constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32};
+/// The trigger time whose events all filters together hold at once.
+constexpr Duration kFilterHoldTime = 500ms;
+
+uint64_t read_kernel_setting(const char* path) {
+  uint64_t value = UINT64_MAX;
+  std::ifstream file(path);
+  if (file) file >> value;
+  return value;
+}
+
+uint64_t count_sockets(const Config& config, NodeId node) {
+  uint64_t count = 0;
+  for (size_t index = 0; index < kRoleCount; ++index) {
+    const NodeId peer{static_cast<Role>(index), UINT16_MAX};
+    if (should_dial(node, peer) || should_dial(peer, node)) {
+      count += get_node_count(config.cluster, peer.role);
+    }
+  }
+  return count;
+}
+
+/// Filter memory is touched only as blocks need it, so many filters share the events in flight.
+uint64_t estimate_filter_bytes(const Config& config) {
+  double event_bytes = 0;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    event_bytes += get_mean_payload_size(config.fragments, source);
+  }
+  const double share = event_bytes * get_sustained_rate(config.trigger) *
+                       to_seconds(kFilterHoldTime) / config.cluster.filters;
+  const uint64_t limit =
+      std::min(config.filter.memory, config.filter.blocks * config.manager.max_block_size);
+  return std::min(limit, static_cast<uint64_t>(std::max(share, event_bytes)));
+}
+
+double to_gigabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e9; }
+
+void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64_t limit_bytes) {
+  const uint64_t buffer_bytes = sum_buffer_sizes(config, nodes);
+  const uint64_t bytes_per_filter = estimate_filter_bytes(config);
+  uint64_t filter_bytes = 0;
+  uint64_t process_bytes = 0;
+  for (const NodeId node : nodes) {
+    if (node.role == Role::kFilter) filter_bytes += bytes_per_filter;
+    process_bytes +=
+        kProcessBytes[static_cast<size_t>(node.role)] + count_sockets(config, node) * kSocketBytes;
+  }
+  const uint64_t total_bytes = buffer_bytes + filter_bytes + process_bytes;
+  if (total_bytes <= limit_bytes) return;
+  throw InputError(fmt::format(
+      "the cluster needs about {:.1f} GB of memory ({:.1f} GB of readout buffers, {:.1f} GB of "
+      "events in filters, {:.1f} GB for {} processes and their connections), but {:.1f} GB is "
+      "available",
+      to_gigabytes(total_bytes), to_gigabytes(buffer_bytes), to_gigabytes(filter_bytes),
+      to_gigabytes(process_bytes), nodes.size(), to_gigabytes(limit_bytes)));
+}
+
+void check_program(const std::string& program) {
+  const char* search_path = std::getenv("PATH");
+  const bool is_path = program.find('/') != std::string::npos;
+  std::istringstream directories(is_path || search_path == nullptr ? "." : search_path);
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    if (access((std::filesystem::path(directory) / program).c_str(), X_OK) == 0) return;
+  }
+  throw InputError(fmt::format(
+      "the etcd program \"{}\" was not found; install Debian's etcd-server or set etcd.program",
+      program));
+}
+
+}  // namespace
+
+HostLimits acquire_host_limits() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
+  rlimit tasks{};
+  getrlimit(RLIMIT_NPROC, &tasks);
+  return {.memory_bytes = measure_available_bytes(),
+          .files_per_process = files.rlim_cur,
+          .file_count = read_kernel_setting("/proc/sys/fs/file-max"),
+          .task_count = std::min<uint64_t>(geteuid() == 0 ? UINT64_MAX : tasks.rlim_cur,
+                                           read_kernel_setting("/proc/sys/kernel/pid_max"))};
+}
+
+uint64_t get_total_buffer_limit(const HostLimits& limits) {
+  return static_cast<uint64_t>(static_cast<double>(limits.memory_bytes) * kBufferMemoryShare);
+}
+
+uint64_t sum_buffer_sizes(const Config& config, const std::vector<NodeId>& nodes) {
+  uint64_t total_bytes = 0;
+  for (const NodeId node : nodes) total_bytes += config.nodes.at(node).buffer_size;
+  return total_bytes;
+}
+
+void check_resources(const Config& config, const std::vector<NodeId>& nodes,
+                     const HostLimits& limits) {
+  uint64_t file_count = 0;
+  uint64_t task_count = 0;
+  for (const NodeId node : nodes) {
+    const uint64_t node_file_count = count_sockets(config, node) + kSpareFileCount;
+    if (node_file_count > limits.files_per_process) {
+      throw InputError(fmt::format("{} needs {} open files, but the limit (ulimit -Hn) is {}",
+                                   format_node_id(node), node_file_count,
+                                   limits.files_per_process));
+    }
+    file_count += node_file_count;
+    task_count += kTaskCounts[static_cast<size_t>(node.role)];
+  }
+  check_memory(config, nodes, limits.memory_bytes);
+  if (file_count > limits.file_count) {
+    throw InputError(fmt::format("the cluster needs {} open files, but fs.file-max is {}",
+                                 file_count, limits.file_count));
+  }
+  if (task_count > limits.task_count) {
+    throw InputError(
+        fmt::format("the cluster needs about {} processes and threads, but the limit (ulimit -u, "
+                    "kernel.pid_max) is {}",
+                    task_count, limits.task_count));
+  }
+}
+
+void check_node_requirements(const Config& config, const std::vector<NodeId>& nodes) {
+  const auto has_role = [&](Role role) {
+    return std::ranges::count(nodes, role, &NodeId::role) > 0;
+  };
+  if (has_role(Role::kReadout) || has_role(Role::kFilter) || has_role(Role::kManager)) {
+    describe_plugins(config);
+  }
+  if (has_role(Role::kEtcd)) check_program(config.etcd.program);
+}
+
+}  // namespace talvik
