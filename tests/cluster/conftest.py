@@ -1,0 +1,31 @@
+import shutil
+
+import pytest
+
+from harness import Cluster
+
+
+def pytest_addoption(parser):
+    parser.addoption("--cycles", type=int, default=10, help="start and stop cycles to take")
+
+
+@pytest.fixture
+def create_cluster(tmp_path, request):
+    """Returns a factory of clusters. The test fails if one of them leaves a process behind."""
+    clusters = []
+
+    def create():
+        clusters.append(Cluster(tmp_path / f"cluster-{len(clusters)}"))
+        return clusters[-1]
+
+    failure_count = request.session.testsfailed
+    yield create
+    leftovers = [command for cluster in clusters for command in cluster.close()]
+    assert not leftovers
+    if request.session.testsfailed == failure_count:
+        shutil.rmtree(tmp_path)
+
+
+@pytest.fixture
+def cluster(create_cluster):
+    return create_cluster()

@@ -1,0 +1,195 @@
+"""Runs the talvik program on small scenarios, and reads what it leaves behind."""
+
+import contextlib
+import csv
+import io
+import json
+import os
+import signal
+import subprocess
+import time
+import uuid
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("TALVIK_BINARY", REPOSITORY / "build/bin/talvik"))
+TIMEOUT_SECONDS = 180
+
+# The long timeouts keep a loaded machine from looking like a failed node.
+DEFAULT_SETTINGS = {
+    "cluster.readouts": 4,
+    "cluster.filters": 2,
+    "cluster.storage_nodes": 2,
+    "trigger.rate": "500Hz",
+    "trigger.duration": "1s",
+    "trigger.luminosity_block": "500ms",
+    "fragments.mean_size": "500B",
+    "selection.accept_fraction": 0.1,
+    "selection.timeout": "30s",
+    "manager.source_timeout": "30s",
+}
+
+
+def wait_until(predicate, timeout=TIMEOUT_SECONDS):
+    """Returns the first true result of `predicate`."""
+    deadline = time.monotonic() + timeout
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"{predicate} was false for {timeout} s"
+        time.sleep(0.02)
+    return result
+
+
+def create_fault(action, target, at="500ms", length=None, **keys):
+    """Returns a [[fault]] table. `length` is its key `for`."""
+    return {"action": action, "target": target, "at": at, **keys,
+            **({"for": length} if length else {})}
+
+
+def format_toml(value):
+    if isinstance(value, dict):
+        return "{" + ", ".join(f"{key} = {format_toml(item)}" for key, item in value.items()) + "}"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_toml, value)) + "]"
+    return json.dumps(str(value) if isinstance(value, Path) else value)
+
+
+def count_decided(counts):
+    return counts["accepted"] + counts["rejected"] + counts["incomplete"]
+
+
+def check_balance(report):
+    assert report["audit"]["ok"], report["audit"]["errors"]
+    assert report["offered"] == report["triggered"] + report["vetoed"]
+    assert report["triggered"] == count_decided(report)
+
+
+class Cluster:
+    """One data directory. `settings` arguments map "TABLE.KEY" to a value; None drops a default."""
+
+    def __init__(self, directory):
+        directory.mkdir(parents=True)
+        self.directory = directory
+        self.data_directory = directory / "data"
+        self.config_path = self.data_directory / "cluster.toml"
+        self.scenario_path = directory / "scenario.toml"
+        self.report_path = directory / "report.json"
+        self.output_path = directory / "output.txt"
+        # Every descendant inherits the marker, so it identifies this cluster's processes.
+        self._marker = uuid.uuid4().hex
+        self.environment = {**os.environ, "TALVIK_TEST_CLUSTER": self._marker}
+        self._launchers = []
+
+    def write_scenario(self, settings=None, faults=()):
+        keys = {**DEFAULT_SETTINGS, **(settings or {}), "fault": list(faults) or None}
+        self.scenario_path.write_text("".join(
+            f"{key} = {format_toml(value)}\n" for key, value in keys.items() if value is not None))
+        return self.scenario_path
+
+    def call(self, *arguments, check=True, **options):
+        """Runs `talvik ARGUMENTS` to its end and returns the CompletedProcess."""
+        result = subprocess.run([BINARY, *map(str, arguments)], env=self.environment, text=True,
+                                capture_output=True, timeout=TIMEOUT_SECONDS, **options)
+        assert not check or result.returncode == 0, result.stdout + result.stderr
+        return result
+
+    def spawn(self, *arguments):
+        """Starts `talvik ARGUMENTS` with its output in `output_path`."""
+        with self.output_path.open("w") as output:
+            self._launchers.append(subprocess.Popen(
+                [BINARY, *map(str, arguments)], env=self.environment, stdout=output, stderr=output))
+        return self._launchers[-1]
+
+    def start_run(self, settings=None, faults=()):
+        self.report_path.unlink(missing_ok=True)
+        return self.spawn("run", self.write_scenario(settings, faults), "--data",
+                          self.data_directory, "--report", self.report_path)
+
+    def finish_run(self, launcher, crash_count=0):
+        """Waits for `talvik run` to succeed, and returns its report."""
+        assert launcher.wait(TIMEOUT_SECONDS) == 0, self.output_path.read_text()
+        report = json.loads(self.report_path.read_text())
+        check_balance(report)
+        assert len(report["crashes"]) == crash_count, report["crashes"]
+        assert not self.find_processes()
+        return report
+
+    def run(self, settings=None, faults=()):
+        return self.finish_run(self.start_run(settings, faults))
+
+    def up(self, settings=None, faults=()):
+        self.call("up", self.write_scenario(settings, faults), "--data", self.data_directory)
+
+    def down(self):
+        self.call("down", "--data", self.data_directory)
+
+    def control(self, *arguments, check=True):
+        return self.call("ctl", *arguments, "--config", self.config_path, check=check)
+
+    def get_status(self):
+        """Returns the status with all nodes, or None if no manager is active."""
+        result = self.call("status", "--json", "--config", self.config_path, check=False)
+        return json.loads(result.stdout) if result.returncode == 0 else None
+
+    def wait_for_status(self, predicate):
+        def get_matching_status():
+            for launcher in self._launchers[-1:]:
+                assert not launcher.poll(), self.output_path.read_text()
+            status = self.get_status()
+            return status if status and predicate(status) else None
+        return wait_until(get_matching_status)
+
+    def wait_for_events(self, event_count=100):
+        """Waits until `event_count` more events of a running run are decided."""
+        first = self.wait_for_status(lambda status: status["state"] == "running")
+        return self.wait_for_status(lambda status: count_decided(status["counts"])
+                                    >= count_decided(first["counts"]) + event_count)
+
+    def wait_for_output(self, text):
+        wait_until(lambda: text in self.output_path.read_text())
+
+    def read_outcomes(self, run=1):
+        text = self.call("outcomes", self.data_directory, "--run", run).stdout
+        return list(csv.DictReader(io.StringIO(text)))
+
+    def audit(self):
+        self.call("audit", self.data_directory)
+
+    def find_processes(self):
+        """Returns the arguments of each live process of this cluster, by process id."""
+        processes = {}
+        for path in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if self._marker.encode() in (path / "environ").read_bytes():
+                    processes[int(path.name)] = (path / "cmdline").read_text().split("\0")[:-1]
+        return processes
+
+    def find_node(self, node):
+        """Returns the id of the process, and process group, of a node such as "readout:1"."""
+        role, index = node.split(":")
+        for process_id, arguments in self.find_processes().items():
+            if arguments[1:3] == ["node", role] and arguments[-1] == index:
+                with contextlib.suppress(ProcessLookupError):
+                    if os.getpgid(process_id) == process_id:
+                        return process_id
+        return None
+
+    def signal_node(self, node, signal_number):
+        os.killpg(wait_until(lambda: self.find_node(node)), signal_number)
+
+    def close(self):
+        """Ends the launchers, and returns the commands of the processes that outlive them."""
+        for process_id, arguments in self.find_processes().items():
+            if arguments[1:2] in (["run"], ["up"], ["bench"]):
+                with contextlib.suppress(OSError):
+                    if Path(f"/proc/{process_id}/comm").read_text().strip() != "talvik-watchdog":
+                        os.kill(process_id, signal.SIGKILL)
+        for launcher in self._launchers:
+            launcher.kill()
+            launcher.wait()
+        with contextlib.suppress(AssertionError):
+            wait_until(lambda: not self.find_processes(), timeout=30)
+        leftovers = self.find_processes()
+        for process_id in leftovers:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+        return list(leftovers.values())

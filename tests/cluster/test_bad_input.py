@@ -1,0 +1,56 @@
+"""Bad input gets exit status 2 and a message with the cause, before any node starts."""
+
+import resource
+import socket
+
+import pytest
+
+
+def check_refusal(cluster, expected_text, *arguments, settings=None, **options):
+    result = cluster.call("run", cluster.write_scenario(settings), "--data",
+                          cluster.data_directory, *arguments, check=False, **options)
+    assert result.returncode == 2, result.stderr
+    assert expected_text in result.stderr
+    assert not (cluster.data_directory / "logs").exists()
+
+
+@pytest.mark.parametrize("settings, expected_text", [
+    ({"trigger.rat": "1kHz"}, "trigger.rat"),
+    ({"cluster.storage_nodes": 1}, "cluster.storage_nodes"),
+    ({"selection.plugin": "missing-selection.so"}, "missing-selection.so"),
+    ({"fragments.plugin": "missing-source.so"}, "missing-source.so"),
+    ({"etcd.program": "missing-etcd"}, "missing-etcd"),
+    ({"cluster.readouts": 4000, "readout.buffer_size": "10GB"}, "40000.0 GB of readout buffers"),
+])
+def test_refuse_scenario(cluster, settings, expected_text):
+    check_refusal(cluster, expected_text, settings=settings)
+    assert not cluster.data_directory.exists()
+
+
+def test_refuse_cluster_beyond_file_limit(cluster):
+    check_refusal(cluster, "the limit (ulimit -Hn) is 128", "--set", "cluster.readouts=200",
+                  preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
+
+
+def test_refuse_port_in_use(cluster):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+        check_refusal(cluster, f"127.0.0.1:{port}: Address already in use",
+                      settings={"cluster.base_port": port})
+
+
+def test_refuse_unwritable_report(cluster):
+    check_refusal(cluster, "--report", "--report", cluster.directory / "missing/report.json")
+
+
+def test_refuse_file_as_data_directory(cluster):
+    cluster.data_directory.write_text("text")
+    check_refusal(cluster, "cannot use the data directory")
+
+
+@pytest.mark.parametrize("name", ["cluster.toml", "storage-0"])
+def test_keep_unknown_file_in_data_directory(cluster, name):
+    cluster.data_directory.mkdir()
+    (cluster.data_directory / name).write_text("seed = 2\n")
+    check_refusal(cluster, name)
+    assert (cluster.data_directory / name).read_text() == "seed = 2\n"

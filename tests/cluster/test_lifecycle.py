@@ -1,0 +1,125 @@
+"""Signals, process clean-up, restart supervision, and `talvik up`, `down` and `bench`."""
+
+import json
+import signal
+
+from harness import TIMEOUT_SECONDS, check_balance, count_decided, wait_until
+
+LONG_RUN = {"trigger.duration": "1h"}
+
+
+def test_drain_on_first_interrupt(cluster):
+    launcher = cluster.start_run({**LONG_RUN, "trigger.runs": 3})
+    cluster.wait_for_events()
+    launcher.send_signal(signal.SIGINT)
+    report = cluster.finish_run(launcher)
+    assert report["incomplete"] == 0
+    assert len(cluster.read_outcomes(1)) == report["triggered"]
+
+
+def test_abort_on_second_interrupt(cluster):
+    launcher = cluster.start_run(LONG_RUN)
+    cluster.wait_for_events()
+    cluster.signal_node("storage:0", signal.SIGSTOP)  # The run cannot settle.
+    launcher.send_signal(signal.SIGINT)
+    cluster.wait_for_output("interrupt again")
+    launcher.send_signal(signal.SIGINT)
+    assert launcher.wait(TIMEOUT_SECONDS) == 130
+    assert not cluster.find_processes()
+
+
+def test_close_interrupted_run_after_launcher_is_killed(cluster):
+    launcher = cluster.start_run(LONG_RUN)
+    confirmed_counts = cluster.wait_for_events(300)["counts"]
+    for node in ("filter:0", "etcd:1", "readout:2"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    launcher.kill()
+    wait_until(lambda: not cluster.find_processes())
+
+    report = cluster.run()
+    assert report["incomplete"] == 0
+    assert len(cluster.read_outcomes(2)) == report["triggered"]
+    confirmed = cluster.read_outcomes(1)[:count_decided(confirmed_counts)]
+    assert len(confirmed) == count_decided(confirmed_counts)
+    outcomes = [row["outcome"] for row in cluster.read_outcomes(1)]
+    assert outcomes.count("accepted") >= confirmed_counts["accepted"]
+    assert outcomes.count("rejected") >= confirmed_counts["rejected"]
+    cluster.audit()
+
+
+def test_name_node_that_fails_to_start(cluster):
+    cluster.run({"trigger.duration": "10ms"})
+    member_directory = cluster.data_directory / "etcd-1"
+    member_directory.rename(cluster.directory / "moved")
+    member_directory.write_text("not a directory")
+    assert cluster.start_run().wait(TIMEOUT_SECONDS) == 1
+    assert "did not start: etcd:1" in cluster.output_path.read_text()
+    assert not cluster.find_processes()
+
+
+def test_restart_crashed_node_within_budget(cluster):
+    launcher = cluster.start_run({**LONG_RUN, "restart.budget": 2, "restart.window": "1h"})
+    cluster.wait_for_events()
+    for _ in range(3):
+        process_id = wait_until(lambda: cluster.find_node("filter:1"))
+        cluster.signal_node("filter:1", signal.SIGKILL)
+        wait_until(lambda: cluster.find_node("filter:1") != process_id)
+    cluster.wait_for_output("filter:1 stays down")
+    cluster.wait_for_events()
+    launcher.terminate()
+    report = cluster.finish_run(launcher, crash_count=3)
+    assert [crash["restarted"] for crash in report["crashes"]] == [True, True, False]
+    assert report["incomplete"] == 0
+
+
+def test_down_drains_run_of_long_lived_cluster(cluster):
+    cluster.up()
+    refusal = cluster.call("up", cluster.scenario_path, "--data", cluster.data_directory,
+                           check=False)
+    assert refusal.returncode == 2 and "in use by process" in refusal.stderr
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.down()
+    wait_until(lambda: not cluster.find_processes())
+    cluster.audit()
+    assert all(row["outcome"] != "incomplete" for row in cluster.read_outcomes())
+    assert "no cluster is running" in cluster.call("down", cluster.data_directory).stdout
+
+
+def test_start_each_host_of_cluster_file_separately(cluster):
+    roles = {"127.0.0.2": ["trigger", "manager", "etcd", "storage"],
+             "127.0.0.3": ["readout", "filter"]}
+    # The file gives the ports, and no launcher chooses these.
+    path = cluster.write_scenario({"cluster.base_port": 9100, "host": [
+        {"address": address, "nodes": nodes, "data_directory": cluster.data_directory / address}
+        for address, nodes in roles.items()]})
+    cluster.config_path = path
+    cluster.call("up", path, "--host", "127.0.0.3")
+    assert cluster.find_node("readout:3") and not cluster.find_node("manager:0")
+    supervisor = cluster.spawn("up", path, "--host", "127.0.0.2", "--foreground")
+    cluster.wait_for_status(lambda status: status["ready"])
+    cluster.wait_for_output("nodes started")
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.call("down", path, "--host", "127.0.0.3")
+    assert cluster.find_node("manager:0") and not cluster.find_node("readout:3")
+    supervisor.terminate()
+    assert supervisor.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_bench_reports_only_confirmed_rate(cluster):
+    # The filters decide at most 200 Hz. A loaded machine may confirm no rate at all.
+    scenario = cluster.write_scenario({
+        "trigger.rate": "400Hz", "readout.buffer_time": "100ms", "selection.extra_time": "10ms",
+        "selection.extra_time_mode": "sleep"})
+    result = cluster.call("bench", scenario, "--report", cluster.report_path, "--data",
+                          cluster.data_directory, "--probe-duration", "1s", "--confirm-duration",
+                          "1500ms", "--precision", 1, check=False)
+    report = json.loads(cluster.report_path.read_text())
+    check_balance(report)
+    probes = report["probes"]
+    assert probes[0]["missed"]
+    assert len({probe["seed"] for probe in probes}) == len(probes)
+    assert report["rated_rate_hz"] == (0 if probes[-1]["missed"] else probes[-1]["rate_hz"])
+    assert result.returncode == (0 if report["rated_rate_hz"] else 1)
+    assert not list(cluster.data_directory.iterdir())
