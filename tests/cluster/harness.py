@@ -141,8 +141,8 @@ class Cluster:
     def wait_for_events(self, event_count=100):
         """Waits until `event_count` more events of a running run are decided."""
         first = self.wait_for_status(lambda status: status["state"] == "running")
-        return self.wait_for_status(lambda status: count_decided(status["counts"])
-                                    >= count_decided(first["counts"]) + event_count)
+        return self.wait_for_status(lambda status: count_decided(status)
+                                    >= count_decided(first) + event_count)
 
     def wait_for_output(self, text):
         wait_until(lambda: text in self.output_path.read_text())

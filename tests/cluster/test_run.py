@@ -30,7 +30,7 @@ def test_decide_single_trigger_before_run_ends(cluster):
     cluster.up({"trigger.max_count": 1})
     cluster.control("start")
     status = cluster.wait_for_status(
-        lambda status: count_decided(status["counts"]) == 1
+        lambda status: count_decided(status) == 1
         and all(readout["held_bytes"] == 0 for readout in status["readouts"]))
     assert status["state"] == "running" and status["triggered"] == 1
     cluster.down()
@@ -65,8 +65,8 @@ def test_balance_start_stop_cycles_at_random_instants(cluster, request):
         time.sleep(generator.choice([0, 0.02, 0.3]) * generator.random())
         cluster.control("stop")
         status = cluster.wait_for_status(lambda status: status["state"] == "stopped")
-        assert status["run"] == run and status["counts"]["incomplete"] == 0
-        trigger_counts[run] = count_decided(status["counts"])
+        assert status["run"] == run and status["incomplete"] == 0
+        trigger_counts[run] = count_decided(status)
     cluster.down()
     cluster.audit()
     assert sum(trigger_counts.values()) > 0
