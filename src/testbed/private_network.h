@@ -7,9 +7,8 @@ namespace talvik {
 
 /// The namespaces, switches and links of a Topology.
 ///
-/// A switch is a bridge whose own interface routes between its ports. The routing step detaches a
-/// packet from its socket; with bridging alone, TCP Small Queues would see the port's queue and
-/// slow the sender down, which no real switch does (journal/testbed.md).
+/// A switch is a bridge whose own interface routes between its ports, so that a host needs one
+/// neighbour entry, not one for each peer (journal/testbed.md).
 class PrivateNetwork {
  public:
   /// `config` must outlive the network.

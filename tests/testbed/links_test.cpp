@@ -41,7 +41,7 @@ TEST_F(LinkTest, drop_and_count_what_exceeds_port_queue) {
   EXPECT_EQ(testbed->count_link_drops(), 1000 - delivered_count);
 }
 
-TEST_F(LinkTest, hide_port_queue_from_tcp_sender) {
+TEST_F(LinkTest, recover_tcp_stream_from_drops) {
   create_testbed("network = {filter_link_rate = '200Mbit', port_queue = '30kB'}");
   const Connection connection = connect_nodes(get_filter(0), get_readout(0));
   measure_transfer(connection.server, connection.client, 300'000);

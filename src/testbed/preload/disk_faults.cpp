@@ -13,7 +13,7 @@
 namespace talvik {
 namespace {
 
-enum class Access : uint8_t { kRead, kWrite, kSync };
+enum class Access : uint8_t { kRead, kWrite, kDeallocate, kSync };
 
 bool is_in_data_directory(int descriptor) {
   std::array<char, 32> link{};
@@ -75,6 +75,9 @@ ssize_t pwritev(int descriptor, const iovec* parts, int count, off_t offset) {
 }
 
 int fallocate(int descriptor, int mode, off_t offset, off_t size) {
+  if ((mode & FALLOC_FL_PUNCH_HOLE) != 0) {
+    TALVIK_ACCESS_FILE(fallocate, kDeallocate, descriptor, mode, offset, size);
+  }
   TALVIK_ACCESS_FILE(fallocate, kWrite, descriptor, mode, offset, size);
 }
 
