@@ -11,7 +11,7 @@ struct Command {
   enum Kind : uint8_t { kStart, kPause, kResume, kStop, kMask, kUnmask, kDrain, kUndrain, kPrune };
   Kind kind = kStart;
   NodeId target;  ///< A readout for kMask and kUnmask; a filter for kDrain and kUndrain.
-  std::optional<EventNumber> from_event;  ///< kMask, kUnmask. Default: the next unassigned event.
+  std::optional<EventNumber> from_event;  ///< kMask, kUnmask. Default: as early as possible.
   Duration duration{};                    ///< kStart. 0 means until kStop.
   RunNumber run = 0;                      ///< kPrune.
   uint64_t request_id = 0;  ///< If not 0, a repetition of a recent command succeeds with no effect.

@@ -77,6 +77,15 @@ struct BlockOutcome {
                 storage_nodes, kept, missing)
 };
 
+/// The largest outcome that a filter reports; it splits a block whose outcome would be larger.
+inline constexpr size_t kMaxOutcomeSize = 384 << 10;
+
+/// Returns an upper bound of the encoded size.
+size_t estimate_encoded_size(const BlockOutcome& outcome);
+/// Checks the ranges of all indices, and that exactly the events that miss a source are incomplete
+/// or, if every missing source is masked, rejected.
+bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count);
+
 /// Down and masked sources stay so in later runs until kUp or kUnmask.
 struct SourceChange {
   enum Kind : uint8_t {

@@ -29,16 +29,17 @@ enum class MessageType : uint16_t {
   kFirstStoragePeerMessage = 100,
 };
 
+/// The largest block.
+inline constexpr uint32_t kMaxBlockEvents = 16384;
+
 struct EventRange {
   EventNumber first = 0;
   uint32_t count = 0;
   TALVIK_FIELDS(first, count)
   EventNumber get_end() const { return first + count; }
+  bool is_valid() const { return count > 0 && count <= kMaxBlockEvents && get_end() > first; }
   bool operator==(const EventRange&) const = default;
 };
-
-/// The largest block.
-inline constexpr uint32_t kMaxBlockEvents = 16384;
 
 /// Counters of the current process.
 struct NodeCounters {
@@ -110,7 +111,7 @@ struct TriggerStatus {
   uint64_t incarnation = 0;
   std::optional<Duration> run_time;
   std::optional<Duration> echoed_send_time;
-  TriggerInterval totals;  ///< Synced so far in this run, as far as this process has read it.
+  TriggerInterval totals;  ///< Synced so far, from the first uncommitted luminosity block.
   std::optional<NodeId> busy_cause;
   bool finished = false;  ///< It will issue nothing more, and has synced that.
   RunState seen_state = RunState::kReady;

@@ -76,10 +76,11 @@ class Node {
   virtual Time advance(Time now) = 0;
 };
 
-/// Decodes the body of `frame` and passes it to `handler`. Returns false if the body is malformed
-/// or `handler` returns false.
+/// Decodes the body of `frame` and passes it to `handler`. Returns false if the frame is not a
+/// valid Message or `handler` returns false.
 template <class Message, class Handler>
 [[nodiscard]] bool dispatch_message(const Frame& frame, Handler&& handler) {
+  if (frame.type != Message::kType) return false;
   std::optional<Message> message = decode<Message>(frame.body);
   if (!message) return false;
   if constexpr (std::is_void_v<decltype(handler(*message))>) {

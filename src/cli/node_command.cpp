@@ -1,0 +1,30 @@
+#include "cli/subcommand.h"
+#include "config/load.h"
+#include "node/run_node.h"
+
+namespace talvik {
+namespace {
+
+struct NodeOptions {
+  std::string role;
+  std::string config_path;
+  uint16_t index = 0;
+};
+
+SubcommandAction define_node(CLI::App& parser) {
+  auto options = std::make_shared<NodeOptions>();
+  parser.add_option("role", options->role, "trigger, readout, manager, filter, storage or etcd")
+      ->required();
+  parser.add_option("--config", options->config_path, "The cluster file")->required();
+  parser.add_option("--id", options->index, "The index of the node within its role")->required();
+  return [options] {
+    const std::optional<Role> role = parse_role(options->role);
+    if (!role) throw InputError("unknown role: " + options->role);
+    return run_node(load_config(options->config_path, {}), {*role, options->index});
+  };
+}
+
+const bool kRegistered = register_subcommand("node", "Run one process of a cluster", define_node);
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,252 @@
+#include "filter/fragment_puller.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kCheckInterval = 10ms;
+constexpr int kOverdueFactor = 8;
+// The readout may have closed the connection during a partition, without the filter's knowledge.
+constexpr Duration kReconnectTimeout = 1500ms;
+
+bool is_unresolved(const Attempt& attempt, SourceId source) {
+  return attempt.builder->get_unresolved_events(source).count > 0;
+}
+
+}  // namespace
+
+FragmentPuller::FragmentPuller(const Config& config, Transport& transport, EventMemory& memory,
+                               const AttemptList& attempts, NodeCounters& counters, uint64_t seed)
+    : config_(config),
+      transport_(transport),
+      memory_(memory),
+      attempts_(attempts),
+      counters_(counters),
+      random_(seed),
+      window_(config),
+      latency_(config),
+      links_(config.cluster.readouts) {}
+
+void FragmentPuller::handle_connect(SourceId source) { links_[source].connected = true; }
+
+void FragmentPuller::handle_disconnect(SourceId source) {
+  Link& link = links_[source];
+  link.connected = link.overdue = false;
+  link.receiver.reset();
+  for (const Request& request : std::exchange(link.requests, {})) {
+    --request_count_;
+    window_.remove_request(request.window_bytes);
+    const std::shared_ptr<Attempt> attempt = request.attempt.lock();
+    if (attempt && attempt->is_building()) attempt->parked_sources.push_back(source);
+  }
+}
+
+void FragmentPuller::handle_status(const ManagerStatus& status) {
+  source_count_ = status.source_count;
+  links_.resize(std::max<size_t>(links_.size(), source_count_));
+  for (size_t source = 0; source < links_.size(); ++source) {
+    links_[source].down = std::ranges::binary_search(status.down_sources, source);
+    links_[source].masked = std::ranges::binary_search(status.masked_sources, source);
+  }
+  for (const std::shared_ptr<Attempt>& attempt : attempts_) {
+    for (const SourceId source : status.down_sources) {
+      if (!attempt->is_building() || source >= attempt->builder->get_source_count()) continue;
+      attempt->builder->abandon_source(source, MissingReason::kDown);
+    }
+  }
+}
+
+// Returns the response if it answers the oldest request to its sender.
+std::optional<FragmentResponse> FragmentPuller::decode_response(const Frame& frame) const {
+  const std::vector<Request>& requests = links_[frame.peer.index].requests;
+  std::optional<FragmentResponse> response = decode<FragmentResponse>(frame.body);
+  if (frame.type != FragmentResponse::kType || !response || requests.empty() ||
+      !response->events.is_valid() || response->events.first != requests.front().events.first ||
+      response->events.count > requests.front().events.count ||
+      (response->status == FragmentResponse::kData) != (frame.payload_size > 0)) {
+    return std::nullopt;
+  }
+  return response;
+}
+
+PayloadTarget FragmentPuller::get_payload_target(const Frame& frame) {
+  if (!decode_response(frame)) return {};
+  Link& link = links_[frame.peer.index];
+  std::shared_ptr<Attempt> attempt = link.requests.front().attempt.lock();
+  if (!attempt || !attempt->is_building()) return {PayloadTarget::kDiscard};
+  link.buffer = attempt->builder->allocate_response(frame.payload_size);
+  if (link.buffer == nullptr) {
+    attempt->failure = BlockReturn::kOversized;
+    return {PayloadTarget::kDiscard};
+  }
+  link.receiver = std::move(attempt);
+  return {PayloadTarget::kReceive, link.buffer};
+}
+
+bool FragmentPuller::handle_response(const Frame& frame, Time now) {
+  const std::optional<FragmentResponse> response = decode_response(frame);
+  if (!response) return false;
+  const SourceId source = frame.peer.index;
+  Link& link = links_[source];
+  const Request request = link.requests.front();
+  link.requests.erase(link.requests.begin());
+  link.overdue = false;
+  link.receiver.reset();
+  --request_count_;
+  window_.remove_request(request.window_bytes);
+  latency_.add_sample(source, now - request.time);
+  // The readout works on the next request while this response is verified.
+  send_requests(now);
+
+  const std::shared_ptr<Attempt> attempt = request.attempt.lock();
+  if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, source)) return true;
+  if (response->status == FragmentResponse::kNotYet) {
+    attempt->parked_sources.push_back(source);
+  } else if (response->status == FragmentResponse::kData) {
+    link.mean_fragment_bytes = static_cast<double>(frame.payload_size) / response->events.count;
+    counters_.discarded_fragments +=
+        attempt->builder->add_response(source, response->events, {link.buffer, frame.payload_size});
+    if (is_unresolved(*attempt, source)) continue_source(*attempt, source);
+  } else {
+    attempt->failure = BlockReturn::kStale;
+  }
+  return true;
+}
+
+void FragmentPuller::continue_source(Attempt& attempt, SourceId source) {
+  std::erase(attempt.probed_sources, source);
+  attempt.unrequested_sources.push_front(source);
+}
+
+void FragmentPuller::send_requests(Time now) {
+  bool is_window_open = true;
+  for (const std::shared_ptr<Attempt>& attempt : attempts_) {
+    if (attempt->phase == Attempt::kQueued) start_attempt(attempt, now);
+    if (!attempt->is_building() || !is_window_open) continue;
+    if (attempt->phase == Attempt::kProbing) {
+      std::erase_if(attempt->probed_sources,
+                    [&](SourceId source) { return !is_unresolved(*attempt, source); });
+      if (!attempt->probed_sources.empty()) continue;
+      if (!reserve_memory(*attempt)) {
+        is_window_open = false;  // A younger block must not take the memory.
+        continue;
+      }
+      attempt->phase = Attempt::kPulling;
+      attempt->phase_time = now;
+    }
+    std::deque<SourceId>& sources = attempt->unrequested_sources;
+    while (!sources.empty() && request_source(attempt, sources.front(), false, now)) {
+      sources.pop_front();
+    }
+    is_window_open = sources.empty();
+  }
+}
+
+// Asks the slow sources at once. The other fragments wait in the readouts until those have
+// answered.
+void FragmentPuller::start_attempt(const std::shared_ptr<Attempt>& attempt, Time now) {
+  BlockBuilder& builder = attempt->builder.emplace(attempt->assignment, source_count_, memory_);
+  attempt->phase = Attempt::kProbing;
+  if (!builder.has_table()) {
+    attempt->failure = BlockReturn::kOversized;
+    return;
+  }
+  const uint64_t rotation = random_.draw_below(source_count_);
+  for (size_t index = 0; index < source_count_; ++index) {
+    const auto source = static_cast<SourceId>((rotation + index) % source_count_);
+    const Link& link = links_[source];
+    if (link.down) {
+      builder.abandon_source(source, MissingReason::kDown);
+    } else if (config_.filter.straggler_mitigation &&
+               (!link.connected || link.overdue || latency_.is_slow(source))) {
+      attempt->probed_sources.push_back(source);
+      request_source(attempt, source, true, now);
+    } else {
+      attempt->unrequested_sources.push_back(source);
+    }
+  }
+}
+
+// True if the estimated remainder of `attempt` fits beside those of the attempts being pulled, or
+// if no other attempt is going to release memory.
+bool FragmentPuller::reserve_memory(const Attempt& attempt) const {
+  size_t needed_bytes = memory_.get_used_bytes();
+  bool is_alone = true;
+  for (const std::shared_ptr<Attempt>& other : attempts_) {
+    if (other.get() == &attempt || other->phase == Attempt::kPulling) {
+      const size_t estimate = other->assignment.estimated_bytes;
+      needed_bytes += estimate - std::min(estimate, other->builder->get_allocated_bytes());
+    }
+    is_alone &= other->phase < Attempt::kPulling;
+  }
+  return is_alone || needed_bytes <= memory_.get_capacity();
+}
+
+// Returns false if the window has no room.
+bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, SourceId source,
+                                    bool is_probe, Time now) {
+  const EventRange events = attempt->builder->get_unresolved_events(source);
+  Link& link = links_[source];
+  if (events.count == 0) return true;
+  if (!link.connected) {
+    attempt->parked_sources.push_back(source);
+    return true;
+  }
+  const Assignment& assignment = attempt->assignment;
+  const size_t expected_bytes = link.mean_fragment_bytes > 0
+                                    ? static_cast<size_t>(link.mean_fragment_bytes * events.count)
+                                    : assignment.estimated_bytes / source_count_;
+  const uint32_t max_bytes = is_probe ? UINT32_MAX : window_.get_max_response_bytes();
+  const size_t window_bytes = is_probe ? 0 : std::min<size_t>(expected_bytes, max_bytes);
+  if (!is_probe && !window_.has_room(window_bytes)) return false;
+  window_.add_request(window_bytes);
+  ++request_count_;
+  link.requests.push_back({attempt, events, window_bytes, now});
+  transport_.send({Role::kReadout, source}, FragmentRequest{assignment.run, events, max_bytes});
+  return true;
+}
+
+Time FragmentPuller::check_timeouts(Time now) {
+  if (request_count_ == 0 && attempts_.empty()) return kNever;
+  if (now < check_time_) return check_time_;
+  // After a late check, the answers may be waiting in this process's own sockets.
+  const bool is_on_time = now < check_time_ + 2 * kCheckInterval;
+  check_time_ = now + kCheckInterval;
+  for (size_t source = 0; is_on_time && source < links_.size(); ++source) check_link(source, now);
+  for (const std::shared_ptr<Attempt>& attempt : attempts_) {
+    if (!attempt->is_building()) continue;
+    for (const SourceId source : std::exchange(attempt->parked_sources, {})) {
+      if (!request_source(attempt, source, attempt->phase == Attempt::kProbing, now)) {
+        attempt->unrequested_sources.push_front(source);
+      }
+    }
+  }
+  return check_time_;
+}
+
+void FragmentPuller::check_link(SourceId source, Time now) {
+  Link& link = links_[source];
+  if (link.requests.empty()) return;
+  const Duration wait_time = now - link.requests.front().time;
+  const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
+  if (wait_time < std::max(config_.manager.hedge_timeout, typical_time)) return;
+  link.overdue = true;
+  for (Request& request : link.requests) {
+    window_.remove_request(std::exchange(request.window_bytes, 0));
+  }
+  if (wait_time > std::max(kReconnectTimeout, typical_time)) {
+    transport_.disconnect({Role::kReadout, source});
+  }
+}
+
+std::optional<SourceId> FragmentPuller::find_blocking_source() const {
+  const auto link = std::ranges::find_if(links_, [](const Link& candidate) {
+    return !candidate.down && !candidate.masked && (!candidate.connected || candidate.overdue);
+  });
+  if (link - links_.begin() >= config_.cluster.readouts) return std::nullopt;
+  return link - links_.begin();
+}
+
+}  // namespace talvik

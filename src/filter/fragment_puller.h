@@ -1,0 +1,74 @@
+#pragma once
+
+#include "common/random.h"
+#include "filter/attempt.h"
+#include "filter/pull_window.h"
+#include "filter/source_latency.h"
+
+namespace talvik {
+
+/// Requests the fragments of the filter's attempts from the readouts and receives them.
+class FragmentPuller {
+ public:
+  /// `attempts` is ordered by first event. All references must outlive the puller.
+  FragmentPuller(const Config& config, Transport& transport, EventMemory& memory,
+                 const AttemptList& attempts, NodeCounters& counters, uint64_t seed);
+
+  void handle_connect(SourceId source);
+  void handle_disconnect(SourceId source);
+  /// Applies the committed source state: no attempt waits for a source that is down.
+  void handle_status(const ManagerStatus& status);
+  PayloadTarget get_payload_target(const Frame& frame);
+  [[nodiscard]] bool handle_response(const Frame& frame, Time now);
+
+  /// Starts the attempts for which there is memory, and sends the requests that the window allows.
+  void send_requests(Time now);
+  /// Retries parked sources and finds overdue ones. Returns the time of the next check.
+  Time check_timeouts(Time now);
+
+  /// A required readout that is disconnected or whose answer is overdue.
+  std::optional<SourceId> find_blocking_source() const;
+  bool has_requests() const { return request_count_ > 0; }
+  const SourceLatency& get_latency() const { return latency_; }
+
+ private:
+  struct Request {
+    std::weak_ptr<Attempt> attempt;
+    EventRange events;
+    size_t window_bytes = 0;  // Its share of the window; 0 if it does not count.
+    Time time;
+  };
+  struct Link {
+    bool connected = false;
+    bool down = false;
+    bool masked = false;
+    bool overdue = false;
+    double mean_fragment_bytes = 0;
+    std::vector<Request> requests;
+    std::shared_ptr<Attempt> receiver;  // Owns `buffer` while a payload arrives.
+    uint8_t* buffer = nullptr;
+  };
+
+  std::optional<FragmentResponse> decode_response(const Frame& frame) const;
+  void start_attempt(const std::shared_ptr<Attempt>& attempt, Time now);
+  bool reserve_memory(const Attempt& attempt) const;
+  bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
+                      Time now);
+  void continue_source(Attempt& attempt, SourceId source);
+  void check_link(SourceId source, Time now);
+
+  const Config& config_;
+  Transport& transport_;
+  EventMemory& memory_;
+  const AttemptList& attempts_;
+  NodeCounters& counters_;
+  Random random_;
+  PullWindow window_;
+  SourceLatency latency_;
+  std::vector<Link> links_;
+  uint16_t source_count_ = 0;  // Of the current run.
+  size_t request_count_ = 0;
+  Time check_time_;
+};
+
+}  // namespace talvik

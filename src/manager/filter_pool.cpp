@@ -1,0 +1,124 @@
+#include "manager/filter_pool.h"
+
+#include <algorithm>
+
+#include "protocol/plugin_interfaces.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kIdleSilenceTimeout = 2500ms;
+constexpr uint32_t kInitialBlockEvents = 8;
+// Contention makes single reports slow. Blocks sized by those would be less efficient and add to
+// the contention, so the size follows a maximum that decays by this factor per report.
+constexpr double kSpeedDecay = 0.95;
+constexpr double kBacklogFactor = 4;
+constexpr int kMeanWindow = 16;
+// The share of a filter's memory per credit that a block of the estimated size may fill.
+constexpr double kMemoryFill = 0.75;
+
+}  // namespace
+
+FilterPool::FilterPool(const Config& config) : config_(config), filters_(config.cluster.filters) {}
+
+FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
+  return {filters_[index].attempts.size(), ~filters_[index].assignment_order, index};
+}
+
+template <class Function>
+void FilterPool::modify_filter(uint16_t index, Function&& function) {
+  candidates_.erase(get_rank(index));
+  Filter& filter = filters_[index];
+  function(filter);
+  if (filter.connected && !filter.draining && !filter.suspect && !filter.status.blocked_on &&
+      filter.status.block_credits > 0) {
+    candidates_.insert(get_rank(index));
+  }
+}
+
+void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
+  modify_filter(index, [&](Filter& filter) {
+    filter.update(std::move(status), now);
+    filter.heard_time = now;
+    filter.suspect = false;
+  });
+}
+
+void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time now) {
+  Filter& filter = filters_[index];
+  filter.heard_time = now;
+  const Duration work_time = std::max<Duration>(report.build_time + report.selection_time, 1us);
+  const double speed = report.outcome.event_count / to_seconds(work_time);
+  filter.events_per_second = std::max(speed, filter.events_per_second * kSpeedDecay);
+  mean_events_per_second_ += (filter.events_per_second - mean_events_per_second_) / kMeanWindow;
+
+  const auto attempt =
+      std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
+  if (attempt == filter.attempts.end()) return;
+  mean_attempt_time_ += (now - attempt->time - mean_attempt_time_) / kMeanWindow;
+  mean_storage_time_ += (report.storage_time - mean_storage_time_) / kMeanWindow;
+}
+
+void FilterPool::handle_disconnect(uint16_t index) {
+  modify_filter(index, [](Filter& filter) { filter.connected = false; });
+}
+
+void FilterPool::mark_suspect(uint16_t index) {
+  modify_filter(index, [](Filter& filter) { filter.suspect = true; });
+}
+
+void FilterPool::set_draining(uint16_t index, bool draining) {
+  modify_filter(index, [&](Filter& filter) { filter.draining = draining; });
+}
+
+void FilterPool::add_decided_events(uint16_t index, uint32_t count) {
+  if (index < filters_.size()) filters_[index].decided_events += count;
+}
+
+void FilterPool::add_attempt(uint16_t index, const Attempt& attempt) {
+  modify_filter(index, [&](Filter& filter) {
+    if (filter.attempts.empty()) filter.heard_time = attempt.time;
+    filter.attempts.push_back(attempt);
+    filter.assignment_order = ++assignment_count_;
+  });
+}
+
+void FilterPool::remove_attempt(uint16_t index, EventNumber first_event) {
+  modify_filter(index, [&](Filter& filter) {
+    std::erase_if(filter.attempts,
+                  [&](const Attempt& attempt) { return attempt.first_event == first_event; });
+  });
+}
+
+std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided,
+                                                  bool may_exceed_credit, Time now) const {
+  for (const auto& [attempt_count, order, index] : candidates_) {
+    const Filter& filter = filters_[index];
+    if (attempt_count >= filter.status.block_credits + (may_exceed_credit ? 1 : 0)) break;
+    if (filter.has_reported_within(kIdleSilenceTimeout, now) &&
+        std::ranges::find(avoided, index) == avoided.end()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const {
+  const Filter& filter = filters_[index];
+  const ManagerConfig& config = config_.manager;
+  const double memory_bytes =
+      kMemoryFill * static_cast<double>(filter.status.byte_credits) / filter.status.block_credits;
+  const auto bytes_per_event =
+      static_cast<double>(event_bytes + config_.cluster.readouts * sizeof(FragmentLocation));
+  const double speed =
+      filter.events_per_second > 0 ? filter.events_per_second : mean_events_per_second_;
+  const double timely_size =
+      std::max<double>(speed * to_seconds(config.block_time), speed > 0 ? 0 : kInitialBlockEvents);
+  double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,
+                         has_backlog ? kBacklogFactor * timely_size : timely_size);
+  if (config.block_events > 0) size = config.block_events;
+  return static_cast<uint32_t>(
+      std::clamp<double>(std::min(size, memory_bytes / bytes_per_event), 1, kMaxBlockEvents));
+}
+
+}  // namespace talvik

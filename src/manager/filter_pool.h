@@ -1,0 +1,71 @@
+#pragma once
+
+#include <set>
+
+#include "config/config.h"
+#include "manager/peer_state.h"
+
+namespace talvik {
+
+/// The credits, health and speed of the filters, as the active manager knows them.
+class FilterPool {
+ public:
+  struct Attempt {
+    EventNumber first_event = 0;
+    uint32_t event_count = 0;
+    Time time;
+  };
+
+  struct Filter : PeerState<FilterStatus> {
+    std::vector<Attempt> attempts;
+    Time heard_time;
+    bool draining = false;
+    bool suspect = false;  ///< Its work was hedged for silence, and it has not been heard since.
+    double events_per_second = 0;  ///< A slowly decaying maximum; 0 until its first report.
+    uint64_t decided_events = 0;
+    uint64_t assignment_order = 0;
+  };
+
+  explicit FilterPool(const Config& config);
+
+  const Filter& get_filter(uint16_t index) const { return filters_[index]; }
+  size_t get_size() const { return filters_.size(); }
+  /// The mean time from the start of an attempt to its report.
+  Duration get_mean_attempt_time() const { return mean_attempt_time_; }
+  /// True if attempts spend most of their time waiting for storage.
+  bool is_storage_bound() const { return 2 * mean_storage_time_ > mean_attempt_time_; }
+
+  void handle_status(uint16_t index, FilterStatus status, Time now);
+  void handle_report(uint16_t index, const OutcomeReport& report, Time now);
+  void handle_disconnect(uint16_t index);
+  void mark_suspect(uint16_t index);
+  void set_draining(uint16_t index, bool draining);
+  void add_decided_events(uint16_t index, uint32_t count);
+  void add_attempt(uint16_t index, const Attempt& attempt);
+  void remove_attempt(uint16_t index, EventNumber first_event);
+
+  /// Returns the healthy filter with the fewest attempts and a free credit, other than `avoided`.
+  /// With `may_exceed_credit`, one that has used exactly its credits qualifies too.
+  std::optional<uint16_t> choose_filter(std::span<const uint16_t> avoided, bool may_exceed_credit,
+                                        Time now) const;
+  /// The number of events for the next block of filter `index`. With `has_backlog`, the latency
+  /// budget is already lost, and a larger block is more efficient.
+  uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
+
+ private:
+  // Fewest attempts first; then the most recently used, whose memory and connections are warm.
+  using Rank = std::tuple<size_t, uint64_t, uint16_t>;
+  Rank get_rank(uint16_t index) const;
+  template <class Function>
+  void modify_filter(uint16_t index, Function&& function);
+
+  const Config& config_;
+  std::vector<Filter> filters_;
+  std::set<Rank> candidates_;  // The filters that may be given work.
+  uint64_t assignment_count_ = 0;
+  double mean_events_per_second_ = 0;
+  Duration mean_attempt_time_{};
+  Duration mean_storage_time_{};
+};
+
+}  // namespace talvik

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+
+#include "manager/active_manager.h"
+
+namespace talvik {
+
+/// One manager process: a standby until its LogReplica wins an epoch.
+class Manager final : public Node, public ControlTarget, private LogReplica::Listener {
+ public:
+  /// `plugins` is recorded in each RunStart. The references must outlive the manager.
+  Manager(const Config& config, uint16_t index, std::string plugins, Transport& transport,
+          OutcomeLog& log);
+
+  void handle_connect(NodeId peer, Time now) override;
+  void handle_disconnect(NodeId peer, Time now) override;
+  bool handle_message(const Frame& frame, Time now) override;
+  Time advance(Time now) override;
+
+  ClusterStatus get_cluster_status(Time now) const override;
+  void submit_command(const Command& command, std::function<void(CommandResult)> callback,
+                      Time now) override;
+
+ private:
+  void handle_role_change(Time now) override;
+  void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
+
+  const Config& config_;
+  std::string plugins_;
+  Transport& transport_;
+  LogReplica replica_;
+  RunClock clock_;
+  RunNumber clock_run_ = 0;
+  size_t connection_count_ = 0;
+  Time isolation_check_time_;
+  std::unique_ptr<ActiveManager> active_;
+};
+
+}  // namespace talvik

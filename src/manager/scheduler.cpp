@@ -1,0 +1,295 @@
+#include "manager/scheduler.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxOutcomeBytesPerEntry = 256 << 10;
+// An attempt that the filter does not list after this time was lost.
+constexpr Duration kUnlistedTimeout = 1s;
+// A live filter's attempt is hedged, once, after this multiple of the usual time.
+constexpr int kDeadlineFactor = 4;
+constexpr Duration kMinDeadline = 150ms;
+// At most this share of the blocks is hedged, so that hedging cannot feed an overload.
+constexpr size_t kHedgeShareDivisor = 4;
+constexpr size_t kMinHedgeLimit = 4;
+
+}  // namespace
+
+Scheduler::Scheduler(const Config& config, Transport& transport, const LedgerState& ledger,
+                     const SourceMonitor& sources, uint64_t epoch)
+    : config_(config),
+      transport_(transport),
+      ledger_(ledger),
+      sources_(sources),
+      epoch_(epoch),
+      filters_(config),
+      next_event_(ledger.decided_below) {}
+
+void Scheduler::handle_status(uint16_t filter, FilterStatus status, Time now) {
+  if (status.run != ledger_.run) status.blocks.clear();
+  const FilterPool::Filter& state = filters_.get_filter(filter);
+  for (const FilterPool::Attempt& attempt : std::vector(state.attempts)) {
+    if (now - attempt.time > kUnlistedTimeout &&
+        std::ranges::count(status.blocks, attempt.first_event, &EventRange::first) == 0) {
+      remove_holder(*blocks_.find(attempt.first_event), filter, false);
+    }
+  }
+  for (const EventRange events : state.connected ? std::vector<EventRange>() : status.blocks) {
+    const auto block = find_or_adopt_block(events);
+    if (block == blocks_.end() || block->second.reported) {
+      transport_.send({Role::kFilter, filter}, Cancellation{epoch_, ledger_.run, events});
+    } else if (std::ranges::count(block->second.holders, filter) == 0) {
+      block->second.holders.push_back(filter);
+      filters_.add_attempt(filter, {events.first, events.count, now});
+      waiting_blocks_.erase(events.first);
+    }
+  }
+  filters_.handle_status(filter, std::move(status), now);
+}
+
+void Scheduler::handle_report(uint16_t filter, OutcomeReport report, Time now) {
+  filters_.handle_report(filter, report, now);
+  BlockOutcome& outcome = report.outcome;
+  const auto block = find_or_adopt_block({outcome.first_event, outcome.event_count});
+  if (block == blocks_.end() || block->second.reported) return;
+  block->second.reported = true;
+  waiting_blocks_.erase(block->first);
+  remove_holder(*block, filter, false);
+  cancel_attempts(*block);
+  outcome.filter = filter;
+  outcome.assignment_count = block->second.assignment_count;
+  reports_.push_back(std::move(report));
+}
+
+void Scheduler::handle_return(uint16_t filter, const BlockReturn& block_return) {
+  const auto block = blocks_.find(block_return.events.first);
+  if (block == blocks_.end() || block->second.event_count != block_return.events.count ||
+      block->second.reported) {
+    return;
+  }
+  remove_holder(*block, filter, true);
+  if (block_return.reason == BlockReturn::kOversized && block->second.event_count > 1) {
+    split_block(*block);
+  }
+}
+
+void Scheduler::handle_disconnect(uint16_t filter) {
+  filters_.handle_disconnect(filter);
+  for (const auto& attempt : std::vector(filters_.get_filter(filter).attempts)) {
+    remove_holder(*blocks_.find(attempt.first_event), filter, true);
+  }
+}
+
+void Scheduler::handle_commit(const LedgerEntry& entry) {
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
+      blocks_.erase(outcome->first_event);
+      filters_.add_decided_events(outcome->filter, outcome->event_count);
+    } else if (std::holds_alternative<RunStart>(record)) {
+      drop_blocks_after(0);
+      next_event_ = ledger_.decided_below;
+      available_times_.clear();
+    }
+  }
+  for (const LedgerRecord& record : entry.records) {
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change != nullptr && change->kind >= SourceChange::kMask) drop_blocks_after(change->event);
+  }
+}
+
+Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_backlog, Time now) {
+  assign_waiting_blocks(progress.mean_event_bytes, now);
+  if (available_times_.empty() || progress.available_below > available_times_.back().first) {
+    available_times_.emplace_back(progress.available_below, now);
+  }
+  while (true) {
+    const EventInterval unassigned = find_unassigned(next_event_);
+    next_event_ = unassigned.first;
+    while (available_times_.size() > 1 && available_times_.front().first <= next_event_) {
+      available_times_.pop_front();
+    }
+    if (progress.available_below <= next_event_) return kNever;
+    const std::optional<uint16_t> filter = filters_.choose_filter({}, false, now);
+    if (!filter) return kNever;
+
+    const uint32_t size = filters_.get_block_size(*filter, progress.mean_event_bytes, has_backlog);
+    const EventNumber end = std::min(unassigned.end, next_event_ + size);
+    const Time flush_time = available_times_.front().second + config_.manager.flush_timeout;
+    if (progress.available_below < end && now < flush_time) return flush_time;
+    const auto count = static_cast<uint32_t>(std::min(end, progress.available_below) - next_event_);
+    assign_block(*blocks_.emplace(next_event_, Block{count}).first, *filter,
+                 progress.mean_event_bytes, now);
+  }
+}
+
+void Scheduler::find_stalled_blocks(Time now) {
+  hedged_block_count_ = 0;
+  for (const auto& block : blocks_) {
+    const std::vector<uint16_t>& holders = block.second.holders;
+    if (holders.empty()) continue;
+    if (std::ranges::all_of(holders, [&](uint16_t id) { return is_stalled(block, id, now); })) {
+      waiting_blocks_.insert(block.first);
+    } else {
+      waiting_blocks_.erase(block.first);
+      hedged_block_count_ += holders.size() > 1 ? 1 : 0;
+    }
+  }
+}
+
+void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records) {
+  for (size_t size = 0; !reports_.empty() && size < kMaxOutcomeBytesPerEntry;
+       reports_.pop_front()) {
+    BlockOutcome& outcome = reports_.front().outcome;
+    if (is_committable(reports_.front())) {
+      size += estimate_encoded_size(outcome);
+      records.emplace_back(std::move(outcome));
+    } else {
+      blocks_.at(outcome.first_event).reported = false;
+      waiting_blocks_.insert(outcome.first_event);
+    }
+  }
+}
+
+std::optional<uint16_t> Scheduler::find_oldest_holder() const {
+  for (const auto& [first_event, block] : blocks_) {
+    if (!block.holders.empty()) return block.holders.back();
+  }
+  return std::nullopt;
+}
+
+// Returns the block of exactly `events`. Creates it if the events are undecided and in no block,
+// which happens when a previous manager assigned them.
+Scheduler::BlockMap::iterator Scheduler::find_or_adopt_block(EventRange events) {
+  if (const auto block = blocks_.find(events.first); block != blocks_.end()) {
+    return block->second.event_count == events.count ? block : blocks_.end();
+  }
+  const EventInterval unassigned = find_unassigned(events.first);
+  if (!events.is_valid() || !ledger_.is_run_open() || unassigned.first != events.first ||
+      unassigned.end < events.get_end()) {
+    return blocks_.end();
+  }
+  return blocks_.emplace(events.first, Block{events.count, 1}).first;
+}
+
+// Returns the first interval from `event` on that is undecided, in no block, and masked uniformly.
+EventInterval Scheduler::find_unassigned(EventNumber event) const {
+  while (true) {
+    const EventInterval undecided = ledger_.find_undecided(event);
+    const auto next = blocks_.upper_bound(undecided.first);
+    event =
+        next == blocks_.begin() ? 0 : std::prev(next)->first + std::prev(next)->second.event_count;
+    if (event <= undecided.first) {
+      return {undecided.first, std::min({undecided.end, ledger_.find_mask_boundary(undecided.first),
+                                         next == blocks_.end() ? UINT64_MAX : next->first})};
+    }
+  }
+}
+
+void Scheduler::assign_waiting_blocks(uint64_t event_bytes, Time now) {
+  const size_t hedge_limit = std::max(kMinHedgeLimit, blocks_.size() / kHedgeShareDivisor);
+  for (auto waiting = waiting_blocks_.begin(); waiting != waiting_blocks_.end();) {
+    auto& block = *blocks_.find(*waiting++);
+    const bool is_oldest = block.first == blocks_.begin()->first;
+    const bool is_hedge = !block.second.holders.empty();
+    if (is_hedge && !is_oldest && hedged_block_count_ >= hedge_limit) continue;
+
+    std::vector<uint16_t> avoided = block.second.holders;
+    std::ranges::copy(block.second.failed_filters, std::back_inserter(avoided));
+    std::optional<uint16_t> filter = filters_.choose_filter(avoided, is_oldest, now);
+    if (!filter) filter = filters_.choose_filter(block.second.holders, is_oldest, now);
+    if (!filter && !is_hedge) return;
+    if (!filter) continue;
+    hedged_block_count_ += is_hedge ? 1 : 0;
+    hedge_count_ += is_hedge ? 1 : 0;
+    waiting_blocks_.erase(block.first);
+    assign_block(block, *filter, event_bytes, now);
+  }
+}
+
+void Scheduler::assign_block(BlockMap::value_type& block, uint16_t filter, uint64_t event_bytes,
+                             Time now) {
+  const EventRange events{block.first, block.second.event_count};
+  block.second.holders.push_back(filter);
+  if (block.second.assignment_count < UINT16_MAX) ++block.second.assignment_count;
+  filters_.add_attempt(filter, {events.first, events.count, now});
+  transport_.send({Role::kFilter, filter},
+                  Assignment{epoch_, ledger_.run, events, event_bytes * events.count,
+                             ledger_.get_masked_sources(events.first), ledger_.decided_below});
+}
+
+void Scheduler::remove_holder(BlockMap::value_type& block, uint16_t filter, bool has_failed) {
+  Block& state = block.second;
+  if (std::erase(state.holders, filter) == 0) return;
+  filters_.remove_attempt(filter, block.first);
+  if (has_failed && std::ranges::count(state.failed_filters, filter) == 0) {
+    state.failed_filters.push_back(filter);
+  }
+  if (state.holders.empty() && !state.reported) waiting_blocks_.insert(block.first);
+}
+
+void Scheduler::cancel_attempts(BlockMap::value_type& block) {
+  for (const uint16_t filter : std::vector(block.second.holders)) {
+    transport_.send({Role::kFilter, filter},
+                    Cancellation{epoch_, ledger_.run, {block.first, block.second.event_count}});
+    remove_holder(block, filter, false);
+  }
+}
+
+void Scheduler::split_block(BlockMap::value_type& block) {
+  cancel_attempts(block);
+  Block& lower = block.second;
+  const uint32_t upper_count = lower.event_count / 2;
+  lower.event_count -= upper_count;
+  blocks_.emplace(block.first + lower.event_count, Block{upper_count, lower.assignment_count});
+  waiting_blocks_.insert(block.first + lower.event_count);
+}
+
+// Forgets the blocks that reach beyond `event`, so that they are cut again under the new masks.
+void Scheduler::drop_blocks_after(EventNumber event) {
+  while (!blocks_.empty()) {
+    auto& block = *blocks_.rbegin();
+    const EventNumber first_event = block.first;
+    if (first_event + block.second.event_count <= event) break;
+    cancel_attempts(block);
+    std::erase_if(reports_,
+                  [&](const auto& report) { return report.outcome.first_event == first_event; });
+    waiting_blocks_.erase(first_event);
+    next_event_ = std::min(next_event_, first_event);
+    blocks_.erase(first_event);
+  }
+}
+
+bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, Time now) {
+  const FilterPool::Filter& state = filters_.get_filter(filter);
+  const Duration timeout = config_.manager.hedge_timeout;
+  if (now - state.heard_time > timeout) {
+    if (!state.suspect) filters_.mark_suspect(filter);
+    return true;
+  }
+  const Duration age =
+      now - std::ranges::find(state.attempts, block.first, &FilterPool::Attempt::first_event)->time;
+  if (const std::optional<NodeId> peer = state.status.blocked_on) {
+    // No other filter would do better with a readout that the manager cannot hear either.
+    return age > timeout && (peer->role != Role::kReadout ||
+                             sources_.get_peer(peer->index).has_reported_within(timeout, now));
+  }
+  return block.second.assignment_count == 1 &&
+         age > std::max(kMinDeadline, kDeadlineFactor * filters_.get_mean_attempt_time());
+}
+
+bool Scheduler::is_committable(const OutcomeReport& report) const {
+  const BlockOutcome& outcome = report.outcome;
+  for (size_t copy = 0; !outcome.kept.empty() && copy < outcome.storage_nodes.size(); ++copy) {
+    const StorageState node = ledger_.get_storage(outcome.storage_nodes[copy]);
+    if (!node.up || node.incarnation != report.storage_incarnations[copy]) return false;
+  }
+  std::vector<SourceId> masked_sources;
+  for (const MissingRange& missing : outcome.missing) {
+    if (missing.reason == MissingReason::kMasked) masked_sources.push_back(missing.source);
+  }
+  return masked_sources == ledger_.get_masked_sources(outcome.first_event);
+}
+
+}  // namespace talvik

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "config/config.h"
+#include "manager/ledger_state.h"
+#include "manager/peer_state.h"
+
+namespace talvik {
+
+/// Tracks the progress of the readouts, and decides when one is down or up again.
+class SourceMonitor {
+ public:
+  struct Progress {
+    EventNumber available_below = 0;  ///< Every required source has resolved the lower events.
+    SourceId slowest_source = 0;
+    uint64_t mean_event_bytes = 0;
+  };
+
+  SourceMonitor(const Config& config, const LedgerState& ledger, Time now);
+
+  void handle_status(SourceId source, const ReadoutStatus& status, Time now);
+  void handle_disconnect(SourceId source) { sources_[source].connected = false; }
+  /// Starts every timeout again, after a time in which the manager itself could not listen.
+  void restart_timeouts(Time now);
+
+  /// The progress from `next_event` on, up to the first mask boundary.
+  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger) const;
+  void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
+
+  const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
+  EventNumber get_resolved_below(SourceId source) const;
+
+ private:
+  struct Source : PeerState<ReadoutStatus> {
+    Time reachable_time;  // When it last reached both the manager and the trigger.
+    Time progress_time;   // When it last advanced, or had nothing to resolve.
+    std::optional<Time> down_time;
+  };
+
+  std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
+
+  const Config& config_;
+  const LedgerState& ledger_;
+  std::vector<Source> sources_;
+};
+
+}  // namespace talvik

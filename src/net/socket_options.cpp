@@ -1,0 +1,52 @@
+#include "net/socket_options.h"
+
+#include <fmt/core.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace talvik {
+namespace {
+
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, Linux 6.15 and later.
+// Closing and redialling recovers from a partition sooner than TCP's exponential backoff does.
+constexpr int kUserTimeoutMs = 1500;
+// A storage node applies back-pressure with a zero window, which the user timeout also limits.
+constexpr int kStorageUserTimeoutMs = 10'000;
+
+bool set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+}  // namespace
+
+void set_common_options(int socket, const TcpConfig& config) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  const std::string& algorithm = config.congestion_control;
+  if (!algorithm.empty() &&
+      setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) != 0) {
+    throw InputError(fmt::format("tcp.congestion_control={}: {}", algorithm, std::strerror(errno)));
+  }
+  const auto timeout_us = static_cast<int>(config.min_retransmission_timeout / 1us);
+  if (timeout_us > 0 && !set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, timeout_us)) {
+    throw InputError(fmt::format("tcp.min_retransmission_timeout={}us needs TCP_RTO_MIN_US: {}",
+                                 timeout_us, std::strerror(errno)));
+  }
+}
+
+void set_peer_options(int socket, Role local, Role remote) {
+  const auto involves = [&](Role role) { return local == role || remote == role; };
+  const bool carries_batches = involves(Role::kStorage) && !involves(Role::kManager);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
+             carries_batches ? kStorageUserTimeoutMs : kUserTimeoutMs);
+  // The filter times out its own requests; probes on readouts x filters connections would be
+  // costly.
+  if (involves(Role::kReadout) && involves(Role::kFilter)) return;
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
+}  // namespace talvik

@@ -1,0 +1,66 @@
+#include "net/sockets.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+
+#include <cstring>
+
+#include "net/socket_options.h"
+
+namespace talvik {
+namespace {
+
+constexpr int kEnabled = 1;
+constexpr int kListenBacklog = 8192;
+
+FileDescriptor open_socket(const TcpConfig& config) {
+  FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  check_system_call(static_cast<bool>(descriptor), "socket");
+  set_common_options(descriptor.get(), config);
+  return descriptor;
+}
+
+const sockaddr* as_generic(const sockaddr_in& address) {
+  return reinterpret_cast<const sockaddr*>(&address);
+}
+
+}  // namespace
+
+sockaddr_in resolve_endpoint(const Endpoint& endpoint) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* results = nullptr;
+  if (const int error = getaddrinfo(endpoint.host.c_str(), nullptr, &hints, &results)) {
+    throw InputError(fmt::format("cannot resolve host={}: {}", endpoint.host, gai_strerror(error)));
+  }
+  sockaddr_in address = *reinterpret_cast<sockaddr_in*>(results->ai_addr);
+  freeaddrinfo(results);
+  address.sin_port = htons(endpoint.port);
+  return address;
+}
+
+FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) {
+  const sockaddr_in address = resolve_endpoint(endpoint);
+  FileDescriptor listener = open_socket(config);
+  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
+  if (bind(listener.get(), as_generic(address), sizeof address) != 0 ||
+      listen(listener.get(), kListenBacklog) != 0) {
+    throw InputError(fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
+                                 std::strerror(errno)));
+  }
+  return listener;
+}
+
+FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
+                                const TcpConfig& config) {
+  FileDescriptor connection = open_socket(config);
+  // Lets connect() choose the port, so that connections to different peers can share one.
+  setsockopt(connection.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &kEnabled, sizeof kEnabled);
+  local.sin_port = 0;
+  if (bind(connection.get(), as_generic(local), sizeof local) != 0 ||
+      (connect(connection.get(), as_generic(remote), sizeof remote) != 0 && errno != EINPROGRESS)) {
+    return FileDescriptor();
+  }
+  return connection;
+}
+
+}  // namespace talvik

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "net/event_loop.h"
+#include "net/sockets.h"
+#include "protocol/node.h"
+
+namespace talvik {
+
+/// Runs one Node on TCP sockets.
+class TcpTransport final : public Transport {
+ public:
+  /// Opens the node's listener, if it has a port. `config` and `loop` must outlive the transport.
+  TcpTransport(const Config& config, NodeId self, EventLoop& loop);
+  ~TcpTransport() override;
+
+  /// Starts to drive `node` from the loop. Call it once.
+  void attach(Node& node);
+
+  void send_frame(NodeId peer, MessageType type, ByteView body,
+                  std::span<const ByteView> payload) override;
+  void disconnect(NodeId peer) override;
+  void resume_receive(NodeId peer) override;
+  uint64_t get_malformed_frame_count() const override { return malformed_frame_count_; }
+
+ private:
+  class Connection;
+  struct Peer {
+    Connection* connection = nullptr;  // Set from the end of the handshake.
+    sockaddr_in address{};
+    Duration redial_delay{};
+  };
+
+  Peer* find_peer(NodeId peer);
+  Connection* find_connection(NodeId peer);
+  Time poll(Time now);
+  void accept_connections(Time now);
+  void dial(NodeId peer, Time now);
+  void schedule_dial(NodeId peer, Time now);
+  void add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
+  void expire_handshakes(Time now);
+  void flush_connections();
+  void remove_closed_connections(Time now);
+
+  const Config& config_;
+  NodeId self_;
+  EventLoop& loop_;
+  Node* node_ = nullptr;
+  sockaddr_in local_address_;
+  FileDescriptor listener_;
+  std::array<std::vector<Peer>, kRoleCount> peers_;
+  std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
+  std::multimap<Time, NodeId> dial_times_;
+  size_t handshake_count_ = 0;
+  Time handshake_check_time_;
+  std::vector<Connection*> unflushed_;
+  std::vector<Connection*> resumed_;
+  std::vector<Connection*> closing_;
+  Bytes scratch_;
+  uint64_t malformed_frame_count_ = 0;
+};
+
+}  // namespace talvik

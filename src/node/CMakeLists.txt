@@ -1,0 +1,2 @@
+talvik_add_library(node talvik_net talvik_trigger talvik_readout talvik_manager talvik_filter
+  talvik_storage talvik_disk talvik_ledger talvik_plugin talvik_control talvik_audit)

@@ -1,0 +1,121 @@
+#include "node/run_node.h"
+
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/epoll.h>
+#include <sys/resource.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "audit/data_server.h"
+#include "common/mapped_memory.h"
+#include "control/server.h"
+#include "disk/posix_disk.h"
+#include "filter/filter.h"
+#include "ledger/etcd_log.h"
+#include "ledger/etcd_supervisor.h"
+#include "manager/manager.h"
+#include "net/tcp_transport.h"
+#include "plugin/loader.h"
+#include "plugin/worker_pool.h"
+#include "readout/readout.h"
+#include "storage/storage_node.h"
+#include "trigger/trigger.h"
+
+namespace talvik {
+namespace {
+
+/// The resources that every role needs. Construct it before any thread starts.
+class NodeProcess {
+ public:
+  NodeProcess(const Config& config, NodeId id)
+      : config_(config), id_(id), node_(config.nodes.at(id)), transport_(config, id, loop_) {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGINT);
+    sigaddset(&signals, SIGTERM);
+    sigprocmask(SIG_BLOCK, &signals, nullptr);
+    signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+    check_system_call(static_cast<bool>(signals_), "signalfd");
+    loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t, Time) { loop_.stop(); });
+  }
+
+  void run_trigger() {
+    const auto disk = create_disk_queue(node_.data_directory, loop_);
+    const DataServer server(config_, id_);
+    Trigger trigger(config_, draw_system_random(), transport_, *disk);
+    run_loop(trigger);
+  }
+
+  void run_readout() {
+    const auto source = load_fragment_source(config_, id_.index);
+    const MappedMemory memory(node_.buffer_size);
+    Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
+    run_loop(readout);
+  }
+
+  void run_manager() {
+    const auto log = create_etcd_log(config_, loop_);
+    Manager manager(config_, id_.index, describe_plugins(config_), transport_, *log);
+    const ControlServer server(config_, id_.index, loop_, manager);
+    run_loop(manager);
+  }
+
+  void run_filter() {
+    const auto selection = create_selection_pool(config_, id_.index, loop_);
+    Filter filter(config_, draw_system_random(), transport_, *selection);
+    run_loop(filter);
+  }
+
+  void run_storage() {
+    const auto storage =
+        create_storage_node(config_, id_.index, draw_system_random(), transport_,
+                            [this] { return create_disk_queue(node_.data_directory, loop_); });
+    const DataServer server(config_, id_);
+    run_loop(*storage);
+  }
+
+ private:
+  void run_loop(Node& node) {
+    spdlog::info("started");
+    transport_.attach(node);
+    loop_.run();
+  }
+
+  const Config& config_;
+  NodeId id_;
+  const NodeConfig& node_;
+  EventLoop loop_;
+  TcpTransport transport_;
+  FileDescriptor signals_;
+};
+
+void raise_file_limit() {
+  rlimit limit{};
+  check_system_call(getrlimit(RLIMIT_NOFILE, &limit) == 0, "getrlimit");
+  limit.rlim_cur = limit.rlim_max;
+  check_system_call(setrlimit(RLIMIT_NOFILE, &limit) == 0, "setrlimit");
+}
+
+}  // namespace
+
+int run_node(const Config& config, NodeId id) {
+  if (!config.nodes.contains(id)) {
+    throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt(format_node_id(id)));
+  raise_file_limit();
+  check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
+  if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
+
+  NodeProcess process(config, id);
+  if (id.role == Role::kTrigger) process.run_trigger();
+  if (id.role == Role::kReadout) process.run_readout();
+  if (id.role == Role::kManager) process.run_manager();
+  if (id.role == Role::kFilter) process.run_filter();
+  if (id.role == Role::kStorage) process.run_storage();
+  return 0;
+}
+
+}  // namespace talvik

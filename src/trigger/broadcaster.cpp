@@ -1,0 +1,137 @@
+#include "trigger/broadcaster.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kSilenceTimeout = 500ms;
+constexpr EventNumber kMaxBatchEvents = 65536;
+
+}  // namespace
+
+Broadcaster::Broadcaster(Transport& transport, size_t source_count)
+    : transport_(transport), links_(source_count) {}
+
+void Broadcaster::reset(EventNumber first_event) {
+  run_ = 0;
+  highest_position_ = 0;
+  first_event_ = first_event;
+  times_.clear();
+  encoded_range_.reset();
+  for (Link& link : links_) link.next_event = link.limit = std::nullopt;
+}
+
+void Broadcaster::query_readouts(RunNumber run, Time now) {
+  run_ = run;
+  for (size_t source = 0; source < links_.size(); ++source) {
+    links_[source].credit_time = now;
+    send_query(source);
+  }
+}
+
+void Broadcaster::exclude_sources(const ManagerStatus& status) {
+  for (size_t source = 0; source < links_.size(); ++source) {
+    links_[source].excluded = source >= status.source_count ||
+                              std::ranges::binary_search(status.down_sources, source) ||
+                              std::ranges::binary_search(status.masked_sources, source);
+  }
+}
+
+void Broadcaster::handle_connect(SourceId source) {
+  links_[source].connected = true;
+  send_query(source);
+}
+
+void Broadcaster::handle_disconnect(SourceId source) {
+  links_[source].connected = false;
+  links_[source].next_event.reset();
+}
+
+void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Time now) {
+  if (run_ == 0) return;
+  Link& link = links_[source];
+  link.credit_time = now;
+  link.limit = credit.limit;
+  link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
+  highest_position_ = std::max(highest_position_, credit.next_event);
+  send_triggers_to(source);
+}
+
+void Broadcaster::add_chunk(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  if (chunk.time_offsets.size() != interval.end_event - interval.first_event) {
+    times_.clear();
+    first_event_ = interval.end_event;
+  }
+  for (const uint32_t offset : chunk.time_offsets) {
+    times_.push_back(interval.start_time + Duration(offset));
+  }
+}
+
+void Broadcaster::send_triggers() {
+  for (size_t source = 0; source < links_.size(); ++source) send_triggers_to(source);
+}
+
+void Broadcaster::release_below(EventNumber event) {
+  const EventNumber end = std::clamp(event, first_event_, get_end_event());
+  times_.erase(times_.begin(), times_.begin() + static_cast<ptrdiff_t>(end - first_event_));
+  first_event_ = end;
+}
+
+std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
+  std::optional<Limit> lowest;
+  for (size_t source = 0; source < links_.size(); ++source) {
+    const Link& link = links_[source];
+    if (link.excluded) continue;
+    if (!link.limit) return std::nullopt;
+    if (!lowest || *link.limit < lowest->end_event) {
+      lowest = {*link.limit, static_cast<SourceId>(source)};
+    }
+  }
+  return lowest.value_or(Limit{});
+}
+
+bool Broadcaster::is_silent(SourceId source, Time now) const {
+  const Link& link = links_[source];
+  return !link.connected || now - link.credit_time > kSilenceTimeout;
+}
+
+std::vector<SourceId> Broadcaster::get_silent_sources(Time now) const {
+  std::vector<SourceId> sources;
+  for (size_t source = 0; run_ != 0 && source < links_.size(); ++source) {
+    if (is_silent(source, now)) sources.push_back(source);
+  }
+  return sources;
+}
+
+void Broadcaster::send_query(SourceId source) {
+  if (run_ == 0) return;
+  transport_.send({Role::kReadout, source}, TriggerBatch{run_, get_end_event(), true});
+}
+
+void Broadcaster::send_triggers_to(SourceId source) {
+  const Link& link = links_[source];
+  if (!link.next_event || !link.limit) return;
+  if (*link.next_event < first_event_) send_range(source, first_event_, first_event_);
+  const EventNumber end = std::min(*link.limit, get_end_event());
+  while (*link.next_event < end) {
+    send_range(source, *link.next_event, std::min(end, *link.next_event + kMaxBatchEvents));
+  }
+  if (link.excluded && *link.next_event < get_end_event()) {
+    send_range(source, get_end_event(), get_end_event());
+  }
+}
+
+void Broadcaster::send_range(SourceId source, EventNumber first, EventNumber end) {
+  if (encoded_range_ != std::pair(first, end)) {
+    encoded_range_ = {first, end};
+    const auto begin = times_.begin() + static_cast<ptrdiff_t>(first - first_event_);
+    encoded_batch_ = encode(
+        TriggerBatch{run_, first, false, {begin, begin + static_cast<ptrdiff_t>(end - first)}});
+  }
+  transport_.send_frame({Role::kReadout, source}, TriggerBatch::kType, encoded_batch_, {});
+  links_[source].next_event = end;
+}
+
+}  // namespace talvik

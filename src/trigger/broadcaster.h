@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "protocol/messages.h"
+
+namespace talvik {
+
+/// Delivers durable triggers to every readout, within that readout's credit.
+class Broadcaster {
+ public:
+  struct Limit {
+    EventNumber end_event = 0;  ///< Every required readout has room below this event.
+    SourceId source = 0;        ///< The readout with the least room.
+  };
+
+  Broadcaster(Transport& transport, size_t source_count);
+
+  /// Forgets all triggers and credits. Sends nothing until `query_readouts`.
+  void reset(EventNumber first_event);
+  /// Asks every readout for its position in `run` and its credit.
+  void query_readouts(RunNumber run, Time now);
+  /// The readouts that are down or masked do not limit the trigger, and may miss triggers.
+  void exclude_sources(const ManagerStatus& status);
+
+  void handle_connect(SourceId source);
+  void handle_disconnect(SourceId source);
+  void handle_credit(SourceId source, const TriggerCredit& credit, Time now);
+
+  void add_chunk(const TriggerChunk& chunk);
+  void send_triggers();
+  void release_below(EventNumber event);
+
+  /// Unset until every required readout has answered the query.
+  std::optional<Limit> get_limit() const;
+  /// The highest position that a readout has reported.
+  EventNumber get_highest_position() const { return highest_position_; }
+  bool is_silent(SourceId source, Time now) const;
+  std::vector<SourceId> get_silent_sources(Time now) const;
+
+ private:
+  struct Link {
+    bool connected = false;
+    bool excluded = false;
+    std::optional<EventNumber> next_event;  // Unset until this connection has granted credit.
+    std::optional<EventNumber> limit;
+    Time credit_time;
+  };
+
+  EventNumber get_end_event() const { return first_event_ + times_.size(); }
+  void send_query(SourceId source);
+  void send_triggers_to(SourceId source);
+  void send_range(SourceId source, EventNumber first, EventNumber end);
+
+  Transport& transport_;
+  std::vector<Link> links_;
+  RunNumber run_ = 0;  // 0 until the query.
+  EventNumber highest_position_ = 0;
+  EventNumber first_event_ = 0;
+  std::deque<Duration> times_;  // Of the undecided events, from first_event_ on.
+  // Most readouts get the same range, which is encoded once.
+  std::optional<std::pair<EventNumber, EventNumber>> encoded_range_;
+  Bytes encoded_batch_;
+};
+
+}  // namespace talvik

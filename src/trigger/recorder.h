@@ -1,0 +1,43 @@
+#pragma once
+
+#include "protocol/disk.h"
+#include "protocol/trigger_record.h"
+
+namespace talvik {
+
+/// Writes the trigger record with group sync, and reads it back after a restart.
+class Recorder {
+ public:
+  using ChunkCallback = std::function<void(const std::vector<TriggerChunk>&, Time now)>;
+
+  /// `on_synced` receives the appended chunks, in order, once they are durable.
+  Recorder(DiskQueue& disk, ChunkCallback on_synced);
+
+  /// Switches to `run` and drops the chunks that are not yet written. `on_read` receives the run's
+  /// durable chunks from `first_block` on. No chunk may be appended before then.
+  void open_run(RunNumber run, uint32_t first_block, ChunkCallback on_read);
+  void append(TriggerChunk chunk);
+  /// Starts the next disk job, if any is due. A failed job is repeated.
+  void advance(Time now);
+  /// How long the disk has kept chunks waiting.
+  Duration get_wait_time(Time now) const;
+
+ private:
+  struct Files;
+  void submit_read();
+  void submit_write();
+  bool finish_job(RunNumber run, std::error_code error, Time now);
+
+  DiskQueue& disk_;
+  ChunkCallback on_synced_;
+  ChunkCallback on_read_;  // Set until the run has been read.
+  RunNumber run_ = 0;
+  uint32_t first_block_ = 0;
+  std::shared_ptr<Files> files_;  // Used only by disk jobs.
+  std::vector<TriggerChunk> unwritten_;
+  bool has_job_ = false;
+  std::optional<Time> wait_start_;
+  Time retry_time_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,186 @@
+#include "trigger/trigger.h"
+
+#include <spdlog/spdlog.h>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kManagerSilenceTimeout = 300ms;
+constexpr Duration kSlowDiskTime = 100ms;
+constexpr size_t kMaxReportedBlocks = 16;
+
+}  // namespace
+
+Trigger::Trigger(const Config& config, uint64_t incarnation, Transport& transport, DiskQueue& disk)
+    : config_(config),
+      incarnation_(incarnation),
+      transport_(transport),
+      manager_(transport),
+      broadcaster_(transport, config.cluster.readouts),
+      recorder_(disk, [this](const std::vector<TriggerChunk>& chunks, Time now) {
+        for (const TriggerChunk& chunk : chunks) add_synced_chunk(chunk);
+        send_status(now);
+        broadcaster_.send_triggers();
+      }) {}
+
+void Trigger::handle_connect(NodeId peer, Time /*now*/) {
+  manager_.handle_connect(peer);
+  if (peer.role == Role::kReadout) broadcaster_.handle_connect(peer.index);
+}
+
+void Trigger::handle_disconnect(NodeId peer, Time /*now*/) {
+  manager_.handle_disconnect(peer);
+  if (peer.role == Role::kReadout) broadcaster_.handle_disconnect(peer.index);
+}
+
+bool Trigger::handle_message(const Frame& frame, Time now) {
+  if (frame.peer.role == Role::kManager) {
+    return dispatch_message<ManagerStatus>(
+        frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
+  }
+  return dispatch_message<TriggerCredit>(frame, [&](const TriggerCredit& credit) {
+    if (credit.run == run_.number) {
+      broadcaster_.handle_credit(frame.peer.index, credit, now);
+    } else {
+      ++counters_.other_run_messages;
+    }
+  });
+}
+
+Time Trigger::advance(Time now) {
+  if (now >= tick_time_) {
+    tick_time_ = std::max(tick_time_ + config_.trigger.tick, now + config_.trigger.tick / 2);
+    const std::optional<Broadcaster::Limit> limit = broadcaster_.get_limit();
+    if (run_.is_read && !run_.clock_origin && (limit || run_.finished)) start_clock(now);
+    if (run_.generator && !run_.generator->is_finished()) {
+      offer_triggers(limit.value_or(Broadcaster::Limit{}), now);
+    }
+  }
+  recorder_.advance(now);
+  return tick_time_;
+}
+
+void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
+  if (manager_.handle_status(peer, status, now) == ManagerFollower::kStale) return;
+  if (status.run > run_.number) open_run(status);
+  broadcaster_.exclude_sources(status);
+  broadcaster_.release_below(status.decided_below);
+  broadcaster_.send_triggers();
+  while (!run_.closed_blocks.empty() &&
+         run_.closed_blocks.front().luminosity_block < status.luminosity_block_count) {
+    run_.closed_blocks.pop_front();
+  }
+  send_status(now);
+}
+
+void Trigger::open_run(const ManagerStatus& status) {
+  run_ = {.number = status.run};
+  run_.open_block = {status.luminosity_block_count, status.luminosity_end_time,
+                     status.luminosity_end_time, status.luminosity_end_event,
+                     status.luminosity_end_event};
+  run_.finished = status.state == RunState::kStopped;
+  broadcaster_.reset(status.luminosity_end_event);
+  recorder_.open_run(status.run, status.luminosity_block_count,
+                     [this](const auto& chunks, Time now) { restore_run(chunks, now); });
+}
+
+void Trigger::restore_run(const std::vector<TriggerChunk>& chunks, Time now) {
+  for (const TriggerChunk& chunk : chunks) {
+    if (chunk.interval.luminosity_block == run_.open_block.luminosity_block &&
+        chunk.interval.first_event == run_.open_block.end_event) {
+      add_synced_chunk(chunk);
+    }
+    run_.finished |= chunk.ends_run;
+  }
+  run_.is_read = true;
+  broadcaster_.query_readouts(run_.number, now);
+}
+
+void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
+  broadcaster_.add_chunk(chunk);
+  TriggerInterval& block = run_.open_block;
+  block.extend(chunk.interval);
+  if (chunk.ends_luminosity_block) {
+    run_.closed_blocks.push_back(block);
+    block = {block.luminosity_block + 1, block.end_time, block.end_time, block.end_event,
+             block.end_event};
+  }
+  run_.finished |= chunk.ends_run;
+}
+
+// Runs once every required readout has reported its position, so that no event number is reused
+// even if the record on disk is old or empty.
+void Trigger::start_clock(Time now) {
+  const ManagerStatus& status = manager_.get_status();
+  const TriggerInterval& recorded = run_.open_block;
+  Duration run_time = recorded.end_time;
+  if (status.run_time) {
+    run_time = std::max(run_time, *status.run_time + (now - manager_.get_status_time()));
+  }
+  run_.clock_origin = now - run_time;
+  if (run_.finished) return;
+
+  Generator& generator =
+      run_.generator.emplace(config_, run_.number, status.run_duration, recorded,
+                             [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); });
+  generator.recover_events(std::max(broadcaster_.get_highest_position(), status.decided_end));
+  const bool has_started =
+      recorded.end_time > 0ns || generator.get_next_event() > recorded.end_event;
+  if (has_started && !status.run_time) {
+    spdlog::warn("run={} was interrupted: no manager kept its clock; closing it", run_.number);
+    generator.finish();
+  }
+  generator.offer_until(run_time, {status.state == RunState::kPaused, 0, kTriggerId});
+}
+
+void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {
+  auto& delayed = run_.delayed_limits;
+  delayed.emplace_back(now, limit);
+  while (delayed.size() > 1 && delayed[1].first + config_.trigger.busy_delay <= now) {
+    delayed.pop_front();
+  }
+  if (delayed.front().second.end_event < limit.end_event) limit = delayed.front().second;
+
+  Generator& generator = *run_.generator;
+  const RunState state = manager_.get_status().state;
+  const NodeId cause = find_busy_cause(limit.source, now);
+  generator.offer_until(now - *run_.clock_origin,
+                        {state == RunState::kPaused, limit.end_event, cause});
+  if (state >= RunState::kDraining) generator.finish();
+  const bool is_busy = state == RunState::kRunning && !generator.is_finished() &&
+                       generator.get_next_event() >= limit.end_event;
+  run_.busy_cause = is_busy ? std::optional(cause) : std::nullopt;
+}
+
+// A full buffer is usually a symptom; the manager knows what keeps it from draining.
+NodeId Trigger::find_busy_cause(SourceId limiting_source, Time now) const {
+  if (recorder_.get_wait_time(now) > kSlowDiskTime) return kTriggerId;
+  if (broadcaster_.is_silent(limiting_source, now)) return {Role::kReadout, limiting_source};
+  if (now - manager_.get_status_time() > kManagerSilenceTimeout) return manager_.get_manager();
+  return manager_.get_status().bottleneck;
+}
+
+void Trigger::send_status(Time now) {
+  counters_.malformed_frames = transport_.get_malformed_frame_count();
+  const ManagerStatus& manager_status = manager_.get_status();
+  TriggerStatus status{
+      .run = run_.number,
+      .incarnation = incarnation_,
+      .echoed_send_time = manager_status.send_time + (now - manager_.get_status_time()),
+      .totals = run_.closed_blocks.empty() ? run_.open_block : run_.closed_blocks.front(),
+      .busy_cause = run_.busy_cause,
+      .finished = run_.finished && run_.is_read,
+      .seen_state = manager_status.state,
+      .luminosity_block_count = run_.open_block.luminosity_block,
+      .silent_sources = broadcaster_.get_silent_sources(now),
+      .counters = counters_};
+  if (run_.clock_origin) status.run_time = now - *run_.clock_origin;
+  for (size_t index = 0; index < run_.closed_blocks.size(); ++index) {
+    const bool is_last = index + 1 == run_.closed_blocks.size();
+    status.totals.extend(is_last ? run_.open_block : run_.closed_blocks[index + 1]);
+    if (index < kMaxReportedBlocks) status.uncommitted_blocks.push_back(run_.closed_blocks[index]);
+  }
+  manager_.send(status);
+}
+
+}  // namespace talvik

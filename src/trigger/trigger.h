@@ -1,0 +1,55 @@
+#pragma once
+
+#include "protocol/manager_follower.h"
+#include "trigger/broadcaster.h"
+#include "trigger/generator.h"
+#include "trigger/recorder.h"
+
+namespace talvik {
+
+/// Stands in for the trigger hardware: offers triggers, records them durably, then sends them.
+class Trigger final : public Node {
+ public:
+  /// `incarnation` must differ at each start. The other arguments must outlive the trigger.
+  Trigger(const Config& config, uint64_t incarnation, Transport& transport, DiskQueue& disk);
+
+  void handle_connect(NodeId peer, Time now) override;
+  void handle_disconnect(NodeId peer, Time now) override;
+  bool handle_message(const Frame& frame, Time now) override;
+  Time advance(Time now) override;
+
+ private:
+  /// What the trigger knows of the current run.
+  struct Run {
+    RunNumber number = 0;
+    bool is_read = false;  // The record on disk has been read.
+    bool finished = false;
+    std::optional<Time> clock_origin;
+    std::optional<Generator> generator;
+    std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
+    TriggerInterval open_block;                 // Synced.
+    std::deque<std::pair<Time, Broadcaster::Limit>> delayed_limits;
+    std::optional<NodeId> busy_cause;
+  };
+
+  void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
+  void open_run(const ManagerStatus& status);
+  void restore_run(const std::vector<TriggerChunk>& chunks, Time now);
+  void add_synced_chunk(const TriggerChunk& chunk);
+  void start_clock(Time now);
+  void offer_triggers(Broadcaster::Limit limit, Time now);
+  NodeId find_busy_cause(SourceId limiting_source, Time now) const;
+  void send_status(Time now);
+
+  const Config& config_;
+  uint64_t incarnation_;
+  Transport& transport_;
+  ManagerFollower manager_;
+  Broadcaster broadcaster_;
+  Recorder recorder_;
+  NodeCounters counters_;
+  Run run_;
+  Time tick_time_;
+};
+
+}  // namespace talvik
