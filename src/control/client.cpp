@@ -16,6 +16,8 @@ constexpr Duration kFirstAttemptTimeout = 300ms;
 constexpr Duration kMaxAttemptTimeout = 5s;
 constexpr Duration kRoundInterval = 20ms;
 
+bool is_from_active_manager(int status) { return status != 307 && status != 421 && status != 503; }
+
 }  // namespace
 
 class ControlClient::Implementation {
@@ -53,7 +55,7 @@ class ControlClient::Implementation {
     for (size_t count = 0; count < failures_.size(); ++count) {
       if (count > 0 && get_monotonic_time() >= deadline) break;
       if (const httplib::Result result = ask_manager(path, body, deadline);
-          result && result->status != 307 && result->status != 503) {
+          result && is_from_active_manager(result->status)) {
         ApiResponse response{result->status, result->body};
         if (!result->has_header(kUnconfirmedEpochHeader)) return response;
         if (const auto epoch = result->get_header_value<uint64_t>(kUnconfirmedEpochHeader);

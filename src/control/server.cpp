@@ -3,16 +3,46 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include <charconv>
+
+#include "control/archive_query.h"
 #include "control/command_json.h"
+#include "control/console_files.h"
+#include "control/metrics.h"
 #include "control/routes.h"
-#include "control/status_json.h"
+#include "control/status_document.h"
+#include "control/status_summary.h"
 #include "control/target_proxy.h"
 #include "http/server.h"
 
 namespace talvik {
+namespace {
 
 using httplib::Request;
 using httplib::Response;
+
+constexpr Duration kSampleInterval = 1s;
+
+Duration get_unix_time() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+NodeDetail parse_node_detail(const std::string& text) {
+  if (text.empty() || text == "none") return NodeDetail::kNone;
+  if (text == "map") return NodeDetail::kMap;
+  if (text == "all") return NodeDetail::kAll;
+  throw InputError(fmt::format("nodes={} is not one of none, map, all", text));
+}
+
+template <class Number>
+Number parse_path_number(const char* name, const std::string& digits) {
+  Number number = 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), number).ec != std::errc()) {
+    throw InputError(
+        fmt::format("{}={} exceeds {}", name, digits, std::numeric_limits<Number>::max()));
+  }
+  return number;
+}
+
+}  // namespace
 
 class ControlServer::Implementation {
  public:
@@ -21,18 +51,50 @@ class ControlServer::Implementation {
         manager_(manager),
         proxy_(loop, target),
         server_(config, {Role::kManager, manager}) {
-    server_.Get(kStatusPath, std::bind_front(&Implementation::serve_status, this));
-    server_.Post(kCommandsPath,
-                 HttpServer::Handler(std::bind_front(&Implementation::serve_command, this)));
+    server_.Get(kStatusPath, bind_handler(&Implementation::serve_status));
+    server_.Post(kCommandsPath, bind_handler(&Implementation::serve_command));
+    server_.Get("/v1/history", bind_handler(&Implementation::serve_history));
+    server_.Get(R"(/v1/runs/(\d{1,30})/events/(\d{1,30}))",
+                bind_handler(&Implementation::serve_event));
+    server_.Get(R"(/v1/runs/(\d{1,30})/summary)", bind_handler(&Implementation::serve_run_summary));
+    server_.Get("/metrics", bind_handler(&Implementation::serve_metrics));
+    for (const ConsoleFile& file : get_console_files()) {
+      server_.add_public_file(file.path, file.content, file.content_type);
+    }
     server_.start();
+    sampler_ = std::jthread(std::bind_front(&Implementation::record_history, this));
   }
   ~Implementation() { proxy_.close(); }
 
  private:
+  HttpServer::Handler bind_handler(void (Implementation::*method)(const Request&, Response&)
+                                       const) {
+    return std::bind_front(method, this);
+  }
+
+  void record_history(const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    while (!stop_token.stop_requested()) {
+      std::optional<ClusterStatus> status = proxy_.get_status();
+      history_.add_status(std::move(status), get_monotonic_time(), to_seconds(get_unix_time()));
+      stop_condition.wait_for(lock, stop_token, kSampleInterval, [] { return false; });
+    }
+  }
+
   ClusterStatus get_status() const {
     std::optional<ClusterStatus> status = proxy_.get_status();
     if (!status) throw HttpError(503, "the manager's event loop does not respond");
+    // A new manager knows the committed outcomes before the trigger has reported to it.
+    status->triggered = std::max(status->triggered, count_decided_events(*status));
     return std::move(*status);
+  }
+
+  ClusterStatus get_active_status(const Request& request, Response& response) const {
+    ClusterStatus status = get_status();
+    if (!status.active) redirect_to_active(status, request, response);
+    return status;
   }
 
   [[noreturn]] void redirect_to_active(const ClusterStatus& status, const Request& request,
@@ -48,17 +110,36 @@ class ControlServer::Implementation {
   }
 
   void serve_status(const Request& request, Response& response) const {
-    ClusterStatus status = get_status();
-    if (!status.active) redirect_to_active(status, request, response);
-    if (status.commit_age > config_.manager.failover_timeout) {
+    const NodeDetail detail = parse_node_detail(request.get_param_value("nodes"));
+    ClusterStatus status = request.get_param_value("local") == "true"
+                               ? get_status()
+                               : get_active_status(request, response);
+    if (status.active && status.commit_age > config_.manager.failover_timeout) {
       response.set_header(kUnconfirmedEpochHeader, std::to_string(status.epoch));
     }
-    if (request.get_param_value("nodes") != "all") {
-      status.readouts.clear();
-      status.filters.clear();
-      status.storage_nodes.clear();
-    }
-    set_json_body(response, encode_status(status));
+    set_json_body(response, create_status_document(config_, std::move(status),
+                                                   history_.get_recent_activity(), detail));
+  }
+
+  void serve_history(const Request& request, Response& response) const {
+    get_active_status(request, response);
+    set_json_body(response, create_history_document(history_.get_samples()));
+  }
+
+  void serve_event(const Request& request, Response& response) const {
+    const auto run = parse_path_number<RunNumber>("run", request.matches[1]);
+    const auto event = parse_path_number<EventNumber>("event", request.matches[2]);
+    set_json_body(response, query_event(config_, get_active_status(request, response), run, event));
+  }
+
+  void serve_run_summary(const Request& request, Response& response) const {
+    const auto run = parse_path_number<RunNumber>("run", request.matches[1]);
+    set_json_body(response, query_run_summary(config_, get_active_status(request, response), run));
+  }
+
+  void serve_metrics(const Request& /*request*/, Response& response) const {
+    response.set_content(format_metrics(get_status(), history_.get_recent_activity()),
+                         "text/plain; version=0.0.4");
   }
 
   void serve_command(const Request& request, Response& response) const {
@@ -67,7 +148,7 @@ class ControlServer::Implementation {
       throw HttpError(415, "Content-Type must be application/json");
     }
     Command command = decode_command(request.body, config_);
-    command.unix_time_ns = Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+    command.unix_time_ns = get_unix_time().count();
     const std::optional<CommandResult> result = proxy_.submit_command(command);
     if (!result) throw HttpError(503, "the command is not committed yet; it may still take effect");
     if (result->status == CommandResult::kNotActive) {
@@ -81,7 +162,9 @@ class ControlServer::Implementation {
   const Config& config_;
   uint16_t manager_;
   TargetProxy proxy_;
+  ActivityHistory history_;
   HttpServer server_;
+  std::jthread sampler_;
 };
 
 ControlServer::ControlServer(const Config& config, uint16_t manager, EventLoop& loop,

@@ -5,6 +5,8 @@
 
 #include <charconv>
 
+#include "control/status_summary.h"
+
 namespace talvik {
 namespace {
 
@@ -113,8 +115,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
 }
 
 RunState parse_run_state(const std::string& name) {
-  for (const RunState state : {RunState::kReady, RunState::kRunning, RunState::kPaused,
-                               RunState::kDraining, RunState::kStopped}) {
+  for (const RunState state : kRunStates) {
     if (get_run_state_name(state) == name) return state;
   }
   throw InputError(fmt::format("state=\"{}\" is not a run state", name));

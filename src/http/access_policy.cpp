@@ -2,8 +2,11 @@
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
+#include <httplib.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
+
+#include "common/checksum.h"
 
 namespace talvik {
 namespace {
@@ -28,8 +31,14 @@ std::string get_http_origin(const Config& config, NodeId node) {
   return fmt::format("http://{}:{}", settings.endpoint.host, settings.second_port);
 }
 
+std::string compute_cluster_tag(const Config& config) {
+  return fmt::format("{:016x}", compute_crc64(view_text(config.cluster.name)));
+}
+
 AccessPolicy::AccessPolicy(const Config& config, NodeId node)
-    : token_(config.security.api_token), host_(config.nodes.at(node).endpoint.host) {
+    // cpp-httplib percent-decodes header values, so the expected token is decoded too.
+    : token_(httplib::detail::decode_url(config.security.api_token, false)),
+      host_(config.nodes.at(node).endpoint.host) {
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
     const NodeId manager{Role::kManager, index};
     manager_origins_.insert(get_http_origin(config, manager));

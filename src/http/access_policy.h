@@ -9,6 +9,11 @@ namespace talvik {
 /// Returns a URL such as "http://127.0.0.1:7001" for the HTTP port of `node`.
 std::string get_http_origin(const Config& config, NodeId node);
 
+/// Talvik's own clients name the cluster that they expect, because another cluster may have taken
+/// over the port of a stopped one.
+inline constexpr const char* kClusterHeader = "Talvik-Cluster";
+std::string compute_cluster_tag(const Config& config);
+
 /// Decides from its headers whether an HTTP request to one node may be served.
 class AccessPolicy {
  public:

@@ -18,6 +18,7 @@ httplib::Result send_http_request(const Config& config, NodeId node, const std::
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
+  client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
   if (!config.security.api_token.empty()) client.set_bearer_token_auth(config.security.api_token);
   return json_body.empty() ? client.Get(path) : client.Post(path, json_body, "application/json");
 }

@@ -72,7 +72,7 @@ void set_json_body(httplib::Response& response, const nlohmann::json& body) {
 }
 
 HttpServer::HttpServer(const Config& config, NodeId node, size_t thread_count)
-    : policy_(config, node) {
+    : policy_(config, node), cluster_tag_(compute_cluster_tag(config)) {
   new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
   set_default_headers({{"Cache-Control", "no-store"},
                        {"X-Content-Type-Options", "nosniff"},
@@ -133,6 +133,10 @@ HttpServer::HandlerResponse HttpServer::screen_request(const httplib::Request& r
   const std::string host = request.get_header_value("Host");
   if (!policy_.allows_host(host)) {
     throw HttpError(403, fmt::format("Host={} is not a loopback name", host));
+  }
+  if (request.has_header(kClusterHeader) &&
+      request.get_header_value(kClusterHeader) != cluster_tag_) {
+    throw HttpError(421, "the port belongs to a cluster with another cluster.name");
   }
   if (request.has_header("Origin")) {
     const std::string origin = request.get_header_value("Origin");

@@ -45,6 +45,7 @@ class HttpServer : public httplib::Server {
   bool process_and_close_socket(socket_t descriptor) override;
 
   AccessPolicy policy_;
+  std::string cluster_tag_;
   std::map<std::string, PublicFile> public_files_;
   std::atomic<bool> stopping_ = false;
   std::thread listener_;

@@ -102,6 +102,21 @@ TEST_F(ControlClientTest, describe_timeout_without_managers) {
   EXPECT_THAT(result.message, HasSubstr("no connection"));
 }
 
+TEST_F(ControlClientTest, ignore_other_cluster_on_same_ports) {
+  start_managers();
+  Config other_config = config_;
+  other_config.cluster.name = "other";
+  const CommandResult result = ControlClient(other_config).submit_command({Command::kStop}, 300ms);
+  EXPECT_EQ(result.status, CommandResult::kNotActive);
+  EXPECT_TRUE(managers_[1]->get_commands().empty());
+}
+
+TEST_F(ControlClientTest, accept_token_with_percent_sign) {
+  config_.security.api_token = "a%41+b/c=%";
+  start_managers();
+  EXPECT_TRUE(ControlClient(config_).get_status(kTimeout));
+}
+
 TEST_F(ControlClientTest, throw_on_wrong_token) {
   config_.security.api_token = "expected";
   start_managers();

@@ -82,7 +82,7 @@ std::vector<Command> FakeManager::get_commands() {
 
 FakeCluster::FakeCluster() {
   for (const NodeId node :
-       {NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
+       {kTriggerId, NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
         NodeId{Role::kStorage, 0}, NodeId{Role::kStorage, 1}}) {
     reserved_ports_[node] = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
     config_.nodes[node].second_port = reserve_port(reserved_ports_[node].get());

@@ -1,0 +1,38 @@
+#include "cli/cluster_options.h"
+
+#include <fmt/core.h>
+
+#include "config/load.h"
+#include "config/units.h"
+
+namespace talvik {
+namespace {
+
+constexpr const char* kDefaultConfigPath = "/etc/talvik/cluster.toml";
+
+}  // namespace
+
+void ClusterOptions::add_to(CLI::App& parser) {
+  CLI::Option* config_option = parser.add_option(
+      "--config", config_path_,
+      fmt::format("The cluster file (default: $TALVIK_CONFIG, or {})", kDefaultConfigPath));
+  parser.add_option("--data", data_directory_, "The data directory of a cluster on this host")
+      ->excludes(config_option);
+  parser.add_option("--timeout", timeout_, "How long to wait for the cluster")
+      ->capture_default_str();
+}
+
+Config ClusterOptions::load_cluster() const {
+  if (!data_directory_.empty()) return load_config(data_directory_ / "cluster.toml");
+  if (!config_path_.empty()) return load_config(config_path_);
+  if (const char* path = secure_getenv("TALVIK_CONFIG")) return load_config(path);
+  if (!std::filesystem::exists(kDefaultConfigPath)) {
+    throw InputError(fmt::format("name the cluster with --data DIR or --config FILE; {} is absent",
+                                 kDefaultConfigPath));
+  }
+  return load_config(kDefaultConfigPath);
+}
+
+Duration ClusterOptions::get_timeout() const { return parse_duration(timeout_); }
+
+}  // namespace talvik

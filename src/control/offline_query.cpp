@@ -1,0 +1,49 @@
+#include "control/offline_query.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "audit/data_source.h"
+#include "audit/queries.h"
+#include "control/archive_query.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+/// The queries of audit/queries.h throw InputError for an event that is not in their files.
+std::optional<json> find_record(const std::function<json()>& query) {
+  try {
+    return query();
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::string query_event_offline(const std::filesystem::path& data_directory, RunNumber run,
+                                EventNumber event) {
+  const DataSource source = open_local_source(data_directory);
+  const Ledger ledger(source);
+  std::optional<json> outcome = find_record([&] { return query_outcome(ledger, run, event); });
+  std::optional<json> trigger;
+  if (source.trigger) {
+    trigger = find_record([&] { return query_trigger(*source.trigger, run, event); });
+  }
+  if (outcome) {
+    if (trigger) add_trigger_members(*outcome, *trigger);
+    return outcome->dump() + "\n";
+  }
+  if (trigger || !source.trigger || source.only_run.value_or(run) != run) {
+    throw std::runtime_error(fmt::format(
+        "{} has no outcome for run={} event={}, which {}; start the cluster and ask again",
+        data_directory.string(), run, event,
+        trigger ? "was triggered" : "may have been triggered"));
+  }
+  return json{{"run", run}, {"event", event}, {"outcome", "not_triggered"}}.dump() + "\n";
+}
+
+}  // namespace talvik

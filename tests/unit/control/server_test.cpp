@@ -1,0 +1,192 @@
+#include <gmock/gmock.h>
+
+#include <nlohmann/json.hpp>
+
+#include "http/access_policy.h"
+#include "http/server.h"
+#include "unit/control/fake_cluster.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr const char* kStopCommand = R"({"command": "stop"})";
+
+class ControlServerTest : public FakeCluster {
+ protected:
+  httplib::Response get(const std::string& path, const httplib::Headers& headers = {}) {
+    return require_response(connect_to_manager(1).Get(path, headers));
+  }
+
+  httplib::Response post(const std::string& body, const httplib::Headers& headers = {},
+                         const std::string& content_type = "application/json") {
+    return require_response(
+        connect_to_manager(1).Post("/v1/commands", headers, body, content_type));
+  }
+
+  static httplib::Response require_response(const httplib::Result& result) {
+    if (!result) throw std::runtime_error(httplib::to_string(result.error()));
+    return *result;
+  }
+
+  /// Storage node 0 is behind the manager; node 1 has an outcome for event 1500 of run 3 only.
+  void start_archives() {
+    for (uint16_t index = 0; index < 2; ++index) {
+      auto& server = archives_.emplace_back(
+          std::make_unique<HttpServer>(config_, NodeId{Role::kStorage, index}, 2));
+      server->Get(".*", [index](const httplib::Request& request, httplib::Response& response) {
+        if (index == 0 || request.get_param_value("min_sequence") != "50") {
+          throw HttpError(503, "behind");
+        }
+        if (request.path != "/v1/runs/3/events/1500") throw HttpError(404, "no outcome");
+        set_json_body(response, {{"outcome", "accepted"}});
+      });
+      server->start();
+    }
+  }
+
+  std::string get_outcome(const std::string& path) {
+    return json::parse(get(path).body).value("outcome", "error");
+  }
+
+  std::vector<std::unique_ptr<HttpServer>> archives_;
+};
+
+TEST_F(ControlServerTest, redirect_from_standby) {
+  start_managers();
+  const httplib::Result result = connect_to_manager(0).Get("/v1/status?nodes=all");
+  EXPECT_EQ(result->status, 307);
+  EXPECT_EQ(result->get_header_value("Location"),
+            get_http_origin(config_, {Role::kManager, 1}) + "/v1/status?nodes=all");
+  EXPECT_EQ(json::parse(connect_to_manager(0).Get("/v1/status?local=true")->body)["active"], false);
+}
+
+TEST_F(ControlServerTest, balance_counts_before_trigger_reports) {
+  start_managers();
+  EXPECT_EQ(json::parse(get("/v1/status").body)["in_flight"], 10);
+  managers_[1]->run_on_loop([&] { managers_[1]->status.triggered = 0; });
+  const json status = json::parse(get("/v1/status").body);
+  EXPECT_EQ(status["triggered"], 990);
+  EXPECT_EQ(status["in_flight"], 0);
+}
+
+TEST_F(ControlServerTest, reject_malformed_commands) {
+  start_managers();
+  const std::map<std::string, std::string> errors = {
+      {"[", "not a JSON object"},
+      {R"({"command": "halt"})", "not one of start, pause"},
+      {R"({"command": "stop", "coment": ""})", "no member \"coment\""},
+      {R"({"command": "stop", "user": 5})", "user must be a string"},
+      {R"({"command": "stop", "request_id": -1})", "request_id must be an integer"},
+      {R"({"command": "start", "duration_s": 1e300})", "duration_s must be a number"},
+      {R"({"command": "mask", "target": "readout:8"})", "readout:0 to readout:7"},
+      {R"({"command": "mask", "target": "readout:65536"})", "not a node name"},
+      {R"({"command": "drain", "target": "readout:0"})", "filter:0 to filter:1"},
+      {R"({"command": "prune", "run": 4294967297})", "run must be an integer"},
+      {json{{"command", "stop"}, {"comment", std::string(1025, 'x')}}.dump(), "limit is 1024"}};
+  for (const auto& [body, error] : errors) {
+    const httplib::Response response = post(body);
+    EXPECT_EQ(response.status, 400) << body;
+    EXPECT_THAT(get_error_message(response.status, response.body), HasSubstr(error));
+  }
+  EXPECT_TRUE(managers_[1]->get_commands().empty());
+}
+
+TEST_F(ControlServerTest, reject_other_origins_and_hosts) {
+  start_managers();
+  EXPECT_EQ(post(kStopCommand, {{"Origin", "http://other.example"}}).status, 403);
+  EXPECT_EQ(post(kStopCommand, {{"Origin", "http://127.0.0.1:1"}}).status, 403);
+  EXPECT_EQ(post(kStopCommand, {{"Origin", "null"}}).status, 403);
+  EXPECT_EQ(post(kStopCommand, {}, "text/plain").status, 415);
+  for (const std::string host : {"other.example:80", "127.0.0.1.other.example", ""}) {
+    EXPECT_EQ(post(kStopCommand, {{"Host", host}, {"Origin", "http://" + host}}).status, 403);
+    EXPECT_EQ(get("/v1/status", {{"Host", host}}).status, 403);
+  }
+  EXPECT_TRUE(managers_[1]->get_commands().empty());
+
+  const std::string peer_origin = get_http_origin(config_, {Role::kManager, 0});
+  const httplib::Response response = post(kStopCommand, {{"Origin", peer_origin}});
+  EXPECT_EQ(response.status, 200);
+  EXPECT_EQ(response.get_header_value("Access-Control-Allow-Origin"), peer_origin);
+  EXPECT_EQ(get("/v1/status", {{"Host", "localhost:9000"}}).status, 200);
+}
+
+TEST_F(ControlServerTest, require_token_except_for_console_files) {
+  config_.security.api_token = "0123456789abcdef";
+  start_managers();
+  for (const char* path : {"/v1/status", "/v1/history", "/metrics", "/v1/runs/1/summary"}) {
+    EXPECT_EQ(get(path).status, 401) << path;
+  }
+  EXPECT_EQ(post(kStopCommand, {{"Authorization", "Bearer 0123456789abcde"}}).status, 401);
+  EXPECT_TRUE(managers_[1]->get_commands().empty());
+  EXPECT_EQ(post(kStopCommand, {{"Authorization", "Bearer 0123456789abcdef"}}).status, 200);
+  EXPECT_THAT(get("/").body, HasSubstr("<title>Talvik"));
+}
+
+TEST_F(ControlServerTest, limit_request_size) {
+  start_managers();
+  const std::string padding(40'000, ' ');
+  EXPECT_EQ(post(kStopCommand + padding).status, 413);
+  EXPECT_EQ(post(kStopCommand, {{"Content-Encoding", "gzip"}}).status, 415);
+  httplib::Headers headers;
+  for (int index = 0; index < 10; ++index) headers.emplace("Padding", std::string(4000, 'x'));
+  EXPECT_EQ(post(kStopCommand, headers).status, 400);
+  const httplib::Result chunked = connect_to_manager(1).Post(
+      "/v1/commands",
+      [&](size_t, httplib::DataSink& sink) {
+        sink.os << kStopCommand + padding;
+        sink.done();
+        return true;
+      },
+      "application/json");
+  EXPECT_EQ(require_response(chunked).status, 400);
+  EXPECT_TRUE(managers_[1]->get_commands().empty());
+}
+
+TEST_F(ControlServerTest, refuse_port_in_use) {
+  start_managers();
+  EXPECT_THROW(FakeManager(config_, 1), InputError);
+}
+
+TEST_F(ControlServerTest, classify_events) {
+  start_managers();
+  start_archives();
+  EXPECT_EQ(get_outcome("/v1/runs/3/events/1500"), "accepted");
+  EXPECT_EQ(get_outcome("/v1/runs/3/events/1999"), "in_flight");
+  EXPECT_EQ(get_outcome("/v1/runs/3/events/2000"), "not_triggered");
+  EXPECT_EQ(get_outcome("/v1/runs/3/events/999"), "not_triggered");
+  EXPECT_EQ(get_outcome("/v1/runs/2/events/1999"), "not_triggered");
+  EXPECT_EQ(get_outcome("/v1/runs/4/events/1500"), "not_triggered");
+  EXPECT_EQ(get("/v1/runs/4294967299/events/1500").status, 400);
+}
+
+TEST_F(ControlServerTest, never_guess_state_of_event) {
+  start_managers();
+  start_archives();
+  EXPECT_EQ(get("/v1/runs/3/events/1501").status, 502);
+  ClusterStatus& status = managers_[1]->status;
+  managers_[1]->run_on_loop([&] { status.trigger.connected = false; });
+  EXPECT_EQ(get("/v1/runs/3/events/2000").status, 502);
+  managers_[1]->run_on_loop([&] { status.commit_age = 10s; });
+  EXPECT_EQ(get("/v1/runs/3/events/1999").status, 503);
+  managers_[1]->run_on_loop([&] { status.storage_nodes = {{}, {}}; });
+  EXPECT_EQ(get("/v1/runs/3/events/1500").status, 502);
+}
+
+TEST_F(ControlServerTest, export_cluster_metrics_from_active_manager_only) {
+  start_managers();
+  managers_[1]->run_on_loop([&] { managers_[1]->status.readouts[3].connected = false; });
+  const std::string metrics = get("/metrics").body;
+  EXPECT_THAT(metrics, HasSubstr("talvik_outcomes_total{outcome=\"rejected\"} 978\n"));
+  EXPECT_THAT(metrics, HasSubstr("talvik_readout_lag_seconds{node=\"readout:2\"}"));
+  EXPECT_THAT(metrics, Not(HasSubstr("readout:3")));
+  const std::string standby_metrics = connect_to_manager(0).Get("/metrics")->body;
+  EXPECT_THAT(standby_metrics, HasSubstr("talvik_manager_active 0\n"));
+  EXPECT_THAT(standby_metrics, Not(HasSubstr("talvik_outcomes_total")));
+}
+
+}  // namespace
+}  // namespace talvik

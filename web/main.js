@@ -1,0 +1,112 @@
+import { fetchResource, fetchStatus, setToken, sleep } from "./api.js";
+import { enableControls, initializeControls } from "./controls.js";
+import { createElement, getElement, setChildren, setText } from "./dom.js";
+import { formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
+import { initializeLookup, refreshSummary } from "./ledger.js";
+import { renderNodes } from "./nodes.js";
+import { addSamples, drawPlots } from "./plots.js";
+
+const POLL_INTERVAL_MS = 500;
+const STALE_AFTER_MS = 3000;
+
+let lastUpdateTime = null;
+let lastError = null;
+
+function createFindingContent({ message, advice }) {
+  return [createElement("strong", "", `${message}.`), document.createTextNode(` ${advice}`)];
+}
+
+function renderDiagnosis(finding) {
+  getElement("diagnosis").className = `finding ${finding.severity}`;
+  setChildren("diagnosis", createFindingContent(finding));
+  document.title = `${finding.message} – Talvik`;
+}
+
+function renderHeader(status) {
+  setText("cluster-name", status.cluster);
+  setText("run-state", status.run === 0
+    ? "No run yet" : `Run ${status.run} · ${status.state} · ${formatDuration(status.run_time_s)}`);
+  setChildren("managers", status.managers.map((origin, index) => {
+    const isActive = index === status.active_manager;
+    const label = `manager:${index}${isActive ? " (active)" : ""}`;
+    return Object.assign(createElement("a", isActive ? "active live" : "", label), { href: origin });
+  }));
+}
+
+function renderBalance(status) {
+  for (const name of ["triggered", "accepted", "rejected", "incomplete", "in_flight"]) {
+    setText(name, formatCount(status[name]));
+  }
+  getElement("incomplete").classList.toggle("nonzero", status.incomplete > 0);
+  setText("run-totals", [
+    `${formatCount(status.vetoed)} vetoed`,
+    `${formatPercent(status.dead_time_fraction)} dead time`,
+    `${formatCount(status.reassigned)} reassigned`,
+    `${formatQuantity(status.payload_bytes, "B")} built`,
+    ...(status.recent ? [formatQuantity(status.recent.built_bytes_per_s, "B/s")] : []),
+  ].join(" · "));
+}
+
+function renderStatus(status) {
+  renderHeader(status);
+  renderDiagnosis(status.diagnosis);
+  setChildren("alarms", status.alarms.filter((alarm) => alarm.code !== status.diagnosis.code)
+    .map((alarm) => createElement("li", `finding ${alarm.severity}`, ...createFindingContent(alarm))));
+  renderBalance(status);
+  renderNodes(status);
+  if (status.recent) addSamples([status.recent]);
+  drawPlots(status.recent);
+  enableControls(status.state);
+}
+
+/** Runs on its own timer, so that neither a hung request nor a failed render hides old data. */
+function checkStaleness() {
+  const ageMs = Math.abs(Date.now() - lastUpdateTime);
+  const isStale = lastUpdateTime === null || ageMs > STALE_AFTER_MS;
+  document.body.classList.toggle("stale", isStale);
+  getElement("token-form").hidden = lastError?.status !== 401;
+  if (!isStale) return;
+  enableControls(null);
+  if (lastUpdateTime === null && lastError === null) return;
+  const age = lastUpdateTime === null ? "" : ` for ${Math.round(ageMs / 1000)} s`;
+  renderDiagnosis({
+    severity: "critical",
+    message: `No current data${age}: ${lastError?.message ?? "no active manager answers"}`,
+    advice: lastError?.status === 401
+      ? "Enter the token below." : "The state of the detector is unknown. Check the managers and etcd.",
+  });
+}
+
+async function pollStatus() {
+  let hasHistory = false;
+  while (true) {
+    try {
+      const status = await fetchStatus();
+      renderStatus(status);
+      [lastUpdateTime, lastError] = [Date.now(), null];
+      refreshSummary(status);
+      if (!hasHistory) {
+        hasHistory = true;
+        fetchResource("/v1/history")
+          .then((history) => addSamples(history.samples), () => { hasHistory = false; });
+      }
+    } catch (error) {
+      lastError = error;
+      hasHistory = false;
+    }
+    checkStaleness();
+    await sleep(POLL_INTERVAL_MS);
+  }
+}
+
+getElement("token-form").onsubmit = (submission) => {
+  submission.preventDefault();
+  setToken(getElement("token").value.trim());
+  getElement("token").value = "";
+};
+initializeControls();
+initializeLookup();
+checkStaleness();
+setInterval(checkStaleness, POLL_INTERVAL_MS);
+document.addEventListener("visibilitychange", checkStaleness);
+pollStatus();

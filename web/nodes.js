@@ -1,0 +1,90 @@
+// The maps of readouts and filters, and the table of storage nodes.
+import { createElement, getElement, setTable, setText } from "./dom.js";
+import { formatCount, formatQuantity } from "./format.js";
+
+const SLOW_LAG_MS = 40;
+const LATE_LAG_MS = 250;
+
+function formatStateCounts({ total, ok, ...others }) {
+  const parts = Object.entries(others).map(([state, count]) => `${formatCount(count)} ${state}`);
+  return [`${formatCount(ok)} of ${formatCount(total)} ok`, ...parts].join(", ");
+}
+
+/** Creates `count` cells that fill about `height` pixels. A click selects the node for a command. */
+function createCells(map, role, count, height) {
+  const size = Math.floor(Math.sqrt(map.clientWidth * height / count)) - 2;
+  map.style.setProperty("--cell-size", `${Math.min(36, Math.max(6, size))}px`);
+  map.replaceChildren(...Array.from({ length: count }, (_, index) => {
+    const cell = createElement("i");
+    cell.onclick = () => { getElement("target").value = `${role}:${index}`; };
+    return cell;
+  }));
+}
+
+/** `describeNode(index)` returns {state, detail, occupancy}. Only changed cells are written. */
+function renderMap(role, count, height, cause, describeNode) {
+  const map = getElement(`${role}-map`);
+  if (map.childElementCount !== count) createCells(map, role, count, height);
+  [...map.children].forEach((cell, index) => {
+    const { state, detail, occupancy } = describeNode(index);
+    const name = `${role}:${index}`;
+    const className = name === cause ? `${state} cause` : state;
+    const title = `${name}: ${detail}`;
+    if (cell.className === className && cell.title === title) return;
+    Object.assign(cell, { className, title });
+    cell.style.setProperty("--occupancy", `${occupancy ?? 0}%`);
+  });
+}
+
+function describeReadout(map, index) {
+  const state = map.readout_state[index];
+  if (state !== "ok") return { state, detail: state };
+  const lag = map.readout_lag_ms[index];
+  const occupancy = map.readout_occupancy_percent[index];
+  const lagState = lag > LATE_LAG_MS ? "late" : "slow";
+  return {
+    state: lag > SLOW_LAG_MS ? lagState : state,
+    detail: `lag ${lag} ms, buffer ${occupancy}% full`,
+    occupancy,
+  };
+}
+
+function describeFilter(map, index) {
+  const state = map.filter_state[index];
+  const eventCount = map.filter_assigned_events[index];
+  return {
+    state: state === "ok" && eventCount === 0 ? "idle" : state,
+    detail: `${state}, ${eventCount} events assigned`,
+  };
+}
+
+function describeMaximum(map, values, unit) {
+  const reported = values.map((value, index) => (map.readout_state[index] === "ok" ? value : -1));
+  const maximum = Math.max(...reported);
+  if (maximum < 0) return "unknown";
+  return `${maximum}${unit}` + (maximum > 0 ? ` on readout:${reported.indexOf(maximum)}` : "");
+}
+
+function renderStorage(status) {
+  const rows = status.storage_nodes.map((node, index) => {
+    const state = status.map.storage_state[index];
+    const values = [formatQuantity(node.stored_bytes, "B"), formatQuantity(node.free_bytes, "B"),
+      formatCount(node.single_copy_batches + node.missing_batches)];
+    const isReporting = state === "ok" || state === "unwritable";
+    return [`storage:${index}`, state, ...values.map((value) => (isReporting ? value : "–"))];
+  });
+  setTable("storage", ["node", "state", "stored", "free", "one copy"], rows);
+}
+
+export function renderNodes(status) {
+  const { map, node_counts: counts, diagnosis: { node: cause } } = status;
+  setText("readout-counts", formatStateCounts(counts.readouts));
+  setText("filter-counts", formatStateCounts(counts.filters));
+  setText("storage-counts", formatStateCounts(counts.storage_nodes));
+  renderMap("readout", counts.readouts.total, 210, cause, (index) => describeReadout(map, index));
+  renderMap("filter", counts.filters.total, 70, cause, (index) => describeFilter(map, index));
+  setText("readout-extremes",
+    `Largest lag: ${describeMaximum(map, map.readout_lag_ms, " ms")}. ` +
+    `Fullest buffer: ${describeMaximum(map, map.readout_occupancy_percent, "%")}.`);
+  renderStorage(status);
+}
