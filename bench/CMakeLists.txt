@@ -1,0 +1,2 @@
+add_executable(storage_bench storage_bench.cpp)
+talvik_link_all(storage_bench)
