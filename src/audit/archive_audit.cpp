@@ -45,7 +45,7 @@ void ArchiveAudit::check_archives(uint64_t required_sequence, Findings& findings
                                 name, reference_node_, end.sequence);
     } else if (end.sequence >= required_sequence) {
       ++complete_count;
-    } else {
+    } else if (!source_.only_run) {
       findings.warnings.add_error("{}: the ledger archive ends at sequence={}, before {}", name,
                                   end.sequence, required_sequence);
     }

@@ -13,6 +13,17 @@ talvik_trigger get_trigger(const FragmentHeader& fragment) {
   return {fragment.event, fragment.trigger_time_ns, fragment.run};
 }
 
+/// Presents the sources without a fragment as masked.
+Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint16_t source_count,
+                         std::span<const FragmentHeader* const> fragments) {
+  std::vector<talvik_fragment> table(source_count);
+  for (const FragmentHeader* fragment : fragments) {
+    table.at(fragment->source) = {fragment + 1, fragment->payload_size};
+  }
+  return selector.select_event(
+      {trigger.event, trigger.time_ns, trigger.run, source_count, table.data()});
+}
+
 }  // namespace
 
 Config parse_run_config(const RunStart& start) {
@@ -24,16 +35,6 @@ Config parse_run_config(const RunStart& start) {
     throw std::runtime_error(error.what());
   }
   throw std::runtime_error(fmt::format("{} contradicts source_count={}", name, start.source_count));
-}
-
-Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint16_t source_count,
-                         std::span<const FragmentHeader* const> fragments) {
-  std::vector<talvik_fragment> table(source_count);
-  for (const FragmentHeader* fragment : fragments) {
-    table.at(fragment->source) = {fragment + 1, fragment->payload_size};
-  }
-  return selector.select_event(
-      {trigger.event, trigger.time_ns, trigger.run, source_count, table.data()});
 }
 
 Recomputer::Recomputer(const Config& config) : source_count_(config.cluster.readouts) {

@@ -9,10 +9,6 @@ namespace talvik {
 /// Returns the configuration that `start` records. Throws std::runtime_error if it is invalid.
 Config parse_run_config(const RunStart& start);
 
-/// Returns the verdict of `selector` for `fragments`; other sources are presented as masked.
-Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint16_t source_count,
-                         std::span<const FragmentHeader* const> fragments);
-
 /// Repeats the work of the built-in plug-ins. It never loads another plug-in, because the path of
 /// that library would come from the audited files. Each thread needs its own.
 class Recomputer {

@@ -76,7 +76,7 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
                                get_run_state_name(run.state));
   } else if (options_.audit) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
-    if (!run.pruned) storage_audit.emplace(source_, archives_, number, findings_);
+    if (!run.pruned) storage_audit.emplace(source_, archives_, run.start, findings_);
   }
   TriggerStream triggers(source_.trigger, number, run.luminosity_blocks.size(), findings_.errors);
   triggers.set_observer([&](const TriggerChunk& chunk) {

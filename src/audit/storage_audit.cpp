@@ -12,13 +12,15 @@ namespace {
 constexpr uint64_t kMaxWindowEvents = 100'000;
 constexpr uint64_t kMaxWindowBytes = 8'000'000'000;
 
-bool is_masked(const MissingRange& range) { return range.reason == MissingReason::kMasked; }
-
 }  // namespace
 
-StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archives, RunNumber run,
-                           Findings& findings)
-    : source_(source), archives_(archives), run_(run), findings_(findings) {}
+StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archives,
+                           const RunStart& run, Findings& findings)
+    : source_(source),
+      archives_(archives),
+      run_(run.run),
+      source_count_(run.source_count),
+      findings_(findings) {}
 
 void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
   const BlockOutcome& outcome = block.outcome;
@@ -27,7 +29,7 @@ void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
   batch.block = block;
   for (const KeptEvent& kept : outcome.kept) batch.kept_times.push_back(times[kept.index]);
   window_event_count_ += outcome.kept.size();
-  window_bytes_ += outcome.payload_bytes / outcome.event_count * outcome.kept.size();
+  window_bytes_ += estimate_batch_size(outcome, source_count_);
   if (window_event_count_ >= kMaxWindowEvents || window_bytes_ >= kMaxWindowBytes) {
     check_window(block.get_end_event() - 1);
   }
@@ -140,8 +142,7 @@ void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
                           fmt::join(stored.missing_sources, " "),
                           fmt::join(list_sources(missing), " ")));
   }
-  // The selection does not run on an event that lacks a source that is not masked.
-  if (!stored.verdict || !std::ranges::all_of(missing, is_masked)) return;
+  if (!stored.verdict || !was_selection_run(missing)) return;
   ++findings_.recomputed_kept_count;
   if ((kept.flags & kEventSelectionError) != 0) {
     // A timeout or a killed worker cannot be reproduced, and the event is stored whole.

@@ -10,7 +10,7 @@ namespace talvik {
 class StorageAudit {
  public:
   /// The arguments must outlive it.
-  StorageAudit(const DataSource& source, const ArchiveAudit& archives, RunNumber run,
+  StorageAudit(const DataSource& source, const ArchiveAudit& archives, const RunStart& run,
                Findings& findings);
 
   /// Blocks must be added in event order. `times` has one element for each event of `block`.
@@ -37,6 +37,7 @@ class StorageAudit {
   const DataSource& source_;
   const ArchiveAudit& archives_;
   RunNumber run_;
+  uint16_t source_count_;
   Findings& findings_;
   EventNumber window_first_event_ = 0;
   uint64_t window_event_count_ = 0;

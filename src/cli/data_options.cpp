@@ -21,4 +21,12 @@ void RunOptions::add_options(CLI::App& parser) {
   parser.add_option("--run", run, "The run number")->required();
 }
 
+void add_event_options(CLI::App& parser, EventSpan& span, std::optional<std::string>& stream) {
+  parser.add_option("--first-event", span.first_event, "Skip the events before this one")
+      ->check(CLI::NonNegativeNumber);
+  parser.add_option("--end-event", span.end_event, "Stop before this event")
+      ->check(CLI::NonNegativeNumber);
+  parser.add_option("--stream", stream, "Only the events with this stream tag");
+}
+
 }  // namespace talvik

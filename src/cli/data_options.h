@@ -2,6 +2,7 @@
 
 #include "audit/data_source.h"
 #include "cli/subcommand.h"
+#include "talvik/reader.h"
 
 namespace talvik {
 
@@ -23,6 +24,10 @@ struct RunOptions {
 
   void add_options(CLI::App& parser);
   DataSource open_source() const { return data.open_source(); }
+  RunReader open_run() const { return {open_source(), run}; }
 };
+
+/// Adds --first-event, --end-event and --stream.
+void add_event_options(CLI::App& parser, EventSpan& span, std::optional<std::string>& stream);
 
 }  // namespace talvik

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "protocol/codec.h"
 
 namespace talvik {
@@ -20,6 +22,11 @@ struct ErrorList {
     if (messages.size() < kMaxMessages) {
       messages.push_back(fmt::format(format, std::forward<Arguments>(arguments)...));
     }
+  }
+
+  /// Throws std::runtime_error and clears the list, unless it is empty.
+  void throw_first_error() {
+    if (count > 0) throw std::runtime_error(std::exchange(*this, {}).messages.front());
   }
 
   /// Adds the errors of `other`, each as "`origin`: message".

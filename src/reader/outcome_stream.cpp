@@ -20,6 +20,14 @@ bool is_well_formed(const BlockOutcome& outcome) {
          std::ranges::all_of(outcome.missing, is_in_block);
 }
 
+/// Returns a sequence number before which no entry decides any of `events`.
+uint64_t find_first_entry(const Ledger& ledger, const RunIndex& run, EventInterval events) {
+  if (events.first == 0) return run.start_sequence;
+  return std::max(run.start_sequence, ledger.find_file([&](const LedgerSummary& summary) {
+    return summary.is_decided(run.start.run, events);
+  }));
+}
+
 }  // namespace
 
 std::vector<MissingRange> DecidedBlock::get_missing_ranges(uint32_t index) const {
@@ -69,12 +77,14 @@ std::vector<DecidedBlock> CommitStream::read_blocks() {
   return blocks.empty() ? std::exchange(untimed_blocks_, {}) : std::move(blocks);
 }
 
-OutcomeStream::OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors)
-    : commits_(ledger, run, run.start_sequence),
+OutcomeStream::OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors,
+                             EventNumber start_event)
+    : commits_(ledger, run, find_first_entry(ledger, run, {start_event, UINT64_MAX})),
       run_(run.start.run),
       stopped_(run.state == RunState::kStopped),
       errors_(errors),
-      next_event_(run.start.first_event) {}
+      start_event_(start_event),
+      next_event_(std::max(start_event, run.start.first_event)) {}
 
 void OutcomeStream::fill_buffer() {
   const auto is_ready = [this] {
@@ -87,7 +97,7 @@ void OutcomeStream::fill_buffer() {
     for (DecidedBlock& block : blocks) {
       const EventNumber first_event = block.outcome.first_event;
       if (is_well_formed(block.outcome)) {
-        buffer_.emplace(first_event, std::move(block));
+        if (block.get_end_event() > start_event_) buffer_.emplace(first_event, std::move(block));
       } else {
         errors_.add_error("run={}: the outcome at first_event={} is malformed", run_, first_event);
       }
@@ -99,7 +109,7 @@ std::optional<DecidedBlock> OutcomeStream::read_block() {
   for (fill_buffer(); !buffer_.empty(); fill_buffer()) {
     DecidedBlock block = std::move(buffer_.extract(buffer_.begin()).mapped());
     const EventNumber first_event = block.outcome.first_event;
-    if (first_event < next_event_) {
+    if (std::max(first_event, start_event_) < next_event_) {
       errors_.add_error("run={}: events {} to {} have a duplicate outcome at sequence={}", run_,
                         first_event, std::min(block.get_end_event(), next_event_) - 1,
                         block.sequence);
@@ -117,11 +127,9 @@ std::optional<DecidedBlock> OutcomeStream::read_block() {
 
 std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
                                                EventNumber event) {
-  const auto is_decided = [&](const LedgerSummary& summary) {
-    return summary.is_decided(run.start.run, {event, event + 1});
-  };
-  if (!is_decided(ledger.get_summary())) return std::nullopt;
-  CommitStream commits(ledger, run, std::max(ledger.find_file(is_decided), run.start_sequence));
+  const EventInterval events{event, event + 1};
+  if (!ledger.get_summary().is_decided(run.start.run, events)) return std::nullopt;
+  CommitStream commits(ledger, run, find_first_entry(ledger, run, events));
   for (auto blocks = commits.read_blocks(); !blocks.empty(); blocks = commits.read_blocks()) {
     for (DecidedBlock& block : blocks) {
       if (block.outcome.first_event <= event && event < block.get_end_event() &&
@@ -157,6 +165,17 @@ std::vector<SourceId> list_sources(const std::vector<MissingRange>& ranges) {
   std::vector<SourceId> sources(ranges.size());
   std::ranges::transform(ranges, sources.begin(), &MissingRange::source);
   return sources;
+}
+
+bool was_selection_run(const std::vector<MissingRange>& missing) {
+  return std::ranges::all_of(
+      missing, [](const MissingRange& range) { return range.reason == MissingReason::kMasked; });
+}
+
+uint64_t estimate_batch_size(const BlockOutcome& outcome, uint16_t source_count) {
+  const uint64_t event_size =
+      outcome.payload_bytes / outcome.event_count + source_count * sizeof(FragmentHeader);
+  return event_size * outcome.kept.size();
 }
 
 }  // namespace talvik

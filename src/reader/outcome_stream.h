@@ -4,6 +4,7 @@
 
 #include "reader/ledger.h"
 #include "reader/trigger_stream.h"
+#include "talvik/reader.h"
 
 namespace talvik {
 
@@ -60,7 +61,9 @@ class OutcomeStream {
  public:
   /// Adds each gap, duplicate or malformed outcome to `errors`. `ledger` and `errors` must outlive
   /// the stream.
-  OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors);
+  /// It starts with the outcome that contains `start_event`, or else the next one.
+  OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors,
+                EventNumber start_event = 0);
 
   /// Returns `std::nullopt` at the end of the run.
   std::optional<DecidedBlock> read_block();
@@ -74,6 +77,7 @@ class OutcomeStream {
   RunNumber run_;
   bool stopped_;
   ErrorList& errors_;
+  EventNumber start_event_;
   EventNumber next_event_;
   bool exhausted_ = false;
   std::multimap<EventNumber, DecidedBlock> buffer_;
@@ -83,8 +87,6 @@ class OutcomeStream {
 std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
                                                EventNumber event);
 
-enum class OutcomeKind : uint8_t { kRejected, kAccepted, kIncomplete };
-
 /// `kept` is null for a rejected event.
 OutcomeKind get_outcome_kind(const KeptEvent* kept);
 std::string_view get_outcome_name(OutcomeKind kind);
@@ -92,6 +94,12 @@ std::string_view get_reason_name(MissingReason reason);
 /// Returns null if event `index` of `outcome` is rejected.
 const KeptEvent* find_kept_event(const BlockOutcome& outcome, uint32_t index);
 std::vector<SourceId> list_sources(const std::vector<MissingRange>& ranges);
+
+/// True if an event with these `missing` ranges was selected: all of its missing sources are
+/// masked.
+bool was_selection_run(const std::vector<MissingRange>& missing);
+/// Assumes that the kept events of `outcome` have its mean size.
+uint64_t estimate_batch_size(const BlockOutcome& outcome, uint16_t source_count);
 
 inline int64_t round_up_microseconds(Duration duration) {
   return std::chrono::ceil<std::chrono::microseconds>(duration).count();

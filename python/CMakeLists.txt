@@ -1,0 +1,17 @@
+# The package `talvik`, in build/python, for the distribution's interpreter and its NumPy.
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The interpreter of the Python package")
+find_package(Python REQUIRED COMPONENTS Interpreter Development.Module)
+find_package(pybind11 REQUIRED)
+
+Python_add_library(talvik_python MODULE WITH_SOABI bindings.cpp)
+target_link_libraries(talvik_python PRIVATE talvik_reader pybind11::headers)
+set_target_properties(talvik_python PROPERTIES
+  OUTPUT_NAME _reader CXX_VISIBILITY_PRESET hidden
+  LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/python/talvik)
+
+set(package_files talvik/__init__.py talvik/_reader.pyi talvik/py.typed)
+foreach(file IN LISTS package_files)
+  configure_file(${file} ${PROJECT_BINARY_DIR}/python/${file} COPYONLY)
+endforeach()
+install(TARGETS talvik_python LIBRARY DESTINATION lib/python3/dist-packages/talvik)
+install(FILES ${package_files} DESTINATION lib/python3/dist-packages/talvik)

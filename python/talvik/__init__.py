@@ -1,0 +1,128 @@
+"""Reads the events and outcomes of Talvik runs. See docs/data-access.md.
+
+An unknown directory, run or stream raises InputError, a ValueError. Data with no good copy raises
+RuntimeError.
+"""
+
+import enum
+import json
+from collections.abc import Iterator
+from functools import cached_property
+from os import PathLike
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._reader import EventReader, InputError, RunReader, StoredEvent, list_runs
+
+__all__ = ["Event", "EventIterator", "Flag", "InputError", "Outcome", "Run", "list_runs"]
+
+_UINT64_MAX = 2**64 - 1
+
+Columns = dict[str, NDArray[Any]]
+
+
+class Outcome(enum.IntEnum):
+    """The values of the `outcome` column."""
+
+    REJECTED = 0
+    ACCEPTED = 1
+    INCOMPLETE = 2
+
+
+class Flag(enum.IntFlag):
+    """The bits of the `flags` column."""
+
+    SELECTION_ERROR = 1
+    LATENCY_BOUND = 2
+
+
+class Event:
+    """An accepted or incomplete event whose checksums have been verified."""
+
+    def __init__(self, stored: StoredEvent, reader: RunReader) -> None:
+        self._stored = stored
+        self._reader = reader
+        self.number = stored.event
+        self.outcome = Outcome(stored.outcome)
+        self.trigger_time_ns = stored.trigger_time_ns
+        self.selection_error = stored.selection_error
+        self.missing_sources = stored.missing_sources
+
+    @cached_property
+    def fragments(self) -> list[NDArray[np.uint8] | None]:
+        """The payloads by source id, as read-only views; None for a missing source.
+
+        A view keeps the memory of its batch alive. Copy a fragment to retain only its own bytes.
+        """
+        return self._stored.view_fragments()
+
+    @property
+    def paths(self) -> list[str]:
+        """The names of the trigger paths that kept the event."""
+        return self._reader.list_paths(self._stored.paths)
+
+    @property
+    def streams(self) -> list[str]:
+        """The stream tags of `paths`."""
+        return self._reader.list_streams(self._stored.paths)
+
+    def __repr__(self) -> str:
+        return f"Event(number={self.number}, outcome={self.outcome.name}, paths={self.paths})"
+
+
+class EventIterator(Iterator[Event]):
+    """Yields events. After a RuntimeError for unreadable events, it continues behind them."""
+
+    def __init__(self, events: EventReader, reader: RunReader) -> None:
+        self._events = events
+        self._reader = reader
+
+    def __next__(self) -> Event:
+        stored = self._events.read_event()
+        if stored is None:
+            raise StopIteration
+        return Event(stored, self._reader)
+
+
+class Run:
+    """Run `number` of `data_directory`. Iterating it yields each stored event once."""
+
+    def __init__(self, data_directory: str | PathLike[str], number: int) -> None:
+        self._reader = RunReader(data_directory, number)
+        info = self._reader.get_info()
+        self.number = number
+        self.first_event = info.first_event
+        self.source_count = info.source_count
+        self.unix_time_ns = info.unix_time_ns
+        self.stopped = info.stopped
+        self.pruned = info.pruned
+        self.configuration = info.configuration
+        self.plugins: dict[str, Any] = json.loads(info.plugins)
+        self.paths = self._reader.list_paths(_UINT64_MAX)
+        self.streams = self._reader.list_streams(_UINT64_MAX)
+
+    def __iter__(self) -> EventIterator:
+        return self.read_events()
+
+    def read_events(
+        self, *, stream: str | None = None, first_event: int = 0, end_event: int = _UINT64_MAX
+    ) -> EventIterator:
+        """Yields the stored events from `first_event` to before `end_event`, in event order.
+
+        With `stream`, yields only the events that have this stream tag.
+        """
+        return EventIterator(self._reader.open_events(first_event, end_event, stream), self._reader)
+
+    def load_outcomes(self, *, first_event: int = 0, end_event: int = _UINT64_MAX) -> Columns:
+        """Returns one array per column, with one row for each event, rejected ones too."""
+        return self._reader.open_outcomes(first_event, end_event).read_rows(_UINT64_MAX)
+
+    def read_outcome_chunks(self, row_count: int = 1_000_000) -> Iterator[Columns]:
+        """Like load_outcomes, in chunks of `row_count` rows, for runs that exceed the memory."""
+        if row_count < 1:
+            raise InputError(f"row_count={row_count} must be at least 1")
+        outcomes = self._reader.open_outcomes(0, _UINT64_MAX)
+        while len((columns := outcomes.read_rows(row_count))["event"]) > 0:
+            yield columns

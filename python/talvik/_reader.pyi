@@ -1,0 +1,50 @@
+from os import PathLike
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+
+class InputError(ValueError):
+    ...
+
+
+class StoredEvent:
+    event: int
+    trigger_time_ns: int | None
+    selection_error: bool
+    paths: int
+    missing_sources: list[int]
+    outcome: int
+
+    def view_fragments(self) -> list[NDArray[np.uint8] | None]: ...
+
+
+class EventReader:
+    def read_event(self) -> StoredEvent | None: ...
+
+
+class OutcomeReader:
+    def read_rows(self, max_row_count: int, /) -> dict[str, NDArray[Any]]: ...
+
+
+class RunInfo:
+    first_event: int
+    source_count: int
+    unix_time_ns: int
+    stopped: bool
+    pruned: bool
+    configuration: str
+    plugins: str
+
+
+class RunReader:
+    def __init__(self, data_directory: str | PathLike[str], run: int, /) -> None: ...
+    def get_info(self) -> RunInfo: ...
+    def list_paths(self, paths: int, /) -> list[str]: ...
+    def list_streams(self, paths: int, /) -> list[str]: ...
+    def open_events(self, first: int, end: int, stream: str | None, /) -> EventReader: ...
+    def open_outcomes(self, first: int, end: int, /) -> OutcomeReader: ...
+
+
+def list_runs(data_directory: str | PathLike[str], /) -> list[int]: ...

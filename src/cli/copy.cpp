@@ -1,0 +1,62 @@
+#include <nlohmann/json.hpp>
+
+#include "audit/report.h"
+#include "cli/data_options.h"
+#include "config/load.h"
+#include "control/client.h"
+#include "offline/run_copy.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kPruneTimeout = 10s;
+
+struct Arguments {
+  RunOptions run;
+  std::filesystem::path destination;
+  bool prune = false;
+};
+
+void prune_run(const Arguments& arguments) {
+  ControlClient client(load_config(arguments.run.data.cluster_file));
+  const Command command{
+      .kind = Command::kPrune,
+      .run = arguments.run.run,
+      .comment = "verified copy in " + std::filesystem::absolute(arguments.destination).string()};
+  const CommandResult result = client.submit_command(command, kPruneTimeout);
+  if (result.status != CommandResult::kCommitted) {
+    throw std::runtime_error("the copy is verified, but pruning is not confirmed: " +
+                             result.message);
+  }
+  fmt::print("Run {} is pruned from the cluster.\n", arguments.run.run);
+}
+
+int copy_run(const Arguments& arguments) {
+  const nlohmann::json report =
+      copy_and_audit_run(arguments.run.open_source(), arguments.run.run, arguments.destination);
+  fmt::print("{}", format_summary(report));
+  if (!report["audit"]["ok"].get<bool>()) {
+    throw std::runtime_error(
+        fmt::format("the copy in {} fails the audit, so nothing is pruned; remove it to try again",
+                    arguments.destination.string()));
+  }
+  if (arguments.prune) prune_run(arguments);
+  return 0;
+}
+
+SubcommandAction define_copy(CLI::App& parser) {
+  const auto arguments = std::make_shared<Arguments>();
+  arguments->run.add_options(parser);
+  parser
+      .add_option("--to", arguments->destination, "A new directory, or an earlier copy of the run")
+      ->required();
+  parser.add_flag("--prune", arguments->prune, "Then delete the run's events from the cluster")
+      ->needs("--config");
+  return [arguments] { return copy_run(*arguments); };
+}
+
+const bool kRegistered = register_subcommand(
+    "copy", "Copy a run off the cluster, audit the copy and optionally prune the run", define_copy);
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,46 @@
+#include "cli/data_options.h"
+#include "offline/event_dump.h"
+
+namespace talvik {
+namespace {
+
+struct Arguments {
+  RunOptions run;
+  DumpOptions dump;
+  std::optional<EventNumber> event;
+};
+
+int print_events(Arguments arguments) {
+  if (arguments.event) {
+    arguments.dump.span = {*arguments.event, *arguments.event + 1};
+    arguments.dump.list_fragments = true;
+  }
+  if (dump_events(arguments.run.open_run(), arguments.dump, stdout) == 0 && arguments.event) {
+    throw InputError(fmt::format("run={} event={} is not stored: it was rejected or not triggered",
+                                 arguments.run.run, *arguments.event));
+  }
+  return 0;
+}
+
+SubcommandAction define_dump(CLI::App& parser) {
+  const auto arguments = std::make_shared<Arguments>();
+  DumpOptions& dump = arguments->dump;
+  arguments->run.add_options(parser);
+  add_event_options(parser, dump.span, dump.stream);
+  parser.add_option("--event", arguments->event, "Only this event, with its fragments")
+      ->check(CLI::NonNegativeNumber)
+      ->excludes("--first-event", "--end-event", "--stream");
+  parser.add_option("--count", dump.max_event_count, "Stop after this many events")
+      ->check(CLI::NonNegativeNumber);
+  parser.add_flag("--fragments", dump.list_fragments, "List the fragments of each event");
+  parser.add_option("--bytes", dump.payload_byte_count, "Payload bytes to show for each fragment")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
+  return [arguments] { return print_events(*arguments); };
+}
+
+const bool kRegistered =
+    register_subcommand("dump", "Print the stored events of a run", define_dump);
+
+}  // namespace
+}  // namespace talvik

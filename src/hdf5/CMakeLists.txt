@@ -1,0 +1,11 @@
+# `talvik export` executes this program, so that no node process loads HDF5 (journal/audit.md).
+find_package(CLI11 REQUIRED)
+pkg_check_modules(hdf5 REQUIRED IMPORTED_TARGET hdf5-serial)
+add_executable(talvik-export
+  export_command.cpp hdf5_file.cpp run_export.cpp ../cli/data_options.cpp ../cli/main.cpp)
+target_compile_definitions(talvik-export PRIVATE TALVIK_VERSION="${PROJECT_VERSION}")
+target_link_libraries(talvik-export PRIVATE talvik_audit CLI11::CLI11 PkgConfig::hdf5)
+set_target_properties(talvik-export PROPERTIES
+  RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)
+add_dependencies(talvik talvik-export)
+install(TARGETS talvik-export RUNTIME DESTINATION lib/talvik)

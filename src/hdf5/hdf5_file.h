@@ -1,0 +1,72 @@
+// Thin owners of HDF5 objects. Every function throws std::runtime_error if the library fails.
+#pragma once
+
+#include <hdf5.h>
+
+#include <cstdint>
+#include <filesystem>
+#include <span>
+#include <vector>
+
+namespace talvik {
+
+/// Owns any kind of HDF5 identifier.
+class Hdf5Handle {
+ public:
+  /// Throws if `id` is the error result of `operation`.
+  Hdf5Handle(hid_t id, const char* operation);
+  Hdf5Handle(const Hdf5Handle&) = delete;
+  Hdf5Handle& operator=(const Hdf5Handle&) = delete;
+  ~Hdf5Handle() { H5Idec_ref(id_); }
+  hid_t get() const { return id_; }
+
+ private:
+  hid_t id_;
+};
+
+class Hdf5File {
+ public:
+  /// Replaces any file at `path`.
+  explicit Hdf5File(const std::filesystem::path& path);
+
+  hid_t get() const { return file_.get(); }
+  void write_attribute(const char* name, int64_t value) const;
+  void write_attribute(const char* name, const std::string& text) const;
+  void write_attribute(const char* name, const std::vector<std::string>& texts) const;
+  void flush_file() const;
+
+ private:
+  void write_texts(const char* name, const Hdf5Handle& space, const char* const* texts) const;
+
+  Hdf5Handle file_;
+};
+
+/// A dataset that grows along its first dimension.
+class Hdf5Column {
+ public:
+  /// `path` may name new groups. With `width` above 0, each row has that many values.
+  Hdf5Column(const Hdf5File& file, const char* path, hid_t type, size_t width = 0);
+
+  /// T must match the column's type.
+  template <class T>
+  void append_values(const std::vector<T>& values) {
+    append_bytes(std::as_bytes(std::span(values)));
+  }
+  template <class T>
+  void append_value(T value) {
+    append_bytes(std::as_bytes(std::span(&value, 1)));
+  }
+  /// Buffers `bytes`, which are whole rows.
+  void append_bytes(std::span<const std::byte> bytes);
+  /// Call it after the last append.
+  void flush_rows();
+
+ private:
+  hid_t type_;
+  hsize_t width_;
+  Hdf5Handle dataset_;
+  hsize_t row_count_ = 0;
+  std::vector<std::byte> buffer_;
+};
+
+}  // namespace talvik
