@@ -105,8 +105,7 @@ Scrubber::Scrubber(const StorageConfig& config, DiskQueue& maintenance_queue,
 
 Time Scrubber::advance(Time now) {
   if (job_running_) return kNever;
-  if (!next_step_time_) next_step_time_ = now + config_.scrub_interval;
-  if (now < *next_step_time_) return *next_step_time_;
+  if (now < next_step_time_) return next_step_time_;
   job_running_ = true;
   submit_job(
       queue_, [pass = pass_](FileSystem& disk) { return pass->run_step(disk); },

@@ -20,7 +20,7 @@ class Scrubber {
   std::function<void()> report_loss_;
   std::shared_ptr<Pass> pass_;  // Only disk jobs use it.
   bool job_running_ = false;
-  std::optional<Time> next_step_time_;
+  Time next_step_time_;
 };
 
 }  // namespace talvik::storage

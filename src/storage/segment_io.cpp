@@ -176,16 +176,15 @@ bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<B
   std::erase_if(entries, [&](const SegmentEntry& entry) {
     return removed.contains({path.run, entry.first_event, entry.batch_id});
   });
-  const std::string temporary_path = std::string(kStagingDirectory) + "/rewrite.tmp";
   const size_t copied_count =
-      entries.empty() ? 0 : copy_batches(disk, *source, path.run, entries, temporary_path);
+      entries.empty() ? 0 : copy_batches(disk, *source, path.run, entries, kRewritePath);
   const bool damaged = !index || copied_count < entries.size();
   if (damaged) quarantine_segment(disk, path);
   if (copied_count > 0) {
-    disk.rename_file(temporary_path, path.to_string());
+    disk.rename_file(kRewritePath, path.to_string());
   } else {
     disk.remove_file(path.to_string());
-    disk.remove_file(temporary_path);
+    disk.remove_file(kRewritePath);
   }
   disk.sync_directory(get_event_directory(path.run));
   return damaged;

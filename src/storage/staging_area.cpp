@@ -16,6 +16,7 @@ using RecoveredSegments = std::map<uint64_t, std::vector<ScannedBatch>>;
 RecoveredSegments scan_staging_directory(FileSystem& disk) {
   RecoveredSegments segments;
   disk.create_directories(kStagingDirectory);
+  disk.remove_file(kRewritePath);
   disk.sync_directory(kStagingDirectory);
   for (const std::string& name : disk.list_directory(kStagingDirectory)) {
     const std::optional<uint64_t> segment_id = parse_staging_name(name);
@@ -48,7 +49,7 @@ void StagingArea::load_segments() {
     job_running_ = false;
     loaded_ = recovered.has_value();
     if (!loaded_) {
-      retry_time_ = now + kRetryInterval;
+      load_time_ = now + kRetryInterval;
       return;
     }
     for (const auto& [segment_id, batches] : *recovered) {
@@ -212,7 +213,7 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
       [this, segment_id](std::optional<bool> found_damage, Time now) {
         job_running_ = false;
         if (!found_damage) {
-          retry_time_ = now + kRetryInterval;
+          segments_.at(segment_id).retry_time = now + kRetryInterval;
           return;
         }
         if (*found_damage) report_loss_();
@@ -224,8 +225,9 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
 }
 
 Time StagingArea::advance(Time now) {
-  Time wake_time = now < retry_time_ ? retry_time_ : kNever;
-  if (!loaded_ && !job_running_ && now >= retry_time_) load_segments();
+  if (now < load_time_) return load_time_;
+  if (!loaded_ && !job_running_) load_segments();
+  Time wake_time = kNever;
   for (auto& [segment_id, segment] : segments_) {
     for (auto key = segment.unplaced_keys.begin(); key != segment.unplaced_keys.end();) {
       const BatchKey current = *key++;
@@ -236,8 +238,10 @@ Time StagingArea::advance(Time now) {
       segment.open = now < close_time;
       if (segment.open) wake_time = std::min(wake_time, close_time);
     }
-    if (!segment.open && segment.unsynced_count == 0 && segment.unplaced_keys.empty() &&
-        !job_running_ && now >= retry_time_) {
+    if (now < segment.retry_time) {
+      wake_time = std::min(wake_time, segment.retry_time);
+    } else if (!segment.open && segment.unsynced_count == 0 && segment.unplaced_keys.empty() &&
+               !job_running_) {
       submit_publication(segment_id, segment);
     }
   }

@@ -74,6 +74,7 @@ class StagingArea {
     uint64_t first_sequence = UINT64_MAX;  ///< Of the earliest entry that placed one of `keys`.
     Time open_time;
     Time write_time;
+    Time retry_time;  ///< After a failed publication, which must not hold up other segments.
   };
 
   void load_segments();
@@ -96,7 +97,7 @@ class StagingArea {
   bool loaded_ = false;
   bool keep_recovered_ = true;
   bool job_running_ = false;
-  Time retry_time_;
+  Time load_time_;
 };
 
 }  // namespace talvik::storage
