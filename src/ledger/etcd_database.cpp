@@ -154,11 +154,8 @@ MemberContents parse_database(ByteView database) {
     if (!pair.ParseFromArray(value.data(), static_cast<int>(value.size()))) {
       throw std::runtime_error("the database holds a malformed key-value pair");
     }
-    if (revision.size() == kTombstoneKeySize) {
-      contents.keys.erase(pair.key());
-    } else {
-      contents.keys[pair.key()] = std::move(*pair.mutable_value());
-    }
+    contents.keys.erase(pair.key());
+    if (revision.size() != kTombstoneKeySize) contents.keys.emplace(pair.key(), pair.value());
   });
   return contents;
 }

@@ -65,6 +65,7 @@ class EtcdLog final : public OutcomeLog {
   struct Request {
     std::string encoded;
     Completion complete;
+    size_t first_member;
     Time start_time;
     Time leader_time;               // When a leader last answered a probe, or `start_time`.
     std::vector<Attempt> attempts;  // By member.
@@ -83,8 +84,9 @@ class EtcdLog final : public OutcomeLog {
   void start_request(const etcd::Transaction& transaction, Completion complete) {
     const Time now = get_monotonic_time();
     const uint64_t request_id = ++request_count_;
-    requests_[request_id] = {transaction.SerializeAsString(), std::move(complete), now, now,
-                             std::vector<Attempt>(members_.size())};
+    requests_[request_id] = {
+        transaction.SerializeAsString(),      std::move(complete), preferred_member_, now, now,
+        std::vector<Attempt>(members_.size())};
     send_request(request_id, preferred_member_);
     schedule_timer(now + settings_.resend_interval);
   }
@@ -105,7 +107,7 @@ class EtcdLog final : public OutcomeLog {
     const auto found = requests_.find(request_id);
     if (found == requests_.end()) return;
     if (const auto response = etcd::parse_message<etcd::TransactionResult>(result.response)) {
-      preferred_member_ = member;
+      if (member != found->second.first_member) preferred_member_ = member;
       requests_.extract(found).mapped().complete(*response, now);
     } else if (Attempt& attempt = found->second.attempts[member]; attempt.term == term) {
       attempt.call.reset();

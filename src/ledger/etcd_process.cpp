@@ -8,10 +8,12 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <sstream>
 
 #include "common/system.h"
+#include "ledger/credentials.h"
 
 namespace talvik {
 namespace {
@@ -38,10 +40,14 @@ constexpr std::array kFixedFlags{
     "--log-level=error",
 };
 
+std::string get_search_path() {
+  const char* search_path = std::getenv("PATH");
+  return search_path != nullptr ? search_path : "/usr/bin";
+}
+
 std::string find_program(const std::string& program) {
   const bool is_path = program.find('/') != std::string::npos;
-  const char* search_path = secure_getenv("PATH");
-  std::istringstream directories(is_path ? "." : search_path ? search_path : "/usr/bin");
+  std::istringstream directories(is_path ? "." : get_search_path());
   for (std::string directory; std::getline(directories, directory, ':');) {
     const std::filesystem::path path = std::filesystem::path(directory) / program;
     if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
@@ -82,6 +88,25 @@ void add_tls_flags(const TlsFiles& tls, std::vector<std::string>& arguments) {
   arguments.emplace_back("--experimental-peer-skip-client-san-verification=true");
 }
 
+/// ETCD_* variables would conflict with the flags, and *_proxy ones would reroute Raft messages.
+std::vector<std::string> build_environment() {
+  std::vector<std::string> variables;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view name(*entry, std::strcspn(*entry, "="));
+    if (name.starts_with("ETCD_") || name.ends_with("_proxy") || name.ends_with("_PROXY")) continue;
+    variables.emplace_back(*entry);
+  }
+  if (std::getenv("GOMAXPROCS") == nullptr) variables.emplace_back("GOMAXPROCS=2");
+  return variables;
+}
+
+std::vector<char*> create_pointer_array(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(),
+                         [](const std::string& text) { return const_cast<char*>(text.c_str()); });
+  return pointers;
+}
+
 }  // namespace
 
 EtcdCommand::EtcdCommand(const Config& config, size_t index)
@@ -91,6 +116,7 @@ EtcdCommand::EtcdCommand(const Config& config, size_t index)
       tls_(find_tls_files(config, TlsIdentity::kMember)),
       scheme_(tls_ ? "https" : "http"),
       listen_host_(resolve_host(member_.endpoint.host)) {
+  if (tls_) check_certificate(tls_->certificate, member_.endpoint.host);
   if (!tls_ && !listen_host_.starts_with("127.") && !config.security.private_network) {
     throw InputError(fmt::format(
         "etcd:{} listens on {}, which is not a loopback address, so security.tls_directory is "
@@ -153,15 +179,9 @@ std::vector<std::string> EtcdCommand::build_arguments(const EtcdLaunch& launch) 
 }
 
 EtcdProcess::EtcdProcess(const std::vector<std::string>& arguments, int inherited_descriptor) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (const std::string& argument : arguments) {
-    pointers.push_back(const_cast<char*>(argument.c_str()));
-  }
-  pointers.push_back(nullptr);
-  // Nothing is inherited: ETCD_* variables conflict with flags, and *_proxy ones reroute peers.
-  std::string thread_limit = "GOMAXPROCS=2";
-  const std::array<char*, 2> environment{thread_limit.data(), nullptr};
+  const std::vector<std::string> variables = build_environment();
+  const std::vector<char*> environment = create_pointer_array(variables);
+  const std::vector<char*> pointers = create_pointer_array(arguments);
   const pid_t parent_id = getpid();
   process_id_ = fork();
   check_system_call(process_id_ >= 0, "fork");

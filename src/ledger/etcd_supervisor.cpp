@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
 constexpr Duration kMaxRestartDelay = 5s;
+/// A stall lasts at least this many election timeouts, whatever `etcd.stall_timeout` is.
+constexpr int kMinStallElections = 10;
 /// Without a change, the poll interval is the time since the last one divided by this.
 constexpr int kPollBackoffDivisor = 20;
 
@@ -208,7 +210,9 @@ class Supervisor {
 
   void set_timeout_level(uint8_t level) {
     admin_.set_timeout(settings_.request_timeout * (1 << level));
-    stall_timeout_ = settings_.stall_timeout * (1 << level);
+    stall_timeout_ =
+        std::max(settings_.stall_timeout, kMinStallElections * settings_.election_timeout) *
+        (1 << level);
   }
 
   void advance_running_member() {
@@ -241,10 +245,10 @@ class Supervisor {
     report_state("is a voter with a quorum");
   }
 
-  /// Stops etcd, and returns true, if only a cold start can restore the quorum.
+  /// Stops etcd, and returns true, if it cannot regain a quorum.
   bool stop_if_unrecoverable(const ClusterView& view) {
     if (const auto reason = find_stop_reason(view, index_)) {
-      report_state("stops for a cold start: " + *reason);
+      report_state("stops: " + *reason);
       stop_etcd(0);
       return true;
     }
@@ -257,7 +261,7 @@ class Supervisor {
     if (get_monotonic_time() - *stall_time < stall_timeout_) return false;
     // If all members run, syncs probably take longer than an election.
     const int level = status_.plan->timeout_level + (is_adopted(view, *status_.plan) ? 1 : 0);
-    report_state("stops for a cold start: no quorum within etcd.stall_timeout");
+    report_state("stops: no quorum within etcd.stall_timeout");
     stop_etcd(std::min<int>(level, kMaxTimeoutLevel));
     return true;
   }

@@ -70,9 +70,9 @@ class LogSuffix {
     entries_.erase(entries_.lower_bound(index), entries_.end());
     if (index <= contents_.index) {
       contents_.term = entry.term();
-    } else {
-      entries_.emplace(index, std::move(entry));
+      return;
     }
+    entries_.emplace(index, std::move(entry));
   }
 
   /// A snapshot from the leader invalidates the later entries of lower terms.

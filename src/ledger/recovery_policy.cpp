@@ -73,14 +73,17 @@ StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_ge
   }
   if (!not_stopped.empty()) {
     return Wait{
-        fmt::format("no quorum, and etcd:{} has not stopped", fmt::join(not_stopped, ", etcd:"))};
+        fmt::format("no quorum; not yet stopped: etcd:{}", fmt::join(not_stopped, ", etcd:"))};
   }
   return decide_cold_start(view, self, min_generation);
 }
 
 std::optional<std::string> find_stop_reason(const ClusterView& view, size_t self) {
-  if (!is_stalled(view)) return std::nullopt;
   const GenerationPlan& plan = *view[self]->plan;
+  if (const auto member = find_quorum_member(view); member && !is_running(view[*member], plan)) {
+    return fmt::format("etcd:{} has a quorum in another generation", *member);
+  }
+  if (!is_stalled(view)) return std::nullopt;
   size_t voter_count = 0;
   bool seeded = false;
   std::optional<size_t> departed;

@@ -1,11 +1,10 @@
-// Drives the outcome log for tests/cluster/test_etcd.py and bench/outcome_log.py.
+// Drives the outcome log for tests/cluster/test_etcd.py and tests/cluster/etcd_benchmark.py.
 //
 //   outcome_log_client CONFIG append COUNT ENTRY_BYTES INTERVAL_US RETAINED_COUNT
 //       Prints "sequence chain_hash monotonic_time_s latency_s" for each acknowledged entry.
 //   outcome_log_client CONFIG read
 //       Prints "sequence chain_hash" for each entry. Fails unless they form a chain up to the head.
 //   outcome_log_client CONFIG leader
-//   outcome_log_client CONFIG supervise INDEX
 #include <fmt/core.h>
 
 #include <future>
@@ -14,7 +13,6 @@
 #include "config/load.h"
 #include "ledger/etcd_leader.h"
 #include "ledger/etcd_log.h"
-#include "ledger/etcd_supervisor.h"
 
 namespace talvik {
 namespace {
@@ -118,7 +116,6 @@ int run_command(const std::vector<std::string>& arguments) {
   const Config config = load_config(arguments.at(1));
   const std::string& command = arguments.at(2);
   const auto get_number = [&](size_t index) { return std::stoull(arguments.at(index)); };
-  if (command == "supervise") return run_etcd_supervisor(config, get_number(3));
   if (command == "append") {
     append_entries(config, get_number(3), get_number(4), std::chrono::microseconds(get_number(5)),
                    get_number(6));

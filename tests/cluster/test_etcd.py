@@ -1,0 +1,284 @@
+"""The outcome log on real etcd members, through crashes, lost disks and partitions."""
+
+import os
+import random
+import signal
+import socket
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from etcd_cluster import (CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT, EtcdCluster, LoopbackNetwork,
+                          RoutedNetwork)
+from harness import TIMEOUT_SECONDS, wait_until
+
+CLIENT_HOST = 3
+
+
+@pytest.fixture
+def members(tmp_path):
+    with EtcdCluster(tmp_path, LoopbackNetwork()) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def routed_members(tmp_path):
+    if not RoutedNetwork.is_supported():
+        pytest.skip("user namespaces are unavailable")
+    with EtcdCluster(tmp_path, RoutedNetwork(4)) as cluster:
+        cluster.write_config(cluster.generate_credentials())
+        cluster.start_all()
+        yield cluster
+
+
+def restart_members(cluster, disks):
+    cluster.kill(*disks)
+    for member, disk in disks.items():
+        cluster.replace_disk(member, disk)
+    cluster.start_all()
+
+
+def use_wrapper_program(cluster, command, settings=""):
+    program = cluster.directory / "etcd_wrapper"
+    program.write_text(f"#!/bin/sh\nexec {command}\n")
+    program.chmod(0o755)
+    cluster.write_config(f'[etcd]\nprogram = "{program}"\n{settings}')
+
+
+def test_competing_writers_build_one_chain(members):
+    members.start_all()
+    writers = [members.start_writer(100, interval_us=0) for _ in range(3)]
+    assert [writer.process.wait(TIMEOUT_SECONDS) for writer in writers] == [0, 0, 0]
+    assert len(members.check_log()) >= 300
+
+
+def test_trimming_and_large_entries_survive_a_cold_start(members):
+    members.start_all()
+    members.append_entries(250, retained_count=20)
+    members.append_entries(66, entry_bytes=1 << 20, retained_count=5)  # Fills one WAL file.
+    expected = members.check_log()
+    assert list(expected) == list(range(311, 317))
+    restart_members(members, dict.fromkeys(members.members, "intact"))
+    assert members.check_log() == expected
+
+
+def test_bootstrap_waits_for_every_member(members):
+    members.start(0, 1)
+    members.wait_for_message(0, "needs the supervisor of etcd:2")
+    assert members.is_unavailable()
+    members.start_all()
+    assert members.check_log() == {}
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_restarted_leader_rejoins_as_a_learner(members, disk):
+    members.start_all()
+    writer = members.start_writer()
+    leader = members.find_leader()
+    members.save_disk(leader)
+    writer.wait_for_progress()
+    members.kill(leader)
+    writer.wait_for_progress()
+    members.replace_disk(leader, disk)
+    members.start_all()
+    assert "as a learner" in members.read_supervisor_log(leader)
+    assert len(list(members.get_data_directory(leader).glob("member-*"))) == 1
+    members.kill((leader + 1) % 3)  # The quorum now needs the promoted member.
+    writer.wait_for_progress()
+    members.check_log()
+
+
+def test_commits_resume_while_the_leader_is_paused(members):
+    members.start_all()
+    writer = members.start_writer()
+    writer.wait_for_progress()
+    leader = members.find_leader()
+    members.send_signal(leader, signal.SIGSTOP)
+    writer.wait_for_progress()
+    assert members.find_leader() != leader
+    members.send_signal(leader, signal.SIGCONT)
+    writer.wait_for_progress()
+    members.check_log()
+
+
+@pytest.mark.parametrize("direction", ["both", "inbound", "outbound", "client"])
+def test_commits_resume_while_the_leader_is_cut_off(routed_members, direction):
+    writer = routed_members.start_writer()
+    writer.wait_for_progress()
+    leader = routed_members.find_leader()
+    if direction == "client":
+        routed_members.network.drop_packets([CLIENT_HOST], [leader])
+    else:
+        routed_members.network.isolate_host(leader, direction)
+    writer.wait_for_progress()
+    routed_members.check_log()
+
+
+def test_old_disk_and_lagging_member_form_no_quorum(routed_members):
+    cluster = routed_members
+    complete, lagging, rolled_back = 2, 0, 1
+    cluster.append_entries(10)
+    cluster.save_disk(rolled_back)
+    cluster.network.isolate_host(lagging)
+    cluster.append_entries(200)
+    cluster.kill(complete, rolled_back)
+    cluster.network.isolate_host(complete)  # Its kernel may still hold entries for `lagging`.
+    cluster.replace_disk(rolled_back, "old")
+    cluster.start(rolled_back)
+    cluster.wait_for_message(rolled_back, "a cold start needs the supervisor")
+    cluster.network.heal_partitions()
+    assert cluster.is_unavailable()
+    cluster.start_all()
+    assert len(cluster.check_log()) == 210
+
+
+@pytest.mark.parametrize("survivor_role", ["leader", "follower"])
+def test_one_disk_suffices_for_the_last_acknowledged_write(members, survivor_role):
+    members.start_all()
+    members.kill(0)  # Both other members now hold every acknowledged write.
+    writer = members.start_writer(interval_us=0)
+    writer.wait_for_progress(300)
+    leader = members.find_leader()
+    survivor = leader if survivor_role == "leader" else 3 - leader
+    restart_members(members, {survivor: "intact", 3 - survivor: "empty"})
+    writer.wait_for_progress()
+    members.check_log()
+
+
+def test_survivor_stops_for_a_cold_start_and_wins(members):
+    members.start_all()
+    members.save_disk(0)
+    restart_members(members, dict.fromkeys(members.members, "intact"))
+    members.append_entries(50)
+    members.wait_for_voters()
+    restart_members(members, {0: "old", 1: "empty"})
+    assert "stops: only 1 of 3" in members.read_supervisor_log(2)
+    assert len(members.check_log()) == 50
+
+
+def test_log_of_a_member_that_received_a_snapshot_is_readable(members):
+    use_wrapper_program(members, 'etcd "$@" --snapshot-count=50 --log-level=info')
+    members.start_all()
+    members.append_entries(200, retained_count=20)
+    restart_members(members, {1: "empty"})
+    assert "applied snapshot" in members.read_supervisor_log(1)
+    members.kill(0)
+    members.append_entries(10)
+    expected = members.check_log()
+    restart_members(members, {1: "intact", 2: "empty"})
+    assert members.check_log() == expected
+
+
+def test_interrupted_rejoin_keeps_the_old_directory(members):
+    members.start_all()
+    members.kill(0)
+    members.append_entries(50)
+    members.start_all()
+    members.kill(1)
+    members.start(1)
+    members.wait_for_message(1, "as a learner")
+    restart_members(members, {0: "empty", 1: "intact", 2: "empty"})
+    assert len(members.check_log()) == 50
+
+
+def test_damaged_log_is_never_replaced_by_an_empty_one(members):
+    members.start_all()
+    members.append_entries(10)
+    members.kill(*members.members)
+    for database in members.directory.glob("etcd-*/member-*/member/snap/db"):
+        database.write_bytes(b"damaged")
+    members.start(*members.members)
+    members.wait_for_message(0, "no member has a readable log")
+    assert members.is_unavailable()
+
+
+def test_supervisor_restarts_etcd_and_etcd_dies_with_the_supervisor(members):
+    members.start_all()
+    members.append_entries(10)
+    os.kill(members.get_etcd_process_id(0), signal.SIGKILL)
+    members.wait_for_message(0, "as a learner")
+    members.wait_for_voters()
+    assert len(members.check_log()) == 10
+    for member, signal_number, status in ((0, signal.SIGKILL, -9), (1, signal.SIGTERM, 0)):
+        executable = Path(f"/proc/{members.get_etcd_process_id(member)}/exe")
+        supervisor = members.supervisors.pop(member)
+        supervisor.send_signal(signal_number)
+        assert supervisor.wait(TIMEOUT_SECONDS) == status
+        wait_until(lambda: not executable.exists())
+
+
+@pytest.mark.parametrize("member_count", [1, 5])
+def test_other_member_counts_recover(tmp_path, member_count):
+    with EtcdCluster(tmp_path, LoopbackNetwork(), member_count) as cluster:
+        cluster.start_all()
+        writer = cluster.start_writer()
+        writer.wait_for_progress()
+        restart_members(cluster, dict.fromkeys(cluster.members[:2], "intact"))
+        writer.wait_for_progress()
+        cluster.check_log()
+
+
+def test_syncs_longer_than_an_election_make_progress(members):
+    use_wrapper_program(
+        members, "strace -D -f --seccomp-bpf -o /dev/null -e trace=fdatasync "
+        '-e inject=fdatasync:delay_exit=150ms etcd "$@"', 'stall_timeout = "3s"')
+    members.start_all()
+    writer = members.start_writer()
+    writer.wait_for_progress(5)
+    assert min(entry.latency_s for entry in writer.read_acknowledgements()) >= 0.15
+    members.check_log()
+
+
+def inject_random_fault(cluster, generator, unreliable_member):
+    member = generator.choice(cluster.members)
+    action = generator.choice(["restart", "restart", "restart", "restart_all", "isolate", "heal"])
+    if action == "isolate":
+        cluster.network.heal_partitions()
+        cluster.network.isolate_host(member, generator.choice(["both", "inbound", "outbound"]))
+    elif action == "heal":
+        cluster.network.heal_partitions()
+    else:
+        restarted = cluster.members if action == "restart_all" else [member]
+        cluster.kill(*restarted)
+        if unreliable_member in restarted:
+            cluster.replace_disk(unreliable_member, generator.choice(["old", "empty"]))
+        cluster.start(*restarted)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_random_faults_lose_no_acknowledged_write(routed_members, seed):
+    """The delays between faults are those of a rejoin or a cold start, so faults interrupt them."""
+    cluster = routed_members
+    generator = random.Random(seed)
+    writers = [cluster.start_writer() for _ in range(2)]
+    unreliable_member = seed % 3
+    cluster.save_disk(unreliable_member)
+    for _ in range(15):
+        inject_random_fault(cluster, generator, unreliable_member)
+        time.sleep(generator.uniform(0, 0.4))
+    cluster.network.heal_partitions()
+    for writer in writers:
+        writer.wait_for_progress()
+    cluster.check_log()
+
+
+def run_supervisor(cluster):
+    return subprocess.run(cluster.get_supervisor_command(0), capture_output=True, text=True,
+                          timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize("port", [CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT])
+def test_occupied_port_is_refused(members, port):
+    with socket.create_server((members.network.get_address(0), port)):
+        result = run_supervisor(members)
+    assert result.returncode == 2
+    assert f"cannot listen on {members.network.get_address(0)}:{port}" in result.stderr
+
+
+def test_missing_program_is_refused(members):
+    members.write_config('[etcd]\nprogram = "absent-etcd"')
+    result = run_supervisor(members)
+    assert result.returncode == 2
+    assert 'etcd.program="absent-etcd"' in result.stderr
