@@ -1,0 +1,139 @@
+"""The physicist's tools on the data of real runs."""
+
+import gc
+import importlib
+import json
+import shutil
+
+import h5py
+import numpy as np
+import pytest
+
+from harness import BINARY, Cluster, create_fault, wait_until
+
+BUILD_DIRECTORY = BINARY.parents[1]
+
+
+@pytest.fixture
+def talvik(monkeypatch):
+    monkeypatch.syspath_prepend(BUILD_DIRECTORY / "python")
+    return importlib.import_module("talvik")
+
+
+@pytest.fixture(scope="module")
+def recorded(tmp_path_factory):
+    """A stopped cluster whose run 1 has rejected, accepted and incomplete events."""
+    cluster = Cluster(tmp_path_factory.mktemp("recorded") / "cluster")
+    cluster.run({"cluster.storage_nodes": 3,
+                 "selection.path": [{"name": "jet", "streams": ["express"]}]},
+                [create_fault("drop_fragments", "readout:2", at="0s", fraction=0.05)])
+    yield cluster
+    assert not cluster.close()
+
+
+def list_stored_rows(cluster):
+    return [row for row in cluster.read_outcomes() if row["outcome"] != "rejected"]
+
+
+def test_iterate_each_event_once_with_one_node_gone(talvik, recorded, tmp_path):
+    directory = shutil.copytree(recorded.data_directory, tmp_path / "data",
+                                ignore=shutil.ignore_patterns("storage-0", "etcd-*", "*.sock"))
+    assert talvik.list_runs(directory) == [1]
+    events = list(talvik.Run(directory, 1))
+    assert [(str(event.number), event.outcome.name.lower()) for event in events] == [
+        (row["event"], row["outcome"]) for row in list_stored_rows(recorded)]
+    incomplete = next(event for event in events if event.outcome == talvik.Outcome.INCOMPLETE)
+    assert incomplete.missing_sources == [2]
+    assert [fragment is None for fragment in incomplete.fragments] == [False, False, True, False]
+
+
+def test_keep_read_only_view_valid_after_its_run_is_closed(talvik, recorded):
+    fragment = next(iter(talvik.Run(recorded.data_directory, 1))).fragments[0]
+    expected = fragment.copy()
+    gc.collect()
+    assert list(talvik.Run(recorded.data_directory, 1))
+    assert not fragment.flags.owndata and not fragment.flags.writeable
+    assert np.array_equal(fragment, expected)
+
+
+def test_select_stream(talvik, recorded):
+    run = talvik.Run(recorded.data_directory, 1)
+    expected = [event.number for event in run if "jet" in event.paths]
+    assert expected
+    assert [event.number for event in run.read_events(stream="express")] == expected
+    with pytest.raises(ValueError, match="stream=unknown"):
+        run.read_events(stream="unknown")
+    with pytest.raises(ValueError, match="run=2"):
+        talvik.Run(recorded.data_directory, 2)
+
+
+def test_load_same_outcomes_as_csv(talvik, recorded):
+    run = talvik.Run(recorded.data_directory, 1)
+    rows = recorded.read_outcomes()
+    columns = run.load_outcomes()
+    assert columns["latency_us"].tolist() == [int(row["latency_us"]) for row in rows]
+    assert columns["outcome"].tolist() == [talvik.Outcome[row["outcome"].upper()] for row in rows]
+    chunks = [chunk["event"] for chunk in run.read_outcome_chunks(37)]
+    assert np.concatenate(chunks).tolist() == [int(row["event"]) for row in rows]
+
+
+def test_export_hdf5(talvik, recorded, tmp_path):
+    arguments = ["export", recorded.data_directory, "--run", 1, "--output", tmp_path / "run.h5"]
+    recorded.call(*arguments)
+    assert recorded.call(*arguments, check=False).returncode == 2
+    run = talvik.Run(recorded.data_directory, 1)
+    with h5py.File(tmp_path / "run.h5") as file:
+        assert list(file.attrs["path_names"]) == run.paths
+        for name, column in run.load_outcomes().items():
+            assert np.array_equal(file["outcomes"][name], column)
+        stored = {name: dataset[:] for name, dataset in file["events"].items()}
+    assert stored["event"].tolist() == [event.number for event in run]
+    for event, offsets, sizes in zip(run, stored["fragment_offset"], stored["fragment_size"]):
+        for fragment, offset, size in zip(event.fragments, offsets.tolist(), sizes.tolist()):
+            if fragment is None:
+                assert size == -1
+            else:
+                assert np.array_equal(stored["data"][offset:offset + size], fragment)
+
+
+def test_dump_and_replay(recorded):
+    rows = list_stored_rows(recorded)
+    run = [recorded.data_directory, "--run", 1]
+    assert len(recorded.call("dump", *run).stdout.splitlines()) == len(rows)
+    assert "  source=3 size=" in recorded.call("dump", *run, "--event", rows[0]["event"]).stdout
+    accepted_count = sum(row["outcome"] == "accepted" for row in rows)
+    assert f"{accepted_count} events replayed, 0 with a" in recorded.call("replay", *run).stderr
+    changed = recorded.call("replay", *run, "--set", "selection.accept_fraction=0", check=False)
+    assert changed.returncode == 1
+    assert f"{accepted_count} with a different verdict" in changed.stderr
+    plugin = BUILD_DIRECTORY / "lib/talvik/tests/future_abi_selection.so"
+    assert recorded.call("replay", *run, "--plugin", plugin, check=False).returncode == 2
+
+
+def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
+    cluster.up()
+    cluster.control("start")
+    cluster.wait_for_events()
+    remote = ["--config", cluster.config_path, "--run", 1]
+    copy = ["copy", *remote, "--prune", "--to"]
+    assert "is not stopped" in cluster.call(*copy, tmp_path / "early", check=False).stderr
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
+
+    report = json.loads(cluster.call("audit", *remote, "--json").stdout)
+    assert report == json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    outcomes = cluster.call("outcomes", *remote).stdout
+    assert len(outcomes.splitlines()) == report["triggered"] + 1
+
+    cluster.call("copy", *remote, "--to", tmp_path / "damaged")
+    next((tmp_path / "damaged").rglob("*.tve")).unlink()
+    assert cluster.call(*copy, tmp_path / "damaged", check=False).returncode == 1
+    assert not talvik.Run(cluster.data_directory, 1).pruned
+
+    cluster.call(*copy, tmp_path / "copy")
+    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/events/*/*.tve")))
+    cluster.down()
+    cluster.audit()
+    assert talvik.Run(cluster.data_directory, 1).pruned
+    assert len(list(talvik.Run(tmp_path / "copy", 1))) == report["accepted"]
+    assert cluster.call("outcomes", cluster.data_directory, "--run", 1).stdout == outcomes

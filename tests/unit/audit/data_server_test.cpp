@@ -1,0 +1,116 @@
+#include "audit/data_server.h"
+
+#include <fmt/core.h>
+
+#include "audit/data_source.h"
+#include "fixture.h"
+#include "http/client.h"
+#include "support/reserved_port.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+
+constexpr NodeId kStorage{Role::kStorage, 0};
+
+class DataServerTest : public RecordedRunTest {
+ protected:
+  DataServerTest() {
+    run_.write_files(directory_);
+    cluster_.security.api_token = "token";
+    for (const NodeId node :
+         {kTriggerId, kStorage, NodeId{Role::kStorage, 1}, NodeId{Role::kStorage, 2}}) {
+      cluster_.nodes[node].second_port = ports_.emplace_back().get_port();
+      cluster_.nodes[node].data_directory = directory_ / get_node_directory_name(node);
+      servers_.try_emplace(node, cluster_, node);
+    }
+  }
+
+  int get_status(const std::string& path) const {
+    return send_http_request(cluster_, kStorage, path, 60s)->status;
+  }
+  json get_json(const std::string& path, NodeId node = kStorage) const {
+    return json::parse(send_http_request(cluster_, node, path, 60s)->body);
+  }
+  static std::string get_event_path(EventNumber event, uint64_t min_sequence = 0) {
+    return fmt::format("/v1/runs/1/events/{}?min_sequence={}", event, min_sequence);
+  }
+
+  Config cluster_ = run_.config;
+  std::vector<ReservedPort> ports_;
+  std::map<NodeId, DataServer> servers_;
+};
+
+TEST_F(DataServerTest, create_same_report_as_from_directory) {
+  EXPECT_TRUE(create_cluster_report(cluster_, {})["audit"]["ok"]);
+  EXPECT_EQ(create_cluster_report(cluster_, {}), create_report(directory_, {}));
+  flip_byte(list_files("storage-1/events")[0], 4096 + 130);
+  EXPECT_FALSE(create_cluster_report(cluster_, {})["audit"]["ok"]);
+  EXPECT_EQ(create_cluster_report(cluster_, {}), create_report(directory_, {}));
+}
+
+TEST_F(DataServerTest, read_events_but_fail_audit_with_one_node_unreachable) {
+  servers_.erase(kStorage);
+  EXPECT_EQ(read_event_numbers(*RunReader(open_cluster_source(cluster_), 1).open_events()),
+            list_kept_events());
+  EXPECT_THAT(create_cluster_report(cluster_, {})["audit"]["errors"][0],
+              HasSubstr("no connection"));
+}
+
+TEST_F(DataServerTest, refuse_wrong_token) {
+  cluster_.security.api_token = "other";
+  EXPECT_EQ(get_status("/v1/files/ledger/0"), 401);
+  EXPECT_THROW(create_cluster_report(cluster_, {}), InputError);
+}
+
+TEST_F(DataServerTest, refuse_malformed_requests) {
+  const std::string segments = "/v1/files/runs/1/segments/";
+  const std::string segment = segments + list_files("storage-0/events")[0].filename().string();
+  EXPECT_EQ(get_status(segment + "?offset=0&size=10"), 200);
+  EXPECT_EQ(get_status(segment + "?offset=0&size=999999999999"), 400);
+  EXPECT_EQ(get_status(segment + "?offset=-1&size=10"), 400);
+  EXPECT_EQ(get_status(segments + "../../ledger/000000/000000000.tvl?offset=0&size=10"), 404);
+  EXPECT_EQ(get_status("/v1/runs/99999999999/summary?min_sequence=0"), 400);
+  EXPECT_EQ(get_status("/v1/runs/1/summary"), 400);
+}
+
+TEST_F(DataServerTest, answer_for_events_in_any_ledger_file) {
+  run_.entries.insert(run_.entries.begin() + 20, 3 * kLedgerFileEntries, {.epoch = 1});
+  const Relocation relocation = relocate_batch(run_.batches.back());
+  run_.append_entry(RunStart{.run = 2});
+  run_.write_files(directory_);
+  const std::vector<EventNumber> kept = list_kept_events();
+  for (EventNumber event = kFirstEvent; event < kFirstEvent + kEventCount; event += 13) {
+    EXPECT_EQ(get_json(get_event_path(event))["outcome"],
+              std::ranges::binary_search(kept, event) ? "accepted" : "rejected");
+    const json trigger = get_json(get_event_path(event), kTriggerId);
+    EXPECT_DOUBLE_EQ(trigger["time_s"], (event - kFirstEvent) / 1e3);
+    EXPECT_EQ(trigger["luminosity_block"], (event - kFirstEvent) / 100);
+  }
+  EXPECT_EQ(get_json(get_event_path(kept.back()))["storage_nodes"],
+            json({relocation.kept_node, relocation.new_node}));
+  EXPECT_EQ(get_status(get_event_path(kFirstEvent - 1)), 404);
+  EXPECT_EQ(get_status(get_event_path(kFirstEvent + kEventCount)), 404);
+  EXPECT_EQ(get_status("/v1/runs/3/summary?min_sequence=0"), 404);
+}
+
+TEST_F(DataServerTest, refuse_to_answer_until_archive_has_caught_up) {
+  const uint64_t sequence = run_.entries.size();
+  const std::string event_path = get_event_path(kFirstEvent + 399, sequence);
+  write_archive(directory_ / "storage-0", {run_.entries.begin(), run_.entries.begin() + 20});
+  EXPECT_EQ(get_status(event_path), 503);
+  const json early = get_json("/v1/runs/1/summary?min_sequence=20");
+  EXPECT_EQ(early["state"], "running");
+  EXPECT_EQ(early["luminosity_blocks"].size(), 1);
+
+  write_archive(directory_ / "storage-0", run_.entries);
+  EXPECT_EQ(get_json(event_path)["archived_sequence"], sequence);
+  const json late = get_json(fmt::format("/v1/runs/1/summary?min_sequence={}", sequence));
+  EXPECT_EQ(late["luminosity_blocks"].size(), 5);
+  EXPECT_EQ(late["accepted"], list_kept_events().size());
+}
+
+}  // namespace
+}  // namespace talvik
