@@ -1,5 +1,6 @@
 #include "audit/archive_audit.h"
 
+#include <algorithm>
 #include <future>
 
 #include "reader/ledger.h"
@@ -43,7 +44,12 @@ void ArchiveAudit::check_archives(uint64_t required_sequence, Findings& findings
         compute_crc64(ledger.read_entries(end.sequence).front()) != end.chain_hash) {
       findings.errors.add_error("the ledger archives of {} and storage:{} differ at sequence={}",
                                 name, reference_node_, end.sequence);
-    } else if (end.sequence >= required_sequence) {
+      continue;
+    }
+    if (manifest.errors.count == 0 && !has_intact_tail(node)) {
+      errors.add_error("{}: the ledger archive is damaged after sequence={}", name, end.sequence);
+    }
+    if (end.sequence >= required_sequence) {
       ++complete_count;
     } else if (!source_.only_run) {
       findings.warnings.add_error("{}: the ledger archive ends at sequence={}, before {}", name,
@@ -59,6 +65,19 @@ void ArchiveAudit::check_archives(uint64_t required_sequence, Findings& findings
                               index.misplaced_record_count);
   }
   check_runs(kTriggerId, *source_.trigger, findings.errors);
+}
+
+bool ArchiveAudit::has_intact_tail(uint16_t node) const {
+  const uint64_t next_sequence = manifests_.at(node).index.position.sequence + 1;
+  if (next_sequence > get_index().position.sequence) return true;
+  const auto read_file = [&](uint16_t holder) {
+    const NodeFiles& files = *source_.storage_nodes.at(holder);
+    return files.read_ledger_file(get_ledger_file_index(next_sequence)).value_or(Bytes{});
+  };
+  const Bytes file = read_file(node);
+  const Bytes reference = read_file(reference_node_);
+  const auto [file_end, reference_end] = std::ranges::mismatch(file, reference);
+  return file_end == file.end() || reference_end == reference.end();
 }
 
 void ArchiveAudit::check_runs(NodeId node, const NodeFiles& files, ErrorList& errors) const {

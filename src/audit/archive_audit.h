@@ -32,6 +32,8 @@ class ArchiveAudit {
   void check_archives(uint64_t required_sequence, Findings& findings) const;
 
  private:
+  /// Tells a torn last file, which is a prefix of the longest archive's, from a damaged one.
+  bool has_intact_tail(uint16_t node) const;
   void check_runs(NodeId node, const NodeFiles& files, ErrorList& errors) const;
 
   const DataSource& source_;

@@ -26,8 +26,8 @@ Number parse_number(const std::string& text, std::string_view name) {
   Number number = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
   if (error != std::errc{} || end != text.data() + text.size()) {
-    throw InputError(fmt::format("{}='{}' must be an integer from 0 to {}", name, text,
-                                 std::numeric_limits<Number>::max()));
+    throw HttpError(400, fmt::format("{}='{}' must be an integer from 0 to {}", name, text,
+                                     std::numeric_limits<Number>::max()));
   }
   return number;
 }
@@ -102,6 +102,9 @@ class DataServer::Implementation {
   }
 
   void add_trigger_routes() {
+    add_binary_route(R"(/v1/files/runs/(\d+)/triggers)", [this](const Request& request) {
+      return encode(files_->count_trigger_records(get_run(request)));
+    });
     add_binary_route(R"(/v1/files/runs/(\d+)/triggers/(\d+))", [this](const Request& request) {
       return files_->read_trigger_record(get_run(request),
                                          parse_number<uint32_t>(request.matches[2], "block"));

@@ -13,8 +13,7 @@ void scan_ledger_file(const NodeFiles& node, uint64_t file_index, bool is_last,
   const std::optional<Bytes> bytes = node.read_ledger_file(file_index);
   if (!bytes) throw std::runtime_error("the file is missing");
   const std::optional<LedgerFile> file = parse_ledger_file(*bytes, file_index);
-  // A crash or a concurrent append tears the last file. If the torn entries matter, the audit
-  // reports that the archive is too short.
+  // A crash or a concurrent append tears the last file. ArchiveAudit tells that from damage.
   if (!file && is_last) return;
   if (!file) throw std::runtime_error("the summary is damaged");
   if (encode(file->summary) != encode(summary)) {

@@ -36,6 +36,11 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
   for (const SourceOutage& outage : run.outages) outages_.emplace(outage.source, outage);
   if (!uses_synthetic_source(config_)) return;
   oracle_.emplace(config_);
+  long_delays_ = expand_faults(config_, run.start.run);
+  std::erase_if(long_delays_, [&](const FaultConfig& fault) {
+    return fault.action != FaultAction::kDelayFragments ||
+           fault.delay < config_.manager.source_timeout;
+  });
   const uint64_t sample_size = rejected_sample_size.value_or(choose_sample_size(run));
   if (sample_size > 0 && uses_builtin_selection(config_)) {
     sample_stride_ = (std::max<uint64_t>(run.counts.rejected, 1) - 1) / sample_size + 1;
@@ -103,7 +108,14 @@ bool OutcomeAudit::is_justified(const MissingRange& range, EventNumber event,
   });
   if (recorded || masked || down) return recorded;
   // For any other source, the readout's own answer is the only evidence there can be.
-  return !oracle_ || time.accuracy != TriggerTime::kExact ||
+  if (!oracle_ || time.accuracy != TriggerTime::kExact) return true;
+  // A delayed fragment also holds back those of the following `delay`.
+  const auto delays_fragment = [&](const FaultConfig& fault) {
+    return time.time >= fault.at &&
+           (!fault.length || time.time < fault.at + *fault.length + fault.delay) &&
+           is_fault_target(config_, fault, {Role::kReadout, range.source});
+  };
+  return std::ranges::any_of(long_delays_, delays_fragment) ||
          oracle_->is_destroyed_by_fault(range.source, {event, time.time.count(), run_.start.run});
 }
 

@@ -35,6 +35,7 @@ class OutcomeAudit {
   Findings& findings_;
   Config config_;
   std::optional<SyntheticOracle> oracle_;
+  std::vector<FaultConfig> long_delays_;  ///< Those after which a readout gives up on a fragment.
   std::multimap<SourceId, SourceOutage> outages_;
   std::map<uint32_t, TriggerInterval> trigger_blocks_;
   bool trigger_record_ended_ = false;

@@ -59,11 +59,16 @@ json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
 }
 
 json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event) {
-  // Finds the last luminosity block that starts at or before `event`, bit by bit.
+  // A binary search, in which a missing file counts as early: a new disk lacks the first blocks.
   uint32_t block = 0;
-  for (uint32_t bit = 1U << 31; bit != 0; bit >>= 1) {
-    const std::vector<TriggerChunk> chunks = read_chunks(trigger, run, block | bit);
-    if (!chunks.empty() && chunks.front().interval.first_event <= event) block |= bit;
+  for (uint32_t end = trigger.count_trigger_records(run); block < end;) {
+    const uint32_t middle = block + (end - block) / 2;
+    const std::vector<TriggerChunk> chunks = read_chunks(trigger, run, middle);
+    if (chunks.empty() || chunks.back().interval.end_event <= event) {
+      block = middle + 1;
+    } else {
+      end = middle;
+    }
   }
   for (const TriggerChunk& chunk : read_chunks(trigger, run, block)) {
     const TriggerInterval& interval = chunk.interval;

@@ -37,6 +37,10 @@ Config parse_run_config(const RunStart& start) {
   throw std::runtime_error(fmt::format("{} contradicts source_count={}", name, start.source_count));
 }
 
+bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node) {
+  return std::ranges::count(select_nodes(config, fault.target), node) > 0;
+}
+
 Recomputer::Recomputer(const Config& config) : source_count_(config.cluster.readouts) {
   if (uses_synthetic_source(config)) oracle_.emplace(config);
   if (uses_builtin_selection(config)) selector_.emplace(config);

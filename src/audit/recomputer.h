@@ -9,6 +9,8 @@ namespace talvik {
 /// Returns the configuration that `start` records. Throws std::runtime_error if it is invalid.
 Config parse_run_config(const RunStart& start);
 
+bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node);
+
 /// Repeats the work of the built-in plug-ins. It never loads another plug-in, because the path of
 /// that library would come from the audited files. Each thread needs its own.
 class Recomputer {

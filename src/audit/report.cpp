@@ -11,6 +11,19 @@ namespace {
 
 using nlohmann::json;
 
+RunNumber find_trigger_disk_fault(const LedgerIndex& index) {
+  RunNumber last_run = 0;
+  for (const RunIndex& run : index.runs) {
+    const Config config = parse_run_config(run.start);
+    for (const FaultConfig& fault : expand_faults(config, run.start.run)) {
+      if (fault.disk != DiskState::kIntact && is_fault_target(config, fault, kTriggerId)) {
+        last_run = run.start.run;
+      }
+    }
+  }
+  return last_run;
+}
+
 class ReportBuilder {
  public:
   ReportBuilder(const DataSource& source, const ReportOptions& options)
@@ -24,6 +37,7 @@ class ReportBuilder {
  private:
   std::vector<const RunIndex*> select_runs();
   void read_run(const RunIndex& run, RunStatistics& statistics);
+  std::optional<TriggerChunk> handle_lost_triggers(const RunIndex& run, uint32_t block);
   /// Reports an exception from `function` as an audit error, if there is an audit.
   void catch_defects(const std::function<void()>& function);
   json format_audit() const;
@@ -33,6 +47,8 @@ class ReportBuilder {
   ArchiveAudit archives_;
   Ledger ledger_;
   Findings findings_;
+  /// The last run whose scenario replaces the trigger's disk, or 0. Computed when first needed.
+  std::optional<RunNumber> trigger_disk_fault_run_;
 };
 
 std::vector<const RunIndex*> ReportBuilder::select_runs() {
@@ -67,6 +83,24 @@ void ReportBuilder::catch_defects(const std::function<void()>& function) {
   }
 }
 
+std::optional<TriggerChunk> ReportBuilder::handle_lost_triggers(const RunIndex& run,
+                                                                uint32_t block) {
+  const size_t closed_count = run.luminosity_blocks.size();
+  if (block >= closed_count && run.state != RunState::kStopped) return std::nullopt;
+  if (!trigger_disk_fault_run_)
+    trigger_disk_fault_run_ = find_trigger_disk_fault(archives_.get_index());
+  const bool allowed = block < closed_count && (options_.allow_lost_trigger_record ||
+                                                run.start.run <= *trigger_disk_fault_run_);
+  (allowed ? findings_.warnings : findings_.errors)
+      .add_error("the trigger record {} is missing, truncated or damaged",
+                 get_trigger_record_path(run.start.run, block));
+  if (!allowed) return std::nullopt;
+  return TriggerChunk{.run = run.start.run,
+                      .interval = run.luminosity_blocks[block].interval,
+                      .ends_luminosity_block = true,
+                      .ends_run = run.state == RunState::kStopped && block + 1 == closed_count};
+}
+
 void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   const RunNumber number = run.start.run;
   std::optional<OutcomeAudit> outcome_audit;
@@ -78,7 +112,8 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
     if (!run.pruned) storage_audit.emplace(source_, archives_, run.start, findings_);
   }
-  TriggerStream triggers(source_.trigger, number, run.luminosity_blocks.size(), findings_.errors);
+  TriggerStream triggers(source_.trigger, number, findings_.errors, run.luminosity_blocks.size());
+  triggers.set_loss_handler([&](uint32_t block) { return handle_lost_triggers(run, block); });
   triggers.set_observer([&](const TriggerChunk& chunk) {
     statistics.add_chunk(chunk);
     if (outcome_audit) outcome_audit->add_chunk(chunk);

@@ -20,6 +20,11 @@ struct ReportOptions {
   /// The most rejected events per run whose verdict is recomputed, at equal intervals. The default
   /// is as many as fit in about 2 GB of generated data, and at least 2,000.
   std::optional<uint64_t> rejected_sample_size;
+  /// Replaces a missing or truncated trigger record by the ledger's luminosity block, with a
+  /// warning. It lets runs pass after the trigger's disk was replaced. It is off because those
+  /// events then have no independent count; a scenario that replaces that disk implies it
+  /// (journal/audit.md).
+  bool allow_lost_trigger_record = false;
 };
 
 /// Returns the report of docs/audit.md for the nodes' directories below `data_directory`. Damage

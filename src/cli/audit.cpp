@@ -34,6 +34,7 @@ SubcommandAction define_report(CLI::App& parser) {
   parser.add_option("--run", arguments->report.runs, "A run number; repeatable. Default: all runs")
       ->allow_extra_args(false);
   parser.add_flag("--json", arguments->json, "Print the full report as JSON");
+  add_lost_trigger_option(parser, arguments->report.allow_lost_trigger_record);
   if (Audit) {
     parser.add_option("--rejected-sample", arguments->report.rejected_sample_size,
                       "The most rejections to recompute per run. Default: about 2 GB of events");

@@ -15,6 +15,7 @@ struct Arguments {
   RunOptions run;
   std::filesystem::path destination;
   bool prune = false;
+  bool allow_lost_trigger_record = false;
 };
 
 void prune_run(const Arguments& arguments) {
@@ -33,7 +34,8 @@ void prune_run(const Arguments& arguments) {
 
 int copy_run(const Arguments& arguments) {
   const nlohmann::json report =
-      copy_and_audit_run(arguments.run.open_source(), arguments.run.run, arguments.destination);
+      copy_and_audit_run(arguments.run.open_source(), arguments.run.run, arguments.destination,
+                         arguments.allow_lost_trigger_record);
   fmt::print("{}", format_summary(report));
   if (!report["audit"]["ok"].get<bool>()) {
     throw std::runtime_error(
@@ -52,6 +54,7 @@ SubcommandAction define_copy(CLI::App& parser) {
       ->required();
   parser.add_flag("--prune", arguments->prune, "Then delete the run's events from the cluster")
       ->needs("--config");
+  add_lost_trigger_option(parser, arguments->allow_lost_trigger_record);
   return [arguments] { return copy_run(*arguments); };
 }
 

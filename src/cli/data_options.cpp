@@ -1,5 +1,8 @@
 #include "cli/data_options.h"
 
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
 #include "config/load.h"
 
 namespace talvik {
@@ -11,6 +14,8 @@ void DataOptions::add_options(CLI::App& parser) {
 }
 
 DataSource DataOptions::open_source() const {
+  // The selection logs its exceptions, and stdout may carry CSV or JSON.
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("talvik"));
   if (!cluster_file.empty()) return open_cluster_source(load_config(cluster_file));
   if (directory.empty()) throw InputError("expected a data directory or --config CLUSTER_FILE");
   return open_local_source(directory);
@@ -19,6 +24,11 @@ DataSource DataOptions::open_source() const {
 void RunOptions::add_options(CLI::App& parser) {
   data.add_options(parser);
   parser.add_option("--run", run, "The run number")->required();
+}
+
+void add_lost_trigger_option(CLI::App& parser, bool& allowed) {
+  parser.add_flag("--allow-lost-trigger-record", allowed,
+                  "Take the ledger's counts where the trigger record is missing");
 }
 
 void add_event_options(CLI::App& parser, EventSpan& span, std::optional<std::string>& stream) {

@@ -27,6 +27,8 @@ struct RunOptions {
   RunReader open_run() const { return {open_source(), run}; }
 };
 
+void add_lost_trigger_option(CLI::App& parser, bool& allowed);
+
 /// Adds --first-event, --end-event and --stream.
 void add_event_options(CLI::App& parser, EventSpan& span, std::optional<std::string>& stream);
 

@@ -47,8 +47,10 @@ NodeWriter create_writer(const fs::path& destination, NodeId node) {
 }
 
 void copy_trigger_record(const NodeFiles& trigger, RunNumber run, const NodeWriter& writer) {
-  for (uint32_t block = 0; const auto bytes = trigger.read_trigger_record(run, block); ++block) {
-    writer.write_bytes(get_trigger_record_path(run, block), *bytes);
+  const uint32_t block_count = trigger.count_trigger_records(run);
+  for (uint32_t block = 0; block < block_count; ++block) {
+    const std::optional<Bytes> bytes = trigger.read_trigger_record(run, block);
+    if (bytes) writer.write_bytes(get_trigger_record_path(run, block), *bytes);
   }
 }
 
@@ -109,8 +111,8 @@ void check_destination(const RunStart& run, const fs::path& destination) {
 
 }  // namespace
 
-nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run,
-                                  const fs::path& destination) {
+nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs::path& destination,
+                                  bool allow_lost_trigger_record) {
   const Ledger ledger(source);
   const RunIndex header = ledger.read_run_header(run);
   if (header.state != RunState::kStopped) {
@@ -121,7 +123,8 @@ nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run,
     copy_run(source, ledger, run, destination);
   }
   check_destination(header.start, destination);
-  return create_report(destination, {.runs = {run}});
+  return create_report(destination,
+                       {.runs = {run}, .allow_lost_trigger_record = allow_lost_trigger_record});
 }
 
 }  // namespace talvik

@@ -32,6 +32,14 @@ std::vector<std::string> list_names(const fs::path& directory) {
   return names;
 }
 
+/// Returns the number after the last hyphen of `name`, or 0 if there is none.
+template <class Number>
+Number parse_name_suffix(const std::string& name) {
+  Number number = 0;
+  std::from_chars(name.data() + (name.rfind('-') + 1), name.data() + name.size(), number);
+  return number;
+}
+
 /// Returns the number of bytes read, which is less than `buffer.size()` only at the end of file.
 size_t read_range(const FileDescriptor& file, const fs::path& path, uint64_t offset,
                   MutableByteView buffer) {
@@ -86,6 +94,17 @@ class LocalNodeFiles final : public NodeFiles {
 
   std::optional<Bytes> read_ledger_file(uint64_t file_index) const override {
     return read_whole_file(directory_ / get_ledger_file_path(file_index));
+  }
+
+  uint32_t count_trigger_records(RunNumber run) const override {
+    uint32_t count = 0;
+    for (const std::string& name : list_names(directory_ / get_run_directory_name(run))) {
+      const auto block = parse_name_suffix<uint32_t>(name);
+      if (fs::path(get_trigger_record_path(run, block)).filename() == name) {
+        count = std::max(count, block + 1);
+      }
+    }
+    return count;
   }
 
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const override {
@@ -143,8 +162,7 @@ Dataset open_data_directory(const fs::path& directory) {
   Dataset dataset{
       open_node_directory(directory / get_node_directory_name(kTriggerId), Role::kTrigger)};
   for (const std::string& name : list_names(directory)) {
-    NodeId node{Role::kStorage};
-    std::from_chars(name.data() + (name.rfind('-') + 1), name.data() + name.size(), node.index);
+    const NodeId node{Role::kStorage, parse_name_suffix<uint16_t>(name)};
     if (name == get_node_directory_name(node)) {
       dataset.storage_nodes[node.index] = open_node_directory(directory / name, node.role);
     }

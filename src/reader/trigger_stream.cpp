@@ -29,9 +29,12 @@ std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, u
   return chunks;
 }
 
-TriggerStream::TriggerStream(NodeFilesPointer trigger, RunNumber run, size_t block_count,
-                             ErrorList& errors)
-    : trigger_(std::move(trigger)), run_(run), block_count_(block_count), errors_(errors) {}
+TriggerStream::TriggerStream(NodeFilesPointer trigger, RunNumber run, ErrorList& errors,
+                             size_t min_block_count)
+    : trigger_(std::move(trigger)),
+      run_(run),
+      block_count_(std::max<size_t>(min_block_count, trigger_->count_trigger_records(run))),
+      errors_(errors) {}
 
 std::vector<TriggerTime> TriggerStream::get_times(EventNumber first_event, uint32_t count) {
   std::vector<TriggerTime> times(count);
@@ -56,30 +59,24 @@ void TriggerStream::read_remaining_chunks() {
 }
 
 bool TriggerStream::read_next_block() {
-  if (finished_) return false;
-  chunks_.clear();
-  chunk_index_ = 0;
+  if (next_block_ >= block_count_) return false;
   const uint32_t block = next_block_++;
-  const std::optional<Bytes> file = trigger_->read_trigger_record(run_, block);
-  if (!file) {
-    finished_ = block >= block_count_;
-    if (!finished_) {
-      errors_.add_error("the trigger record {} is missing", get_trigger_record_path(run_, block));
-    }
-    previous_.reset();
-    return !finished_;
-  }
-  ByteView input = *file;
+  const Bytes file = trigger_->read_trigger_record(run_, block).value_or(Bytes{});
+  ByteView input = file;
   chunks_ = parse_trigger_chunks(input, run_, block);
+  chunk_index_ = 0;
+  bool closed = !chunks_.empty() && chunks_.back().ends_luminosity_block;
+  if (loss_handler_ && !(closed && input.empty())) {
+    if (std::optional<TriggerChunk> replacement = loss_handler_(block)) {
+      chunks_ = {std::move(*replacement)};
+      closed = true;
+    }
+  }
   for (const TriggerChunk& chunk : chunks_) {
     check_continuity(chunk);
     if (observer_) observer_(chunk);
   }
-  const bool closed = !chunks_.empty() && chunks_.back().ends_luminosity_block;
-  if (block < block_count_ && !(closed && input.empty())) {
-    errors_.add_error("the trigger record {} is damaged or truncated at offset={}",
-                      get_trigger_record_path(run_, block), file->size() - input.size());
-  }
+  if (!closed) previous_.reset();
   return true;
 }
 

@@ -37,10 +37,15 @@ class TriggerStream {
  public:
   using ChunkObserver = std::function<void(const TriggerChunk&)>;
 
-  /// `block_count` is the number of luminosity blocks that must exist. Adds defects to `errors`,
-  /// which must outlive the stream.
-  TriggerStream(NodeFilesPointer trigger, RunNumber run, size_t block_count, ErrorList& errors);
+  /// Returns a replacement for a luminosity block whose file is missing or incomplete, if any.
+  using LossHandler = std::function<std::optional<TriggerChunk>(uint32_t luminosity_block)>;
 
+  /// Reads the existing luminosity blocks, and tries at least `min_block_count`. Adds
+  /// contradictions between chunks to `errors`, which must outlive the stream.
+  TriggerStream(NodeFilesPointer trigger, RunNumber run, ErrorList& errors,
+                size_t min_block_count = 0);
+
+  void set_loss_handler(LossHandler handler) { loss_handler_ = std::move(handler); }
   /// `observer` receives each valid chunk once, in order.
   void set_observer(ChunkObserver observer) { observer_ = std::move(observer); }
   /// Returns the times of `count` events. `first_event` must not decrease between calls.
@@ -58,8 +63,8 @@ class TriggerStream {
   size_t block_count_;
   ErrorList& errors_;
   ChunkObserver observer_;
+  LossHandler loss_handler_;
   uint32_t next_block_ = 0;
-  bool finished_ = false;
   std::vector<TriggerChunk> chunks_;
   size_t chunk_index_ = 0;
   std::optional<TriggerChunk> previous_;  ///< Without its times.

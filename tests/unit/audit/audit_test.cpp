@@ -320,6 +320,33 @@ TEST_F(AuditTest, detect_missing_trigger_record) {
   run_.write_files(directory_);
   fs::remove(list_files("trigger-0")[1]);
   EXPECT_THAT(audit_files()["errors"][0], HasSubstr("block-000001.tvt is missing"));
+  const nlohmann::json allowed = create_report(directory_, {.allow_lost_trigger_record = true});
+  EXPECT_EQ(allowed["triggered"], kEventCount);
+  EXPECT_TRUE(allowed["audit"]["ok"]);
+  EXPECT_EQ(allowed["audit"]["warning_count"], 1);
+}
+
+TEST_F(AuditTest, allow_lost_trigger_record_if_scenario_replaces_its_disk) {
+  run_ = RecordedRun(create_shape(
+      "[[fault]]\naction = 'restart'\ntarget = 'trigger'\nat = '150ms'\ndisk = 'empty'"));
+  run_.chunks.erase(run_.chunks.begin(), run_.chunks.begin() + 10);
+  EXPECT_THAT(write_and_audit(), IsEmpty());
+}
+
+TEST_F(AuditTest, allow_torn_end_of_third_archive) {
+  run_.write_files(directory_);
+  fs::resize_file(list_files("storage-1/ledger")[0], 3000);
+  EXPECT_TRUE(audit_files()["ok"]);
+}
+
+TEST_F(AuditTest, justify_lost_fragment_only_by_delay_beyond_source_timeout) {
+  for (const int seconds : {1, 6}) {
+    run_ = RecordedRun(create_shape(fmt::format(
+        "[[fault]]\naction = 'delay_fragments'\ntarget = 'readout:1'\nat = '0s'\ndelay = '{}s'",
+        seconds)));
+    remove_source(MissingReason::kLost);
+    EXPECT_EQ(write_and_audit().empty(), seconds == 6);
+  }
 }
 
 TEST_F(AuditTest, detect_run_that_is_not_stopped) {

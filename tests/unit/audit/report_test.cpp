@@ -115,12 +115,12 @@ target = "readout:2-3"
 at = "2ms"
 for = "1ms")"));
   std::swap(run_.find_outcome(kFirstEvent + 8), run_.find_outcome(kFirstEvent + 40));
-  relocate_batch(run_.batches[0]);
+  ASSERT_EQ(relocate_batch(run_.batches[0]).new_node, 0);
   const std::vector<std::string> rows = write_and_list_rows();
   ASSERT_EQ(rows.size(), kEventCount + 1);
   EXPECT_EQ(rows[0], "event,outcome,missing_sources,storage_nodes,flags,latency_us");
-  EXPECT_EQ(rows[2], "5000000001,accepted,,0 2,selection_error,27000");
-  EXPECT_EQ(rows[3], "5000000002,incomplete,2 3,0 2,,26000");
+  EXPECT_EQ(rows[2], "5000000001,accepted,,0 1,selection_error,27000");
+  EXPECT_EQ(rows[3], "5000000002,incomplete,2 3,0 1,,26000");
   const std::vector<EventNumber> kept = list_kept_events();
   for (uint64_t index = 0; index < kEventCount; ++index) {
     const EventNumber event = kFirstEvent + index;
