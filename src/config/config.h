@@ -29,6 +29,7 @@ struct Config {
   EtcdConfig etcd;
   NetworkConfig network;
   TcpConfig tcp;
+  PullConfig pull;
   RestartConfig restart;
   std::vector<FaultConfig> faults;
   std::vector<HostConfig> hosts;  ///< Empty means that all nodes are on 127.0.0.1.
@@ -42,6 +43,9 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role);
 /// Returns the nodes that `selector` names. For "leader", "busiest" and "any", returns all nodes
 /// of the role.
 std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selector);
+
+/// True if all nodes have the same address, so that no switch lies between them.
+bool shares_one_address(const Config& config);
 
 /// The bytes of the largest possible event, fragment headers included.
 uint64_t get_max_event_size(const Config& config);

@@ -24,11 +24,12 @@ void read_root(TableReader& root, Config& config) {
   root.read_table("fragments", bind_config(read_fragments));
   config.network.enabled = root.contains("network");
   root.read_table("network", bind_config(read_network));
-  root.read_table("tcp", bind_config(read_tcp));
   read_nodes(root, config);
   root.read_table("readout", bind_config(read_readout));
   root.read_table("manager", bind_config(read_manager));
   root.read_table("filter", bind_config(read_filter));
+  root.read_table("tcp", bind_config(read_tcp));
+  root.read_table("pull", bind_config(read_pull));
   root.read_table("selection", bind_config(read_selection));
   root.read_table("storage", bind_config(read_storage));
   root.read_table("etcd", bind_config(read_etcd));

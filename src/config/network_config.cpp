@@ -1,9 +1,13 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "config/sections.h"
 
 namespace talvik {
 namespace {
+
+constexpr Duration kShapingRetransmissionTimeout = 10ms;
 
 void read_cross_traffic(TableReader& table, Config& config) {
   CrossTraffic& traffic = config.network.cross_traffic.emplace_back();
@@ -42,7 +46,27 @@ void read_network(TableReader& table, Config& config) {
 void read_tcp(TableReader& table, Config& config) {
   TcpConfig& tcp = config.tcp;
   table.read_text("congestion_control", tcp.congestion_control);
+  if (!shares_one_address(config)) {
+    tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
+  }
+  tcp.requires_retransmission_timeout = table.contains("min_retransmission_timeout");
   table.read_duration("min_retransmission_timeout", tcp.min_retransmission_timeout, 0s, 200ms);
+}
+
+void read_pull(TableReader& table, Config& config) {
+  PullConfig& pull = config.pull;
+  pull.rotation = pull.pacing = pull.split_requests = config.filter.shaping;
+  table.read_size("window", pull.window, 1000, 1'000'000'000'000);
+  table.read_boolean("rotation", pull.rotation);
+  table.read_boolean("pacing", pull.pacing);
+  table.read_boolean("split_requests", pull.split_requests);
+  if (pull.window && !config.filter.shaping) table.fail("window", "requires filter.shaping = true");
+}
+
+bool shares_one_address(const Config& config) {
+  return std::ranges::all_of(config.nodes, [&](const auto& node) {
+    return node.second.endpoint.host == config.nodes.begin()->second.endpoint.host;
+  });
 }
 
 }  // namespace talvik

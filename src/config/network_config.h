@@ -1,4 +1,4 @@
-// The [network] and [tcp] tables. Link rates are in bits per second; 0 means unlimited.
+// The [network], [tcp] and [pull] tables. Link rates are in bits per second; 0 means unlimited.
 #pragma once
 
 #include "config/node_selector.h"
@@ -31,6 +31,18 @@ struct NetworkConfig {
 struct TcpConfig {
   std::string congestion_control;         ///< Empty means the system default.
   Duration min_retransmission_timeout{};  ///< 0 means the system default.
+  /// Not a key: the file sets the timeout, so a kernel without the option is an error.
+  bool requires_retransmission_timeout = false;
+};
+
+/// How a filter shapes its requests. `filter.shaping = false` turns all of it off.
+struct PullConfig {
+  /// A fixed window in bytes. It avoids the adaptive window's probing losses, but no one size suits
+  /// both a shallow port and a long path; set it only for a known network (journal/incast.md).
+  std::optional<uint64_t> window;
+  bool rotation = true;        ///< Each block starts at a random source.
+  bool pacing = true;          ///< Spreads a window of requests over a round trip.
+  bool split_requests = true;  ///< Limits a response to a part of the window.
 };
 
 }  // namespace talvik

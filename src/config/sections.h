@@ -12,12 +12,13 @@ void read_security(TableReader& table, Config& config);
 void read_trigger(TableReader& table, Config& config);
 void read_fragments(TableReader& table, Config& config);
 void read_network(TableReader& table, Config& config);
-void read_tcp(TableReader& table, Config& config);
 /// Creates Config::nodes from the [[node]] and [[host]] tables of `root`.
 void read_nodes(TableReader& root, Config& config);
 void read_readout(TableReader& table, Config& config);
 void read_manager(TableReader& table, Config& config);
 void read_filter(TableReader& table, Config& config);
+void read_tcp(TableReader& table, Config& config);
+void read_pull(TableReader& table, Config& config);
 void read_selection(TableReader& table, Config& config);
 void read_storage(TableReader& table, Config& config);
 void read_etcd(TableReader& table, Config& config);

@@ -63,6 +63,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
 Time Filter::advance(Time now) {
   Time deadline = puller_.check_timeouts(now);
   puller_.send_requests(now);
+  deadline = std::min(deadline, puller_.get_pacing_time(now));
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->is_building() && attempt->builder->is_complete()) start_selection(attempt, now);
   }

@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr int kOverdueFactor = 8;
+// An unanswered request stops counting against the window after this time.
+constexpr Duration kShareTimeout = 15ms;
 // The readout may have closed the connection during a partition, without the filter's knowledge.
 constexpr Duration kReconnectTimeout = 1500ms;
 
@@ -35,9 +37,10 @@ void FragmentPuller::handle_disconnect(SourceId source) {
   Link& link = links_[source];
   link.connected = link.overdue = false;
   link.receiver.reset();
-  for (const Request& request : std::exchange(link.requests, {})) {
+  link.lost_packet_count = 0;
+  for (Request& request : std::exchange(link.requests, {})) {
     --request_count_;
-    window_.remove_request(request.window_bytes);
+    window_.release_share(request.share);
     const std::shared_ptr<Attempt> attempt = request.attempt.lock();
     if (attempt && attempt->is_building()) attempt->parked_sources.push_back(source);
   }
@@ -90,12 +93,13 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   if (!response) return false;
   const SourceId source = frame.peer.index;
   Link& link = links_[source];
-  const Request request = link.requests.front();
+  Request request = link.requests.front();
   link.requests.erase(link.requests.begin());
   link.overdue = false;
   link.receiver.reset();
   --request_count_;
-  window_.remove_request(request.window_bytes);
+  adapt_window(source, request, now);
+  window_.release_share(request.share);
   latency_.add_sample(source, now - request.time);
   // The readout works on the next request while this response is verified.
   send_requests(now);
@@ -113,6 +117,16 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
     attempt->failure = BlockReturn::kStale;
   }
   return true;
+}
+
+void FragmentPuller::adapt_window(SourceId source, const Request& request, Time now) {
+  if (window_.is_adaptive()) {
+    const uint32_t count = transport_.count_lost_packets({Role::kReadout, source});
+    if (count > std::exchange(links_[source].lost_packet_count, count)) {
+      window_.handle_loss(request.time, now);
+    }
+  }
+  window_.handle_response(request.share, now - request.time, now);
 }
 
 void FragmentPuller::continue_source(Attempt& attempt, SourceId source) {
@@ -153,7 +167,7 @@ void FragmentPuller::start_attempt(const std::shared_ptr<Attempt>& attempt, Time
     attempt->failure = BlockReturn::kOversized;
     return;
   }
-  const uint64_t rotation = random_.draw_below(source_count_);
+  const uint64_t rotation = config_.pull.rotation ? random_.draw_below(source_count_) : 0;
   for (size_t index = 0; index < source_count_; ++index) {
     const auto source = static_cast<SourceId>((rotation + index) % source_count_);
     const Link& link = links_[source];
@@ -199,11 +213,14 @@ bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, Sou
                                     ? static_cast<size_t>(link.mean_fragment_bytes * events.count)
                                     : assignment.estimated_bytes / source_count_;
   const uint32_t max_bytes = is_probe ? UINT32_MAX : window_.get_max_response_bytes();
-  const size_t window_bytes = is_probe ? 0 : std::min<size_t>(expected_bytes, max_bytes);
-  if (!is_probe && !window_.has_room(window_bytes)) return false;
-  window_.add_request(window_bytes);
+  // A response holds at least one fragment, whatever its size.
+  const size_t window_bytes =
+      std::min(expected_bytes, std::max<size_t>(max_bytes, expected_bytes / events.count));
+  const std::optional<PullWindow::Share> share =
+      is_probe ? PullWindow::Share{} : window_.acquire_share(window_bytes, now);
+  if (!share) return false;
   ++request_count_;
-  link.requests.push_back({attempt, events, window_bytes, now});
+  link.requests.push_back({attempt, events, *share, now});
   transport_.send({Role::kReadout, source}, FragmentRequest{assignment.run, events, max_bytes});
   return true;
 }
@@ -231,11 +248,10 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   if (link.requests.empty()) return;
   const Duration wait_time = now - link.requests.front().time;
   const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
-  if (wait_time < std::max(config_.manager.hedge_timeout, typical_time)) return;
+  if (wait_time < std::max(kShareTimeout, typical_time)) return;
+  for (Request& request : link.requests) window_.release_share(request.share);
+  if (wait_time < config_.manager.hedge_timeout) return;
   link.overdue = true;
-  for (Request& request : link.requests) {
-    window_.remove_request(std::exchange(request.window_bytes, 0));
-  }
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {
     transport_.disconnect({Role::kReadout, source});
   }

@@ -29,13 +29,15 @@ class FragmentPuller {
   /// A required readout that is disconnected or whose answer is overdue.
   std::optional<SourceId> find_blocking_source() const;
   bool has_requests() const { return request_count_ > 0; }
+  /// The time at which send_requests can go on, if pacing has stopped it.
+  Time get_pacing_time(Time now) const { return window_.get_pacing_time(now); }
   const SourceLatency& get_latency() const { return latency_; }
 
  private:
   struct Request {
     std::weak_ptr<Attempt> attempt;
     EventRange events;
-    size_t window_bytes = 0;  // Its share of the window; 0 if it does not count.
+    PullWindow::Share share;
     Time time;
   };
   struct Link {
@@ -44,6 +46,7 @@ class FragmentPuller {
     bool masked = false;
     bool overdue = false;
     double mean_fragment_bytes = 0;
+    uint32_t lost_packet_count = 0;
     std::vector<Request> requests;
     std::shared_ptr<Attempt> receiver;  // Owns `buffer` while a payload arrives.
     uint8_t* buffer = nullptr;
@@ -55,6 +58,7 @@ class FragmentPuller {
   bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
                       Time now);
   void continue_source(Attempt& attempt, SourceId source);
+  void adapt_window(SourceId source, const Request& request, Time now);
   void check_link(SourceId source, Time now);
 
   const Config& config_;

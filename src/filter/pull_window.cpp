@@ -5,19 +5,101 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kWindowBytes = 4 << 20;
+// The measurements behind these are in journal/incast.md.
+constexpr size_t kMinWindowBytes = 32'000;
+constexpr size_t kInitialWindowBytes = 48'000;
+/// The window of a filter that shares its address with all readouts, and so has no switch port.
+constexpr size_t kLoopbackWindowBytes = 4 << 20;
+constexpr size_t kMaxWindowBytes = 32 << 20;
+constexpr size_t kResponsesPerWindow = 4;
+/// The window grows by this share of the bytes received. A loss shows only after a retransmission
+/// timeout, which can be a hundred round trips, so doubling would overshoot without bound.
+constexpr size_t kGrowthDivisor = 32;
+/// A response that is later than the base time by less than this was only reordered, or repaired
+/// at no cost: every retransmission timer of TCP takes longer.
+constexpr Duration kMinRecoveryTime = 4ms;
+constexpr double kReductionFactor = 0.7;
+/// After this long without a loss, the window grows again whatever the response times are.
+constexpr Duration kProbeInterval = 10s;
+/// A response met no queue if it took at most the base time, this share of it, and this slack.
+constexpr int kQueueDelayDivisor = 16;
+constexpr Duration kQueueDelaySlack = 100us;
+/// Pacing spreads a window over this share of the base time, in bursts of a part of the window.
+constexpr double kPacingFraction = 0.9;
+constexpr int kBurstsPerWindow = 8;
+
+size_t get_initial_size(const Config& config) {
+  if (!config.filter.shaping) return SIZE_MAX;
+  return config.pull.window.value_or(shares_one_address(config) ? kLoopbackWindowBytes
+                                                                : kInitialWindowBytes);
+}
 
 }  // namespace
 
 PullWindow::PullWindow(const Config& config)
-    : window_bytes_(config.filter.shaping ? kWindowBytes : SIZE_MAX) {}
+    : config_(config.pull),
+      is_adaptive_(config.filter.shaping && !config.pull.window && !shares_one_address(config)),
+      size_(get_initial_size(config)) {}
 
 uint32_t PullWindow::get_max_response_bytes() const {
-  return static_cast<uint32_t>(std::min<size_t>(window_bytes_, UINT32_MAX));
+  if (!config_.split_requests) return UINT32_MAX;
+  return static_cast<uint32_t>(std::min<size_t>(size_ / kResponsesPerWindow, UINT32_MAX));
 }
 
-bool PullWindow::has_room(size_t expected_bytes) const {
-  return outstanding_bytes_ == 0 || outstanding_bytes_ + expected_bytes <= window_bytes_;
+std::optional<PullWindow::Share> PullWindow::acquire_share(size_t expected_bytes, Time now) {
+  is_paced_ = false;
+  if (outstanding_bytes_ > 0 && outstanding_bytes_ + expected_bytes > size_) return std::nullopt;
+  is_paced_ = !consume_pacing_budget(expected_bytes, now);
+  if (is_paced_) return std::nullopt;
+  outstanding_bytes_ += expected_bytes;
+  return Share{expected_bytes, outstanding_bytes_ + expected_bytes > size_ - size_ / 8};
+}
+
+void PullWindow::release_share(Share& share) {
+  outstanding_bytes_ -= share.bytes;
+  share = {};
+}
+
+Time PullWindow::get_pacing_time(Time now) const {
+  return is_paced_ && pacing_time_ > now ? pacing_time_ : kNever;
+}
+
+// Without pacing, the first window after an idle time reaches the port as one burst.
+bool PullWindow::consume_pacing_budget(size_t bytes, Time now) {
+  // A window that small is one burst anyway.
+  if (!config_.pacing || !base_time_ || size_ <= kInitialWindowBytes) return true;
+  if (pacing_time_ > now) return false;
+  const double window_time_s = kPacingFraction * to_seconds(*base_time_);
+  const auto get_send_time = [&](size_t size) {
+    return from_seconds(window_time_s * static_cast<double>(size) / static_cast<double>(size_));
+  };
+  const size_t burst_bytes = std::max(size_ / kBurstsPerWindow, kMinWindowBytes);
+  pacing_time_ = std::max(pacing_time_, now - get_send_time(burst_bytes)) + get_send_time(bytes);
+  return true;
+}
+
+void PullWindow::handle_response(const Share& share, Duration response_time, Time now) {
+  if (share.bytes == 0) return;
+  if (!base_time_ || now >= base_expiry_) {
+    base_time_ = response_time;
+    base_expiry_ = now + kProbeInterval;
+  }
+  base_time_ = std::min(*base_time_, response_time);
+  const bool met_no_queue =
+      response_time <= *base_time_ + *base_time_ / kQueueDelayDivisor + kQueueDelaySlack;
+  const bool is_probing = !reduction_time_ || now - *reduction_time_ > kProbeInterval;
+  if (is_adaptive_ && share.fills_window && (is_probing || met_no_queue)) {
+    size_ = std::min(size_ + share.bytes / kGrowthDivisor, kMaxWindowBytes);
+  }
+}
+
+void PullWindow::handle_loss(Time request_time, Time now) {
+  if (now - request_time < base_time_.value_or(0s) + kMinRecoveryTime) return;
+  // A request from before the last reduction says nothing about the present size.
+  if (!is_adaptive_ || request_time <= reduction_time_) return;
+  reduction_time_ = now;
+  size_ =
+      std::max(static_cast<size_t>(kReductionFactor * static_cast<double>(size_)), kMinWindowBytes);
 }
 
 }  // namespace talvik

@@ -1,10 +1,11 @@
 #include "net/socket_options.h"
 
 #include <fmt/core.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace talvik {
@@ -30,7 +31,8 @@ void set_common_options(int socket, const TcpConfig& config) {
     throw InputError(fmt::format("tcp.congestion_control={}: {}", algorithm, std::strerror(errno)));
   }
   const auto timeout_us = static_cast<int>(config.min_retransmission_timeout / 1us);
-  if (timeout_us > 0 && !set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, timeout_us)) {
+  if (timeout_us > 0 && !set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, timeout_us) &&
+      config.requires_retransmission_timeout) {
     throw InputError(fmt::format("tcp.min_retransmission_timeout={}us needs TCP_RTO_MIN_US: {}",
                                  timeout_us, std::strerror(errno)));
   }
@@ -47,6 +49,15 @@ void set_peer_options(int socket, Role local, Role remote) {
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
+// A receiver cannot see the peer's retransmissions. But if a part of a response is lost, the rest
+// arrives out of order; and if all of it is lost, so is the acknowledgement of the request.
+uint32_t read_loss_count(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_rcv_ooopack + info.tcpi_total_retrans;
 }
 
 }  // namespace talvik

@@ -110,6 +110,7 @@ class TcpTransport::Connection final : public FrameHandler {
     return socket_.get();
   }
 
+  int get_socket() const { return socket_.get(); }
   size_t get_max_body_size() const override { return handshake_ ? kMaxHelloSize : kMaxBodySize; }
   bool is_closing() const override { return closing_; }
 
@@ -228,6 +229,11 @@ void TcpTransport::disconnect(NodeId peer) {
 
 void TcpTransport::resume_receive(NodeId peer) {
   if (Connection* connection = find_connection(peer)) resumed_.push_back(connection);
+}
+
+uint32_t TcpTransport::count_lost_packets(NodeId peer) {
+  const Connection* connection = find_connection(peer);
+  return connection != nullptr ? read_loss_count(connection->get_socket()) : 0;
 }
 
 TcpTransport::Peer* TcpTransport::find_peer(NodeId peer) {

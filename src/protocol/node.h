@@ -29,6 +29,10 @@ class Transport {
   /// The number of connections closed because of a malformed, oversized or unauthenticated frame.
   virtual uint64_t get_malformed_frame_count() const = 0;
 
+  /// A count that rises if packets are lost on the connection to `peer`, in either direction. It
+  /// starts at 0 with each connection, may miss a loss, and costs a system call.
+  virtual uint32_t count_lost_packets(NodeId /*peer*/) { return 0; }
+
   template <class Message>
   void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {}) {
     body_.clear();
