@@ -100,7 +100,7 @@ class Supervisor {
     if (state == reported_state_) return;
     reported_state_ = state;
     change_time_ = get_monotonic_time();
-    spdlog::info("etcd:{} {}", index_, state);
+    spdlog::info("member {}", state);
   }
 
   void stop_etcd(uint8_t next_timeout_level) {
@@ -152,8 +152,7 @@ class Supervisor {
     start_etcd(plan, launch);
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
     status_.voter = true;
-    report_state(fmt::format("forms generation={} founder={} timeout_level={}", plan.generation,
-                             plan.founder, plan.timeout_level));
+    report_state(fmt::format("forms generation={} founder={}", plan.generation, plan.founder));
   }
 
   void rejoin_cluster(const Rejoin& rejoin, const ClusterView& view) {
@@ -197,6 +196,10 @@ class Supervisor {
   }
 
   void start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
+    if (plan.timeout_level > 0) {
+      spdlog::warn("timeout_level={} lengthens etcd.election_timeout, because elections stalled",
+                   plan.timeout_level);
+    }
     set_timeout_level(plan.timeout_level);
     status_ = {.plan = plan};
     exchange_.publish_status(status_);

@@ -219,7 +219,7 @@ class EtcdCluster:
 
     def wait_for_voters(self):
         def has_quorum(member):
-            state = self.read_supervisor_log(member).rpartition(f"etcd:{member} ")[2]
+            state = self.read_supervisor_log(member).rpartition("] member ")[2]
             return state.startswith("is a voter with a quorum")
         wait_until(lambda: all(map(has_quorum, self.supervisors)))
 
