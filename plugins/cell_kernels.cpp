@@ -4,7 +4,6 @@
 #include <immintrin.h>
 #endif
 
-#include <cstring>
 #include <utility>
 
 #include "calorimeter_model.h"
@@ -12,35 +11,57 @@
 namespace talvik {
 namespace {
 
-/// A hash of each 32-bit word's index, so that no lane depends on another and no state needs
-/// seeding. `Words` is a vector of uint32_t.
-template <class Words>
-[[gnu::always_inline]] inline void fill_noise(uint8_t* cells, size_t first_block,
-                                              size_t block_count, uint64_t seed) {
-  constexpr uint32_t kLaneCount = sizeof(Words) / sizeof(uint32_t);
-  constexpr uint32_t kStep = 0x9e3779b9;
-  Words counters{};
-  for (uint32_t lane = 0; lane < kLaneCount; ++lane) counters[lane] = lane * kStep;
-  counters += static_cast<uint32_t>(seed + first_block * kCellBlockSize / sizeof(uint32_t) * kStep);
-  const auto key = static_cast<uint32_t>(seed >> 32);
-  for (size_t offset = 0; offset < block_count * kCellBlockSize; offset += sizeof(Words)) {
-    Words bits = (counters ^ (counters >> 16) ^ key) * 0x21f0aaadU;
-    bits = (bits ^ (bits >> 15)) * 0x735a2d97U;
-    bits = (bits ^ (bits >> 15)) & (0x01010101U * kNoiseMask);
-    std::memcpy(cells + offset, &bits, sizeof bits);
-    counters += kLaneCount * kStep;
+constexpr size_t kCellBlockSize = 64;
+
+/// Walks the cache lines of an event ahead of the reader. The hardware prefetcher cannot: each
+/// fragment is short and on another page (journal/builtin-selection.md).
+class EventPrefetcher {
+ public:
+  explicit EventPrefetcher(std::span<const talvik_fragment> fragments)
+      : next_fragment_(fragments.begin()), end_fragment_(fragments.end()) {
+    for (size_t line = 0; line < kLeadLineCount; ++line) prefetch_line();
   }
-}
+
+  void prefetch_line() {
+    if (line_ >= payload_end_) {
+      if (next_fragment_ == end_fragment_) return;
+      const auto payload = reinterpret_cast<uintptr_t>(next_fragment_->payload);
+      line_ = payload - payload % kCellBlockSize;
+      payload_end_ = payload + next_fragment_++->payload_size;
+    }
+    __builtin_prefetch(reinterpret_cast<const void*>(line_));
+    line_ += kCellBlockSize;
+  }
+
+  /// Covers the lines that `fragment` overlaps beyond its whole blocks, to keep the lead constant.
+  void prefetch_partial_lines(const talvik_fragment& fragment) {
+    const size_t partial_size = reinterpret_cast<uintptr_t>(fragment.payload) % kCellBlockSize +
+                                fragment.payload_size % kCellBlockSize;
+    prefetch_line();
+    if (partial_size > kCellBlockSize) prefetch_line();
+  }
+
+ private:
+  static constexpr size_t kLeadLineCount = 128;
+
+  std::span<const talvik_fragment>::iterator next_fragment_;
+  std::span<const talvik_fragment>::iterator end_fragment_;
+  uintptr_t line_ = 0;
+  uintptr_t payload_end_ = 0;
+};
 
 /// `Summer` accumulates cells: add_block takes kCellBlockSize of them and add_tail fewer.
 template <class Summer>
 [[gnu::always_inline]] inline uint64_t sum_cells(std::span<const talvik_fragment> fragments,
                                                  std::vector<talvik_fragment>& hit_fragments) {
   Summer summer;
+  EventPrefetcher prefetcher(fragments);
   for (const talvik_fragment& fragment : fragments) {
+    prefetcher.prefetch_partial_lines(fragment);
     const auto* cells = static_cast<const uint8_t*>(fragment.payload);
     size_t remaining = fragment.payload_size;
     for (; remaining >= kCellBlockSize; remaining -= kCellBlockSize, cells += kCellBlockSize) {
+      prefetcher.prefetch_line();
       summer.add_block(cells);
     }
     summer.add_tail(cells, remaining);
@@ -69,11 +90,6 @@ class PortableSummer {
   uint64_t sum_ = 0;
   uint8_t bits_ = 0;
 };
-
-void fill_noise_portable(uint8_t* cells, size_t first_block, size_t block_count, uint64_t seed) {
-  using Words [[gnu::vector_size(16)]] = uint32_t;
-  fill_noise<Words>(cells, first_block, block_count, seed);
-}
 
 uint64_t sum_cells_portable(std::span<const talvik_fragment> fragments,
                             std::vector<talvik_fragment>& hit_fragments) {
@@ -137,18 +153,6 @@ class Avx512Summer {
   __m512i bits_{};
 };
 
-[[TALVIK_AVX2]] void fill_noise_avx2(uint8_t* cells, size_t first_block, size_t block_count,
-                                     uint64_t seed) {
-  using Words [[gnu::vector_size(32)]] = uint32_t;
-  fill_noise<Words>(cells, first_block, block_count, seed);
-}
-
-[[TALVIK_AVX512]] void fill_noise_avx512(uint8_t* cells, size_t first_block, size_t block_count,
-                                         uint64_t seed) {
-  using Words [[gnu::vector_size(64)]] = uint32_t;
-  fill_noise<Words>(cells, first_block, block_count, seed);
-}
-
 [[TALVIK_AVX2, gnu::flatten]] uint64_t sum_cells_avx2(std::span<const talvik_fragment> fragments,
                                                       std::vector<talvik_fragment>& hit_fragments) {
   return sum_cells<Avx2Summer>(fragments, hit_fragments);
@@ -166,11 +170,11 @@ std::vector<CellKernels> list_cell_kernels() {
   std::vector<CellKernels> kernels;
 #if defined(__x86_64__)
   if (__builtin_cpu_supports("avx512bw") && __builtin_cpu_supports("bmi2")) {
-    kernels.push_back({"avx512", fill_noise_avx512, sum_cells_avx512});
+    kernels.push_back({"avx512", sum_cells_avx512});
   }
-  if (__builtin_cpu_supports("avx2")) kernels.push_back({"avx2", fill_noise_avx2, sum_cells_avx2});
+  if (__builtin_cpu_supports("avx2")) kernels.push_back({"avx2", sum_cells_avx2});
 #endif
-  kernels.push_back({"portable", fill_noise_portable, sum_cells_portable});
+  kernels.push_back({"portable", sum_cells_portable});
   return kernels;
 }
 

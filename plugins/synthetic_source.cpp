@@ -1,8 +1,7 @@
 // The built-in source. A fragment is a pure function of the parameters, the source and the trigger.
-#include <cstring>
-
 #include "calorimeter_model.h"
-#include "cell_kernels.h"
+#include "noise_kernels.h"
+#include "protocol/fragment.h"
 #include "random_draws.h"
 #include "talvik/plugin.hpp"
 
@@ -31,27 +30,58 @@ class SyntheticSource {
         source_factors_(parameters_.distribution, parameters_.sigma),
         event_factors_(Distribution::kLognormal, parameters_.event_sigma) {}
 
+  // The draws of a batch are independent, so the processor overlaps them here. In read_fragment,
+  // each would delay the branches that depend on the size.
   void add_triggers(const talvik_trigger* triggers, size_t count, int64_t /*now_ns*/) {
-    triggers_.erase(triggers_.begin(), triggers_.begin() + std::exchange(next_index_, 0));
-    triggers_.insert(triggers_.end(), triggers, triggers + count);
+    pending_.erase(pending_.begin(), pending_.begin() + std::exchange(next_index_, 0));
+    for (const talvik_trigger& trigger : std::span(triggers, count)) {
+      Random random(mix_bits(mix_bits(source_seed_ + trigger.run) + trigger.event));
+      const uint32_t size = draw_size(trigger, random);
+      pending_.push_back({trigger, random, size});
+    }
   }
 
   bool read_fragment(talvik_fragment_header* fragment, int64_t /*now_ns*/) {
-    if (next_index_ == std::ssize(triggers_)) return false;
-    const talvik_trigger& trigger = triggers_[next_index_++];
-    Random random(mix_bits(mix_bits(source_seed_ + trigger.run) + trigger.event));
-    const uint32_t size = draw_size(trigger, random);
+    if (next_index_ == std::ssize(pending_)) return false;
+    auto [trigger, random, size] = pending_[next_index_++];
     *fragment = {.payload_size = size,
                  .event = trigger.event,
                  .trigger_time_ns = trigger.time_ns,
                  .run = trigger.run,
                  .source = source_};
-    write_cells(reinterpret_cast<uint8_t*>(fragment + 1), size, random);
-    set_checksum_(fragment);
+    prefetch_later_header(fragment, size);
+    kernel_.write_noise(fragment, random.draw_bits(), set_checksum_);
+    if (random.draw_uniform() < jet_probability_ && size >= kJetCellCount) {
+      auto* cells = reinterpret_cast<uint8_t*>(fragment + 1);
+      cells += random.draw_below(size - kJetCellCount + 1);
+      write_jet(cells, random.draw_exponential(kMeanJetEnergy));
+      set_checksum_(fragment);
+    }
+    if (next_index_ == std::ssize(pending_)) finish_noise_stores();
     return true;
   }
 
  private:
+  struct PendingFragment {
+    talvik_trigger trigger;
+    Random random;
+    uint32_t payload_size;
+  };
+
+  // Non-temporal stores queue behind the ordinary stores to a header, so its cache miss must end
+  // before they start. Readouts store consecutive fragments back to back.
+  void prefetch_later_header(const talvik_fragment_header* fragment, uint32_t payload_size) const {
+    constexpr ptrdiff_t kLeadFragmentCount = 2;
+    if (next_index_ + kLeadFragmentCount > std::ssize(pending_)) return;
+    auto address = reinterpret_cast<uintptr_t>(fragment) + get_fragment_size(payload_size);
+    for (const PendingFragment& later :
+         std::span(pending_).subspan(next_index_, kLeadFragmentCount)) {
+      address += get_fragment_size(later.payload_size);
+    }
+    __builtin_prefetch(reinterpret_cast<const void*>(address - 1));
+    __builtin_prefetch(reinterpret_cast<const void*>(address + sizeof *fragment));
+  }
+
   uint32_t draw_size(const talvik_trigger& trigger, Random& random) const {
     if (parameters_.empty_fraction > 0 && random.draw_uniform() < parameters_.empty_fraction) {
       return 0;
@@ -68,33 +98,16 @@ class SyntheticSource {
     return static_cast<uint32_t>(std::min<double>(size + 0.5, max_payload_size_));
   }
 
-  void write_cells(uint8_t* cells, uint32_t size, Random& random) const {
-    const uint64_t noise_seed = random.draw_bits();
-    // Whole blocks are fastest, so the last one extends past the payload if there is room.
-    const size_t block_count =
-        std::min<size_t>(size + kCellBlockSize - 1, max_payload_size_) / kCellBlockSize;
-    kernels_.fill_noise(cells, 0, block_count, noise_seed);
-    if (const size_t written = block_count * kCellBlockSize; written < size) {
-      std::array<uint8_t, kCellBlockSize> block{};
-      kernels_.fill_noise(block.data(), block_count, 1, noise_seed);
-      std::memcpy(cells + written, block.data(), size - written);
-    }
-    if (random.draw_uniform() < jet_probability_ && size >= kJetCellCount) {
-      uint8_t* first_cell = cells + random.draw_below(size - kJetCellCount + 1);
-      write_jet(first_cell, random.draw_exponential(kMeanJetEnergy));
-    }
-  }
-
   uint16_t source_;
   uint32_t max_payload_size_;
-  void (*set_checksum_)(talvik_fragment_header*);
+  ChecksumSetter set_checksum_;
   double jet_probability_;
   SourceParameters parameters_;
   uint64_t source_seed_;
   FactorDistribution source_factors_;
   FactorDistribution event_factors_;
-  CellKernels kernels_ = list_cell_kernels().front();
-  std::vector<talvik_trigger> triggers_;
+  NoiseKernel kernel_ = list_noise_kernels().front();
+  std::vector<PendingFragment> pending_;
   ptrdiff_t next_index_ = 0;
 };
 

@@ -93,7 +93,7 @@ class WorkerPool final : public SelectionPool {
   }
 
   std::string describe_start_failure(const WorkerExit& exit) {
-    const std::string message = ring_.take_start_error();
+    std::string message = ring_.take_start_error();
     if (!message.empty()) return message;
     return "the selection worker ended with " + exit.description + " while it created the plug-in";
   }

@@ -131,18 +131,6 @@ TEST(CalorimeterTrigger, separate_clusters_from_noise) {
   EXPECT_EQ(summary.unclustered_cell_count, 102);
 }
 
-TEST(CellKernels, generate_the_same_noise_in_every_variant) {
-  Bytes expected(9 * kCellBlockSize);
-  list_cell_kernels().back().fill_noise(expected.data(), 0, 9, 0x123456789abcdef);
-  EXPECT_THAT(expected, testing::Each(testing::Lt(kClusterThreshold)));
-  for (const CellKernels& kernels : list_cell_kernels()) {
-    Bytes cells(expected.size());
-    kernels.fill_noise(cells.data(), 0, 4, 0x123456789abcdef);
-    kernels.fill_noise(cells.data() + 4 * kCellBlockSize, 4, 5, 0x123456789abcdef);
-    EXPECT_EQ(cells, expected) << kernels.name;
-  }
-}
-
 TEST(CellKernels, read_every_cell_and_no_other_in_every_variant) {
   for (const CellKernels& kernels : list_cell_kernels()) {
     for (uint32_t size = 0; size < 200; ++size) {

@@ -3,7 +3,9 @@
 #include <cmath>
 #include <numeric>
 
+#include "common/random.h"
 #include "config/load.h"
+#include "noise_kernels.h"
 #include "plugin/loader.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/synthetic_oracle.h"
@@ -154,6 +156,32 @@ TEST(SyntheticSource, share_class_and_event_multiplier_between_sources) {
   EXPECT_EQ(sizes, draw_sizes(scenario, 5));
   EXPECT_NEAR(compute_mean(sizes), 200, 10);
   EXPECT_GT(std::set(sizes.begin(), sizes.end()).size(), 100);
+}
+
+/// Returns a buffer in which `kernel` has written a fragment at `offset` from a cache line.
+Bytes write_noise(const NoiseKernel& kernel, size_t offset, uint32_t size) {
+  alignas(64) std::array<uint8_t, 2048> buffer{};
+  buffer.fill(0xff);
+  auto* header = new (buffer.data() + offset) FragmentHeader{0, size, 1234, 5678, 9, 10, 0};
+  kernel.write_noise(header, mix_bits(size), [](FragmentHeader* fragment) {
+    fragment->checksum = compute_fragment_checksum(*fragment);
+  });
+  EXPECT_EQ(header->checksum, compute_fragment_checksum(*header));
+  EXPECT_EQ(std::count(buffer.begin() + offset + sizeof *header, buffer.end(), 0xff),
+            buffer.size() - offset - sizeof *header - size);
+  return {buffer.begin(), buffer.end()};
+}
+
+TEST(NoiseKernels, write_the_same_bytes_and_checksum_at_every_size_and_alignment) {
+  const std::vector<NoiseKernel> kernels = list_noise_kernels();
+  for (const NoiseKernel& kernel : kernels) {
+    for (size_t offset = 0; offset < 64; offset += 8) {
+      for (uint32_t size = 0; size < 1500; ++size) {
+        ASSERT_EQ(write_noise(kernel, offset, size), write_noise(kernels.back(), offset, size))
+            << kernel.name << " offset=" << offset << " size=" << size;
+      }
+    }
+  }
 }
 
 /// The fault covers events 2 and 3 of source 0.
