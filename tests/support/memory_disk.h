@@ -174,8 +174,13 @@ class MemoryFileSystem final : public FileSystem {
       inode_->contents.resize(size);
     }
     void sync() override {
+      try {
+        disk_.check_fault("sync", path_);
+      } catch (const std::system_error&) {
+        inode_->dirty_ranges.clear();
+        throw;
+      }
       const auto ranges = std::exchange(inode_->dirty_ranges, {});
-      disk_.check_fault("sync", path_);
       inode_->durable.resize(get_size());
       for (const auto& [offset, end] : ranges) inode_->copy_to_durable(offset, end);
     }

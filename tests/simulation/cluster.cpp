@@ -1,0 +1,206 @@
+#include "simulation/cluster.h"
+
+#include "config/load.h"
+#include "filter/filter.h"
+#include "manager/manager.h"
+#include "readout/readout.h"
+#include "simulation/trace.h"
+#include "storage/storage_node.h"
+#include "trigger/trigger.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr Duration kSampleInterval = 20ms;
+constexpr Duration kCommandRetryInterval = 60ms;
+
+// Small sizes and short timeouts, so that a few simulated seconds reach every limit.
+constexpr std::string_view kBaseConfig = R"(
+[cluster]
+readouts = 3
+filters = 2
+storage_nodes = 3
+managers = 2
+[trigger]
+rate = "300Hz"
+luminosity_block = "400ms"
+[readout]
+buffer_size = "64kB"
+[manager]
+source_timeout = "1s"
+[filter]
+memory = "64kB"
+[storage]
+timeout = "600ms"
+reserved_space = "64kB"
+segment_size = "128kB"
+)";
+
+Config create_config(const ClusterSettings& settings) {
+  std::vector<std::string> overrides = settings.overrides;
+  const uint32_t max_size = settings.workload.max_payload_size;
+  overrides.push_back(fmt::format("fragments.mean_size={}B", max_size / 4));
+  overrides.push_back(fmt::format("fragments.max_size={}B", max_size));
+  return parse_config(kBaseConfig, "simulation", overrides);
+}
+
+}  // namespace
+
+Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
+    : simulator_(simulator),
+      config_(create_config(settings)),
+      workload_(settings.workload),
+      checker_(simulator, config_, workload_),
+      network_(simulator, settings.max_network_delay),
+      log_(simulator, settings.max_log_delay) {
+  config_.seed = workload_.seed;
+  network_.on_send = [this](const Message& message) {
+    checker_.check_message(message);
+    if (on_send) on_send(message);
+  };
+  network_.on_receive = [this](const Message& message) {
+    if (simulator_.is_tracing()) simulator_.trace("{}", describe_message(message));
+    if (message.receiver.role == Role::kReadout && message.sender.role != Role::kFilter) {
+      probe_readout(message.receiver);
+    }
+  };
+  log_.on_request = [this](const LogWrite& write) { checker_.check_request(write); };
+  log_.on_commit = [this](const LogWrite& write) { checker_.check_commit(write); };
+  log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
+
+  for (const auto& [id, node] : config_.nodes) {
+    if (id.role == Role::kEtcd) continue;
+    nodes_.push_back(id);
+    Host& host = *(hosts_[id] = std::make_unique<Host>(simulator, id, settings.max_disk_delay));
+    host.transport = &network_.add_process(host.process);
+    if (id.role != Role::kStorage) continue;
+    checker_.get_storage().add_node(host.disk.get_file_system());
+    host.disk.on_name_change = [this, index = id.index] {
+      checker_.get_storage().check_disk(index);
+    };
+  }
+  for (const NodeId node : nodes_) start_node(node);
+  sample_outages();
+}
+
+Cluster::~Cluster() {
+  for (const auto& [id, host] : hosts_) host->process.stop();
+}
+
+const RunHistory& Cluster::get_run() {
+  const EventChecker& events = checker_.get_events();
+  return events.get_history(events.get_run());
+}
+
+ClusterStatus Cluster::get_status(NodeId manager) {
+  const Host& host = *hosts_.at(manager);
+  if (!host.process.is_responsive()) return {};
+  return host.control->get_cluster_status(host.process.get_local_time());
+}
+
+std::unique_ptr<Node> Cluster::create_node(Host& host) {
+  const NodeId id = host.process.get_id();
+  const uint64_t incarnation = simulator_.get_random().draw_bits();
+  switch (id.role) {
+    case Role::kTrigger:
+      host.disk_queue = host.disk.create_queue();
+      return std::make_unique<Trigger>(config_, incarnation, *host.transport, *host.disk_queue);
+    case Role::kReadout:
+      host.source = create_source(workload_, id.index, checker_.get_events());
+      host.buffer.assign(config_.nodes.at(id).buffer_size, 0);
+      return std::make_unique<Readout>(config_, id.index, *host.transport, *host.source,
+                                       host.buffer);
+    case Role::kManager: {
+      host.log = log_.create_client(host.process);
+      auto manager = std::make_unique<Manager>(config_, id.index, "{}", *host.transport, *host.log);
+      host.control = manager.get();
+      return manager;
+    }
+    case Role::kFilter:
+      host.selection = create_selection(workload_, config_.filter.memory, simulator_, host.process,
+                                        checker_.get_events());
+      return std::make_unique<Filter>(config_, incarnation, *host.transport, *host.selection);
+    default:
+      return create_storage_node(config_, id.index, incarnation, *host.transport,
+                                 [&host] { return host.disk.create_queue(); });
+  }
+}
+
+void Cluster::start_node(NodeId node) {
+  Host& host = *hosts_.at(node);
+  if (host.process.is_running()) return;
+  simulator_.trace("fault: start {}", format_node_id(node));
+  host.process.start(create_node(host));
+  network_.handle_start(node);
+}
+
+void Cluster::stop_node(NodeId node, StopMode mode) {
+  Host& host = *hosts_.at(node);
+  simulator_.trace("fault: stop {} mode={}", format_node_id(node), static_cast<int>(mode));
+  host.process.stop();
+  host.disk_queue.reset();
+  host.disk.disarm_crash();
+  network_.handle_stop(node, mode != StopMode::kKill);
+  if (node.role == Role::kReadout) checker_.get_events().observe_readout_stop(node.index);
+  if (mode == StopMode::kKill) return;
+
+  host.process.reset_clock();
+  host.disk.get_file_system().lose_power(&simulator_.get_random());
+  if (mode != StopMode::kPowerLoss) {
+    host.disk.replace_contents(mode == StopMode::kOldDisk);
+    if (node == kTriggerId) checker_.get_events().observe_record_loss();
+    if (node.role == Role::kStorage) checker_.get_storage().observe_damage(node.index, false);
+  }
+  if (node.role == Role::kStorage) checker_.get_storage().check_disk(node.index);
+}
+
+void Cluster::corrupt_disk(NodeId storage_node) {
+  checker_.get_storage().observe_damage(storage_node.index, true);
+  get_disk(storage_node).corrupt_file();
+}
+
+// Asks for the oldest undecided event, so that a premature release shows in the step that makes it.
+void Cluster::probe_readout(NodeId readout) {
+  const RunHistory& run = get_run();
+  if (run.state == RunState::kStopped) return;
+  const FragmentRequest request{checker_.get_events().get_run(), {run.decided_below, 1}, 1};
+  network_.probe_node({{Role::kFilter, 0}, readout, FragmentRequest::kType, encode(request)});
+}
+
+void Cluster::sample_outages() {
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    const NodeId readout{Role::kReadout, source};
+    if (!get_process(readout).is_responsive() || network_.is_impaired(readout, kTriggerId) ||
+        network_.is_impaired(readout, get_leader())) {
+      checker_.observe_outage(source, kSampleInterval);
+    }
+  }
+  simulator_.schedule(kSampleInterval, [this] { sample_outages(); });
+}
+
+void Cluster::submit_command(Command command) {
+  command.request_id = ++request_count_;
+  simulator_.trace("command: request_id={} kind={} target={}", command.request_id,
+                   static_cast<int>(command.kind), format_node_id(command.target));
+  pending_requests_.insert(command.request_id);
+  send_command(command);
+}
+
+void Cluster::send_command(const Command& command) {
+  const uint64_t request_id = command.request_id;
+  if (!pending_requests_.contains(request_id)) return;
+  simulator_.schedule(kCommandRetryInterval, [this, command] { send_command(command); });
+  Host& host = *hosts_.at(get_leader());
+  if (!host.process.is_responsive()) return;
+  const auto handle_result = [this, request_id](const CommandResult& result) {
+    if (result.status == CommandResult::kNotActive) return;
+    pending_requests_.erase(request_id);
+    simulator_.require(result.status == CommandResult::kRefused || checker_.has_request(request_id),
+                       "uncommitted command: request_id={} was confirmed", request_id);
+  };
+  host.process.post(0ns, [&host, command, handle_result](Time now) {
+    host.control->submit_command(command, handle_result, now);
+  });
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,93 @@
+// The production state machines, wired to the simulated environment and to the checkers.
+#pragma once
+
+#include "protocol/control.h"
+#include "simulation/disk.h"
+#include "simulation/ledger_checker.h"
+#include "simulation/log_model.h"
+
+namespace talvik::simulation {
+
+struct ClusterSettings {
+  std::vector<std::string> overrides;  ///< Of the default configuration, as "TABLE.KEY=VALUE".
+  Workload workload;
+  Duration max_network_delay = 300us;
+  Duration max_disk_delay = 1ms;
+  Duration max_log_delay = 1ms;
+};
+
+enum class StopMode : uint8_t {
+  kKill,       ///< The page cache survives, and the peers notice at once.
+  kPowerLoss,  ///< Unsynced writes are lost or torn, and the peers notice late.
+  kOldDisk,    ///< A power loss, after which the disk holds its last backup.
+  kEmptyDisk,
+};
+
+class Cluster {
+ public:
+  /// Starts every node. `simulator` must outlive the cluster, and must not run afterwards.
+  Cluster(Simulator& simulator, const ClusterSettings& settings);
+  ~Cluster();
+
+  Simulator& get_simulator() { return simulator_; }
+  const Config& get_config() const { return config_; }
+  const std::vector<NodeId>& get_nodes() const { return nodes_; }
+  Workload& get_workload() { return workload_; }
+  Network& get_network() { return network_; }
+  LogModel& get_log() { return log_; }
+  LedgerChecker& get_checker() { return checker_; }
+  Process& get_process(NodeId node) { return hosts_.at(node)->process; }
+  Disk& get_disk(NodeId node) { return hosts_.at(node)->disk; }
+  /// The history of the latest run.
+  const RunHistory& get_run();
+  /// The manager that last wrote to the log.
+  NodeId get_leader() const { return {Role::kManager, log_.contents.head.manager}; }
+  /// Returns an empty status if `manager` is stopped or paused.
+  ClusterStatus get_status(NodeId manager);
+
+  /// If set, sees each message that a node sends.
+  std::function<void(const Message&)> on_send;
+
+  /// Does nothing if `node` is running.
+  void start_node(NodeId node);
+  void stop_node(NodeId node, StopMode mode);
+  void corrupt_disk(NodeId storage_node);
+
+  /// Repeats `command` as the HTTP client does, until a manager commits or refuses it.
+  void submit_command(Command command);
+  bool has_pending_commands() const { return !pending_requests_.empty(); }
+
+ private:
+  struct Host {
+    Host(Simulator& simulator, NodeId id, Duration max_disk_delay)
+        : process(simulator, id), disk(simulator, process, max_disk_delay) {}
+    Process process;
+    Disk disk;
+    Transport* transport = nullptr;
+    // The resources of the running node.
+    std::unique_ptr<DiskQueue> disk_queue;
+    std::unique_ptr<FragmentSource> source;
+    Bytes buffer;
+    std::unique_ptr<OutcomeLog> log;
+    ControlTarget* control = nullptr;
+    std::unique_ptr<SelectionPool> selection;
+  };
+
+  std::unique_ptr<Node> create_node(Host& host);
+  void probe_readout(NodeId readout);
+  void sample_outages();
+  void send_command(const Command& command);
+
+  Simulator& simulator_;
+  Config config_;
+  Workload workload_;
+  LedgerChecker checker_;
+  Network network_;
+  LogModel log_;
+  std::vector<NodeId> nodes_;
+  std::map<NodeId, std::unique_ptr<Host>> hosts_;
+  uint64_t request_count_ = 0;
+  std::set<uint64_t> pending_requests_;
+};
+
+}  // namespace talvik::simulation

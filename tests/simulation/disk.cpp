@@ -1,0 +1,91 @@
+#include "simulation/disk.h"
+
+namespace talvik::simulation {
+
+class Disk::Queue final : public DiskQueue {
+ public:
+  explicit Queue(Disk& disk)
+      : disk_(disk), jobs_(std::make_shared<ManualDiskQueue>(disk.file_system_)) {}
+
+  void submit(Job job, Completion completion) override {
+    jobs_->submit(std::move(job), std::move(completion));
+    Simulator& simulator = disk_.simulator_;
+    end_time_ = std::max(end_time_, simulator.get_time()) +
+                simulator.draw_duration(20us, disk_.max_delay_ + disk_.extra_delay);
+    simulator.schedule(end_time_ - simulator.get_time(),
+                       [&disk = disk_, jobs = std::weak_ptr(jobs_)] { run_job(disk, jobs); });
+  }
+
+ private:
+  static void run_job(Disk& disk, const std::weak_ptr<ManualDiskQueue>& jobs) {
+    if (jobs.expired()) return;
+    try {
+      jobs.lock()->run_job();
+      disk.process_.post(disk.simulator_.draw_duration(0ns, disk.max_delay_ / 4),
+                         [jobs](Time now) { jobs.lock()->run_completion(now); });
+    } catch (const Crash&) {
+      std::exchange(disk.crash_, nullptr)();
+    }
+    if (std::exchange(disk.has_name_change_, false) && disk.on_name_change) disk.on_name_change();
+  }
+
+  Disk& disk_;
+  std::shared_ptr<ManualDiskQueue> jobs_;
+  Duration end_time_{};
+};
+
+Disk::Disk(Simulator& simulator, Process& process, Duration max_delay)
+    : simulator_(simulator), process_(process), max_delay_(max_delay) {
+  install_fault_hook();
+}
+
+std::unique_ptr<DiskQueue> Disk::create_queue() { return std::make_unique<Queue>(*this); }
+
+void Disk::arm_crash(uint64_t operation_count, std::function<void()> crash) {
+  operations_until_crash_ = operation_count;
+  crash_ = std::move(crash);
+}
+
+void Disk::limit_space(std::optional<uint64_t> free_bytes) {
+  file_system_.capacity_bytes = MemoryFileSystem().capacity_bytes;
+  if (free_bytes) file_system_.capacity_bytes -= file_system_.get_free_bytes() - *free_bytes;
+}
+
+void Disk::replace_contents(bool from_backup) {
+  file_system_ = from_backup ? backup_.copy_durable_state() : MemoryFileSystem();
+  limit_space(std::nullopt);
+  install_fault_hook();
+}
+
+void Disk::corrupt_file() {
+  const MemoryFileSystem::FileMap& files = file_system_.get_files();
+  if (files.empty()) return;
+  Random& random = simulator_.get_random();
+  const auto& [path, inode] = *std::next(files.begin(), random.draw_below(files.size()));
+  if (inode->contents.empty()) return;
+  const size_t offset = random.draw_below(inode->contents.size());
+  simulator_.trace("corrupt {} at offset={}", path, offset);
+  file_system_.corrupt_byte(path, offset);
+}
+
+std::optional<std::errc> Disk::start_operation(std::string_view operation) {
+  if (crash_ && operations_until_crash_-- == 0) throw Crash{};
+  has_name_change_ |= operation == "rename" || operation == "remove";
+  if (error_probability > 0 && simulator_.draw_chance(error_probability)) {
+    return std::errc::io_error;
+  }
+  return std::nullopt;
+}
+
+void Disk::install_fault_hook() {
+  file_system_.inject_fault = [this](std::string_view operation, const std::string& path) {
+    const std::optional<std::errc> error = start_operation(operation);
+    if (simulator_.is_tracing()) {
+      simulator_.trace("disk {} {} {}{}", format_node_id(process_.get_id()), operation, path,
+                       error ? " fails" : "");
+    }
+    return error;
+  };
+}
+
+}  // namespace talvik::simulation

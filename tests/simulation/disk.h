@@ -1,0 +1,49 @@
+#pragma once
+
+#include "simulation/process.h"
+#include "support/memory_disk.h"
+
+namespace talvik::simulation {
+
+/// The disk of one node, with its latency and faults. It outlives the node's restarts.
+class Disk {
+ public:
+  /// Each job takes up to `max_delay`.
+  Disk(Simulator& simulator, Process& process, Duration max_delay);
+
+  /// Called after each job that renamed or removed a file.
+  std::function<void()> on_name_change;
+  Duration extra_delay{};
+  double error_probability = 0;  ///< Of each operation.
+
+  MemoryFileSystem& get_file_system() { return file_system_; }
+  std::unique_ptr<DiskQueue> create_queue();
+
+  /// Aborts the job that starts operation number `operation_count` from now, then calls `crash`.
+  void arm_crash(uint64_t operation_count, std::function<void()> crash);
+  void disarm_crash() { crash_ = nullptr; }
+  /// Leaves `free_bytes` of space, or removes the limit.
+  void limit_space(std::optional<uint64_t> free_bytes);
+  void save_backup() { backup_ = file_system_.copy_durable_state(); }
+  /// Replaces the contents with the last backup, or with nothing. The process must be stopped.
+  void replace_contents(bool from_backup);
+  /// Inverts a random byte of a random file.
+  void corrupt_file();
+
+ private:
+  class Queue;
+  struct Crash {};
+  std::optional<std::errc> start_operation(std::string_view operation);
+  void install_fault_hook();
+
+  Simulator& simulator_;
+  Process& process_;
+  Duration max_delay_;
+  MemoryFileSystem file_system_;
+  MemoryFileSystem backup_;
+  std::function<void()> crash_;
+  uint64_t operations_until_crash_ = 0;
+  bool has_name_change_ = false;
+};
+
+}  // namespace talvik::simulation

@@ -1,0 +1,293 @@
+#include "simulation/event_checker.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr EventNumber kMaxRunEvents = 1'000'000;
+
+SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
+bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
+
+}  // namespace
+
+EventChecker::EventChecker(Simulator& simulator, const Config& config, const Workload& workload)
+    : simulator_(simulator),
+      config_(config),
+      workload_(workload),
+      runs_{{.state = RunState::kStopped}} {}
+
+bool EventChecker::is_decided(RunNumber run, EventNumber event) const {
+  if (run != get_run()) return run < get_run();
+  const RunHistory& history = runs_.back();
+  const EventNumber index = event - history.first_event;
+  return index < history.events.size() && history.events[index].is_decided;
+}
+
+bool EventChecker::is_masked(SourceId source, EventNumber event) const {
+  return std::ranges::any_of(masks_, [&](const Mask& mask) {
+    return mask.source == source && mask.first_event <= event && event < mask.end_event;
+  });
+}
+
+EventHistory& EventChecker::get_event(RunNumber run, EventNumber event) {
+  if (run == 0 || run > get_run() || event - runs_[run].first_event >= kMaxRunEvents) {
+    simulator_.require(false, "unknown event: run={} event={}", run, event);
+    return invalid_event_;
+  }
+  std::vector<EventHistory>& events = runs_[run].events;
+  const size_t index = event - runs_[run].first_event;
+  if (index >= events.size()) events.resize(index + 1);
+  return events[index];
+}
+
+// The trigger does not wait for an excluded source, and cannot replay a lost record.
+bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) const {
+  return contains(run.excluded_sources, source) || run.has_lost_record;
+}
+
+void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
+  EventHistory& event = get_event(trigger.run, trigger.event);
+  const RunHistory& run = runs_.at(trigger.run);
+  if (event.trigger_time_ns.value_or(trigger.time_ns) != trigger.time_ns) {
+    // Without its record, the trigger can learn of an event only from the ledger or a live source.
+    const bool was_untraceable =
+        !event.is_decided && (event.triggered_sources & ~run.excluded_sources) == 0;
+    simulator_.require(
+        run.has_lost_record && (was_untraceable || contains(run.excluded_sources, source)),
+        "reused number: run={} event={} has two trigger times", trigger.run, trigger.event);
+    if (!was_untraceable) return;
+  }
+  simulator_.require(run.state != RunState::kStopped || event.is_decided ||
+                         (run.has_lost_record && contains(run.excluded_sources, source)),
+                     "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
+                     trigger.event);
+  event.trigger_time_ns = trigger.time_ns;
+  event.triggered_sources |= get_bit(source);
+}
+
+void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigger) {
+  get_event(trigger.run, trigger.event).holding_sources |= get_bit(source);
+}
+
+void EventChecker::check_event(RunNumber run, EventNumber event,
+                               std::span<const FragmentHeader* const> fragments) {
+  std::optional<int64_t> time_ns;
+  for (size_t source = 0; source < fragments.size(); ++source) {
+    const FragmentHeader* fragment = fragments[source];
+    if (fragment == nullptr) continue;
+    if (!time_ns) time_ns = fragment->trigger_time_ns;
+    simulator_.require(
+        fragment->run == run && fragment->event == event && fragment->source == source &&
+            fragment->trigger_time_ns == time_ns && workload_.is_authentic(*fragment),
+        "mixed fragments: run={} event={} has a wrong fragment for source={}", run, event, source);
+  }
+}
+
+void EventChecker::observe_readout_stop(SourceId source) {
+  runs_.back().restarted_sources |= get_bit(source);
+  for (EventHistory& event : runs_.back().events) {
+    event.triggered_sources &= ~get_bit(source);
+    event.holding_sources &= ~get_bit(source);
+  }
+}
+
+void EventChecker::observe_record_loss() {
+  for (RunHistory& run : runs_) run.has_lost_record = true;
+}
+
+void EventChecker::check_response(SourceId source, const FragmentResponse& response,
+                                  ByteView payload) {
+  simulator_.require(response.status != FragmentResponse::kReleased ||
+                         is_decided(response.run, response.events.first),
+                     "release before commit: source={} released run={} event={}", source,
+                     response.run, response.events.first);
+  for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
+       ++event) {
+    const auto& fragment = *reinterpret_cast<const FragmentHeader*>(payload.data());
+    payload = payload.subspan(std::min(payload.size(), get_fragment_size(fragment.payload_size)));
+    if (is_decided(response.run, event) ||
+        !contains(get_event(response.run, event).holding_sources, source)) {
+      continue;
+    }
+    const bool may_be_lost =
+        may_skip_triggers(runs_.back(), source) &&
+        workload_.get_fault(source, response.run, event) == FragmentFault::kDelay;
+    simulator_.require(
+        fragment.event == event &&
+            (fragment.flags == kFragmentLost ? may_be_lost : workload_.is_authentic(fragment)),
+        "release before commit: source={} no longer holds run={} event={}", source, response.run,
+        event);
+  }
+}
+
+void EventChecker::check_record(const LedgerRecord& record) {
+  std::visit(Overloaded{[this](const BlockOutcome& outcome) { check_outcome(outcome); },
+                        [this](const RunStart& start) { start_run(start); },
+                        [this](const RunStateChange& change) { change_state(change); },
+                        [this](const LuminosityBlock& block) { check_luminosity_block(block); },
+                        [this](const SourceChange& change) { change_source(change); },
+                        [](const auto& /*other*/) {}},
+             record);
+}
+
+void EventChecker::check_outcome(const BlockOutcome& outcome) {
+  RunHistory& run = runs_.back();
+  simulator_.require(outcome.run == get_run() && run.state != RunState::kStopped,
+                     "late outcome: run={} is not open", outcome.run);
+  for (uint32_t index = 0; index < outcome.event_count; ++index) {
+    const EventNumber event = outcome.first_event + index;
+    check_verdict(outcome, index);
+    simulator_.require(!std::exchange(get_event(outcome.run, event).is_decided, true),
+                       "second outcome: run={} event={}", outcome.run, event);
+  }
+  while (is_decided(get_run(), run.decided_below)) ++run.decided_below;
+}
+
+void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
+  const EventNumber event = outcome.first_event + index;
+  SourceSet missing_sources = 0;
+  SourceSet masked_sources = 0;
+  for (const MissingRange& range : outcome.missing) {
+    if (index < range.first_index || index >= range.first_index + range.count) continue;
+    (range.reason == MissingReason::kMasked ? masked_sources : missing_sources) |=
+        get_bit(range.source);
+    simulator_.require(is_justified(range.source, event, range.reason),
+                       "unjustified loss: run={} event={} lacks source={} with reason={}",
+                       outcome.run, event, range.source, static_cast<int>(range.reason));
+  }
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    simulator_.require(contains(masked_sources, source) == is_masked(source, event),
+                       "wrong mask: run={} event={} source={}", outcome.run, event, source);
+  }
+
+  const Verdict verdict =
+      missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event);
+  const bool is_incomplete = (missing_sources | masked_sources) != 0;
+  const bool is_kept = missing_sources != 0 || verdict.paths != 0 || verdict.error;
+  const int flags =
+      (is_incomplete ? kEventIncomplete : 0) | (verdict.error ? kEventSelectionError : 0);
+  const auto kept = std::ranges::find(outcome.kept, index, &KeptEvent::index);
+  simulator_.require(kept == outcome.kept.end()
+                         ? !is_kept
+                         : is_kept && kept->flags == flags && kept->paths == verdict.paths,
+                     "wrong verdict: run={} event={}", outcome.run, event);
+  RunHistory& run = runs_.back();
+  ++(!is_kept ? run.rejected_count : is_incomplete ? run.incomplete_count : run.accepted_count);
+}
+
+bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReason reason) {
+  const RunHistory& run = runs_.back();
+  const FragmentFault fault = workload_.get_fault(source, get_run(), event);
+  switch (reason) {
+    case MissingReason::kMasked:
+      return is_masked(source, event);
+    case MissingReason::kDown:
+      return contains(run.down_sources, source);
+    case MissingReason::kCorrupt:
+      return fault == FragmentFault::kCorrupt || (run.has_lost_record && run.excluded_sources != 0);
+    case MissingReason::kLost:
+      if (fault >= FragmentFault::kLate) return true;
+      if (contains(get_event(get_run(), event).triggered_sources, source)) {
+        return fault == FragmentFault::kDelay && may_skip_triggers(run, source);
+      }
+      return contains(run.restarted_sources, source) || may_skip_triggers(run, source);
+  }
+  return false;
+}
+
+void EventChecker::start_run(const RunStart& start) {
+  simulator_.require(start.run == get_run() + 1 && runs_.back().state == RunState::kStopped,
+                     "wrong state: run={} starts before run={} stops", start.run, get_run());
+  std::erase_if(masks_, [](const Mask& mask) { return mask.end_event != UINT64_MAX; });
+  RunHistory& run = runs_.emplace_back();
+  run.first_event = run.decided_below = run.luminosity.end_event = start.first_event;
+  run.down_sources = run.excluded_sources = down_sources_;
+  for (Mask& mask : masks_) {
+    mask.first_event = start.first_event;
+    run.excluded_sources |= get_bit(mask.source);
+  }
+}
+
+void EventChecker::change_state(const RunStateChange& change) {
+  RunHistory& run = runs_.back();
+  simulator_.require(
+      change.run == get_run() && (run.state < RunState::kDraining || change.state > run.state),
+      "wrong state: run={} goes from {} to {}", change.run, get_run_state_name(run.state),
+      get_run_state_name(change.state));
+  run.state = change.state;
+  if (run.state != RunState::kStopped) return;
+  const EventNumber end_event = run.luminosity.end_event;
+  simulator_.require(run.decided_below == end_event && run.luminosity_block_count > 0,
+                     "unbalanced: run={} has triggers below {} and outcomes below {}", change.run,
+                     end_event, run.decided_below);
+  for (size_t index = end_event - run.first_event; index < run.events.size(); ++index) {
+    const EventHistory& event = run.events[index];
+    const bool is_traceable = run.has_lost_record
+                                  ? (event.triggered_sources & ~run.excluded_sources) != 0
+                                  : event.trigger_time_ns.has_value();
+    simulator_.require(!event.is_decided && !is_traceable,
+                       "unbalanced: run={} stopped at event={} and omits event={}", change.run,
+                       end_event, run.first_event + index);
+  }
+}
+
+void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
+  RunHistory& run = runs_.back();
+  const TriggerInterval& interval = block.interval;
+  simulator_.require(
+      block.run == get_run() && interval.luminosity_block == run.luminosity_block_count &&
+          interval.first_event == run.luminosity.end_event &&
+          interval.first_event <= interval.end_event && interval.end_event <= run.decided_below &&
+          (interval.start_time == run.luminosity.end_time || run.has_lost_record),
+      "wrong luminosity block: run={} block={} events=[{}, {})", block.run,
+      interval.luminosity_block, interval.first_event, interval.end_event);
+  run.luminosity = interval;
+  ++run.luminosity_block_count;
+}
+
+void EventChecker::change_source(const SourceChange& change) {
+  RunHistory& run = runs_.back();
+  const SourceSet bit = get_bit(change.source);
+  if (change.kind == SourceChange::kDown) down_sources_ |= bit;
+  if (change.kind == SourceChange::kUp) down_sources_ &= ~bit;
+  run.down_sources |= down_sources_;
+  run.excluded_sources |= down_sources_;
+  if (change.kind < SourceChange::kMask) return;
+  for (EventNumber event = change.event; event - run.first_event < run.events.size(); ++event) {
+    simulator_.require(!is_decided(get_run(), event), "wrong mask: event={} is already decided",
+                       event);
+  }
+  if (change.kind == SourceChange::kMask) {
+    masks_.push_back({change.source, change.event});
+    run.excluded_sources |= bit;
+    return;
+  }
+  for (Mask& mask : masks_) {
+    if (mask.source == change.source) mask.end_event = std::min(mask.end_event, change.event);
+  }
+}
+
+void EventChecker::check_trigger_record(const MemoryFileSystem& disk) {
+  for (RunNumber number = 1; number <= get_run(); ++number) {
+    const RunHistory& run = runs_[number];
+    if (run.has_lost_record) continue;
+    TriggerChunk last{.interval = {.end_event = run.first_event}};
+    for (const auto& [path, inode] : disk.get_durable_files()) {
+      if (!path.starts_with(get_run_directory_name(number))) continue;
+      ByteView input = inode->durable;
+      while (const auto body = read_record(input, kTriggerRecordFormat)) {
+        TriggerChunk chunk = decode<TriggerChunk>(*body).value();
+        simulator_.require(
+            chunk.interval.first_event == last.interval.end_event &&
+                chunk.interval.start_time == last.interval.end_time && !last.ends_run,
+            "trigger record: {} has a discontinuity at event={}", path, chunk.interval.first_event);
+        last = std::move(chunk);
+      }
+    }
+    simulator_.require(last.ends_run && last.interval.end_event == run.decided_below,
+                       "unbalanced: the record of run={} ends at event={}, its outcomes at {}",
+                       number, last.interval.end_event, run.decided_below);
+  }
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,89 @@
+// Checks the promises about triggers, fragments and outcomes. It shares no logic with the manager.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/config.h"
+#include "simulation/network.h"
+#include "simulation/workload.h"
+#include "support/memory_disk.h"
+
+namespace talvik::simulation {
+
+/// Bit i stands for source i.
+using SourceSet = uint32_t;
+
+struct EventHistory {
+  std::optional<int64_t> trigger_time_ns;  ///< Set once a readout has received the trigger.
+  bool is_decided = false;
+  SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
+  SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
+};
+
+struct RunHistory {
+  RunState state = RunState::kRunning;
+  EventNumber first_event = 0;
+  EventNumber decided_below = 0;
+  std::vector<EventHistory> events;  ///< From `first_event` on.
+  TriggerInterval luminosity;        ///< The last committed block.
+  uint32_t luminosity_block_count = 0;
+  uint64_t accepted_count = 0;
+  uint64_t rejected_count = 0;
+  uint64_t incomplete_count = 0;
+  SourceSet down_sources = 0;       ///< At any time in the run.
+  SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
+  SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
+  bool has_lost_record = false;     ///< The trigger's disk was replaced.
+};
+
+class EventChecker final : public WorkloadObserver {
+ public:
+  EventChecker(Simulator& simulator, const Config& config, const Workload& workload);
+
+  RunNumber get_run() const { return runs_.size() - 1; }
+  /// Run 0 is an empty, stopped run.
+  const RunHistory& get_history(RunNumber run) const { return runs_.at(run); }
+  bool is_decided(RunNumber run, EventNumber event) const;
+  bool is_masked(SourceId source, EventNumber event) const;
+  SourceSet get_down_sources() const { return down_sources_; }
+
+  void observe_trigger(SourceId source, const talvik_trigger& trigger) override;
+  void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
+  void check_event(RunNumber run, EventNumber event,
+                   std::span<const FragmentHeader* const> fragments) override;
+  void observe_readout_stop(SourceId source);
+  void observe_record_loss();
+
+  void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
+  void check_record(const LedgerRecord& record);
+  /// Compares the stopped runs with the trigger's durable record.
+  void check_trigger_record(const MemoryFileSystem& disk);
+
+ private:
+  struct Mask {
+    SourceId source;
+    EventNumber first_event;
+    EventNumber end_event = UINT64_MAX;
+  };
+
+  EventHistory& get_event(RunNumber run, EventNumber event);
+  bool may_skip_triggers(const RunHistory& run, SourceId source) const;
+  void check_outcome(const BlockOutcome& outcome);
+  void check_verdict(const BlockOutcome& outcome, uint32_t index);
+  bool is_justified(SourceId source, EventNumber event, MissingReason reason);
+  void start_run(const RunStart& start);
+  void change_state(const RunStateChange& change);
+  void check_luminosity_block(const LuminosityBlock& block);
+  void change_source(const SourceChange& change);
+
+  Simulator& simulator_;
+  const Config& config_;
+  const Workload& workload_;
+  std::vector<RunHistory> runs_;
+  SourceSet down_sources_ = 0;
+  std::vector<Mask> masks_;
+  EventHistory invalid_event_;
+};
+
+}  // namespace talvik::simulation

@@ -1,0 +1,237 @@
+#include "simulation/fault_injector.h"
+
+namespace talvik::simulation {
+
+FaultInjector::FaultInjector(Cluster& cluster)
+    : cluster_(cluster),
+      simulator_(cluster.get_simulator()),
+      network_(cluster.get_network()),
+      lossy_node_(draw_node(Role::kStorage)),
+      log_fault_probabilities_(cluster.get_config().cluster.managers) {
+  const std::vector<std::pair<Fault, size_t>> weights = {{&FaultInjector::crash_node, 6},
+                                                         {&FaultInjector::crash_many_nodes, 1},
+                                                         {&FaultInjector::crash_during_disk_job, 3},
+                                                         {&FaultInjector::replace_disk, 2},
+                                                         {&FaultInjector::pause_node, 4},
+                                                         {&FaultInjector::partition_network, 3},
+                                                         {&FaultInjector::block_link, 3},
+                                                         {&FaultInjector::break_connections, 4},
+                                                         {&FaultInjector::delay_node, 2},
+                                                         {&FaultInjector::impair_disk, 3},
+                                                         {&FaultInjector::corrupt_disk, 1},
+                                                         {&FaultInjector::impair_log, 3},
+                                                         {&FaultInjector::issue_command, 8}};
+  while (faults_.empty()) {
+    for (const auto& [fault, weight] : weights) {
+      if (simulator_.draw_chance(0.5)) faults_.insert(faults_.end(), weight, fault);
+    }
+  }
+  cluster.get_log().choose_fault = [this](uint16_t manager, const LogWrite* /*write*/) {
+    using enum LogModel::Fault;
+    if (!simulator_.draw_chance(log_fault_probabilities_[manager])) return kNone;
+    return simulator_.draw_choice({kLoseRequest, kLoseResponse, kApplyLate});
+  };
+}
+
+void FaultInjector::inject_faults(Duration duration) {
+  const Duration end_time = simulator_.get_time() + duration;
+  const auto max_interval = simulator_.draw_choice<Duration>({100ms, 250ms, 600ms});
+  const auto max_duration = simulator_.draw_choice<Duration>({150ms, 600ms, 1600ms});
+  while (simulator_.get_time() < end_time && !simulator_.has_failed()) {
+    if (simulator_.draw_chance(0.2)) cluster_.get_disk(draw_disk_node()).save_backup();
+    // Some faults come in quick succession, to hit the recovery from the previous one.
+    simulator_.run_for(
+        simulator_.draw_duration(0ns, simulator_.draw_chance(0.3) ? 15ms : max_interval));
+    const Fault fault = faults_[simulator_.get_random().draw_below(faults_.size())];
+    (this->*fault)(
+        simulator_.draw_duration(1ms, simulator_.draw_chance(0.3) ? 30ms : max_duration));
+    ++fault_count_;
+  }
+  simulator_.run_until([this] { return active_count_ == 0; }, 1h, 10ms);
+  cluster_.get_log().choose_fault = [](uint16_t, const LogWrite*) {
+    return LogModel::Fault::kNone;
+  };
+}
+
+void FaultInjector::crash_node(Duration duration) {
+  const NodeId node = draw_node();
+  restart_node(node, simulator_.draw_choice({StopMode::kKill, StopMode::kPowerLoss}), duration);
+}
+
+void FaultInjector::crash_many_nodes(Duration duration) {
+  const double share = simulator_.draw_choice({0.5, 1.0});
+  const StopMode mode = simulator_.draw_choice({StopMode::kKill, StopMode::kPowerLoss});
+  for (const NodeId node : cluster_.get_nodes()) {
+    if (!simulator_.draw_chance(share)) continue;
+    restart_node(node, mode, simulator_.draw_duration(0ns, duration));
+  }
+}
+
+void FaultInjector::crash_during_disk_job(Duration duration) {
+  const NodeId node = draw_disk_node();
+  const StopMode mode = simulator_.draw_choice({StopMode::kKill, StopMode::kPowerLoss});
+  Disk& disk = cluster_.get_disk(node);
+  disk.arm_crash(simulator_.get_random().draw_below(40),
+                 [=, this] { restart_node(node, mode, duration); });
+  schedule_end(300ms, [&disk] { disk.disarm_crash(); });
+}
+
+void FaultInjector::replace_disk(Duration duration) {
+  const NodeId node = simulator_.draw_chance(0.25) ? kTriggerId : lossy_node_;
+  restart_node(node, simulator_.draw_choice({StopMode::kOldDisk, StopMode::kEmptyDisk}), duration);
+}
+
+void FaultInjector::pause_node(Duration duration) {
+  Process& process = cluster_.get_process(draw_node());
+  simulator_.trace("fault: pause {} for {:.3f}s", format_node_id(process.get_id()),
+                   to_seconds(duration));
+  process.pause();
+  schedule_end(duration, [&process] { process.resume(); });
+}
+
+void FaultInjector::partition_network(Duration duration) {
+  std::set<NodeId> minority{draw_node()};
+  while (simulator_.draw_chance(0.4)) minority.insert(draw_node());
+  const uint64_t directions = simulator_.draw_choice({1, 2, 3, 3});
+  std::vector<std::pair<NodeId, NodeId>> links;
+  for (const NodeId inside : minority) {
+    simulator_.trace("fault: partition {} directions={} for {:.3f}s", format_node_id(inside),
+                     directions, to_seconds(duration));
+    for (const NodeId outside : cluster_.get_nodes()) {
+      if (minority.contains(outside)) continue;
+      if ((directions & 1) != 0) links.emplace_back(inside, outside);
+      if ((directions & 2) != 0) links.emplace_back(outside, inside);
+    }
+  }
+  block_links(links, duration);
+}
+
+void FaultInjector::block_link(Duration duration) {
+  std::pair<NodeId, NodeId> link;
+  while (!should_dial(link.first, link.second) && !should_dial(link.second, link.first)) {
+    link = {draw_node(), draw_node()};
+  }
+  simulator_.trace("fault: block {} > {} for {:.3f}s", format_node_id(link.first),
+                   format_node_id(link.second), to_seconds(duration));
+  block_links({link}, duration);
+}
+
+void FaultInjector::break_connections(Duration duration) {
+  const NodeId node = draw_node();
+  const double share = simulator_.draw_choice({0.3, 1.0});
+  for (const NodeId peer : cluster_.get_nodes()) {
+    if (!simulator_.draw_chance(share)) continue;
+    simulator_.trace("fault: break {} - {}", format_node_id(node), format_node_id(peer));
+    network_.break_connection(node, peer, duration);
+  }
+  schedule_end(duration, [] {});
+}
+
+void FaultInjector::delay_node(Duration duration) {
+  const NodeId node = draw_node();
+  const Duration delay = simulator_.draw_duration(5ms, 120ms);
+  simulator_.trace("fault: delay {} by {:.3f}s", format_node_id(node), to_seconds(delay));
+  for (const NodeId peer : cluster_.get_nodes()) {
+    network_.add_delay(node, peer, delay);
+    schedule_end(duration, [=, this] { network_.add_delay(node, peer, -delay); });
+  }
+}
+
+void FaultInjector::impair_disk(Duration duration) {
+  const NodeId node = draw_disk_node();
+  Disk& disk = cluster_.get_disk(node);
+  const uint64_t kind = simulator_.get_random().draw_below(3);
+  simulator_.trace("fault: impair the disk of {} kind={} for {:.3f}s", format_node_id(node), kind,
+                   to_seconds(duration));
+  if (kind == 0) disk.extra_delay = simulator_.draw_duration(10ms, 300ms);
+  if (kind == 1) disk.error_probability = simulator_.draw_choice({0.05, 0.3, 1.0});
+  if (kind == 2) disk.limit_space(simulator_.draw_choice({0, 6000, 90'000}));
+  schedule_end(duration, [&disk] {
+    disk.extra_delay = {};
+    disk.error_probability = 0;
+    disk.limit_space(std::nullopt);
+  });
+}
+
+void FaultInjector::corrupt_disk(Duration /*duration*/) { cluster_.corrupt_disk(lossy_node_); }
+
+void FaultInjector::impair_log(Duration duration) {
+  const double probability = simulator_.draw_choice({0.1, 0.5, 1.0});
+  const bool affects_all = simulator_.draw_chance(0.5);
+  simulator_.trace("fault: impair the log probability={} affects_all={} for {:.3f}s", probability,
+                   affects_all, to_seconds(duration));
+  for (size_t manager = 0; manager < log_fault_probabilities_.size(); ++manager) {
+    if (!affects_all && manager != cluster_.get_leader().index) continue;
+    log_fault_probabilities_[manager] = probability;
+    schedule_end(duration, [=, this] { log_fault_probabilities_[manager] = 0; });
+  }
+}
+
+void FaultInjector::issue_command(Duration duration) {
+  const auto submit_later = [&](const Command& command) {
+    schedule_end(duration, [=, this] { cluster_.submit_command(command); });
+  };
+  Command command{simulator_.draw_choice({Command::kStart, Command::kPause, Command::kStop,
+                                          Command::kStop, Command::kMask, Command::kMask,
+                                          Command::kUnmask, Command::kDrain, Command::kPrune})};
+  command.target = draw_node(command.kind == Command::kDrain ? Role::kFilter : Role::kReadout);
+  if (cluster_.get_run().state == RunState::kStopped && command.kind < Command::kMask) {
+    command.kind = Command::kStart;
+  }
+  if (simulator_.draw_chance(0.3)) {
+    command.from_event = cluster_.get_run().decided_below + simulator_.get_random().draw_below(60);
+    command.duration = simulator_.draw_duration(1ms, 500ms);
+  }
+  command.run = 1 + simulator_.get_random().draw_below(2);
+  cluster_.submit_command(command);
+  if (command.kind == Command::kPause) submit_later({Command::kResume});
+  if (command.kind == Command::kStop) submit_later({Command::kStart});
+  if (command.kind == Command::kDrain) submit_later({Command::kUndrain, command.target});
+  if (command.kind == Command::kMask && simulator_.draw_chance(0.7)) {
+    submit_later({Command::kUnmask, command.target});
+  }
+}
+
+NodeId FaultInjector::draw_node(Role role) {
+  const uint16_t count = get_node_count(cluster_.get_config().cluster, role);
+  return {role, static_cast<uint16_t>(simulator_.get_random().draw_below(count))};
+}
+
+NodeId FaultInjector::draw_node() {
+  if (simulator_.draw_chance(0.15)) return cluster_.get_leader();
+  return draw_node(
+      simulator_.draw_choice({Role::kTrigger, Role::kReadout, Role::kReadout, Role::kManager,
+                              Role::kFilter, Role::kFilter, Role::kStorage, Role::kStorage}));
+}
+
+NodeId FaultInjector::draw_disk_node() {
+  return draw_node(simulator_.draw_chance(0.25) ? Role::kTrigger : Role::kStorage);
+}
+
+void FaultInjector::restart_node(NodeId node, StopMode mode, Duration duration) {
+  cluster_.stop_node(node, mode);
+  schedule_end(duration, [=, this] { cluster_.start_node(node); });
+}
+
+// TCP either retransmits after the partition, or gives up during it.
+void FaultInjector::block_links(const std::vector<std::pair<NodeId, NodeId>>& links,
+                                Duration duration) {
+  const double timeout_probability = simulator_.draw_choice({0.0, 0.5});
+  for (const std::pair<NodeId, NodeId>& link : links) {
+    network_.block_link(link.first, link.second);
+    schedule_end(duration, [=, this] { network_.unblock_link(link.first, link.second); });
+    if (simulator_.draw_chance(timeout_probability)) {
+      network_.break_connection(link.first, link.second, duration);
+    }
+  }
+}
+
+void FaultInjector::schedule_end(Duration duration, Simulator::Task task) {
+  ++active_count_;
+  simulator_.schedule(duration, [this, task = std::move(task)] {
+    --active_count_;
+    task();
+  });
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,95 @@
+#include "simulation/ledger_checker.h"
+
+#include "simulation/trace.h"
+#include "storage/peer_messages.h"
+
+namespace talvik::simulation {
+
+LedgerChecker::LedgerChecker(Simulator& simulator, const Config& config, const Workload& workload)
+    : simulator_(simulator),
+      config_(config),
+      events_(simulator, config, workload),
+      storage_(simulator, events_),
+      credits_(config.cluster.readouts),
+      outages_(config.cluster.readouts) {}
+
+void LedgerChecker::observe_outage(SourceId source, Duration duration) {
+  outages_[source][simulator_.get_time()] = duration;
+}
+
+void LedgerChecker::check_message(const Message& message) {
+  const uint16_t sender = message.sender.index;
+  if (const auto response = message.decode_as<FragmentResponse>()) {
+    events_.check_response(sender, *response, message.payload);
+  } else if (const auto status = message.decode_as<ManagerStatus>()) {
+    check_status(sender, *status);
+  } else if (const auto credit = message.decode_as<TriggerCredit>()) {
+    credits_[sender] = *credit;
+  } else if (const auto result = message.decode_as<BatchWriteResult>(); result && result->synced) {
+    storage_.check_acknowledgement(sender, result->key, result->incarnation);
+  } else if (const auto copy = message.decode_as<CopyResponse>(); copy && copy->synced) {
+    storage_.check_acknowledgement(sender, copy->key, copy->incarnation);
+  }
+}
+
+void LedgerChecker::check_status(uint16_t manager, const ManagerStatus& status) {
+  simulator_.require(status.epoch < managers_.size() && managers_[status.epoch] == manager,
+                     "wrong epoch: manager={} does not own epoch={}", manager, status.epoch);
+  simulator_.require(status.position.sequence < chain_hashes_.size() &&
+                         chain_hashes_[status.position.sequence] == status.position.chain_hash,
+                     "uncommitted status: manager={} announces sequence={}", manager,
+                     status.position.sequence);
+}
+
+// The faults must explain half of `source_timeout`. Heartbeats and redials account for the rest.
+void LedgerChecker::check_request(const LogWrite& write) {
+  if (write.entry.empty() || !checked_requests_.insert(write.next.position.chain_hash).second ||
+      write.expected != head_) {
+    return;
+  }
+  const LedgerEntry entry = decode<LedgerEntry>(write.entry).value();
+  const Duration timeout = config_.manager.source_timeout;
+  for (const LedgerRecord& record : entry.records) {
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change == nullptr || change->kind != SourceChange::kDown) continue;
+    const auto& outages = outages_[change->source];
+    Duration outage_time{};
+    for (auto outage = outages.lower_bound(simulator_.get_time() - 3 * timeout);
+         outage != outages.end(); ++outage) {
+      outage_time += outage->second;
+    }
+    simulator_.require(outage_time >= timeout / 2,
+                       "unjustified down: source={} was unreachable for only {:.2f}s",
+                       change->source, to_seconds(outage_time));
+  }
+}
+
+void LedgerChecker::check_commit(const LogWrite& write) {
+  const LogHead& next = write.next;
+  simulator_.require(next.epoch == head_.epoch ? next.manager == head_.manager && !head_.resigned
+                                               : next.epoch == head_.epoch + 1,
+                     "wrong epoch: manager={} wrote in epoch={} after epoch={}", next.manager,
+                     next.epoch, head_.epoch);
+  managers_.resize(std::max<size_t>(managers_.size(), next.epoch + 1), next.manager);
+  head_ = next;
+  if (write.entry.empty()) {
+    return simulator_.require(next.position == get_position(), "fork: a heartbeat moved the head");
+  }
+  const LedgerEntry entry = decode<LedgerEntry>(write.entry).value();
+  if (simulator_.is_tracing()) simulator_.trace("commit {}", describe_entry(entry));
+  simulator_.require(entry.previous == get_position() && entry.epoch == next.epoch,
+                     "fork: an entry follows sequence={}, but the ledger ends at sequence={}",
+                     entry.previous.sequence, get_position().sequence);
+  chain_hashes_.push_back(compute_crc64(write.entry));
+  simulator_.extend_digest(chain_hashes_.back());
+  for (const LedgerRecord& record : entry.records) {
+    events_.check_record(record);
+    storage_.check_record(record);
+    if (const auto* action = std::get_if<OperatorAction>(&record)) {
+      simulator_.require(request_ids_.insert(action->request_id).second,
+                         "repeated command: request_id={}", action->request_id);
+    }
+  }
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,43 @@
+// Checks the hash chain and the epochs, and passes what the nodes do to the other checkers.
+#pragma once
+
+#include "protocol/outcome_log.h"
+#include "simulation/storage_checker.h"
+
+namespace talvik::simulation {
+
+class LedgerChecker {
+ public:
+  LedgerChecker(Simulator& simulator, const Config& config, const Workload& workload);
+
+  EventChecker& get_events() { return events_; }
+  StorageChecker& get_storage() { return storage_; }
+  LedgerPosition get_position() const { return {chain_hashes_.size() - 1, chain_hashes_.back()}; }
+  bool has_request(uint64_t request_id) const { return request_ids_.contains(request_id); }
+  /// The credit of the readout's last TriggerCredit.
+  const TriggerCredit& get_credit(SourceId source) const { return credits_[source]; }
+
+  /// A fault has kept `source` from the trigger or a manager for the last `duration`.
+  void observe_outage(SourceId source, Duration duration);
+  void check_message(const Message& message);
+  /// Checks what a manager proposes against what was true when it did.
+  void check_request(const LogWrite& write);
+  void check_commit(const LogWrite& write);
+
+ private:
+  void check_status(uint16_t manager, const ManagerStatus& status);
+
+  Simulator& simulator_;
+  const Config& config_;
+  EventChecker events_;
+  StorageChecker storage_;
+  LogHead head_;
+  std::vector<uint64_t> chain_hashes_{0};  // By sequence number.
+  std::vector<uint16_t> managers_{0};      // By epoch.
+  std::set<uint64_t> request_ids_;
+  std::set<uint64_t> checked_requests_;  // By chain hash.
+  std::vector<TriggerCredit> credits_;
+  std::vector<std::map<Duration, Duration>> outages_;  // By source: end time and duration.
+};
+
+}  // namespace talvik::simulation

@@ -1,0 +1,81 @@
+#include "simulation/log_model.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr Duration kMaxRequestTimeout = 200ms;
+constexpr Duration kMaxLateDelay = 600ms;
+
+}  // namespace
+
+class LogModel::Client final : public OutcomeLog {
+ public:
+  Client(LogModel& log, Process& process) : log_(log), process_(process) {}
+
+  void write(const LogWrite& write, WriteCallback callback) override {
+    log_.on_request(write);
+    submit(
+        &write, [&log = log_, write] { return log.apply_write(write); }, std::move(callback));
+  }
+
+  void read(uint64_t from_sequence, bool with_checkpoint, ReadCallback callback) override {
+    submit(
+        nullptr, [=, &log = log_] { return log.take_snapshot(from_sequence, with_checkpoint); },
+        std::move(callback));
+  }
+
+ private:
+  // The operation takes effect even if the process stops first.
+  template <class Operation, class Callback>
+  void submit(const LogWrite* write, Operation operation, Callback callback) {
+    Simulator& simulator = log_.simulator_;
+    const Fault fault = log_.choose_fault(process_.get_id().index, write);
+    const Duration delay =
+        simulator.draw_duration(50us, fault == Fault::kApplyLate ? kMaxLateDelay : log_.max_delay_);
+    if (fault != Fault::kNone) {
+      process_.post(simulator.draw_duration(5ms, kMaxRequestTimeout),
+                    [callback](Time now) { callback(std::nullopt, now); });
+      if (fault != Fault::kLoseRequest) simulator.schedule(delay, std::move(operation));
+      return;
+    }
+    simulator.schedule(
+        delay, [&process = process_, generation = process_.get_generation(),
+                response_delay = simulator.draw_duration(50us, log_.max_delay_),
+                operation = std::move(operation), callback = std::move(callback)]() mutable {
+          auto result = operation();
+          if (process.get_generation() != generation) return;
+          process.post(response_delay, [result = std::move(result), callback = std::move(callback)](
+                                           Time now) mutable { callback(std::move(result), now); });
+        });
+  }
+
+  LogModel& log_;
+  Process& process_;
+};
+
+std::unique_ptr<OutcomeLog> LogModel::create_client(Process& process) {
+  return std::make_unique<Client>(*this, process);
+}
+
+LogHead LogModel::apply_write(const LogWrite& write) {
+  if (contents.head != write.expected) return contents.head;
+  contents.head = write.next;
+  if (!write.entry.empty()) contents.entries[write.next.position.sequence] = write.entry;
+  if (!write.checkpoint.empty()) contents.checkpoint = write.checkpoint;
+  contents.entries.erase(contents.entries.begin(),
+                         contents.entries.lower_bound(write.next.first_sequence));
+  on_commit(write);
+  return contents.head;
+}
+
+LogSnapshot LogModel::take_snapshot(uint64_t from_sequence, bool with_checkpoint) {
+  LogSnapshot snapshot{contents.head, with_checkpoint ? contents.checkpoint : Bytes()};
+  const size_t max_count = simulator_.draw_choice<size_t>({1, 8, 64, 64});
+  for (auto entry = contents.entries.lower_bound(from_sequence);
+       entry != contents.entries.end() && snapshot.entries.size() < max_count; ++entry) {
+    snapshot.entries.push_back(entry->second);
+  }
+  return snapshot;
+}
+
+}  // namespace talvik::simulation

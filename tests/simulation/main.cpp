@@ -1,0 +1,100 @@
+// talvik_simulate: runs a range of seeds, each in its own process so that a crash names its seed.
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+#include <map>
+
+#include "common/system.h"
+#include "simulation/random_scenario.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr rlim_t kCpuLimitSeconds = 120;
+
+struct Options {
+  uint64_t first_seed = 0;
+  uint64_t seed_count = 1;
+  size_t job_count = 1;
+  bool is_tracing = false;
+};
+
+constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 8> kStatistics = {{
+    {"steps", &SeedStatistics::step_count},
+    {"simulated_ms", &SeedStatistics::simulated_ms},
+    {"faults", &SeedStatistics::fault_count},
+    {"runs", &SeedStatistics::run_count},
+    {"events", &SeedStatistics::event_count},
+    {"incomplete", &SeedStatistics::incomplete_count},
+    {"epochs", &SeedStatistics::epoch_count},
+    {"relocations", &SeedStatistics::relocation_count},
+}};
+
+/// Returns the exit status of the seed's process. `totals` is shared with the other processes.
+int report_seed(uint64_t seed, bool is_tracing, SeedStatistics& totals) {
+  const rlimit limit{kCpuLimitSeconds, kCpuLimitSeconds};
+  check_system_call(setrlimit(RLIMIT_CPU, &limit) == 0, "setrlimit");
+  const SeedResult result = run_seed(seed, is_tracing);
+  for (const auto& [name, member] : kStatistics) {
+    std::atomic_ref(totals.*member) += result.statistics.*member;
+  }
+  if (result.failure.empty()) return 0;
+  fmt::print("seed={} {}\n", seed, result.failure);
+  return 2;
+}
+
+/// Waits for one of `seeds`, by process id, and removes it. Returns true if it passed.
+bool wait_for_seed(std::map<pid_t, uint64_t>& seeds) {
+  int status = 0;
+  const pid_t process = wait(&status);
+  check_system_call(process > 0, "wait");
+  const uint64_t seed = seeds.extract(process).mapped();
+  if (status != 0 && (!WIFEXITED(status) || WEXITSTATUS(status) != 2)) {
+    fmt::print("seed={} crash: wait_status={}\n", seed, status);
+  }
+  return status == 0;
+}
+
+int run_seeds(const Options& options) {
+  void* memory = mmap(nullptr, sizeof(SeedStatistics), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  check_system_call(memory != MAP_FAILED, "mmap");
+  SeedStatistics& totals = *new (memory) SeedStatistics;
+  std::map<pid_t, uint64_t> seeds;
+  uint64_t failure_count = 0;
+  for (uint64_t index = 0; index < options.seed_count || !seeds.empty();) {
+    if (index == options.seed_count || seeds.size() == options.job_count) {
+      failure_count += wait_for_seed(seeds) ? 0 : 1;
+      continue;
+    }
+    const uint64_t seed = options.first_seed + index++;
+    const pid_t process = fork();
+    check_system_call(process >= 0, "fork");
+    if (process == 0) _exit(report_seed(seed, options.is_tracing, totals));
+    seeds[process] = seed;
+  }
+  fmt::print("seeds={} failed={}", options.seed_count, failure_count);
+  for (const auto& [name, member] : kStatistics) fmt::print(" {}={}", name, totals.*member);
+  fmt::print("\n");
+  return failure_count == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace talvik::simulation
+
+int main(int argc, char** argv) {
+  talvik::simulation::Options options;
+  CLI::App app("Runs the cluster under simulated faults, and prints each seed that fails.");
+  app.add_option("--seed", options.first_seed, "The first seed");
+  app.add_option("--count", options.seed_count, "The number of consecutive seeds");
+  app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::Range(1, 1024));
+  app.add_flag("--trace", options.is_tracing, "Print every fault, message, disk call and commit");
+  CLI11_PARSE(app, argc, argv);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  return talvik::simulation::run_seeds(options);
+}

@@ -1,0 +1,114 @@
+// Connections with the guarantees of Transport and no more.
+#pragma once
+
+#include <deque>
+
+#include "protocol/messages.h"
+#include "simulation/process.h"
+
+namespace talvik::simulation {
+
+struct Message {
+  NodeId sender;
+  NodeId receiver;
+  MessageType type{};
+  Bytes body;
+  Bytes payload;
+
+  /// Returns the decoded body if it is a `Body`.
+  template <class Body>
+  std::optional<Body> decode_as() const {
+    return type == Body::kType ? decode<Body>(body) : std::nullopt;
+  }
+};
+
+class Network {
+ public:
+  /// Each message takes up to `max_delay`.
+  Network(Simulator& simulator, Duration max_delay);
+  ~Network();
+
+  /// Sees each message that a node sends on a connection.
+  std::function<void(const Message&)> on_send;
+  /// Called after a node has handled a message.
+  std::function<void(const Message&)> on_receive;
+  /// If set: a message for which it returns true waits, with all later ones of its connection.
+  std::function<bool(const Message&)> should_delay;
+
+  /// Returns the transport of `process`, which must outlive the network.
+  Transport& add_process(Process& process);
+  /// Starts to dial the peers of a process that has just started.
+  void handle_start(NodeId node);
+  /// Closes the connections of a stopped process. After a power loss, its peers notice late.
+  void handle_stop(NodeId node, bool is_power_loss);
+
+  /// Holds back what `sender` sends to `receiver` until as many calls of `unblock_link`.
+  void block_link(NodeId sender, NodeId receiver) { ++get_link(sender, receiver).block_count; }
+  void unblock_link(NodeId sender, NodeId receiver) { --get_link(sender, receiver).block_count; }
+  void add_delay(NodeId sender, NodeId receiver, Duration delay) {
+    get_link(sender, receiver).extra_delay += delay;
+  }
+  /// Loses everything in flight. Each side notices after its own delay, up to `max_delay`.
+  void break_connection(NodeId first, NodeId second, Duration max_delay);
+  /// True if a fault delays or loses the messages between the two nodes.
+  bool is_impaired(NodeId first, NodeId second);
+
+  /// Hands `message` to its receiver at once. Only `on_send` sees the answer.
+  void probe_node(const Message& message);
+
+ private:
+  class Port;
+  struct Packet {
+    enum Kind : uint8_t { kOpen, kData, kClose };
+    Kind kind = kData;
+    Message message;
+    Duration arrival_time{};
+  };
+  /// One end of a connection.
+  struct Socket {
+    Process& process;
+    uint64_t generation;
+    NodeId peer;
+    std::weak_ptr<Socket> remote;
+    std::deque<Packet> inbox;
+    std::optional<PayloadTarget> target;  // Set while the payload of the first packet arrives.
+    bool is_scheduled = false;
+    bool is_deferred = false;
+    bool is_broken = false;
+    bool is_closed = false;
+  };
+  using SocketPointer = std::shared_ptr<Socket>;
+  /// What one node has for one peer.
+  struct Link {
+    SocketPointer socket;
+    int block_count = 0;
+    Duration extra_delay{};
+  };
+
+  static constexpr size_t kMaxRoleSize = 8;
+  static constexpr size_t kMaxNodeCount = kMaxRoleSize * kRoleCount;
+  static size_t get_index(NodeId node) {
+    return static_cast<size_t>(node.role) * kMaxRoleSize + node.index;
+  }
+  Link& get_link(NodeId sender, NodeId receiver) {
+    return links_[get_index(sender) * kMaxNodeCount + get_index(receiver)];
+  }
+
+  void schedule_dial(Process& dialer, NodeId listener, Duration max_delay);
+  void establish_connection(const SocketPointer& socket, Time now);
+  void send_packet(Socket& socket, Packet packet);
+  void schedule_receive(const SocketPointer& socket, Duration min_delay);
+  void receive_packet(const SocketPointer& socket, Time now);
+  bool receive_message(const SocketPointer& socket, Time now);
+  void close_socket(const SocketPointer& socket);
+  void break_socket(const SocketPointer& socket, Duration max_delay);
+
+  Simulator& simulator_;
+  Duration max_delay_;
+  std::vector<NodeId> nodes_;
+  std::vector<std::unique_ptr<Port>> ports_;
+  std::vector<Link> links_;
+  bool is_probing_ = false;
+};
+
+}  // namespace talvik::simulation

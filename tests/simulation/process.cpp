@@ -1,0 +1,86 @@
+#include "simulation/process.h"
+
+#include <utility>
+
+namespace talvik::simulation {
+namespace {
+
+constexpr int64_t kMaxDriftPpm = 200;
+constexpr Duration kLoopTime = 20us;
+constexpr uint32_t kMaxSpinCount = 2000;
+
+}  // namespace
+
+Process::Process(Simulator& simulator, NodeId id) : simulator_(simulator), id_(id) {
+  reset_clock();
+}
+
+Time Process::get_local_time() const {
+  const Duration time = simulator_.get_time();
+  return Time(clock_offset_ + time + time * drift_ppm_ / 1'000'000);
+}
+
+void Process::start(std::unique_ptr<Node> node) {
+  node_ = std::move(node);
+  ++generation_;
+  advance_node();
+}
+
+void Process::stop() {
+  node_.reset();
+  ++generation_;
+  is_paused_ = false;
+  backlog_.clear();
+  deadline_ = timer_time_ = Duration::max();
+}
+
+void Process::reset_clock() {
+  clock_offset_ = simulator_.draw_duration(5s, simulator_.draw_choice<Duration>({10s, 1000h}));
+  drift_ppm_ =
+      static_cast<int64_t>(simulator_.get_random().draw_below(2 * kMaxDriftPpm + 1)) - kMaxDriftPpm;
+}
+
+void Process::resume() {
+  if (!std::exchange(is_paused_, false)) return;
+  post(simulator_.draw_duration(0ns, 100us), [](Time) {});
+  for (auto& task : std::exchange(backlog_, {})) {
+    post(simulator_.draw_duration(0ns, 200us), std::move(task));
+  }
+}
+
+// An event loop may handle several inputs before it calls Node::advance.
+void Process::finish_task() {
+  if (simulator_.draw_chance(0.9)) return advance_node();
+  deadline_ = std::min(deadline_, simulator_.get_time() + 200us);
+  arm_timer();
+}
+
+void Process::advance_node() {
+  const Time now = get_local_time();
+  const Time deadline = node_->advance(now);
+  spin_count_ = deadline <= now ? spin_count_ + 1 : 0;
+  if (spin_count_ > kMaxSpinCount) {
+    simulator_.require(false, "busy loop: {} keeps returning a past deadline", format_node_id(id_));
+  }
+  deadline_ = Duration::max();
+  if (deadline == kNever) return;
+  // epoll_wait has a resolution of 1 ms.
+  const Duration timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
+  deadline_ = simulator_.get_time() + timeout + kLoopTime;
+  arm_timer();
+}
+
+// A timer never calls Node::advance early, which would hide a missing deadline.
+void Process::arm_timer() {
+  if (deadline_ >= timer_time_) return;
+  timer_time_ = deadline_;
+  simulator_.schedule(deadline_ - simulator_.get_time(), [this] {
+    if (simulator_.get_time() != timer_time_) return;
+    timer_time_ = Duration::max();
+    if (is_paused_) return;
+    simulator_.get_time() >= deadline_ ? advance_node() : arm_timer();
+  });
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,118 @@
+#include "simulation/progress.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr Duration kTimeout = 20s;
+constexpr Duration kPollInterval = 10ms;
+constexpr uint64_t kFinalRunEventCount = 10;
+
+void stop_run(Cluster& cluster) {
+  if (cluster.get_run().state < RunState::kDraining) execute_command(cluster, {Command::kStop});
+  wait_until(cluster, "the run stops",
+             [&] { return cluster.get_run().state == RunState::kStopped; });
+}
+
+void restore_all_nodes(Cluster& cluster) {
+  for (const NodeId node : cluster.get_nodes()) {
+    if (node.role == Role::kReadout &&
+        cluster.get_checker().get_events().is_masked(node.index, UINT64_MAX - 1)) {
+      execute_command(cluster, {Command::kUnmask, node});
+    }
+  }
+  const std::vector<FilterReport> filters = cluster.get_status(cluster.get_leader()).filters;
+  for (size_t index = 0; index < filters.size(); ++index) {
+    if (!filters[index].draining) continue;
+    execute_command(cluster, {Command::kUndrain, {Role::kFilter, static_cast<uint16_t>(index)}});
+  }
+}
+
+bool are_buffers_empty(const ClusterStatus& status) {
+  return std::ranges::all_of(status.readouts,
+                             [](const ReadoutReport& readout) {
+                               return readout.connected && readout.status.held_bytes == 0;
+                             }) &&
+         std::ranges::all_of(status.filters, [](const FilterReport& filter) {
+           return filter.connected && filter.assigned_events == 0 &&
+                  filter.status.held_bytes == 0 && filter.status.blocks.empty() &&
+                  !filter.status.blocked_on;
+         });
+}
+
+void check_final_state(Cluster& cluster) {
+  Simulator& simulator = cluster.get_simulator();
+  LedgerChecker& checker = cluster.get_checker();
+  ClusterStatus status;
+  wait_until(cluster, "the cluster settles", [&] {
+    status = cluster.get_status(cluster.get_leader());
+    return status.settled && status.sequence == checker.get_position().sequence &&
+           std::ranges::all_of(status.storage_nodes, &StorageReport::up);
+  });
+  const RunHistory& run = cluster.get_run();
+  simulator.require(status.counts.accepted == run.accepted_count &&
+                        status.counts.rejected == run.rejected_count &&
+                        status.counts.incomplete == run.incomplete_count &&
+                        status.triggered == run.decided_below - run.first_event,
+                    "unbalanced: the status of run={} differs from the ledger", status.run);
+
+  // Only the scrubber finds corruption, and it may do so after the cluster has settled.
+  std::optional<std::string> defect;
+  simulator.run_until(
+      [&] { return !(defect = checker.get_storage().find_defect(checker.get_position())); },
+      checker.get_storage().has_corruption() ? kTimeout : 0ns, 200ms);
+  simulator.require(!defect, "{}", defect.value_or(""));
+  checker.get_events().check_trigger_record(cluster.get_disk(kTriggerId).get_file_system());
+
+  wait_until(cluster, "buffers and credits return", [&] {
+    for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
+      const NodeConfig& readout = cluster.get_config().nodes.at({Role::kReadout, source});
+      const size_t slot_count = readout.buffer_size / get_fragment_size(readout.max_payload_size);
+      const TriggerCredit& credit = checker.get_credit(source);
+      if (credit.limit < credit.next_event + slot_count / 2) return false;
+    }
+    return are_buffers_empty(cluster.get_status(cluster.get_leader()));
+  });
+}
+
+}  // namespace
+
+bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate) {
+  Simulator& simulator = cluster.get_simulator();
+  simulator.trace("phase: wait until {}", goal);
+  const bool has_succeeded = simulator.run_until(predicate, kTimeout, kPollInterval);
+  simulator.require(has_succeeded, "no progress: timeout before {}", goal);
+  return has_succeeded;
+}
+
+void execute_command(Cluster& cluster, const Command& command) {
+  cluster.submit_command(command);
+  wait_until(cluster, "a command is answered", [&] { return !cluster.has_pending_commands(); });
+}
+
+void start_run(Cluster& cluster) {
+  wait_until(cluster, "the cluster is ready", [&] {
+    return cluster.get_status(cluster.get_leader()).ready &&
+           cluster.get_checker().get_events().get_down_sources() == 0;
+  });
+  execute_command(cluster, {Command::kStart});
+}
+
+void check_progress(Cluster& cluster) {
+  wait_until(cluster, "the pending commands are answered",
+             [&] { return !cluster.has_pending_commands(); });
+  restore_all_nodes(cluster);
+  stop_run(cluster);
+  restore_all_nodes(cluster);
+
+  cluster.get_workload().fault_fraction = 0;
+  start_run(cluster);
+  wait_until(cluster, "a new run decides events", [&] {
+    const RunHistory& run = cluster.get_run();
+    return run.state == RunState::kRunning &&
+           run.decided_below >= run.first_event + kFinalRunEventCount;
+  });
+  stop_run(cluster);
+  check_final_state(cluster);
+}
+
+}  // namespace talvik::simulation

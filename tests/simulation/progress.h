@@ -1,0 +1,18 @@
+// What a cluster without faults must achieve. Each function records a failure in the simulator.
+#pragma once
+
+#include "simulation/cluster.h"
+
+namespace talvik::simulation {
+
+/// Runs until `predicate` holds. Fails with `goal` in the message after 20 simulated seconds.
+bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate);
+/// Submits `command` and waits for its result.
+void execute_command(Cluster& cluster, const Command& command);
+/// Waits until the cluster is ready, and starts a run that lasts until it is stopped.
+void start_run(Cluster& cluster);
+/// Stops the run, takes a short further one with every source and filter, and then compares the
+/// counts, buffers, credits and disks with the ledger.
+void check_progress(Cluster& cluster);
+
+}  // namespace talvik::simulation

@@ -1,0 +1,127 @@
+#include "simulation/random_scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "simulation/fault_injector.h"
+#include "simulation/progress.h"
+
+namespace talvik::simulation {
+namespace {
+
+Workload draw_workload(Simulator& simulator) {
+  return {.seed = simulator.get_random().draw_bits(),
+          .max_payload_size = simulator.draw_choice<uint32_t>({16, 64, 512}),
+          .large_fraction = simulator.draw_choice({0.0, 0.1, 0.9}),
+          .fault_fraction = simulator.draw_choice({0.0, 0.0, 0.02, 0.2}),
+          .accept_fraction = simulator.draw_choice({0.02, 0.1, 1.0}),
+          .error_fraction = simulator.draw_choice({0.0, 0.02}),
+          .max_selection_time = simulator.draw_choice<Duration>({100us, 3ms, 20ms}),
+          .slow_fraction = simulator.draw_choice({0.0, 0.0, 0.03})};
+}
+
+ClusterSettings draw_settings(Simulator& simulator) {
+  ClusterSettings settings{.workload = draw_workload(simulator),
+                           .max_network_delay = simulator.draw_choice<Duration>({100us, 1ms, 4ms}),
+                           .max_disk_delay = simulator.draw_choice<Duration>({200us, 2ms, 8ms}),
+                           .max_log_delay = simulator.draw_choice<Duration>({500us, 3ms, 10ms})};
+  const auto set_value = [&](std::string_view key, const auto& value) {
+    simulator.trace("setting: {}={}", key, value);
+    settings.overrides.push_back(fmt::format("{}={}", key, value));
+  };
+  const auto draw_value = [&](std::string_view key, std::initializer_list<const char*> values) {
+    set_value(key, simulator.draw_choice(values));
+  };
+  const size_t source_count = simulator.draw_choice({1, 2, 2, 3, 4});
+  const size_t fragment_size = get_fragment_size(settings.workload.max_payload_size);
+  const auto draw_size = [&](size_t unit, std::initializer_list<size_t> counts) {
+    return fmt::format("{}B", unit * simulator.draw_choice(counts));
+  };
+  set_value("cluster.readouts", source_count);
+  draw_value("cluster.filters", {"1", "2", "2", "3"});
+  draw_value("cluster.managers", {"1", "2", "2", "3"});
+  draw_value("cluster.storage_nodes", {"2", "3", "3", "4"});
+  draw_value("trigger.rate", {"20Hz", "60Hz", "150Hz", "500Hz"});
+  draw_value("trigger.first_event", {"0", "0", "4294967200"});
+  draw_value("trigger.luminosity_block", {"50ms", "400ms", "10s"});
+  draw_value("trigger.tick", {"10ms", "25ms"});
+  draw_value("trigger.busy_delay", {"0ms", "0ms", "30ms"});
+  set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
+  draw_value("manager.source_timeout", {"1s", "1s", "5s"});
+  if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
+  draw_value("manager.commit_interval", {"5ms", "5ms", "20ms"});
+  draw_value("manager.hedge_timeout", {"30ms", "90ms"});
+  draw_value("manager.block_events", {"0", "0", "3", "40"});
+  set_value("filter.memory", draw_size(source_count * fragment_size, {2, 8, 200}));
+  draw_value("filter.blocks", {"1", "2", "4"});
+  draw_value("filter.straggler_mitigation", {"true", "true", "false"});
+  draw_value("storage.timeout", {"400ms", "400ms", "10s"});
+  draw_value("storage.memory", {"4096B", "1MB"});
+  draw_value("storage.segment_size", {"12kB", "64kB", "256kB"});
+  draw_value("storage.segment_idle_time", {"30ms", "2s"});
+  draw_value("storage.max_unsynced_size", {"4096B", "1MB"});
+  draw_value("storage.preallocate", {"false", "false", "false", "true"});
+  set_value("storage.scrub_interval", "2s");
+  return settings;
+}
+
+// Any write to the old copy forks the ledger, which the checker reports.
+void check_log_rollback(Cluster& cluster, const LogModel::Contents& old_contents) {
+  Simulator& simulator = cluster.get_simulator();
+  const bool restarts_all = simulator.draw_chance(0.5);
+  for (const NodeId node : cluster.get_nodes()) {
+    if (!restarts_all && (node.role != Role::kManager || simulator.draw_chance(0.3))) continue;
+    cluster.stop_node(node, StopMode::kPowerLoss);
+    simulator.schedule(simulator.draw_duration(0ns, 300ms),
+                       [&cluster, node] { cluster.start_node(node); });
+  }
+  simulator.trace("fault: roll the log back");
+  cluster.get_log().contents = old_contents;
+  wait_until(cluster, "every manager refuses the old log", [&] {
+    return std::ranges::all_of(cluster.get_nodes(), [&](NodeId node) {
+      return node.role != Role::kManager || !cluster.get_status(node).refusal.empty();
+    });
+  });
+}
+
+SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
+  const EventChecker& events = cluster.get_checker().get_events();
+  SeedStatistics statistics{
+      .step_count = cluster.get_simulator().get_step_count(),
+      .simulated_ms = static_cast<uint64_t>(cluster.get_simulator().get_time() / 1ms),
+      .fault_count = fault_count,
+      .run_count = events.get_run(),
+      .epoch_count = cluster.get_log().contents.head.epoch,
+      .relocation_count = cluster.get_checker().get_storage().get_relocation_count()};
+  for (RunNumber number = 1; number <= events.get_run(); ++number) {
+    const RunHistory& run = events.get_history(number);
+    statistics.event_count += run.decided_below - run.first_event;
+    statistics.incomplete_count += run.incomplete_count;
+  }
+  return statistics;
+}
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, bool is_tracing) {
+  spdlog::set_level(is_tracing ? spdlog::level::info : spdlog::level::off);
+  Simulator simulator(mix_bits(seed), is_tracing);
+  Cluster cluster(simulator, draw_settings(simulator));
+  FaultInjector injector(cluster);
+  if (simulator.draw_chance(0.9)) {
+    start_run(cluster);
+  } else {
+    cluster.submit_command({Command::kStart});
+  }
+  const LogModel::Contents old_contents = cluster.get_log().contents;
+  // A few seeds last long enough to fill several ledger files.
+  injector.inject_faults(simulator.draw_chance(0.01) ? 20s
+                                                     : simulator.draw_duration(500ms, 2500ms));
+  check_progress(cluster);
+  const SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
+  if (simulator.draw_chance(0.1) && !simulator.has_failed()) {
+    check_log_rollback(cluster, old_contents);
+  }
+  return {simulator.get_failure(), simulator.get_digest(), statistics};
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,56 @@
+// Checks the promises about stored events against the disks themselves.
+#pragma once
+
+#include "simulation/event_checker.h"
+
+namespace talvik::simulation {
+
+class StorageChecker {
+ public:
+  StorageChecker(Simulator& simulator, EventChecker& events)
+      : simulator_(simulator), events_(events) {}
+
+  /// Adds the next storage node. `disk` must outlive the checker.
+  void add_node(const MemoryFileSystem& disk) { nodes_.push_back({&disk}); }
+  /// The disk of `node` was replaced or corrupted, so it may lack what it has acknowledged.
+  void observe_damage(uint16_t node, bool is_corruption);
+
+  /// `node` says that it has synced the batch.
+  void check_acknowledgement(uint16_t node, const BatchKey& key, uint64_t incarnation);
+  void check_record(const LedgerRecord& record);
+  /// Checks that `node` has published only committed batches, once, and has dropped none.
+  void check_disk(uint16_t node);
+  /// Returns the first difference between the disks and the ledger at `position`, if any.
+  std::optional<std::string> find_defect(LedgerPosition position);
+
+  bool has_corruption() const { return std::ranges::any_of(nodes_, &StorageNode::is_corrupted); }
+  uint64_t get_batch_count() const { return batches_.size(); }
+  uint64_t get_relocation_count() const { return relocation_count_; }
+
+ private:
+  struct Batch {
+    BlockOutcome outcome;  // `storage_nodes` follows relocations.
+    uint32_t past_holders = 0;
+  };
+  struct StorageNode {
+    const MemoryFileSystem* disk;
+    bool is_corrupted = false;
+    std::optional<uint64_t> incarnation;  // The committed one, while the node is up.
+    std::map<BatchKey, std::set<uint64_t>> acknowledged;  // With the incarnations that did.
+    std::set<BatchKey> durable;  // Acknowledged or published since the last damage.
+  };
+
+  bool is_placed(const BatchKey& key, uint16_t node) const;
+  void check_copy(const BatchKey& key, uint16_t node);
+  std::optional<std::string> compare_batch(const BatchView& batch);
+  std::optional<std::string> find_segment_defect(uint16_t node);
+
+  Simulator& simulator_;
+  EventChecker& events_;
+  std::vector<StorageNode> nodes_;
+  std::map<BatchKey, Batch> batches_;
+  std::set<RunNumber> pruned_runs_;
+  uint64_t relocation_count_ = 0;
+};
+
+}  // namespace talvik::simulation

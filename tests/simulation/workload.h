@@ -1,0 +1,57 @@
+// The fragments and verdicts of a simulation. They are pure functions, so any copy can be checked.
+#pragma once
+
+#include "protocol/plugin_interfaces.h"
+#include "simulation/process.h"
+
+namespace talvik::simulation {
+
+enum class FragmentFault : uint8_t {
+  kNone,
+  kRepeat,
+  kDelay,  ///< By less than `readout.gap_timeout`, which reorders it.
+  // The next ones may make the event incomplete.
+  kLate,
+  kDrop,
+  kCorrupt,
+  kMisnumber,  ///< Stamped with the next event number, with a valid checksum.
+};
+
+struct Workload {
+  uint64_t seed = 0;
+  uint32_t max_payload_size = 64;
+  double large_fraction = 0.1;  ///< Of the events: all fragments have the maximum size.
+  double fault_fraction = 0;    ///< Of the fragments of source 0.
+  double accept_fraction = 0.2;
+  double error_fraction = 0;
+  Duration max_selection_time = 1ms;  ///< Of one job.
+  double slow_fraction = 0;           ///< Of the jobs: they take up to 400 ms.
+
+  FragmentFault get_fault(SourceId source, RunNumber run, EventNumber event) const;
+  Verdict get_verdict(RunNumber run, EventNumber event) const;
+  /// Writes the header and the payload, without faults.
+  void write_fragment(SourceId source, const talvik_trigger& trigger, FragmentHeader* output) const;
+  /// True if `fragment` is what write_fragment produces for its own stamp.
+  bool is_authentic(const FragmentHeader& fragment) const;
+};
+
+/// What the simulated plug-ins report to the checker.
+class WorkloadObserver {
+ public:
+  virtual ~WorkloadObserver() = default;
+  virtual void observe_trigger(SourceId source, const talvik_trigger& trigger) = 0;
+  /// The readout has taken the intact fragment of `trigger`.
+  virtual void observe_fragment(SourceId source, const talvik_trigger& trigger) = 0;
+  /// `fragments` are the input of a selection, by source; null for an absent one.
+  virtual void check_event(RunNumber run, EventNumber event,
+                           std::span<const FragmentHeader* const> fragments) = 0;
+};
+
+/// All references must outlive the result.
+std::unique_ptr<FragmentSource> create_source(const Workload& workload, SourceId source,
+                                              WorkloadObserver& observer);
+std::unique_ptr<SelectionPool> create_selection(const Workload& workload, size_t memory_size,
+                                                Simulator& simulator, Process& process,
+                                                WorkloadObserver& observer);
+
+}  // namespace talvik::simulation
