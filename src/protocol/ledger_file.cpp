@@ -24,16 +24,20 @@ StorageNodeSummary& add_storage_node(LedgerSummary& summary, uint16_t node) {
   return summary.storage_nodes[node];
 }
 
-void add_relocated_batch(LedgerSummary& summary, const BatchKey& key) {
-  const uint64_t file_index = get_ledger_file_index(summary.position.sequence);
-  for (auto span = summary.relocations.rbegin();
-       span != summary.relocations.rend() && span->file_index == file_index; ++span) {
-    if (span->run != key.run) continue;
-    span->lowest_event = std::min(span->lowest_event, key.first_event);
-    span->highest_event = std::max(span->highest_event, key.first_event);
+/// Only overlapping spans are merged: nodes relocate distant parts of a run at the same time, and a
+/// span across them would make every look-up in between read this file.
+void add_span(std::vector<RelocationSpan>& spans, const RelocationSpan& added) {
+  for (auto span = spans.rbegin(); span != spans.rend() && span->file_index == added.file_index;
+       ++span) {
+    if (span->run != added.run || span->highest_event < added.lowest_event ||
+        added.highest_event < span->lowest_event) {
+      continue;
+    }
+    span->lowest_event = std::min(span->lowest_event, added.lowest_event);
+    span->highest_event = std::max(span->highest_event, added.highest_event);
     return;
   }
-  summary.relocations.push_back({file_index, key.run, key.first_event, key.first_event});
+  spans.push_back(added);
 }
 
 void apply_record(LedgerSummary& summary, const BlockOutcome& outcome) {
@@ -60,8 +64,15 @@ void apply_record(LedgerSummary& summary, const StorageChange& change) {
 
 void apply_record(LedgerSummary& summary, const Relocation& relocation) {
   add_storage_node(summary, relocation.kept_node).relocation_sequence = summary.position.sequence;
-  for (const BatchKey& key : relocation.batches) {
-    if (!summary.is_pruned(key.run)) add_relocated_batch(summary, key);
+  std::vector<BatchKey> keys = relocation.batches;
+  std::ranges::sort(keys);
+  for (auto first = keys.begin(); first != keys.end();) {
+    const auto end = std::ranges::upper_bound(keys, first->run, {}, &BatchKey::run);
+    if (!summary.is_pruned(first->run)) {
+      add_span(summary.relocations, {get_ledger_file_index(summary.position.sequence), first->run,
+                                     first->first_event, std::prev(end)->first_event});
+    }
+    first = end;
   }
 }
 

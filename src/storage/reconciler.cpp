@@ -148,6 +148,8 @@ void Reconciler::finish_check(Time now) {
   const bool term_ended =
       check_->term && *check_->term != get_relocation_term(context_.ledger, context_.index);
   if (has_new_entries || term_ended) result.due_time = now;
+  if (std::exchange(backlog_checked_, false) && !term_ended)
+    next_check_time_ = now + kCheckInterval;
   result.unchecked |= has_new_entries;
   if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0) {
     backlogs_[check_->file_index] = result;
@@ -191,7 +193,6 @@ Time Reconciler::advance(Time now) {
         parts_.relocator.is_active()) {
       return kNever;
     }
-    if (std::exchange(backlog_checked_, false)) next_check_time_ = now + kCheckInterval;
     finish_check(now);
   }
   if (!recovery_finished_ && sweep_end_ == 0 &&

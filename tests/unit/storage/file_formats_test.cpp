@@ -79,6 +79,19 @@ TEST(LedgerFileTest, stop_at_entry_of_another_chain) {
   EXPECT_THAT(parse_ledger_file(file, 0).value_or(LedgerFile{}).entries, testing::SizeIs(1));
 }
 
+TEST(LedgerFileTest, keep_distant_relocations_in_separate_spans) {
+  using testing::FieldsAre;
+  LedgerSummary summary;
+  apply_record(summary, Relocation{0, 1, 2, {{1, 30, 1}, {2, 5, 1}, {1, 10, 1}}});
+  apply_record(summary, Relocation{2, 1, 0, {{1, 20, 1}, {1, 40, 1}}});
+  apply_record(summary, Relocation{3, 1, 0, {{1, 900, 1}}});
+  EXPECT_THAT(summary.relocations,
+              testing::ElementsAre(FieldsAre(0, 1, 10, 40), FieldsAre(0, 2, 5, 5),
+                                   FieldsAre(0, 1, 900, 900)));
+  apply_record(summary, RunPrune{1});
+  EXPECT_THAT(summary.relocations, testing::ElementsAre(FieldsAre(0, 2, 5, 5)));
+}
+
 TEST(LedgerFileTest, merge_decided_intervals) {
   LedgerSummary summary;
   apply_record(summary, RunStart{.run = 2});
