@@ -17,6 +17,7 @@ constexpr double kMaxDerivedBufferSize = 0x1p40;
 constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 /// Covers the location tables and the alignment of a filter's blocks.
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
+constexpr Duration kResidentTime = 500ms;
 
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config) {
@@ -57,6 +58,7 @@ void read_readout(TableReader& table, Config& config) {
   table.read_size("buffer_size", readout.buffer_size, 1);
   table.read_size("total_buffer_limit", readout.total_buffer_limit, 1);
   table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
+  table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
     if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
     check_buffer_size(table, *readout.buffer_size, settings);
@@ -93,6 +95,15 @@ void read_filter(TableReader& table, Config& config) {
     table.fail("memory",
                fmt::format("must be at least {}B, for two events of maximum size", min_memory));
   }
+  double event_size = 0;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    event_size += get_mean_payload_size(config.fragments, source) + sizeof(FragmentHeader);
+  }
+  const double resident_size = to_seconds(kResidentTime) * get_sustained_rate(config.trigger) *
+                               event_size / config.cluster.filters;
+  filter.resident_memory =
+      static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
+  table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
   table.read_integer("blocks", filter.blocks, 1, 1024);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);

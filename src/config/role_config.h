@@ -13,6 +13,7 @@ struct ReadoutConfig {
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;
   Duration gap_timeout = 100ms;  ///< A fragment is lost this long after a later one has arrived.
+  bool zero_copy = true;         ///< Send large responses with sendfile.
 };
 
 struct ManagerConfig {
@@ -29,6 +30,8 @@ struct ManagerConfig {
 
 struct FilterConfig {
   uint64_t memory = 256 << 20;  ///< The default grows to hold two events of maximum size.
+  /// The part of `memory` that is allocated at start. Default: the filter's share of 0.5 s of data.
+  uint64_t resident_memory = 0;
   uint32_t blocks = 2;          ///< The blocks that a filter accepts at a time.
   bool shaping = true;
   bool straggler_mitigation = true;

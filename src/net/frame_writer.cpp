@@ -1,7 +1,9 @@
 #include "net/frame_writer.h"
 
+#include <sys/sendfile.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <climits>
 #include <utility>
@@ -10,6 +12,8 @@ namespace talvik {
 namespace {
 
 constexpr size_t kMaxIdleCapacity = 4096;
+// Below this size per part, copying costs less than the additional system calls.
+constexpr size_t kMinSpliceSize = 16 << 10;
 
 }  // namespace
 
@@ -20,34 +24,62 @@ bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const B
   encoder.write_bytes(view_object(make_frame_header(type, body, payload_size)));
   encoder.write_bytes(body);
 
-  size_t part_offset = 0;
-  for (bool is_full = false; !payload.empty() && !is_full;) {
-    std::array<iovec, IOV_MAX> vectors;  // NOLINT(*-member-init): 16 KiB, filled below.
-    const size_t part_count = std::min(payload.size(), vectors.size() - 1);
-    vectors[0] = {queue_.data() + sent_size_, get_queued_size()};
-    for (size_t index = 0; index < part_count; ++index) {
-      vectors[index + 1] = {const_cast<uint8_t*>(payload[index].data()), payload[index].size()};
-    }
-    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = part_count + 1};
-    const int flags = MSG_NOSIGNAL | (part_count < payload.size() ? MSG_MORE : 0);
-    const ssize_t result = sendmsg(socket_, &message, flags);
-    if (result < 0 && errno != EAGAIN) return false;
+  if (payload.empty()) return true;
 
-    part_offset = std::max<ssize_t>(result, 0);
-    const size_t queued_size = std::min(part_offset, get_queued_size());
-    sent_size_ += queued_size;
-    part_offset -= queued_size;
-    size_t sent_count = 0;
-    while (sent_count < part_count && part_offset >= payload[sent_count].size()) {
-      part_offset -= payload[sent_count++].size();
-    }
-    payload = payload.subspan(sent_count);
-    is_full = sent_count < part_count;
-  }
+  const ssize_t result =
+      can_splice(payload, payload_size) ? splice_parts(payload) : copy_parts(payload);
+  if (result < 0 && errno != EAGAIN) return false;
+  size_t sent_size = std::max<ssize_t>(result, 0);
+  const size_t sent_from_queue = std::min(sent_size, get_queued_size());
+  sent_size_ += sent_from_queue;
+  sent_size -= sent_from_queue;
   for (const ByteView part : payload) {
-    encoder.write_bytes(part.subspan(std::exchange(part_offset, 0)));
+    const size_t sent_from_part = std::min(sent_size, part.size());
+    encoder.write_bytes(part.subspan(sent_from_part));
+    sent_size -= sent_from_part;
   }
   return true;
+}
+
+bool FrameWriter::can_splice(std::span<const ByteView> payload, size_t payload_size) const {
+  if (zero_copy_memory_ == nullptr || payload_size < kMinSpliceSize * payload.size()) return false;
+  const ByteView memory = zero_copy_memory_->get_bytes();
+  return std::ranges::all_of(payload, [&](ByteView part) {
+    return std::greater_equal()(part.data(), memory.data()) &&
+           std::less()(part.data(), memory.data() + memory.size());
+  });
+}
+
+ssize_t FrameWriter::splice_parts(std::span<const ByteView> payload) {
+  ssize_t total = send(socket_, &queue_[sent_size_], get_queued_size(), MSG_NOSIGNAL | MSG_MORE);
+  if (std::cmp_not_equal(total, get_queued_size())) return total;
+  for (const ByteView part : payload) {
+    off_t offset = part.data() - zero_copy_memory_->get_bytes().data();
+    const ssize_t size = sendfile(socket_, zero_copy_memory_->get_descriptor(), &offset, part.size());
+    total += std::max<ssize_t>(size, 0);
+    if (std::cmp_not_equal(size, part.size())) break;  // The next flush reports any failure.
+  }
+  return total;
+}
+
+ssize_t FrameWriter::copy_parts(std::span<const ByteView> payload) {
+  std::array<iovec, IOV_MAX> vectors;  // NOLINT(*-member-init): 16 KiB, filled below.
+  vectors[0] = {&queue_[sent_size_], get_queued_size()};
+  size_t count = 1;
+  size_t expected_total = get_queued_size();
+  ssize_t total = 0;
+  for (const ByteView& part : payload) {
+    vectors[count++] = {const_cast<uint8_t*>(part.data()), part.size()};
+    expected_total += part.size();
+    const bool is_last = &part == &payload.back();
+    if (count < vectors.size() && !is_last) continue;
+    const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = std::exchange(count, 0)};
+    const ssize_t size = sendmsg(socket_, &message, MSG_NOSIGNAL | (is_last ? 0 : MSG_MORE));
+    if (size < 0) return total > 0 ? total : size;
+    total += size;
+    if (std::cmp_not_equal(total, expected_total)) break;
+  }
+  return total;
 }
 
 bool FrameWriter::flush() {

@@ -34,7 +34,7 @@ class TcpTransport::Connection final : public FrameHandler {
       : owner_(owner),
         socket_(std::move(socket)),
         reader_(socket_.get()),
-        writer_(socket_.get()),
+        writer_(socket_.get(), owner.zero_copy_memory_),
         handshake_(std::make_unique<Handshake>(owner.config_, owner.self_, dialed_peer)),
         peer_(dialed_peer.value_or(NodeId{})),
         dialed_(dialed_peer.has_value()),

@@ -3,6 +3,7 @@
 #include <map>
 #include <unordered_map>
 
+#include "common/shared_memory.h"
 #include "net/event_loop.h"
 #include "net/sockets.h"
 #include "protocol/node.h"
@@ -18,6 +19,10 @@ class TcpTransport final : public Transport {
 
   /// Starts to drive `node` from the loop. Call it once.
   void attach(Node& node);
+
+  /// Sends large payloads that lie in `memory` by reference. The peer then reads whatever `memory`
+  /// holds when the bytes leave the kernel, so it must be able to detect a change.
+  void enable_zero_copy(const SharedMemory& memory) { zero_copy_memory_ = &memory; }
 
   void send_frame(NodeId peer, MessageType type, ByteView body,
                   std::span<const ByteView> payload) override;
@@ -59,6 +64,7 @@ class TcpTransport final : public Transport {
   std::vector<Connection*> unflushed_;
   std::vector<Connection*> resumed_;
   std::vector<Connection*> closing_;
+  const SharedMemory* zero_copy_memory_ = nullptr;
   Bytes scratch_;
   uint64_t malformed_frame_count_ = 0;
 };

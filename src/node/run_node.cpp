@@ -9,7 +9,7 @@
 #include <csignal>
 
 #include "audit/data_server.h"
-#include "common/mapped_memory.h"
+#include "common/shared_memory.h"
 #include "control/server.h"
 #include "disk/posix_disk.h"
 #include "filter/filter.h"
@@ -50,7 +50,9 @@ class NodeProcess {
 
   void run_readout() {
     const auto source = load_fragment_source(config_, id_.index);
-    const MappedMemory memory(node_.buffer_size);
+    const auto memory = SharedMemory::create_memory("talvik-fragments", node_.buffer_size);
+    memory.populate(node_.buffer_size);
+    if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
     run_loop(readout);
   }

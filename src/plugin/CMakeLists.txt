@@ -3,7 +3,7 @@ add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_
 
 # A program of its own, without the shared libraries of `talvik` (journal/selection-pool.md).
 add_executable(talvik-selection-worker
-  worker/main.cpp plugin_library.cpp selector.cpp shared_memory.cpp task_ring.cpp)
+  worker/main.cpp plugin_library.cpp selector.cpp task_ring.cpp)
 target_link_libraries(talvik-selection-worker PRIVATE talvik_protocol ${CMAKE_DL_LIBS})
 target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed)
 set_target_properties(talvik-selection-worker PROPERTIES

@@ -8,7 +8,7 @@
 
 #include <algorithm>
 
-#include "plugin/shared_memory.h"
+#include "common/shared_memory.h"
 #include "plugin/task_scheduler.h"
 #include "plugin/worker_process.h"
 
@@ -45,6 +45,7 @@ class WorkerPool final : public SelectionPool {
         timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
     check_system_call(static_cast<bool>(timer_), "timerfd_create");
     std::ranges::copy(worker_setup, control_memory_.get_bytes().data() + sizeof(TaskRing));
+    event_memory_.populate(config.filter.resident_memory);
     start_worker();
     wait_until_ready();
     watch_worker();

@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "plugin/shared_memory.h"
+#include "common/shared_memory.h"
 #include "plugin/task_ring.h"
 
 namespace talvik {

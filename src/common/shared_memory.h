@@ -17,6 +17,10 @@ class SharedMemory {
   SharedMemory& operator=(const SharedMemory&) = delete;
   ~SharedMemory();
 
+  /// Allocates the first `size` bytes now, on huge pages where the kernel has them. Page faults
+  /// are costly enough to turn a short backlog into a lasting one (journal/memory.md).
+  void populate(size_t size) const;
+
   MutableByteView get_bytes() const { return bytes_; }
   int get_descriptor() const { return file_.get(); }
 
