@@ -1,10 +1,11 @@
 // What the ledger says about a run or an event.
-import { fetchResource } from "./api.js";
+import { fetchResource, sleep } from "./api.js";
 import { getElement, setNote, setTable, setText } from "./dom.js";
 import { formatCount, formatDuration, formatPercent, formatTime } from "./format.js";
 
 const MAX_SHOWN_BLOCKS = 1000;
 const REFRESH_INTERVAL_MS = 10000;
+const RETRY_INTERVAL_MS = 2000;
 
 let currentRun = 0;
 let selectedRun = null;  // Null follows the current run.
@@ -39,6 +40,8 @@ async function loadSummary(run) {
   } catch (error) {
     renderSummary(run, [], []);
     setNote("summary-note", error.message, true);
+    await sleep(RETRY_INTERVAL_MS);
+    loaded.version = null;
   }
 }
 
@@ -51,8 +54,8 @@ export async function refreshSummary(status) {
   const isCurrent = version === loaded.version && Date.now() - loaded.time < REFRESH_INTERVAL_MS;
   if (isLoading || isCurrent) return;
   isLoading = true;
-  await loadSummary(run);
   loaded = { version, time: Date.now() };
+  await loadSummary(run);
   isLoading = false;
 }
 

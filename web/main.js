@@ -13,7 +13,9 @@ let lastUpdateTime = null;
 let lastError = null;
 
 function createFindingContent({ message, advice }) {
-  return [createElement("strong", "", `${message}.`), document.createTextNode(` ${advice}`)];
+  const parts = ` ${advice}`.split("`")
+    .map((part, index) => createElement(index % 2 ? "code" : "span", "", part));
+  return [createElement("strong", "", `${message}.`), ...parts];
 }
 
 function renderDiagnosis(finding) {

@@ -77,12 +77,13 @@ function drawAxes(context, axes, plot) {
 function drawSeries(context, axes, key, color) {
   context.strokeStyle = color;
   context.lineWidth = 1.5;
+  context.lineCap = "round";
   context.beginPath();
   let previousTime = -Infinity;
   for (const sample of samples) {
     const point = [axes.getX(sample.unix_time_s - samples.at(-1).unix_time_s), axes.getY(sample[key])];
     if (sample.unix_time_s - previousTime > MAX_SAMPLE_GAP_S) context.moveTo(...point);
-    else context.lineTo(...point);
+    context.lineTo(...point);
     previousTime = sample.unix_time_s;
   }
   context.stroke();

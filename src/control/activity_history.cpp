@@ -55,10 +55,11 @@ ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStat
 void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
                                  double unix_time_s) {
   const std::lock_guard lock(mutex_);
+  if (status && status->epoch != 0) count_failovers(status->epoch, now);
   // Until the trigger reports to a new manager, its counters are unknown rather than 0.
   if (!status || !status->active || !status->trigger.age) {
     previous_.reset();
-    recent_ = {};
+    recent_ = {.failover_count = recent_.failover_count};
     return;
   }
   if (previous_ && now > previous_time_) {
@@ -73,6 +74,12 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
   }
   previous_ = std::move(status);
   previous_time_ = now;
+}
+
+void ActivityHistory::count_failovers(uint64_t epoch, Time now) {
+  epochs_.emplace_back(now, epoch);
+  while (now - epochs_.front().first > 1min) epochs_.pop_front();
+  recent_.failover_count = epoch - std::min(epoch, epochs_.front().second);
 }
 
 void ActivityHistory::update_fill_rates(const ClusterStatus& status, double interval_s) {

@@ -23,6 +23,7 @@ struct ActivitySample {
 struct RecentActivity {
   std::optional<ActivitySample> sample;    ///< The latest one.
   std::vector<double> storage_fill_rates;  ///< Bytes per second by node, smoothed; may be empty.
+  uint64_t failover_count = 0;             ///< In the last minute.
 };
 
 /// Turns the counters of periodic statuses into rates, and keeps the latest ones. Thread-safe.
@@ -36,11 +37,13 @@ class ActivityHistory {
   std::vector<ActivitySample> get_samples() const;
 
  private:
+  void count_failovers(uint64_t epoch, Time now);
   void update_fill_rates(const ClusterStatus& status, double interval_s);
 
   mutable std::mutex mutex_;  // Guards all other members.
   std::optional<ClusterStatus> previous_;
   Time previous_time_;
+  std::deque<std::pair<Time, uint64_t>> epochs_;
   RecentActivity recent_;
   std::deque<ActivitySample> samples_;
 };

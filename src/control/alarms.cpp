@@ -10,9 +10,9 @@ namespace talvik {
 namespace {
 
 constexpr Duration kStallTimeout = 2s;
-constexpr Duration kLagLimit = 40ms;
 constexpr double kMinFreeFraction = 0.1;
 constexpr double kMinSecondsUntilFull = 15 * 60;
+constexpr uint64_t kMaxFailoversPerMinute = 2;
 constexpr size_t kMaxListedNodes = 8;
 
 /// Returns a text such as "readout:3,7-9", shortened if there are many `indices`.
@@ -30,6 +30,7 @@ class AlarmFinder {
 
   std::vector<Finding> find_all() {
     check_progress();
+    check_failovers();
     check_readouts();
     check_lag();
     check_filters();
@@ -65,11 +66,20 @@ class AlarmFinder {
     }
     if (status_.oldest_event_age > kStallTimeout && count_events_in_flight(status_) > 0) {
       alarms_.push_back({Severity::kCritical, "stall", status_.bottleneck,
-                         fmt::format("event {} has had no outcome for {:.0f} s, waiting for {}",
+                         fmt::format("Event {} has had no outcome for {:.0f} s, waiting for {}",
                                      status_.decided_below, to_seconds(status_.oldest_event_age),
                                      format_node_id(status_.bottleneck)),
                          "Check that node. The events stay in the readout buffers."});
     }
+  }
+
+  void check_failovers() {
+    if (activity_.failover_count <= kMaxFailoversPerMinute) return;
+    alarms_.push_back(
+        {Severity::kWarning, "frequent_failover", std::nullopt,
+         fmt::format("The active manager changed {} times in the last minute",
+                     activity_.failover_count),
+         "Check the load on the manager and etcd hosts, or raise manager.failover_timeout."});
   }
 
   void check_readouts() {

@@ -12,6 +12,7 @@ namespace {
 /// The dead time that the rated rate allows.
 constexpr double kDeadTimeLimit = 0.001;
 constexpr double kCriticalDeadTime = 0.5;
+constexpr double kHighOccupancy = 0.5;
 
 struct Explanation {
   std::string condition;
@@ -28,9 +29,12 @@ Explanation explain_readout(const ReadoutReport& readout, uint16_t index) {
     return {"does not respond",
             fmt::format("Restart it or restore its network, or run {}.", mask_command)};
   }
+  if (get_lag(readout) <= kLagLimit && get_occupancy(readout) > kHighOccupancy) {
+    return {fmt::format("has its buffer {:.0f}% full", get_occupancy(readout) * 100),
+            "Lower the trigger rate or its fragment size, or enlarge its buffer."};
+  }
   return {
-      fmt::format("lags by {:.0f} ms, with its buffer {:.0f}% full",
-                  to_seconds(get_lag(readout)) * 1000, get_occupancy(readout) * 100),
+      fmt::format("lags by {:.0f} ms", to_seconds(get_lag(readout)) * 1000),
       fmt::format("Check its source, link and CPU. If it does not recover, run {}.", mask_command)};
 }
 

@@ -97,6 +97,16 @@ TEST_F(DiagnosisTest, warn_of_disk_that_will_be_full_soon) {
   EXPECT_THAT(get_alarm_codes(), ElementsAre("disk_filling"));
 }
 
+TEST_F(DiagnosisTest, warn_of_frequent_failovers_for_one_minute) {
+  sample_next_second();
+  status_.epoch += 3;
+  sample_next_second();
+  EXPECT_THAT(get_alarm_codes(), ElementsAre("frequent_failover"));
+  now_ += 1min;
+  sample_next_second();
+  EXPECT_THAT(get_alarm_codes(), ElementsAre());
+}
+
 TEST_F(DiagnosisTest, group_alarms_of_large_cluster) {
   status_.filters.resize(1500);
   const std::vector<Finding> alarms = find_alarms(status_, {});

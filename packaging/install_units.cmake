@@ -1,0 +1,12 @@
+# Runs at install time, when the prefix is final: `cmake --install --prefix` and CPack change it.
+if(CMAKE_INSTALL_PREFIX MATCHES "/_CPack_Packages/")
+  set(unit_prefix /usr)
+else()
+  get_filename_component(unit_prefix "${CMAKE_INSTALL_PREFIX}" ABSOLUTE)
+endif()
+foreach(unit talvik.service talvik-node@.service)
+  set(path ${CMAKE_INSTALL_PREFIX}/lib/systemd/system/${unit})
+  get_filename_component(destination "$ENV{DESTDIR}${path}" ABSOLUTE)
+  configure_file(${CMAKE_CURRENT_LIST_DIR}/systemd/${unit}.in ${destination} @ONLY)
+  list(APPEND CMAKE_INSTALL_MANIFEST_FILES ${path})
+endforeach()

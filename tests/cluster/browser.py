@@ -1,0 +1,48 @@
+"""Headless Chromium on the console."""
+
+import os
+import shutil
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+
+from harness import wait_until
+
+ARGUMENTS = ["--headless", "--disable-gpu", "--disable-quic", "--disable-dev-shm-usage",
+             "--no-first-run", "--no-proxy-server", "--disable-background-networking",
+             "--disable-component-update", "--disable-sync", "--window-size=1440,1180",
+             "--host-resolver-rules=MAP rebound.example 127.0.0.1, MAP * ~NOTFOUND,"
+             " EXCLUDE 127.0.0.1"]
+
+
+class Browser:
+    def __init__(self):
+        options = webdriver.ChromeOptions()
+        options.binary_location = shutil.which("chromium")
+        options.ignore_local_proxy_environment_variables()
+        for argument in ARGUMENTS + (["--no-sandbox"] if os.geteuid() == 0 else []):
+            options.add_argument(argument)
+        self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")),
+                                       options=options)
+
+    def find(self, selector):
+        return self.driver.find_element("css selector", selector)
+
+    def count(self, selector):
+        return self.driver.execute_script(
+            "return document.querySelectorAll(arguments[0]).length", selector)
+
+    def wait_for_element(self, selector):
+        wait_until(lambda: self.count(selector))
+
+    def wait_for_text(self, selector, text):
+        wait_until(lambda: text in self.find(selector).text)
+
+    def send_command(self, name):
+        selector = f"button[data-command={name}]:enabled"
+        self.wait_for_element(selector)
+        self.find(selector).click()
+        if name == "stop":
+            self.driver.switch_to.alert.accept()
+        wait_until(lambda: "sending" not in self.find("#command-result").text)
+        assert "committed" in self.find("#command-result").text

@@ -1,0 +1,116 @@
+"""talvik ctl, status and event against a running cluster."""
+
+import json
+import signal
+import urllib.error
+
+from control_api import get_active_node, get_active_origin, get_json, post_command
+from harness import count_decided, wait_until
+
+
+def get_event(cluster, run, event):
+    return json.loads(
+        cluster.call("event", run, event, "--json", "--data", cluster.data_directory).stdout)
+
+
+def get_operator_actions(cluster, run):
+    origin = get_active_origin(cluster.wait_for_status(bool))
+    return get_json(f"{origin}/v1/runs/{run}/summary")["operator_actions"]
+
+
+def test_commands_change_the_run_and_reach_the_ledger(cluster):
+    cluster.up()
+    refusal = cluster.control("pause", check=False)
+    assert refusal.returncode == 1 and "pause was refused" in refusal.stderr
+    assert cluster.control("mask", 4, check=False).returncode == 2
+
+    comment = "<b>cosmics</b>, \"field on\"\nsecond line; $(id) å"
+    cluster.control("start", "--user", "shifter", "--comment", comment)
+    cluster.wait_for_events()
+    cluster.control("pause")
+    cluster.wait_for_status(lambda status: status["state"] == "paused")
+    cluster.control("resume")
+    cluster.control("drain", "filter:1")
+    mask_output = cluster.control("mask", 2).stdout
+    status = cluster.wait_for_status(lambda status: status["incomplete"] > 0)
+    assert status["triggered"] == count_decided(status) + status["in_flight"]
+    text = cluster.call("status", "--data", cluster.data_directory).stdout
+    assert "readout:2 masked" in text and "1 draining" in text
+    cluster.control("unmask", "readout:2")
+    cluster.control("undrain", 1)
+    assert "run 1 stopped" in cluster.control("stop").stdout
+
+    actions = get_operator_actions(cluster, 1)
+    assert [action["command"] for action in actions] == [
+        "start", "pause", "resume", "drain filter:1", "mask readout:2", "unmask readout:2",
+        "undrain filter:1", "stop"]
+    assert (actions[0]["user"], actions[0]["comment"]) == ("shifter", comment)
+    cluster.down()
+    cluster.audit()
+    first_masked_event = int(mask_output.split("from event ")[1].rstrip(")\n"))
+    assert first_masked_event <= min(
+        int(row["event"]) for row in cluster.read_outcomes() if row["outcome"] == "incomplete")
+
+
+def test_event_answers_during_and_after_a_run(cluster):
+    cluster.up()
+    cluster.control("start")
+    cluster.wait_for_events()
+    early_answer = get_event(cluster, 1, 5)
+    assert get_event(cluster, 1, 10**12)["outcome"] == "not_triggered"
+    assert get_event(cluster, 2, 5)["outcome"] == "not_triggered"
+
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    status = cluster.wait_for_status(lambda status: status["diagnosis"]["code"] == "busy" and any(
+        alarm["code"] == "stall" for alarm in status["alarms"]))
+    assert status["diagnosis"]["node"] == "readout:1"
+    assert get_event(cluster, 1, status["triggered"] - 1)["outcome"] == "in_flight"
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.down()
+
+    rows = cluster.read_outcomes()
+    assert early_answer["outcome"] == rows[5]["outcome"]
+    row = next(row for row in rows if row["outcome"] == "accepted")
+    answer = get_event(cluster, 1, row["event"])
+    assert answer["outcome"] == "accepted"
+    assert set(answer["storage_nodes"]) == set(map(int, row["storage_nodes"].split()))
+    assert abs(answer["latency_s"] * 1e6 - int(row["latency_us"])) <= 1
+    assert get_event(cluster, 1, len(rows))["outcome"] == "not_triggered"
+    text = cluster.call("event", 1, row["event"], "--data", cluster.data_directory).stdout
+    assert "accepted" in text and "storage:1" in text
+
+
+def test_commands_follow_a_failover_and_apply_once(cluster):
+    cluster.up()
+
+    def start_run():
+        try:
+            return post_command(get_active_origin(cluster.wait_for_status(bool)),
+                                command="start", request_id=77)
+        except urllib.error.HTTPError as error:
+            assert error.code in (307, 503), error.read()
+
+    assert wait_until(start_run)["run"] == 1
+    old_manager = get_active_node(cluster.wait_for_events())
+    cluster.signal_node(old_manager, signal.SIGSTOP)
+    cluster.control("stop", "--timeout", "2min")
+    assert wait_until(start_run)["run"] == 1
+    cluster.signal_node(old_manager, signal.SIGCONT)
+
+    assert [action["command"] for action in get_operator_actions(cluster, 1)] == ["start", "stop"]
+    status = cluster.wait_for_status(bool)
+    assert (status["run"], status["state"]) == (1, "stopped")
+    cluster.down()
+    cluster.audit()
+
+
+def test_watch_replaces_status_when_cluster_stops(cluster):
+    cluster.up()
+    watcher = cluster.spawn("status", "--watch", "--data", cluster.data_directory)
+    cluster.wait_for_output("No run is in progress")
+    cluster.down()
+    cluster.wait_for_output("CRITICAL: No current data")
+    watcher.terminate()
+    result = cluster.call("status", "--data", cluster.data_directory, "--timeout", "100ms",
+                          check=False)
+    assert result.returncode == 1 and "no active manager answered" in result.stderr

@@ -1,0 +1,69 @@
+"""The metrics and the example rules, in a real Prometheus."""
+
+import re
+import shutil
+import signal
+import subprocess
+import urllib.parse
+import urllib.request
+
+import pytest
+
+from control_api import OPENER, TOKEN, get_active_origin, get_json, write_token
+from harness import REPOSITORY, wait_until
+
+
+@pytest.fixture
+def prometheus(cluster):
+    """Starts the cluster and a Prometheus with the example configuration; returns its API's URL."""
+    cluster.up({**write_token(cluster), "manager.source_timeout": "3s"})
+    targets = [urllib.parse.urlsplit(origin).netloc
+               for origin in cluster.wait_for_status(bool)["managers"]]
+    text = (REPOSITORY / "monitoring/prometheus.yml").read_text().replace(": 5s", ": 500ms")
+    (cluster.directory / "prometheus.yml").write_text(
+        re.sub("targets: .*", f"targets: {targets}", text))
+    shutil.copy(REPOSITORY / "monitoring/alerts.yml", cluster.directory)
+    log_path = cluster.directory / "prometheus.log"
+    with log_path.open("w") as log:
+        process = subprocess.Popen(
+            ["prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=series",
+             "--web.listen-address=127.0.0.1:0"], cwd=cluster.directory, stderr=log)
+    try:
+        wait_until(lambda: "ready to receive" in log_path.read_text() or process.poll())
+        address = re.search(r'"Listening on" address=(\S+)', log_path.read_text())
+        assert address and not process.poll(), log_path.read_text()
+        yield f"http://{address[1]}/api/v1"
+    finally:
+        process.kill()
+        process.wait()
+
+
+def query_values(prometheus, expression):
+    answer = get_json(f"{prometheus}/query?query={urllib.parse.quote(expression)}")
+    return [float(series["value"][1]) for series in answer["data"]["result"]]
+
+
+def test_prometheus_counts_events_and_raises_alerts(cluster, prometheus):
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    for name in ("TalvikReadoutDown", "TalvikIncompleteEvents"):
+        wait_until(lambda: query_values(
+            prometheus, f'ALERTS{{alertname="{name}", alertstate="firing"}}'))
+
+    request = urllib.request.Request(get_active_origin(cluster.wait_for_status(bool)) + "/metrics",
+                                     headers={"Authorization": f"Bearer {TOKEN}"})
+    with OPENER.open(request) as response:
+        metrics = response.read().decode()
+    subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
+    rules = (REPOSITORY / "monitoring/alerts.yml").read_text()
+    assert set(re.findall(r"talvik_\w+", rules)) <= set(re.findall(r"TYPE (\w+)", metrics))
+
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.control("stop", "--timeout", "2min")
+    status = cluster.wait_for_status(lambda status: status["settled"])
+    wait_until(lambda: query_values(prometheus, "sum(talvik_outcomes_total)")
+               == query_values(prometheus, "sum(talvik_triggers_total)") == [status["triggered"]])
+    wait_until(lambda: not query_values(prometheus, 'ALERTS{alertname="TalvikReadoutDown"}'))
+    groups = get_json(f"{prometheus}/rules")["data"]["groups"]
+    assert {rule["health"] for rule in groups[0]["rules"]} == {"ok"}
