@@ -121,10 +121,13 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
     throw InputError(
         fmt::format("run={} is not in the ledger, whose last run is {}", run, summary_.run));
   }
+  std::optional<uint64_t> read_file_index;  // A file may have several spans.
   for (const RelocationSpan& span : summary_.relocations) {
     const bool relevant =
         !event || (span.lowest_event <= *event && *event < span.highest_event + kMaxBlockEvents);
-    if (span.run == run && relevant) read_moves(span, header);
+    if (span.run != run || !relevant || span.file_index == read_file_index) continue;
+    read_file_index = span.file_index;
+    read_moves(span, header);
   }
   return header;
 }

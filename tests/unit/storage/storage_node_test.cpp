@@ -172,6 +172,22 @@ TEST_F(StorageNodeTest, write_batch_again_after_failed_sync) {
   expect_convergence();
 }
 
+TEST_F(StorageNodeTest, distrust_page_cache_of_previous_process) {
+  ASSERT_TRUE(cluster.write_batch(0, {1, 1, 1}));
+  cluster.get_disk(0).inject_fault = fail_operation("sync", kStagingDirectory);
+  EXPECT_FALSE(cluster.write_batch(0, kKey));
+  cluster.kill_node(0);
+  cluster.get_disk(0).inject_fault = nullptr;
+  cluster.start_node(0);
+  cluster.commit(BlockOutcome{.run = 1, .first_event = 1, .event_count = 1});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(0).writable; }));
+  store_batch(kKey);
+  cluster.replace_disk(1);
+  cluster.cut_power(0);
+  for (const uint16_t node : {0, 1}) cluster.start_node(node);
+  expect_convergence();
+}
+
 TEST_F(StorageNodeTest, rewrite_ledger_file_after_failed_sync) {
   cluster.get_disk(0).inject_fault = fail_operation("sync", kLedgerDirectory);
   cluster.commit_empty_entries(5);
@@ -179,6 +195,13 @@ TEST_F(StorageNodeTest, rewrite_ledger_file_after_failed_sync) {
   EXPECT_LT(cluster.get_status(0).archived.sequence, cluster.get_status(0).received_sequence);
   cluster.get_disk(0).inject_fault = nullptr;
   expect_convergence();
+  EXPECT_EQ(read_file(0, get_ledger_file_path(0)), read_file(1, get_ledger_file_path(0)));
+}
+
+TEST_F(StorageNodeTest, recreate_deleted_ledger_file_at_next_append) {
+  cluster.get_disk(0).remove_file(get_ledger_file_path(0));
+  cluster.commit_empty_entries(1);
+  cluster.run_for(1s);
   EXPECT_EQ(read_file(0, get_ledger_file_path(0)), read_file(1, get_ledger_file_path(0)));
 }
 
