@@ -72,7 +72,7 @@ SelectionJob write_block(const Experiment& experiment, SyntheticOracle& oracle,
   SelectionJob job{1, offset, experiment.block_events, experiment.config.cluster.readouts, offset};
   auto* location = reinterpret_cast<FragmentLocation*>(memory.data() + offset);
   offset += sizeof *location * job.event_count * job.source_count;
-  for (SourceId source = 0; source < job.source_count; ++source) {
+  for (uint32_t source = 0; source < job.source_count; ++source) {
     for (uint32_t index = 0; index < job.event_count; ++index) {
       const FragmentHeader& header = oracle.generate_fragment(source, {job.first_event + index});
       const size_t size = get_fragment_size(header.payload_size);

@@ -1,6 +1,7 @@
 // The seeded draws that both built-in plug-ins use.
 #pragma once
 
+#include <array>
 #include <bit>
 
 #include "common/random.h"
@@ -28,13 +29,13 @@ inline double draw_mixture(Random& random, const std::vector<MixtureComponent>& 
 /// Draws non-negative factors with mean 1.
 class FactorDistribution {
  public:
-  FactorDistribution(Distribution distribution, double sigma)
-      : distribution_(distribution == Distribution::kLognormal && sigma <= 0 ? Distribution::kFixed
-                                                                             : distribution),
-        scale_(sigma / std::sqrt(kBinomialBitCount / 4.0 + 1 / 12.0)),
-        log_mean_(scale_ > 0 ? kBinomialBitCount * std::log((1 + std::exp(scale_)) / 2) +
-                                   std::log(std::expm1(scale_) / scale_)
-                             : 0) {}
+  FactorDistribution(Distribution distribution, double sigma) : distribution_(distribution) {
+    const double ratio = std::exp(sigma / std::sqrt(kBinomialBitCount / 4.0 + 1 / 12.0));
+    const double mean = std::pow((1 + ratio) / 2, kBinomialBitCount + 1);
+    for (int count = 0; count < std::ssize(lognormal_factors_); ++count) {
+      lognormal_factors_[count] = static_cast<float>(std::pow(ratio, count) / mean);
+    }
+  }
 
   double draw_factor(Random& random) const {
     switch (distribution_) {
@@ -47,19 +48,17 @@ class FactorDistribution {
       case Distribution::kLognormal:
         break;
     }
-    // A binomial plus a uniform variate is normal enough (it ends at 7 sigma), for one draw.
+    // An interpolated binomial variate is close to normal (it ends at 7 sigma) and needs no exp.
     const uint64_t bits = random.draw_bits();
-    const double variate =
-        std::popcount(bits >> (64 - kBinomialBitCount)) + static_cast<uint16_t>(bits) * 0x1p-16;
-    return std::exp(scale_ * variate - log_mean_);
+    const float* factor = &lognormal_factors_[std::popcount(bits >> (64 - kBinomialBitCount))];
+    return factor[0] + (factor[1] - factor[0]) * (static_cast<uint16_t>(bits) * 0x1p-16);
   }
 
  private:
   static constexpr int kBinomialBitCount = 48;
 
   Distribution distribution_;
-  double scale_;
-  double log_mean_;  // The logarithm of the mean of exp(scale_ * variate).
+  std::array<float, kBinomialBitCount + 2> lognormal_factors_{};  // By binomial variate.
 };
 
 }  // namespace talvik

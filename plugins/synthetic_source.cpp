@@ -30,8 +30,7 @@ class SyntheticSource {
         source_factors_(parameters_.distribution, parameters_.sigma),
         event_factors_(Distribution::kLognormal, parameters_.event_sigma) {}
 
-  // The draws of a batch are independent, so the processor overlaps them here. In read_fragment,
-  // each would delay the branches that depend on the size.
+  // Sizes are drawn here because prefetch_later_header needs them in advance.
   void add_triggers(const talvik_trigger* triggers, size_t count, int64_t /*now_ns*/) {
     pending_.erase(pending_.begin(), pending_.begin() + std::exchange(next_index_, 0));
     for (const talvik_trigger& trigger : std::span(triggers, count)) {

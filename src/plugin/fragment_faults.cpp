@@ -112,13 +112,15 @@ class FaultySource final : public FragmentSource {
 void FragmentFaultSchedule::load_run(RunNumber run) {
   run_ = run;
   windows_.clear();
+  Duration latest_end{};
   for (const FaultConfig& fault : expand_faults(config_, run)) {
     if (!is_fragment_fault(fault)) continue;
     std::vector<bool> sources(config_.cluster.readouts);
     for (const NodeId node : select_nodes(config_, fault.target)) {
       if (node.role == Role::kReadout) sources.at(node.index) = true;
     }
-    windows_.push_back({fault, std::move(sources)});
+    latest_end = std::max(latest_end, fault.length ? fault.at + *fault.length : Duration::max());
+    windows_.push_back({fault, std::move(sources), latest_end});
   }
 }
 
@@ -126,7 +128,8 @@ FragmentFaults FragmentFaultSchedule::find_faults(SourceId source, const talvik_
   if (run_ != trigger.run) load_run(trigger.run);
   FragmentFaults faults;
   const Duration time(trigger.time_ns);
-  for (const Window& window : windows_) {
+  const auto first_open = std::ranges::upper_bound(windows_, time, {}, &Window::latest_end);
+  for (const Window& window : std::span(first_open, windows_.end())) {
     const FaultConfig& fault = window.fault;
     if (time < fault.at) break;
     if (!window.sources[source] || (fault.length && time - fault.at >= *fault.length)) continue;

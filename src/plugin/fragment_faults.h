@@ -32,6 +32,7 @@ class FragmentFaultSchedule {
   struct Window {
     FaultConfig fault;
     std::vector<bool> sources;  // Indexed by source id.
+    Duration latest_end;        // Of this and all earlier windows.
   };
 
   void load_run(RunNumber run);
