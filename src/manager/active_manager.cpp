@@ -16,6 +16,7 @@ constexpr Duration kAdoptionTime = 20ms;
 constexpr Duration kPauseThreshold = 500ms;
 constexpr Duration kBacklogAge = 150ms;
 constexpr Duration kIsolationTimeout = 150ms;
+constexpr Duration kReadoutIsolationTimeout = 1s;
 constexpr Duration kMinTenure = 1s;
 
 }  // namespace
@@ -126,10 +127,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   clock_.release_below(ledger_.decided_below);
   scheduler_.handle_commit(entry);
   storage_.stream_entries();
-  const std::optional<Command> command = commands_.handle_commit();
-  if (command && (command->kind == Command::kDrain || command->kind == Command::kUndrain)) {
-    scheduler_.get_filters().set_draining(command->target.index, command->kind == Command::kDrain);
-  }
+  commands_.handle_commit();
   progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status);
   broadcast_status(now);
 }
@@ -174,19 +172,23 @@ void ActiveManager::run_periodic_checks(Time now) {
 
 bool ActiveManager::is_isolated(Time now) const {
   if (now < start_time_ + kMinTenure || now < listening_time_ + kIsolationTimeout) return false;
+  bool hears_any = trigger_.has_reported_within(kIsolationTimeout, now);
+  for (uint16_t node = 0; node < config_.cluster.storage_nodes; ++node) {
+    hears_any |= storage_.get_peer(node).has_reported_within(kIsolationTimeout, now);
+  }
+  // Readouts are busy processes, which an overloaded host can delay for longer.
   size_t heard_count = 0;
   size_t silent_count = 0;
-  const auto count_peer = [&](const auto& peer) {
-    if (peer.has_reported_within(kIsolationTimeout, now)) {
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    const PeerState<ReadoutStatus>& peer = sources_.get_peer(source);
+    hears_any |= peer.has_reported_within(kIsolationTimeout, now);
+    if (peer.has_reported_within(kReadoutIsolationTimeout, now)) {
       ++heard_count;
     } else if (peer.connected) {
       ++silent_count;
     }
-  };
-  count_peer(trigger_);
-  for (SourceId id = 0; id < config_.cluster.readouts; ++id) count_peer(sources_.get_peer(id));
-  for (uint16_t id = 0; id < config_.cluster.storage_nodes; ++id) count_peer(storage_.get_peer(id));
-  return heard_count == 0 || silent_count > heard_count;
+  }
+  return !hears_any || silent_count > heard_count;
 }
 
 // Every record is checked against the committed state only, so records that could invalidate each

@@ -22,7 +22,7 @@ class ActiveManager {
   Time advance(Time now);
 
   CommandQueue& get_commands() { return commands_; }
-  /// True if most readouts and storage nodes have fallen silent, so that a standby may do better.
+  /// True if all nodes, or most readouts, have fallen silent, so that a standby may do better.
   bool is_isolated(Time now) const;
   void fill_cluster_status(ClusterStatus& status, Time now) const;
 

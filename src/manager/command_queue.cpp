@@ -58,12 +58,10 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
   return false;
 }
 
-std::optional<Command> CommandQueue::handle_commit() {
-  if (!std::exchange(is_first_in_flight_, false)) return std::nullopt;
-  const Command command = pending_.front().command;
+void CommandQueue::handle_commit() {
+  if (!std::exchange(is_first_in_flight_, false)) return;
   const CommittedRequest& request = ledger_.recent_requests.back();
   answer_first({.run = request.run, .event = request.event});
-  return command;
 }
 
 void CommandQueue::abandon_commands() {
@@ -95,7 +93,7 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
     case Command::kDrain:
     case Command::kUndrain:
       if (command.target.role == Role::kFilter && command.target.index < config_.cluster.filters) {
-        return std::nullopt;
+        return FilterChange{command.target.index, command.kind == Command::kDrain};
       }
       return fmt::format("the filters are 0 to {}", config_.cluster.filters - 1);
     case Command::kPrune:

@@ -19,8 +19,8 @@ class CommandQueue {
   /// Adds the records of the next valid command, which must be the only ones in their entry that
   /// decide events or change masks or the run state. Returns false if there is no command.
   bool collect_records(EventNumber triggered_end, std::vector<LedgerRecord>& records);
-  /// Confirms the command of the last collect_records call, if there was one, and returns it.
-  std::optional<Command> handle_commit();
+  /// Confirms the command of the last collect_records call, if there was one.
+  void handle_commit();
   /// Answers every command with CommandResult::kNotActive.
   void abandon_commands();
 

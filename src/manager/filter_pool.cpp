@@ -68,6 +68,7 @@ void FilterPool::mark_suspect(uint16_t index) {
 }
 
 void FilterPool::set_draining(uint16_t index, bool draining) {
+  if (index >= filters_.size()) return;
   modify_filter(index, [&](Filter& filter) { filter.draining = draining; });
 }
 
@@ -90,11 +91,12 @@ void FilterPool::remove_attempt(uint16_t index, EventNumber first_event) {
   });
 }
 
-std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided,
-                                                  bool may_exceed_credit, Time now) const {
+std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided, Load max_load,
+                                                  Time now) const {
   for (const auto& [attempt_count, order, index] : candidates_) {
     const Filter& filter = filters_[index];
-    if (attempt_count >= filter.status.block_credits + (may_exceed_credit ? 1 : 0)) break;
+    const size_t limit = filter.status.block_credits + (max_load == Load::kFull ? 1 : 0);
+    if (attempt_count >= (max_load == Load::kIdle ? 1 : limit)) break;
     if (filter.has_reported_within(kIdleSilenceTimeout, now) &&
         std::ranges::find(avoided, index) == avoided.end()) {
       return index;

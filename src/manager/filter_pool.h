@@ -44,9 +44,10 @@ class FilterPool {
   void add_attempt(uint16_t index, const Attempt& attempt);
   void remove_attempt(uint16_t index, EventNumber first_event);
 
-  /// Returns the healthy filter with the fewest attempts and a free credit, other than `avoided`.
-  /// With `may_exceed_credit`, one that has used exactly its credits qualifies too.
-  std::optional<uint16_t> choose_filter(std::span<const uint16_t> avoided, bool may_exceed_credit,
+  enum class Load : uint8_t { kIdle, kWithCredit, kFull };
+  /// Returns the healthy filter with the fewest attempts, other than `avoided`, if its load is at
+  /// most `max_load`.
+  std::optional<uint16_t> choose_filter(std::span<const uint16_t> avoided, Load max_load,
                                         Time now) const;
   /// The number of events for the next block of filter `index`. With `has_backlog`, the latency
   /// budget is already lost, and a larger block is more efficient.

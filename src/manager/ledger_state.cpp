@@ -150,6 +150,11 @@ void LedgerState::apply(const Relocation& relocation) {
   storage[relocation.kept_node].relocation_sequence = position.sequence;
 }
 
+void LedgerState::apply(const FilterChange& change) {
+  std::erase(draining_filters, change.filter);
+  if (change.draining) draining_filters.push_back(change.filter);
+}
+
 void LedgerState::apply(const OperatorAction& action) {
   if (recent_requests.size() >= kRecentRequestCount) recent_requests.erase(recent_requests.begin());
   recent_requests.push_back({action.request_id, action.run});

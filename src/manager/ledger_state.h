@@ -54,10 +54,12 @@ struct LedgerState {
   std::vector<SourceMask> masks;
   std::vector<StorageState> storage;
   uint64_t storage_change_sequence = 0;
+  std::vector<uint16_t> draining_filters;
   std::vector<CommittedRequest> recent_requests;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
-                gap_ends, masks, storage, storage_change_sequence, recent_requests)
+                gap_ends, masks, storage, storage_change_sequence, draining_filters,
+                recent_requests)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -83,6 +85,7 @@ struct LedgerState {
   void apply(const StorageChange& change);
   void apply(const Relocation& relocation);
   void apply(const RunPrune& /*prune*/) {}
+  void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
 };
 

@@ -2,6 +2,9 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <utility>
+
 namespace talvik {
 namespace {
 
@@ -16,6 +19,8 @@ constexpr Duration kRankDelay = 15ms;
 constexpr Duration kUnfitDelay = 500ms;
 // After this time, a cold start needs only half of the storage nodes as witnesses.
 constexpr Duration kWitnessTimeout = 3s;
+constexpr Duration kRecentEpochTime = 4s;
+constexpr size_t kMaxRecentEpochs = 5;
 
 }  // namespace
 
@@ -37,8 +42,8 @@ Time LogReplica::follow(bool is_well_connected, Time now) {
   const uint16_t manager_count = config_.cluster.managers;
   const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
   const bool is_unfit = !is_well_connected || (head_.resigned && head_.manager == manager_);
-  const Duration timeout = (head_.resigned ? 0ns : config_.manager.failover_timeout) +
-                           rank * kRankDelay + (is_unfit ? kUnfitDelay : 0ns);
+  const Duration timeout = (head_.resigned ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
+                           (is_unfit ? kUnfitDelay : 0ns);
   if (is_current_ && idle_time_ >= timeout && new_witnesses_.empty() &&
       (has_seen_writer_ || has_storage_witnesses(now))) {
     prepare_write(LedgerEntry{});
@@ -64,6 +69,20 @@ Time LogReplica::follow(bool is_well_connected, Time now) {
   return kNever;
 }
 
+// A takeover makes every node report again. If that load outlasted a fixed timeout, each new
+// manager would be replaced in turn, so the timeout doubles with each further recent epoch.
+Duration LogReplica::get_failover_timeout(Time now) const {
+  const auto recent_count =
+      std::ranges::count_if(epoch_times_, [&](Time time) { return now - time < kRecentEpochTime; });
+  return config_.manager.failover_timeout * (1 << std::max<ptrdiff_t>(recent_count - 1, 0));
+}
+
+void LogReplica::set_head(const LogHead& head, Time now) {
+  if (head.epoch != head_.epoch) epoch_times_.push_back(now);
+  if (epoch_times_.size() > kMaxRecentEpochs) epoch_times_.pop_front();
+  head_ = head;
+}
+
 void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
   if (read_time_ && snapshot.head == head_) {
     idle_time_ += std::min(now - *read_time_, kMaxIdleStep);
@@ -71,7 +90,7 @@ void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
     has_seen_writer_ |= read_time_.has_value();
     idle_time_ = {};
   }
-  head_ = snapshot.head;
+  set_head(snapshot.head, now);
   is_current_ = apply_snapshot(snapshot, now);
   read_time_ = now;
   if (is_current_) verify_witnesses();
@@ -179,7 +198,7 @@ void LogReplica::handle_write_result(std::optional<LogHead> head, Time now) {
   read_time_.reset();
   if (*head != write.next) return set_active(false, now);
 
-  head_ = write.next;
+  set_head(write.next, now);
   has_seen_writer_ = true;
   write_time_ = now;
   if (write.entry.empty()) return;

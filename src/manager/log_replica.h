@@ -46,6 +46,8 @@ class LogReplica {
   Time maintain(Time now);
 
  private:
+  Duration get_failover_timeout(Time now) const;
+  void set_head(const LogHead& head, Time now);
   void handle_snapshot(LogSnapshot snapshot, Time now);
   bool apply_snapshot(LogSnapshot& snapshot, Time now);
   void verify_witnesses();
@@ -77,6 +79,7 @@ class LogReplica {
   Duration idle_time_{};          // Observed time without a change of the head.
   bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.
   std::optional<Time> start_time_;
+  std::deque<Time> epoch_times_;  // When the last few epochs were first seen.
 
   std::set<uint16_t> storage_witnesses_;
   // A witness is judged only by a read that started after it arrived.

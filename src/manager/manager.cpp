@@ -35,7 +35,7 @@ Time Manager::advance(Time now) {
       now >= isolation_check_time_) {
     isolation_check_time_ = now + 10ms;
     if (active_->is_isolated(now)) {
-      spdlog::warn("resigning: most readouts and storage nodes are silent");
+      spdlog::warn("resigning: most nodes are silent");
       replica_.resign(now);
     }
   }

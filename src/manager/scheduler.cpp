@@ -25,7 +25,9 @@ Scheduler::Scheduler(const Config& config, Transport& transport, const LedgerSta
       sources_(sources),
       epoch_(epoch),
       filters_(config),
-      next_event_(ledger.decided_below) {}
+      next_event_(ledger.decided_below) {
+  for (const uint16_t filter : ledger.draining_filters) filters_.set_draining(filter, true);
+}
 
 void Scheduler::handle_status(uint16_t filter, FilterStatus status, Time now) {
   if (status.run != ledger_.run) status.blocks.clear();
@@ -87,6 +89,8 @@ void Scheduler::handle_commit(const LedgerEntry& entry) {
     if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
       blocks_.erase(outcome->first_event);
       filters_.add_decided_events(outcome->filter, outcome->event_count);
+    } else if (const auto* change = std::get_if<FilterChange>(&record)) {
+      filters_.set_draining(change->filter, change->draining);
     } else if (std::holds_alternative<RunStart>(record)) {
       drop_blocks_after(0);
       next_event_ = ledger_.decided_below;
@@ -111,7 +115,8 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
       available_times_.pop_front();
     }
     if (progress.available_below <= next_event_) return kNever;
-    const std::optional<uint16_t> filter = filters_.choose_filter({}, false, now);
+    const std::optional<uint16_t> filter =
+        filters_.choose_filter({}, FilterPool::Load::kWithCredit, now);
     if (!filter) return kNever;
 
     const uint32_t size = filters_.get_block_size(*filter, progress.mean_event_bytes, has_backlog);
@@ -195,10 +200,15 @@ void Scheduler::assign_waiting_blocks(uint64_t event_bytes, Time now) {
     const bool is_hedge = !block.second.holders.empty();
     if (is_hedge && !is_oldest && hedged_block_count_ >= hedge_limit) continue;
 
+    // A holder that is alive may only be as slow as the rest of an overloaded farm.
+    const bool has_live_holder = std::ranges::any_of(
+        block.second.holders, [this](uint16_t id) { return !filters_.get_filter(id).suspect; });
+    using enum FilterPool::Load;
+    const FilterPool::Load max_load = has_live_holder ? kIdle : is_oldest ? kFull : kWithCredit;
     std::vector<uint16_t> avoided = block.second.holders;
     std::ranges::copy(block.second.failed_filters, std::back_inserter(avoided));
-    std::optional<uint16_t> filter = filters_.choose_filter(avoided, is_oldest, now);
-    if (!filter) filter = filters_.choose_filter(block.second.holders, is_oldest, now);
+    std::optional<uint16_t> filter = filters_.choose_filter(avoided, max_load, now);
+    if (!filter) filter = filters_.choose_filter(block.second.holders, max_load, now);
     if (!filter && !is_hedge) return;
     if (!filter) continue;
     hedged_block_count_ += is_hedge ? 1 : 0;
@@ -264,7 +274,7 @@ void Scheduler::drop_blocks_after(EventNumber event) {
 bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, Time now) {
   const FilterPool::Filter& state = filters_.get_filter(filter);
   const Duration timeout = config_.manager.hedge_timeout;
-  if (now - state.heard_time > timeout) {
+  if (now - state.heard_time > std::max(timeout, filters_.get_mean_attempt_time() / 2)) {
     if (!state.suspect) filters_.mark_suspect(filter);
     return true;
   }

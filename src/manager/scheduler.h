@@ -33,7 +33,6 @@ class Scheduler {
 
   EventNumber get_next_event() const { return next_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
-  FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
   /// The filter that holds the oldest block, if any does.
   std::optional<uint16_t> find_oldest_holder() const;

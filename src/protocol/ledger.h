@@ -134,6 +134,13 @@ struct RunPrune {
   TALVIK_FIELDS(run)
 };
 
+/// A draining filter finishes its blocks and gets no more, also in later runs.
+struct FilterChange {
+  uint16_t filter = 0;
+  bool draining = false;
+  TALVIK_FIELDS(filter, draining)
+};
+
 struct OperatorAction {
   RunNumber run = 0;
   int64_t unix_time_ns = 0;
@@ -147,7 +154,7 @@ struct OperatorAction {
 /// The index of an alternative is its stored tag: add new ones at the end.
 using LedgerRecord =
     std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
-                 StorageChange, Relocation, RunPrune, OperatorAction>;
+                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange>;
 
 /// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
 struct LedgerPosition {

@@ -86,6 +86,7 @@ class LedgerIndexBuilder {
   void add_record(const StorageChange& change);
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);
+  void add_record(const FilterChange& /*change*/) {}
   void add_record(const OperatorAction& action);
 
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.

@@ -1,0 +1,72 @@
+#!/usr/bin/env python3
+"""Takes one audited run of a scenario for each variant, and prints one line per run.
+
+Example:
+    bench/compare_settings.py scenarios/reference.toml --set trigger.rate=40kHz \\
+        readout.zero_copy=true "readout.zero_copy=false manager.block_events=32"
+"""
+
+import argparse
+import json
+import random
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+from typing import Any
+
+
+def take_run(binary: str, scenario: str, settings: list[str]) -> dict[str, Any]:
+    """Returns the report of a run with a new seed. Exits if the run writes none."""
+    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+        report_path = Path(directory, "report.json")
+        command = [binary, "run", scenario, "--data", f"{directory}/data"]
+        command += ["--report", str(report_path), "--set", f"seed={random.randrange(2**31)}"]
+        for setting in settings:
+            command += ["--set", setting]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if not report_path.exists():
+            sys.exit(result.stderr[-1000:])
+        report: dict[str, Any] = json.loads(report_path.read_text())
+        return report
+
+
+def format_report(report: dict[str, Any]) -> str:
+    latency = report["latency_ms"]
+    cores = " ".join(
+        f"{role[0]}{seconds / report['duration_s']:.1f}"
+        for role, seconds in report["cpu_seconds_by_role"].items()
+    )
+    return (
+        f"{report['built_gb_per_s']:.2f}GB/s dead={report['dead_time_fraction']:.2%}"
+        f" ms={latency['p50']:.0f}/{latency['p999']:.0f}"
+        f"/{report['accepted_latency_ms']['p999']:.0f} late={report['late']}"
+        f" again={report['reassigned']} incomplete={report['incomplete']} [{cores}]"
+        f" {report['peak_resident_bytes'] / 1e9:.0f}GB start={report['startup_s']:.1f}s"
+        f" {'clean' if report['audit']['ok'] else 'AUDIT FAILED'}"
+    )
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(
+        description=__doc__,
+        formatter_class=argparse.RawDescriptionHelpFormatter,
+        epilog="ms is p50 / p99.9 / p99.9 of accepted events. The brackets hold the cores used by"
+        " each role (by initial), start-up included.",
+    )
+    parser.add_argument("scenario")
+    parser.add_argument("variants", nargs="+", help="space-separated TABLE.KEY=VALUE settings")
+    parser.add_argument("--set", action="append", default=[], help="applies to every variant")
+    parser.add_argument("--binary", default="build/bin/talvik")
+    arguments = parser.parse_intermixed_args()
+    all_clean = True
+    for variant in arguments.variants:
+        report = take_run(arguments.binary, arguments.scenario, arguments.set + variant.split())
+        label = " ".join(setting.rpartition("=")[2] for setting in variant.split())
+        print(f"{label}: {format_report(report)}", flush=True)
+        all_clean &= report["audit"]["ok"]
+    return 0 if all_clean else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())
