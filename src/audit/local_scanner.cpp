@@ -7,6 +7,8 @@
 namespace talvik {
 namespace {
 
+constexpr uint64_t kReadSize = 1 << 20;
+
 /// Adds one file to `summary` and `builder`. Throws std::runtime_error at the first defect.
 void scan_ledger_file(const NodeFiles& node, uint64_t file_index, bool is_last,
                       LedgerSummary& summary, LedgerIndexBuilder& builder) {
@@ -32,20 +34,37 @@ void scan_ledger_file(const NodeFiles& node, uint64_t file_index, bool is_last,
   }
 }
 
+/// Checks the gaps between batches, except the padding that is read with each batch.
 void check_gaps(const NodeFiles& node, RunNumber run, const SegmentFile& file,
                 const SegmentIndex& index, ReadBuffer& buffer) {
-  constexpr uint64_t kMaxReadSize = 4 << 20;
   for (const ByteRange& gap : get_segment_gaps(index)) {
-    for (uint64_t done = 0; done < gap.size; done += kMaxReadSize) {
-      const MutableByteView bytes = buffer.allocate_bytes(std::min(gap.size - done, kMaxReadSize));
-      node.read_segment(run, file.name, gap.offset + done, bytes);
+    const uint64_t end = gap.offset + gap.size;
+    for (uint64_t offset = round_up(gap.offset, kSegmentAlignment); offset < end;
+         offset += kReadSize) {
+      const MutableByteView bytes = buffer.allocate_bytes(std::min(end - offset, kReadSize));
+      node.read_segment(run, file.name, offset, bytes);
       if (!is_all_zero(bytes)) {
-        throw std::runtime_error(fmt::format("{}/{}: data outside any batch follows offset={}",
-                                             get_event_directory(run),
-                                             format_segment_name(file.name), gap.offset));
+        throw std::runtime_error(fmt::format("{}: data outside any batch follows offset={}",
+                                             get_segment_path(run, file.name), offset));
       }
     }
   }
+}
+
+/// Groups the batches that `request` selects into reads of about kReadSize.
+std::vector<SegmentRead> plan_reads(const SegmentName& name, const SegmentIndex& index,
+                                    const ScanRequest& request) {
+  std::vector<SegmentRead> reads;
+  for (const SegmentEntry& entry : index.entries) {
+    if (entry.first_event < request.first_event || entry.first_event > request.last_event) continue;
+    if (reads.empty() || reads.back().end_offset != entry.offset ||
+        entry.get_padded_end() - reads.back().entries.front().offset > kReadSize) {
+      reads.push_back({name});
+    }
+    reads.back().entries.push_back(entry);
+    reads.back().end_offset = std::min(entry.get_padded_end(), index.header.index_offset);
+  }
+  return reads;
 }
 
 EventManifest describe_event(const StoredEventView& event, uint16_t source_count,
@@ -66,33 +85,59 @@ EventManifest describe_event(const StoredEventView& event, uint16_t source_count
   return manifest;
 }
 
+template <class T>
+std::vector<T> concatenate_vectors(std::vector<std::vector<T>> parts) {
+  std::vector<T> result;
+  for (std::vector<T>& part : parts)
+    std::move(part.begin(), part.end(), std::back_inserter(result));
+  return result;
+}
+
 /// The state of one scanning thread.
 class BatchScanner {
  public:
   BatchScanner(const NodeFiles& node, RunNumber run, const Config& config)
       : node_(node), run_(run), source_count_(config.cluster.readouts), recomputer_(config) {}
 
-  BatchManifest scan_batch(const BatchLocation& location) {
-    const SegmentEntry& entry = location.entry;
-    BatchManifest manifest{entry.first_event, entry.batch_id, entry.size};
-    try {
-      const VerifiedBatch batch = read_batch(node_, run_, location, buffer_);
-      if (batch.view.header.source_count != source_count_) {
-        throw std::runtime_error(fmt::format("source_count={} differs from the run's {}",
-                                             batch.view.header.source_count, source_count_));
+  std::vector<BatchManifest> scan_batches(const SegmentRead& read) {
+    const uint64_t start = read.entries.front().offset;
+    const MutableByteView bytes = buffer_.allocate_bytes(read.end_offset - start);
+    bool loaded = false;
+    std::vector<BatchManifest> manifests;
+    for (const SegmentEntry& entry : read.entries) {
+      BatchManifest& manifest =
+          manifests.emplace_back(BatchManifest{entry.first_event, entry.batch_id, entry.size});
+      try {
+        if (!loaded) node_.read_segment(run_, read.segment, start, bytes);
+        loaded = true;
+        const uint64_t end = std::min(entry.get_padded_end(), read.end_offset);
+        scan_batch({read.segment, entry}, bytes.subspan(entry.offset - start, end - entry.offset),
+                   manifest);
+      } catch (const std::runtime_error& error) {
+        manifest.defect = error.what();
       }
-      manifest.content_hash = compute_crc64(batch.bytes);
-      manifest.event_count = batch.view.header.event_count;
-      for (const StoredEventView& event : batch.view.events) {
-        manifest.events.push_back(describe_event(event, source_count_, recomputer_));
-      }
-    } catch (const std::runtime_error& error) {
-      manifest.defect = error.what();
     }
-    return manifest;
+    return manifests;
   }
 
  private:
+  void scan_batch(const BatchLocation& location, ByteView padded_bytes, BatchManifest& manifest) {
+    const ByteView bytes = padded_bytes.first(location.entry.size);
+    const BatchView batch = verify_batch(bytes, run_, location);
+    if (!is_all_zero(padded_bytes.subspan(bytes.size()))) {
+      throw std::runtime_error("its padding is not zero");
+    }
+    if (batch.header.source_count != source_count_) {
+      throw std::runtime_error(fmt::format("source_count={} differs from the run's {}",
+                                           batch.header.source_count, source_count_));
+    }
+    manifest.content_hash = compute_crc64(bytes);
+    manifest.event_count = batch.header.event_count;
+    for (const StoredEventView& event : batch.events) {
+      manifest.events.push_back(describe_event(event, source_count_, recomputer_));
+    }
+  }
+
   const NodeFiles& node_;
   RunNumber run_;
   uint16_t source_count_;
@@ -127,14 +172,14 @@ ArchiveManifest LocalScanner::scan_archive() const {
   return manifest;
 }
 
-std::vector<BatchLocation> LocalScanner::list_batches(const ScanRequest& request,
-                                                      ErrorList& errors) const {
+std::vector<SegmentRead> LocalScanner::list_reads(const ScanRequest& request,
+                                                  ErrorList& errors) const {
   std::vector<SegmentFile> files = node_->list_segments(request.run);
   std::erase_if(files, [&](const SegmentFile& file) {
     return file.name.lowest_event > request.last_event ||
            std::max(file.name.lowest_event, file.name.highest_event) < request.first_event;
   });
-  std::vector<std::vector<SegmentEntry>> entries(files.size());
+  std::vector<std::vector<SegmentRead>> reads(files.size());
   std::vector<std::string> defects(files.size());
   run_in_parallel(files.size(), thread_count_, [&] {
     return [&, buffer = ReadBuffer()](size_t index) mutable {
@@ -144,38 +189,33 @@ std::vector<BatchLocation> LocalScanner::list_batches(const ScanRequest& request
       const bool owned = file.name.lowest_event >= request.first_event;
       try {
         const SegmentIndex segment = read_segment_index(*node_, request.run, file);
-        entries[index] = segment.entries;
+        reads[index] = plan_reads(file.name, segment, request);
         if (owned) check_gaps(*node_, request.run, file, segment, buffer);
       } catch (const std::runtime_error& error) {
         if (owned) defects[index] = error.what();
       }
     };
   });
-  std::vector<BatchLocation> locations;
-  for (size_t index = 0; index < files.size(); ++index) {
-    if (!defects[index].empty()) errors.add_error("{}", defects[index]);
-    for (const SegmentEntry& entry : entries[index]) {
-      if (entry.first_event >= request.first_event && entry.first_event <= request.last_event) {
-        locations.push_back({files[index].name, entry});
-      }
-    }
+  for (const std::string& defect : defects) {
+    if (!defect.empty()) errors.add_error("{}", defect);
   }
-  return locations;
+  return concatenate_vectors(std::move(reads));
 }
 
 ScanManifest LocalScanner::scan_events(const ScanRequest& request) const {
   ScanManifest manifest;
-  const std::vector<BatchLocation> locations = list_batches(request, manifest.errors);
-  if (locations.empty()) return manifest;
+  const std::vector<SegmentRead> reads = list_reads(request, manifest.errors);
+  if (reads.empty()) return manifest;
   const Config config =
       parse_run_config(Ledger(archives_).read_run_header(request.run, request.first_event).start);
-  manifest.batches.resize(locations.size());
-  run_in_parallel(locations.size(), thread_count_, [&] {
+  std::vector<std::vector<BatchManifest>> batches(reads.size());
+  run_in_parallel(reads.size(), thread_count_, [&] {
     return [&, scanner = BatchScanner(*node_, request.run, config)](size_t index) mutable {
       throw_if_cancelled();
-      manifest.batches[index] = scanner.scan_batch(locations[index]);
+      batches[index] = scanner.scan_batches(reads[index]);
     };
   });
+  manifest.batches = concatenate_vectors(std::move(batches));
   return manifest;
 }
 

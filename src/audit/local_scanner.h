@@ -7,6 +7,13 @@
 
 namespace talvik {
 
+/// Adjacent batches of one segment, which one system call reads together with their padding.
+struct SegmentRead {
+  SegmentName segment;
+  std::vector<SegmentEntry> entries;
+  uint64_t end_offset = 0;
+};
+
 /// Scans the files of one storage node in this process.
 class LocalScanner final : public NodeScanner {
  public:
@@ -21,7 +28,7 @@ class LocalScanner final : public NodeScanner {
  private:
   void throw_if_cancelled() const;
   /// Returns the selected batches, and adds the defects outside batches to `errors`.
-  std::vector<BatchLocation> list_batches(const ScanRequest& request, ErrorList& errors) const;
+  std::vector<SegmentRead> list_reads(const ScanRequest& request, ErrorList& errors) const;
 
   NodeFilesPointer node_;
   std::vector<NodeFilesPointer> archives_;

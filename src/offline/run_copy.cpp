@@ -67,8 +67,7 @@ void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& write
   run_in_parallel(segments.size(), kCopyThreadCount, [&] {
     return [&, buffer = ReadBuffer()](size_t index) mutable {
       const SegmentFile& segment = segments[index];
-      const fs::path path = fs::path(get_event_directory(run)) / format_segment_name(segment.name);
-      writer.write_file(path, [&](File& file) {
+      writer.write_file(get_segment_path(run, segment.name), [&](File& file) {
         for (uint64_t offset = 0; offset < segment.size; offset += kCopyChunkSize) {
           const auto chunk = buffer.allocate_bytes(std::min(kCopyChunkSize, segment.size - offset));
           node.read_segment(run, segment.name, offset, chunk);

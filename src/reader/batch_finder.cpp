@@ -31,7 +31,7 @@ std::vector<uint16_t> BatchFinder::rank_nodes(const BlockOutcome& outcome) const
   return nodes;
 }
 
-VerifiedBatch BatchFinder::fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer) {
+BatchView BatchFinder::fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer) {
   std::string failures;
   for (const bool refresh : {false, true}) {
     for (const uint16_t node : rank_nodes(outcome)) {
@@ -51,14 +51,17 @@ VerifiedBatch BatchFinder::fetch_batch(const BlockOutcome& outcome, ReadBuffer& 
       outcome.storage_nodes[0], outcome.storage_nodes[1], failures));
 }
 
-VerifiedBatch BatchFinder::Catalog::fetch_batch(const BlockOutcome& outcome, bool refresh,
-                                                ReadBuffer& buffer) {
-  VerifiedBatch batch = read_batch(*files_, run_, locate_batch(outcome, refresh), buffer);
+BatchView BatchFinder::Catalog::fetch_batch(const BlockOutcome& outcome, bool refresh,
+                                            ReadBuffer& buffer) {
+  const BatchLocation location = locate_batch(outcome, refresh);
+  const MutableByteView bytes = buffer.allocate_bytes(location.entry.size);
+  files_->read_segment(run_, location.segment, location.entry.offset, bytes);
+  BatchView batch = verify_batch(bytes, run_, location);
   const auto matches = [&](const KeptEvent& kept, const StoredEventView& event) {
     return event.header.event == outcome.first_event + kept.index &&
            event.header.flags == kept.flags && event.header.paths == kept.paths;
   };
-  if (!std::ranges::equal(outcome.kept, batch.view.events, matches)) {
+  if (!std::ranges::equal(outcome.kept, batch.events, matches)) {
     throw std::runtime_error("the batch contradicts the ledger");
   }
   return batch;

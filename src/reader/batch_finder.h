@@ -14,7 +14,7 @@ class BatchFinder {
   BatchFinder(const Dataset& dataset, RunNumber run);
 
   /// Reads the batch of `outcome` into `buffer`. Throws std::runtime_error if no copy is good.
-  VerifiedBatch fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer);
+  BatchView fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer);
 
  private:
   /// The segments of one storage node.
@@ -24,7 +24,7 @@ class BatchFinder {
 
     /// Throws std::runtime_error if the node has no good copy. With `refresh`, lists the segments
     /// again: a running node replaces files.
-    VerifiedBatch fetch_batch(const BlockOutcome& outcome, bool refresh, ReadBuffer& buffer);
+    BatchView fetch_batch(const BlockOutcome& outcome, bool refresh, ReadBuffer& buffer);
 
     /// Set by a failure, so that a node that is gone or silent is asked last from then on.
     std::atomic<bool> failed = false;

@@ -90,7 +90,7 @@ class PrefetchingEventReader final : public EventReader {
   void read_events(const DecidedBlock& block, std::deque<ReadResult>& results) {
     try {
       const auto buffer = std::make_shared<ReadBuffer>();
-      const BatchView batch = finder_.fetch_batch(block.outcome, *buffer).view;
+      const BatchView batch = finder_.fetch_batch(block.outcome, *buffer);
       for (const StoredEventView& view : batch.events) {
         if (!is_requested(view.header.event, view.header.paths)) continue;
         StoredEvent event = create_event(block, view, batch.header.source_count);

@@ -127,7 +127,7 @@ class LocalNodeFiles final : public NodeFiles {
 
   void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
                     MutableByteView buffer) const override {
-    const fs::path path = directory_ / get_event_directory(run) / format_segment_name(name);
+    const fs::path path = directory_ / get_segment_path(run, name);
     const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
     check_system_call(static_cast<bool>(file), "open " + path.string());
     if (read_range(file, path, offset, buffer) != buffer.size()) {
@@ -152,6 +152,10 @@ std::vector<NodeFilesPointer> Dataset::list_archives() const {
   archives.reserve(storage_nodes.size());
   for (const auto& [index, files] : storage_nodes) archives.push_back(files);
   return archives;
+}
+
+std::string get_segment_path(RunNumber run, const SegmentName& name) {
+  return fmt::format("{}/{}", get_event_directory(run), format_segment_name(name));
 }
 
 std::string get_node_directory_name(NodeId node) {

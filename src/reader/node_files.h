@@ -54,6 +54,9 @@ struct Dataset {
 /// The file in which a directory records Dataset::only_run.
 inline constexpr const char* kOnlyRunFile = "only-run";
 
+/// Returns the path of a segment, relative to the storage node's directory.
+std::string get_segment_path(RunNumber run, const SegmentName& name);
+
 /// Returns a name such as "storage-1".
 std::string get_node_directory_name(NodeId node);
 

@@ -11,8 +11,7 @@ namespace {
 constexpr uint64_t kMaxIndexSize = 64 << 20;
 
 [[noreturn]] void throw_defect(RunNumber run, const SegmentName& name, std::string_view defect) {
-  throw std::runtime_error(
-      fmt::format("{}/{}: {}", get_event_directory(run), format_segment_name(name), defect));
+  throw std::runtime_error(fmt::format("{}: {}", get_segment_path(run, name), defect));
 }
 
 }  // namespace
@@ -51,16 +50,12 @@ MutableByteView ReadBuffer::allocate_bytes(size_t size) {
   return {memory_.get(), size};
 }
 
-VerifiedBatch read_batch(const NodeFiles& node, RunNumber run, const BatchLocation& location,
-                         ReadBuffer& buffer) {
-  const SegmentEntry& entry = location.entry;
-  const MutableByteView bytes = buffer.allocate_bytes(entry.size);
-  node.read_segment(run, location.segment, entry.offset, bytes);
-  auto result = parse_segment_batch(bytes, run, entry);
+BatchView verify_batch(ByteView bytes, RunNumber run, const BatchLocation& location) {
+  auto result = parse_segment_batch(bytes, run, location.entry);
   if (const auto* defect = std::get_if<std::string>(&result)) {
     throw_defect(run, location.segment, *defect);
   }
-  return {bytes, std::get<BatchView>(std::move(result))};
+  return std::get<BatchView>(std::move(result));
 }
 
 std::vector<SourceId> list_missing_sources(const StoredEventView& event, uint16_t source_count) {

@@ -24,15 +24,9 @@ struct BatchLocation {
   SegmentEntry entry;
 };
 
-struct VerifiedBatch {
-  ByteView bytes;
-  BatchView view;
-};
-
-/// Reads a batch into `buffer`, and verifies every checksum and stamp.
-/// Throws std::runtime_error on any defect.
-VerifiedBatch read_batch(const NodeFiles& node, RunNumber run, const BatchLocation& location,
-                         ReadBuffer& buffer);
+/// Verifies every checksum and stamp in `bytes`, the batch at `location`, and returns views into
+/// them. Throws std::runtime_error on any defect.
+BatchView verify_batch(ByteView bytes, RunNumber run, const BatchLocation& location);
 
 /// Returns the sources below `source_count` that have no fragment in `event`.
 std::vector<SourceId> list_missing_sources(const StoredEventView& event, uint16_t source_count);
