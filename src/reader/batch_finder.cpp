@@ -79,9 +79,10 @@ BatchLocation BatchFinder::Catalog::locate_batch(const BlockOutcome& outcome, bo
   open_segments(outcome.first_event);
   for (const auto& [name, entries] : open_segments_) {
     if (!name.covers(outcome.first_event)) continue;
-    for (const SegmentEntry& entry :
-         std::ranges::equal_range(entries, outcome.first_event, {}, &SegmentEntry::first_event)) {
-      if (entry.batch_id == outcome.batch_id) return {name, entry};
+    auto entry =
+        std::ranges::lower_bound(entries, outcome.first_event, {}, &SegmentEntry::first_event);
+    for (; entry != entries.end() && entry->first_event == outcome.first_event; ++entry) {
+      if (entry->batch_id == outcome.batch_id) return {name, *entry};
     }
   }
   throw std::runtime_error("no readable segment has the batch");
