@@ -45,8 +45,11 @@ Watchdog::Watchdog(size_t slot_count) {
 }
 
 Watchdog::~Watchdog() {
-  kill(process_id_, SIGKILL);
-  waitpid(process_id_, nullptr, 0);
+  // If the watchdog has been reaped, its id may belong to another process by now.
+  if (waitpid(process_id_, nullptr, WNOHANG) == 0) {
+    kill(process_id_, SIGKILL);
+    waitpid(process_id_, nullptr, 0);
+  }
   munmap(groups_.data(), groups_.size_bytes());
 }
 

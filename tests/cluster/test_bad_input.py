@@ -20,7 +20,7 @@ def check_refusal(cluster, expected_text, *arguments, settings=None, **options):
     ({"selection.plugin": "missing-selection.so"}, "missing-selection.so"),
     ({"fragments.plugin": "missing-source.so"}, "missing-source.so"),
     ({"etcd.program": "missing-etcd"}, "missing-etcd"),
-    ({"cluster.readouts": 4000, "readout.buffer_size": "10GB"}, "40000.0 GB of readout buffers"),
+    ({"cluster.readouts": 400, "readout.buffer_size": "10GB"}, "4000.0 GB of readout buffers"),
 ])
 def test_refuse_scenario(cluster, settings, expected_text):
     check_refusal(cluster, expected_text, settings=settings)
