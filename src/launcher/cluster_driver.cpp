@@ -16,10 +16,6 @@ constexpr Duration kCommandTimeout = 30s;
 /// Added to the timeouts after which the cluster itself gives up on a node.
 constexpr Duration kStallMargin = 30s;
 
-bool is_run_open(const ClusterStatus& status) {
-  return status.state != RunState::kReady && status.state != RunState::kStopped;
-}
-
 /// Returns numbers of which one changes whenever the cluster gets closer to being settled.
 std::vector<uint64_t> get_progress_marks(const ClusterStatus& status) {
   std::vector<uint64_t> marks = {static_cast<uint64_t>(status.state), count_decided_events(status),
@@ -58,7 +54,7 @@ void ClusterDriver::wait_for_cluster() {
   const size_t started_count = cluster_.get_processes().get_process_ids().size();
   RunNumber interrupted_run = 0;
   wait_until("start", [&](const ClusterStatus& status) {
-    if (is_run_open(status) && std::exchange(interrupted_run, status.run) == 0) {
+    if (is_run_in_progress(status) && std::exchange(interrupted_run, status.run) == 0) {
       console_.print_message(fmt::format("closing the interrupted run {}", status.run));
     }
     return is_settled(status) && (status.ready || started_count < nodes_.size());
@@ -147,7 +143,7 @@ void ClusterDriver::wait_for_drain() {
   monitor_->set_interval(kWaitingPollInterval);
   bool stop_sent = false;
   wait_until("drain", [&](const ClusterStatus& status) {
-    if (signals_.get_interrupt_count() > 0 && is_run_open(status) && !stop_sent) {
+    if (signals_.get_interrupt_count() > 0 && is_run_in_progress(status) && !stop_sent) {
       console_.print_message("stopping the run; interrupt again to abort");
       stop_sent = submit_command({.kind = Command::kStop}).status != CommandResult::kNotActive;
     }
@@ -220,7 +216,7 @@ void ClusterDriver::print_progress(Time now) {
 
 bool ClusterDriver::is_settled(const ClusterStatus& status) {
   const auto is_running = [&](NodeId node) { return cluster_.get_processes().is_running(node); };
-  return !is_run_open(status) && status.settled && injector_.is_idle() &&
+  return !is_run_in_progress(status) && status.settled && injector_.is_idle() &&
          !cluster_.has_pending_starts() &&
          std::ranges::none_of(find_silent_nodes(status), is_running);
 }

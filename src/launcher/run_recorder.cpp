@@ -49,7 +49,7 @@ void RunRecorder::record_status(const ClusterStatus& status, Time now) {
   }
   for (size_t index = 0; index < status.readouts.size(); ++index) {
     const ReadoutReport& readout = status.readouts[index];
-    if (std::max(readout.fragment_lag, readout.response_lag) < kMinReportedLag) continue;
+    if (get_lag(readout) < kMinReportedLag) continue;
     Lag& peak = peak_lags_[{Role::kReadout, static_cast<uint16_t>(index)}];
     raise_to(peak.fragment_lag, readout.fragment_lag);
     raise_to(peak.response_lag, readout.response_lag);
@@ -97,8 +97,7 @@ void RunRecorder::record_sample(const ClusterStatus& status) {
   for (const ReadoutReport& readout : status.readouts) {
     if (!readout.connected || readout.status.capacity_bytes == 0) continue;
     sample.readout_bytes += readout.status.held_bytes;
-    raise_to(sample.readout_occupancy, static_cast<double>(readout.status.held_bytes) /
-                                           static_cast<double>(readout.status.capacity_bytes));
+    raise_to(sample.readout_occupancy, get_occupancy(readout));
   }
   for (const FilterReport& filter : status.filters) {
     if (filter.connected) raise_to(sample.filter_bytes, filter.status.held_bytes);

@@ -38,10 +38,6 @@ void append_storage_obstacles(std::vector<std::string>& obstacles, const Cluster
 
 }  // namespace
 
-uint64_t count_decided_events(const ClusterStatus& status) {
-  return status.counts.accepted + status.counts.rejected + status.counts.incomplete;
-}
-
 Duration sum_dead_time(const ClusterStatus& status) {
   Duration total{};
   for (const DeadTime& dead_time : status.dead_times) total += dead_time.duration;
@@ -82,8 +78,7 @@ std::string format_progress(const ClusterStatus& status, const ClusterStatus& pr
       get_rate(decided, count_decided_events(base)) / 1e3,
       get_rate(status.counts.payload_bytes, base.counts.payload_bytes) / 1e9,
       status.counts.accepted, status.counts.rejected, status.counts.incomplete,
-      status.triggered - std::min(status.triggered, decided),
-      100 * to_seconds(sum_dead_time(status)) / std::max(to_seconds(status.run_time), 1e-3),
+      count_events_in_flight(status), 100 * get_dead_time_fraction(status),
       1e3 * to_seconds(status.max_latency));
   if (status.busy_cause) line += " | busy " + format_node_id(*status.busy_cause);
   return line;

@@ -1,10 +1,9 @@
 #pragma once
 
-#include "protocol/control.h"
+#include "control/status_summary.h"
 
 namespace talvik {
 
-uint64_t count_decided_events(const ClusterStatus& status);
 Duration sum_dead_time(const ClusterStatus& status);
 
 /// Returns the nodes that have not reported to the active manager. `status` needs node detail.

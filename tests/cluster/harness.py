@@ -127,7 +127,7 @@ class Cluster:
 
     def get_status(self):
         """Returns the status with all nodes, or None if no manager is active."""
-        result = self.call("status", "--json", "--config", self.config_path, check=False)
+        result = self.call("status", "--json", "--nodes", "--config", self.config_path, check=False)
         return json.loads(result.stdout) if result.returncode == 0 else None
 
     def wait_for_status(self, predicate):
