@@ -18,6 +18,9 @@ constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 /// Covers the location tables and the alignment of a filter's blocks.
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
 constexpr Duration kResidentTime = 500ms;
+/// What a block of one event needs beside its fragments. With less, it would be returned forever.
+constexpr uint64_t kMinFilterOverhead = 4 << 10;
+constexpr uint64_t kMinFilterOverheadPerSource = 256;
 
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config) {
@@ -82,7 +85,8 @@ void read_manager(TableReader& table, Config& config) {
 
 void read_filter(TableReader& table, Config& config) {
   FilterConfig& filter = config.filter;
-  const uint64_t min_memory = 2 * get_max_event_size(config);
+  const uint64_t min_memory = 2 * get_max_event_size(config) + kMinFilterOverhead +
+                              kMinFilterOverheadPerSource * config.cluster.readouts;
   if (min_memory > kMaxFilterMemory) {
     table.fail("memory", fmt::format("two events of maximum size need {}, above the limit of "
                                      "32GiB; lower fragments.mean_size or fragments.max_size",

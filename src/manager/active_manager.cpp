@@ -198,7 +198,7 @@ void ActiveManager::write_entry(Time now) {
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
   if (!commands_.collect_records(trigger_.status.totals.end_event, records)) {
-    sources_.collect_records(trigger_.status, records, now);
+    sources_.collect_records(trigger_, records, now);
     if (records.empty()) scheduler_.collect_outcomes(records);
     collect_run_records(records);
     storage_.collect_records(records, now);
@@ -226,6 +226,7 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
     records.emplace_back(RunStateChange{ledger_.run, RunState::kDraining});
   } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
              committed.luminosity_block >= trigger.luminosity_block_count &&
+             committed.end_event >= ledger_.get_decided_end() &&
              clock_.get_upper_bound(commit_time_)) {
     records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
   }
@@ -243,7 +244,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .run_duration = ledger_.run_duration,
           .run_time = clock_.get_estimate(now),
           .decided_below = ledger_.decided_below,
-          .decided_end = ledger_.get_decided_end(),
+          .triggered_end = std::max({next_trigger, ledger_.get_decided_end(),
+                                     scheduler_.get_end_event(), sources_.get_highest_resolved()}),
           .luminosity_block_count = ledger_.luminosity.luminosity_block,
           .luminosity_end_event = ledger_.luminosity.end_event,
           .luminosity_end_time = ledger_.luminosity.end_time,

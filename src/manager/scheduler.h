@@ -32,6 +32,10 @@ class Scheduler {
   void collect_outcomes(std::vector<LedgerRecord>& records);
 
   EventNumber get_next_event() const { return next_event_; }
+  /// The end of the highest block; 0 if there is none.
+  EventNumber get_end_event() const {
+    return blocks_.empty() ? 0 : blocks_.rbegin()->first + blocks_.rbegin()->second.event_count;
+  }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FilterPool& get_filters() const { return filters_; }
   /// The filter that holds the oldest block, if any does.

@@ -31,6 +31,14 @@ EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
   return status.run == ledger_.run ? status.resolved_below : ledger_.first_event;
 }
 
+EventNumber SourceMonitor::get_highest_resolved() const {
+  EventNumber highest = 0;
+  for (SourceId source = 0; source < ledger_.source_count; ++source) {
+    highest = std::max(highest, get_resolved_below(source));
+  }
+  return highest;
+}
+
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
                                                     const TriggerStatus& trigger) const {
   Progress progress{.available_below = UINT64_MAX};
@@ -48,7 +56,7 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
   return progress;
 }
 
-void SourceMonitor::collect_records(const TriggerStatus& trigger,
+void SourceMonitor::collect_records(const PeerState<TriggerStatus>& trigger,
                                     std::vector<LedgerRecord>& records, Time now) {
   if (!ledger_.is_run_open()) restart_timeouts(now);
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
@@ -56,18 +64,24 @@ void SourceMonitor::collect_records(const TriggerStatus& trigger,
   }
 }
 
-std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const TriggerStatus& trigger,
+std::optional<SourceChange> SourceMonitor::check_source(SourceId id,
+                                                        const PeerState<TriggerStatus>& trigger,
                                                         Time now) {
   Source& source = sources_[id];
   const auto make_change = [&](SourceChange::Kind kind, EventNumber event) {
     return SourceChange{ledger_.run, id, kind, event};
   };
   const EventNumber resolved_below = get_resolved_below(id);
-  const bool reaches_trigger = !std::ranges::binary_search(trigger.silent_sources, id);
-  if (reaches_trigger && source.status_time) {
+  const bool reaches_trigger = !std::ranges::binary_search(trigger.status.silent_sources, id);
+  // A source is not to blame while the trigger is silent, or has not given it a position.
+  const bool has_trigger = trigger.has_reported_within(kRecentTime, now);
+  if ((reaches_trigger || !has_trigger) && source.status_time) {
     source.reachable_time = std::max(source.reachable_time, *source.status_time);
   }
-  if (resolved_below >= trigger.totals.end_event) source.progress_time = now;
+  if (!has_trigger || source.status.run != ledger_.run ||
+      resolved_below >= trigger.status.totals.end_event) {
+    source.progress_time = now;
+  }
 
   if (!ledger_.is_down(id)) {
     source.down_time.reset();

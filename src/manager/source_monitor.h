@@ -24,10 +24,12 @@ class SourceMonitor {
 
   /// The progress from `next_event` on, up to the first mask boundary.
   Progress get_progress(EventNumber next_event, const TriggerStatus& trigger) const;
-  void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
+  void collect_records(const PeerState<TriggerStatus>& trigger, std::vector<LedgerRecord>& records,
+                       Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
   EventNumber get_resolved_below(SourceId source) const;
+  EventNumber get_highest_resolved() const;
 
  private:
   struct Source : PeerState<ReadoutStatus> {
@@ -36,7 +38,8 @@ class SourceMonitor {
     std::optional<Time> down_time;
   };
 
-  std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
+  std::optional<SourceChange> check_source(SourceId id, const PeerState<TriggerStatus>& trigger,
+                                           Time now);
 
   const Config& config_;
   const LedgerState& ledger_;

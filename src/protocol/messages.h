@@ -62,7 +62,7 @@ struct ManagerStatus {
   Duration run_duration{};
   std::optional<Duration> run_time;  ///< The manager's estimate of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
-  EventNumber decided_end = 0;       ///< No event from this one on has a committed outcome.
+  EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
   uint32_t luminosity_block_count = 0;
   EventNumber luminosity_end_event = 0;
   Duration luminosity_end_time{};
@@ -71,7 +71,7 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
-                decided_below, decided_end, luminosity_block_count, luminosity_end_event,
+                decided_below, triggered_end, luminosity_block_count, luminosity_end_event,
                 luminosity_end_time, down_sources, masked_sources, writable_storage, bottleneck)
 };
 

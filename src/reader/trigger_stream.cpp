@@ -80,9 +80,11 @@ bool TriggerStream::read_next_block() {
   return true;
 }
 
+// Only events that the trigger recovered from its peers may follow the end of a run.
 void TriggerStream::check_continuity(const TriggerChunk& chunk) {
   const TriggerInterval& interval = chunk.interval;
-  if (previous_ && (previous_->ends_run || previous_->interval.end_event != interval.first_event ||
+  if (previous_ && ((previous_->ends_run && (!chunk.ends_run || !chunk.time_offsets.empty())) ||
+                    previous_->interval.end_event != interval.first_event ||
                     previous_->interval.end_time != interval.start_time)) {
     errors_.add_error("run={}: the trigger chunk at first_event={} does not follow end_event={}",
                       run_, interval.first_event, previous_->interval.end_event);

@@ -43,9 +43,10 @@ void Generator::offer_until(Duration time, const Conditions& conditions) {
 }
 
 void Generator::recover_events(EventNumber end_event) {
-  if (finished_ || end_event <= get_next_event()) return;
+  if (end_event <= get_next_event()) return;
   chunk_.interval.end_event = end_event;
-  close_chunk(false);
+  chunk_.ends_run = finished_;
+  close_chunk(finished_);
 }
 
 void Generator::finish() {

@@ -28,8 +28,11 @@ class Generator {
 
   void offer_until(Duration time, const Conditions& conditions);
   /// Records that the events below `end_event` were issued, at times that are no longer known.
+  /// After `finish`, they form a further luminosity block, which ends the run again.
   void recover_events(EventNumber end_event);
   void finish();
+  /// For a run whose record has already ended.
+  void set_finished() { finished_ = true; }
 
  private:
   void offer_segment(Duration end_time, const Conditions& conditions);

@@ -52,6 +52,7 @@ Time Trigger::advance(Time now) {
     tick_time_ = std::max(tick_time_ + config_.trigger.tick, now + config_.trigger.tick / 2);
     const std::optional<Broadcaster::Limit> limit = broadcaster_.get_limit();
     if (run_.is_read && !run_.clock_origin && (limit || run_.finished)) start_clock(now);
+    if (run_.generator) recover_events();
     if (run_.generator && !run_.generator->is_finished()) {
       offer_triggers(limit.value_or(Broadcaster::Limit{}), now);
     }
@@ -63,6 +64,7 @@ Time Trigger::advance(Time now) {
 void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   if (manager_.handle_status(peer, status, now) == ManagerFollower::kStale) return;
   if (status.run > run_.number) open_run(status);
+  run_.triggered_end = std::max(run_.triggered_end, status.triggered_end);
   broadcaster_.exclude_sources(status);
   broadcaster_.release_below(status.decided_below);
   broadcaster_.send_triggers();
@@ -118,12 +120,12 @@ void Trigger::start_clock(Time now) {
     run_time = std::max(run_time, *status.run_time + (now - manager_.get_status_time()));
   }
   run_.clock_origin = now - run_time;
-  if (run_.finished) return;
 
   Generator& generator =
       run_.generator.emplace(config_, run_.number, status.run_duration, recorded,
                              [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); });
-  generator.recover_events(std::max(broadcaster_.get_highest_position(), status.decided_end));
+  if (run_.finished) return generator.set_finished();
+  recover_events();
   const bool has_started =
       recorded.end_time > 0ns || generator.get_next_event() > recorded.end_event;
   if (has_started && !status.run_time) {
@@ -131,6 +133,13 @@ void Trigger::start_clock(Time now) {
     generator.finish();
   }
   generator.offer_until(run_time, {status.state == RunState::kPaused, 0, kTriggerId});
+}
+
+// After the loss of the record, a peer may reveal an issued event at any time: a readout that was
+// down returns, or a filter reports a block of an earlier manager.
+void Trigger::recover_events() {
+  if (manager_.get_status().state == RunState::kStopped) return;
+  run_.generator->recover_events(std::max(broadcaster_.get_highest_position(), run_.triggered_end));
 }
 
 void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {

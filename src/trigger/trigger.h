@@ -24,6 +24,7 @@ class Trigger final : public Node {
     RunNumber number = 0;
     bool is_read = false;  // The record on disk has been read.
     bool finished = false;
+    EventNumber triggered_end = 0;  // The highest that any manager has stated.
     std::optional<Time> clock_origin;
     std::optional<Generator> generator;
     std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
@@ -37,6 +38,7 @@ class Trigger final : public Node {
   void restore_run(const std::vector<TriggerChunk>& chunks, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
   void start_clock(Time now);
+  void recover_events();
   void offer_triggers(Broadcaster::Limit limit, Time now);
   NodeId find_busy_cause(SourceId limiting_source, Time now) const;
   void send_status(Time now);

@@ -30,6 +30,8 @@ class LogModel::Client final : public OutcomeLog {
   void submit(const LogWrite* write, Operation operation, Callback callback) {
     Simulator& simulator = log_.simulator_;
     const Fault fault = log_.choose_fault(process_.get_id().index, write);
+    simulator.trace("log: manager:{} {} fault={}", process_.get_id().index,
+                    write != nullptr ? "writes" : "reads", static_cast<int>(fault));
     const Duration delay =
         simulator.draw_duration(50us, fault == Fault::kApplyLate ? kMaxLateDelay : log_.max_delay_);
     if (fault != Fault::kNone) {

@@ -74,7 +74,7 @@ void Process::advance_node() {
 // A timer never calls Node::advance early, which would hide a missing deadline.
 void Process::arm_timer() {
   if (deadline_ >= timer_time_) return;
-  timer_time_ = deadline_;
+  timer_time_ = std::max(deadline_, simulator_.get_time());
   simulator_.schedule(deadline_ - simulator_.get_time(), [this] {
     if (simulator_.get_time() != timer_time_) return;
     timer_time_ = Duration::max();

@@ -3,7 +3,7 @@
 namespace talvik::simulation {
 namespace {
 
-constexpr Duration kTimeout = 20s;
+constexpr Duration kTimeout = 8s;
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kFinalRunEventCount = 10;
 
@@ -78,6 +78,7 @@ void check_final_state(Cluster& cluster) {
 
 bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate) {
   Simulator& simulator = cluster.get_simulator();
+  if (simulator.has_failed()) return false;
   simulator.trace("phase: wait until {}", goal);
   const bool has_succeeded = simulator.run_until(predicate, kTimeout, kPollInterval);
   simulator.require(has_succeeded, "no progress: timeout before {}", goal);

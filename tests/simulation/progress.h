@@ -5,7 +5,7 @@
 
 namespace talvik::simulation {
 
-/// Runs until `predicate` holds. Fails with `goal` in the message after 20 simulated seconds.
+/// Runs until `predicate` holds. Fails with `goal` in the message after 8 simulated seconds.
 bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate);
 /// Submits `command` and waits for its result.
 void execute_command(Cluster& cluster, const Command& command);

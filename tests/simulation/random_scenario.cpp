@@ -10,7 +10,7 @@ namespace {
 
 Workload draw_workload(Simulator& simulator) {
   return {.seed = simulator.get_random().draw_bits(),
-          .max_payload_size = simulator.draw_choice<uint32_t>({16, 64, 512}),
+          .max_payload_size = simulator.draw_choice<uint32_t>({16, 256, 2048}),
           .large_fraction = simulator.draw_choice({0.0, 0.1, 0.9}),
           .fault_fraction = simulator.draw_choice({0.0, 0.0, 0.02, 0.2}),
           .accept_fraction = simulator.draw_choice({0.02, 0.1, 1.0}),
@@ -33,8 +33,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   };
   const size_t source_count = simulator.draw_choice({1, 2, 2, 3, 4});
   const size_t fragment_size = get_fragment_size(settings.workload.max_payload_size);
-  const auto draw_size = [&](size_t unit, std::initializer_list<size_t> counts) {
-    return fmt::format("{}B", unit * simulator.draw_choice(counts));
+  const auto draw_size = [&](size_t unit, std::initializer_list<size_t> counts, size_t base = 0) {
+    return fmt::format("{}B", base + unit * simulator.draw_choice(counts));
   };
   set_value("cluster.readouts", source_count);
   draw_value("cluster.filters", {"1", "2", "2", "3"});
@@ -51,7 +51,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("manager.commit_interval", {"5ms", "5ms", "20ms"});
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
-  set_value("filter.memory", draw_size(source_count * fragment_size, {2, 8, 200}));
+  set_value("filter.memory",
+            draw_size(source_count * fragment_size, {2, 8, 100}, 4096 + 256 * source_count));
   draw_value("filter.blocks", {"1", "2", "4"});
   draw_value("filter.straggler_mitigation", {"true", "true", "false"});
   draw_value("storage.timeout", {"400ms", "400ms", "10s"});
