@@ -4,11 +4,14 @@
 
 #include <algorithm>
 
+#include "common/system.h"
+
 namespace talvik {
 namespace {
 
-/// Threads request batches slightly out of order, so some passed segments stay open.
-constexpr size_t kMinOpenSegments = 16;
+constexpr size_t kMaxCachedSegments = 256;
+/// Keeps a run with many lost batches from listing its segments for each of them.
+constexpr Duration kMinListingInterval = 1s;
 
 }  // namespace
 
@@ -68,48 +71,54 @@ BatchView BatchFinder::Catalog::fetch_batch(const BlockOutcome& outcome, bool re
 }
 
 BatchLocation BatchFinder::Catalog::locate_batch(const BlockOutcome& outcome, bool refresh) {
-  const std::lock_guard lock(mutex_);
-  if (refresh || !listed_) {
-    listed_ = true;
-    segments_.clear();
-    open_segments_.clear();
-    next_segment_ = 0;
-    segments_ = files_->list_segments(run_);
-  }
-  open_segments(outcome.first_event);
-  for (const auto& [name, entries] : open_segments_) {
-    if (!name.covers(outcome.first_event)) continue;
+  for (const SegmentFile& file : find_segments(outcome.first_event, refresh)) {
+    const Entries entries = load_entries(file);
     auto entry =
-        std::ranges::lower_bound(entries, outcome.first_event, {}, &SegmentEntry::first_event);
-    for (; entry != entries.end() && entry->first_event == outcome.first_event; ++entry) {
-      if (entry->batch_id == outcome.batch_id) return {name, *entry};
+        std::ranges::lower_bound(*entries, outcome.first_event, {}, &SegmentEntry::first_event);
+    for (; entry != entries->end() && entry->first_event == outcome.first_event; ++entry) {
+      if (entry->batch_id == outcome.batch_id) return {file.name, *entry};
     }
   }
   throw std::runtime_error("no readable segment has the batch");
 }
 
-void BatchFinder::Catalog::open_segments(EventNumber first_event) {
-  if (open_segments_.size() >= 2 * kMinOpenSegments) {
-    const auto passed = std::remove_if(
-        open_segments_.begin(), open_segments_.end() - kMinOpenSegments,
-        [&](const OpenSegment& segment) { return segment.name.highest_event < first_event; });
-    open_segments_.erase(passed, open_segments_.end() - kMinOpenSegments);
-  }
-  for (; next_segment_ < segments_.size(); ++next_segment_) {
-    const SegmentFile& file = segments_[next_segment_];
-    if (file.name.lowest_event > first_event) return;
-    const bool far_behind =
-        next_segment_ + kMinOpenSegments < segments_.size() &&
-        segments_[next_segment_ + kMinOpenSegments].name.lowest_event <= first_event;
-    if (far_behind && file.name.highest_event < first_event) continue;
-    try {
-      std::vector<SegmentEntry> entries = read_segment_index(*files_, run_, file).entries;
-      std::ranges::sort(entries, {}, &SegmentEntry::first_event);
-      open_segments_.push_back({file.name, std::move(entries)});
-    } catch (const std::runtime_error&) {
-      failed = true;  // The other copies of its batches are read instead.
+std::vector<SegmentFile> BatchFinder::Catalog::find_segments(EventNumber first_event,
+                                                             bool refresh) {
+  const std::lock_guard lock(mutex_);
+  if (!listing_time_ || (refresh && get_monotonic_time() - *listing_time_ >= kMinListingInterval)) {
+    listing_time_ = get_monotonic_time();
+    segments_ = files_->list_segments(run_);
+    cached_entries_.clear();
+    highest_events_.clear();
+    EventNumber highest = 0;
+    for (const SegmentFile& file : segments_) {
+      highest_events_.push_back(highest = std::max(highest, file.name.highest_event));
     }
   }
+  std::vector<SegmentFile> found;
+  auto file = segments_.begin() +
+              (std::ranges::lower_bound(highest_events_, first_event) - highest_events_.begin());
+  for (; file != segments_.end() && file->name.lowest_event <= first_event; ++file) {
+    if (file->name.covers(first_event)) found.push_back(*file);
+  }
+  return found;
+}
+
+BatchFinder::Catalog::Entries BatchFinder::Catalog::load_entries(const SegmentFile& file) {
+  std::unique_lock lock(mutex_);
+  const auto cached = cached_entries_.find(file.get_fields());
+  if (cached != cached_entries_.end()) return cached->second;
+  lock.unlock();
+  const auto entries = std::make_shared<std::vector<SegmentEntry>>();
+  try {
+    *entries = read_segment_index(*files_, run_, file).entries;
+    std::ranges::sort(*entries, {}, &SegmentEntry::first_event);
+  } catch (const std::runtime_error&) {
+    failed = true;  // The other copies of its batches are read instead.
+  }
+  lock.lock();
+  if (cached_entries_.size() >= kMaxCachedSegments) cached_entries_.clear();
+  return cached_entries_[file.get_fields()] = entries;
 }
 
 }  // namespace talvik

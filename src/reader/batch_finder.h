@@ -7,8 +7,7 @@
 
 namespace talvik {
 
-/// Reads the batches of one run from whichever storage node has a good copy. It caches the indexes
-/// of the segments near the latest request, so requests should be in event order. Thread-safe.
+/// Reads the batches of one run from whichever storage node has a good copy. Thread-safe.
 class BatchFinder {
  public:
   BatchFinder(const Dataset& dataset, RunNumber run);
@@ -30,22 +29,21 @@ class BatchFinder {
     std::atomic<bool> failed = false;
 
    private:
-    BatchLocation locate_batch(const BlockOutcome& outcome, bool refresh);
-    /// Updates `open_segments_` for a request for `first_event`.
-    void open_segments(EventNumber first_event);
+    using Entries = std::shared_ptr<const std::vector<SegmentEntry>>;
 
-    struct OpenSegment {
-      SegmentName name;
-      std::vector<SegmentEntry> entries;  ///< Sorted by first event.
-    };
+    BatchLocation locate_batch(const BlockOutcome& outcome, bool refresh);
+    /// Returns the segments whose names cover `first_event`.
+    std::vector<SegmentFile> find_segments(EventNumber first_event, bool refresh);
+    /// Returns the index of `file`, sorted by first event; empty if it is unreadable.
+    Entries load_entries(const SegmentFile& file);
 
     NodeFilesPointer files_;
     RunNumber run_;
     std::mutex mutex_;  ///< Guards the members below.
-    bool listed_ = false;
+    std::optional<Time> listing_time_;
     std::vector<SegmentFile> segments_;
-    size_t next_segment_ = 0;
-    std::vector<OpenSegment> open_segments_;
+    std::vector<EventNumber> highest_events_;  ///< Element i is the maximum over segments 0 to i.
+    std::map<std::tuple<EventNumber, EventNumber, uint64_t, uint64_t>, Entries> cached_entries_;
   };
 
   std::vector<uint16_t> rank_nodes(const BlockOutcome& outcome) const;

@@ -1,17 +1,20 @@
 """The physicist's tools on the data of real runs."""
 
+import csv
 import gc
 import importlib
 import json
 import shutil
+import subprocess
 
 import h5py
 import numpy as np
 import pytest
 
-from harness import BINARY, Cluster, create_fault, wait_until
+from harness import BINARY, REPOSITORY, Cluster, create_fault, wait_until
 
 BUILD_DIRECTORY = BINARY.parents[1]
+PARITY_SELECTION = BUILD_DIRECTORY / "lib/talvik/tests/libparity_selection.so"
 
 
 @pytest.fixture
@@ -106,8 +109,39 @@ def test_dump_and_replay(recorded):
     changed = recorded.call("replay", *run, "--set", "selection.accept_fraction=0", check=False)
     assert changed.returncode == 1
     assert f"{accepted_count} with a different verdict" in changed.stderr
-    plugin = BUILD_DIRECTORY / "lib/talvik/tests/future_abi_selection.so"
-    assert recorded.call("replay", *run, "--plugin", plugin, check=False).returncode == 2
+    plugin = BUILD_DIRECTORY / "lib/talvik/tests/libfuture_abi_selection.so"
+    refused = recorded.call("replay", *run, "--plugin", plugin, check=False)
+    assert refused.returncode == 2 and "99" in refused.stderr
+
+
+def test_replay_with_another_plugin(talvik, recorded):
+    result = recorded.call("replay", recorded.data_directory, "--run", 1,
+                           "--plugin", PARITY_SELECTION, check=False)
+    assert [row["replay_paths"] for row in csv.DictReader(result.stdout.splitlines())] == [
+        'odd, "first" byte' if event.fragments[3][0] % 2 else ""
+        for event in talvik.Run(recorded.data_directory, 1) if not event.missing_sources]
+
+
+def test_replay_recorded_plugin_that_audit_does_not_load(cluster):
+    report = cluster.run({"selection.plugin": PARITY_SELECTION, "selection.accept_fraction": None})
+    assert report["audit"]["verified_events"] == report["accepted"] > 0
+    assert report["audit"]["recomputed_kept_verdicts"] == 0
+    result = cluster.call("replay", cluster.data_directory, "--run", 1)
+    assert f"{report['accepted']} events replayed, 0 with a" in result.stderr
+
+
+def test_link_program_against_public_reader(recorded, tmp_path):
+    (tmp_path / "count.cpp").write_text("""#include <talvik/reader.h>
+        #include <cstdio>
+        int main(int, char** argv) {
+          const auto events = talvik::RunReader(argv[1], 1).open_events();
+          while (const auto event = events->read_event()) std::printf("%lu\\n", event->event);
+        }""")
+    libraries = BUILD_DIRECTORY / "lib"
+    subprocess.run(["g++", "-std=c++20", "count.cpp", "-I", REPOSITORY / "include", "-L", libraries,
+                    f"-Wl,-rpath,{libraries}", "-ltalvik_reader"], cwd=tmp_path, check=True)
+    output = subprocess.check_output([tmp_path / "a.out", recorded.data_directory], text=True)
+    assert output.split() == [row["event"] for row in list_stored_rows(recorded)]
 
 
 def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
