@@ -17,7 +17,12 @@ struct StorageConfig {
 
   uint64_t max_unsynced_size = 16 << 20;  ///< The most that is written between two syncs.
   uint64_t max_write_size = 4 << 20;      ///< The most in one system call.
+  /// Buffered writes took three times the CPU time for at most half the bandwidth, but leave new
+  /// files in the page cache for a reader on the same host (journal/storage-write-path.md).
   bool direct_io = true;
+  /// Allocates `segment_size` for each new segment. It raised buffered bandwidth 1.4 to 2.1 times.
+  /// It is off because direct I/O gained nothing measurable, and it holds unused disk space. Turn
+  /// it on with `direct_io` off (journal/storage-write-path.md).
   bool preallocate = false;
 
   // In bytes per second.

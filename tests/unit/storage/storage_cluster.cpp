@@ -269,7 +269,9 @@ void StorageCluster::step_host(Host& host) {
     }
   }
   for (ManualDiskQueue* queue : host.queues) {
-    if (!stall_disks && random_.draw_below(2) == 0) queue->run_job();
+    const bool stalled =
+        stall_disks || (host.id.index == stalled_maintenance_node && queue == host.queues.back());
+    if (!stalled && random_.draw_below(2) == 0) queue->run_job();
     if (random_.draw_below(2) == 0) called |= queue->run_completion(now_);
   }
   if (called || now_ >= host.wake_time) host.wake_time = host.node->advance(now_);

@@ -327,6 +327,7 @@ TEST_F(StorageNodeTest, keep_relocation_copy_while_delayed_request_can_commit) {
   cluster.kill_node(0);
   cluster.run_for(60s);
   EXPECT_THAT(cluster.read_published(2), IsEmpty());
+  EXPECT_THAT(cluster.list_files(2, ".tvs"), SizeIs(1));
   cluster.cut_power(2);
   cluster.accept_relocations = true;
   cluster.handle_relocation(RelocationRequest(cluster.refused_relocations.front()));
@@ -344,6 +345,23 @@ TEST_F(StorageNodeTest, drop_relocation_copy_when_old_holder_returns) {
   cluster.start_node(1);
   expect_convergence();
   EXPECT_TRUE(cluster.run_until([&] { return cluster.list_files(2, ".tvs").empty(); }));
+}
+
+TEST_F(StorageNodeTest, keep_copy_that_is_relocated_back_during_check) {
+  store_batch(kKey);
+  expect_convergence();
+  declare_down(1);
+  expect_convergence();
+  cluster.start_node(1);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(1).writable; }));
+  cluster.stalled_maintenance_node = 1;  // Its check of the first relocation is left queued.
+  cluster.run_for(1s);
+  declare_down(0);
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_placed(1).contains(kKey); }));
+  cluster.kill_node(2);
+  cluster.run_for(1s);
+  cluster.stalled_maintenance_node.reset();
+  expect_convergence();
 }
 
 TEST_F(StorageNodeTest, count_single_copies_without_third_node) {
