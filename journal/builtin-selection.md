@@ -52,3 +52,6 @@ cursor keeps the number of misses constant. Huge pages make no clear difference 
 
 In the 12 kHz profile, the cursor took the selection from 1.47 to 0.59 and 0.78 times the socket
 copy (two runs). With the cursor, AVX2 cost 0.70: memory sets the speed, not the instruction set.
+
+The final loop, on 4 kB pages and at a load average of 75, took 0.064 ns/B with
+1 filter and 0.080 with 8 (medians of 3). A plain read took 0.066 and 0.086 in the same minute.

@@ -54,6 +54,18 @@ about 0.8 with AVX2 and ISA-L, 0.61 fused with plain stores, and 0.52 to 0.57 as
 the reason for the one CRC32C outside ISA-L. A unit test compares the two at every size up to
 1,500 B and every alignment, and each filter verifies each fragment with ISA-L.
 
+With every hardware thread busy (load average 75), the same code took 0.14 to 0.15 ns/B, and 70 to
+77 ns for a 100 B fragment. Removing parts of the loop shows how little is left to gain. These are
+the ranges of three medians of the kernel alone, at 2,344 B:
+
+| Kernel | ns/B |
+|---|---|
+| As built | 0.060 to 0.094 |
+| Unrolled four times | 0.055 to 0.095 |
+| Without the hash's multiplications | 0.051 to 0.062 |
+| Without the checksum | 0.036 to 0.061 |
+| Without both | 0.027 to 0.037 |
+
 ## Small fragments
 
 At 100 B the cost was one dependency chain: seed, `exp`, size, a mispredicted loop, then a checksum
@@ -66,5 +78,6 @@ that reloads the bytes just stored.
 | + CRC32C from registers | 43 to 49 |
 | + lognormal sizes from a table of 50 values instead of `exp` | 38 |
 
-So 40 million fragments a second take 1.5 cores. The batch draw gained nothing measurable by itself;
-it stays because the header prefetch needs the later sizes.
+So 40 million fragments a second take 1.5 cores, or 3 on a saturated machine.
+The batch draw gained nothing measurable by itself; it stays because the header prefetch needs the
+later sizes.
