@@ -31,13 +31,18 @@ FragmentPuller::FragmentPuller(const Config& config, Transport& transport, Event
       latency_(config),
       links_(config.cluster.readouts) {}
 
-void FragmentPuller::handle_connect(SourceId source) { links_[source].connected = true; }
+void FragmentPuller::handle_connect(SourceId source) {
+  links_[source].connected = true;
+  // Packets that were lost in the burst of handshakes say nothing about the window.
+  if (window_.is_adaptive()) {
+    links_[source].lost_packet_count = transport_.count_lost_packets({Role::kReadout, source});
+  }
+}
 
 void FragmentPuller::handle_disconnect(SourceId source) {
   Link& link = links_[source];
   link.connected = link.overdue = false;
   link.receiver.reset();
-  link.lost_packet_count = 0;
   for (Request& request : std::exchange(link.requests, {})) {
     --request_count_;
     window_.release_share(request.share);

@@ -20,7 +20,8 @@ constexpr size_t kGrowthDivisor = 32;
 constexpr Duration kMinRecoveryTime = 4ms;
 constexpr double kReductionFactor = 0.7;
 /// After this long without a loss, the window grows again whatever the response times are.
-constexpr Duration kProbeInterval = 10s;
+constexpr Duration kProbeInterval = 1s;
+constexpr Duration kBaseTimeLifetime = 10s;
 /// A response met no queue if it took at most the base time, this share of it, and this slack.
 constexpr int kQueueDelayDivisor = 16;
 constexpr Duration kQueueDelaySlack = 100us;
@@ -82,7 +83,7 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
   if (share.bytes == 0) return;
   if (!base_time_ || now >= base_expiry_) {
     base_time_ = response_time;
-    base_expiry_ = now + kProbeInterval;
+    base_expiry_ = now + kBaseTimeLifetime;
   }
   base_time_ = std::min(*base_time_, response_time);
   const bool met_no_queue =
