@@ -55,7 +55,8 @@ void read_tcp(TableReader& table, Config& config) {
 
 void read_pull(TableReader& table, Config& config) {
   PullConfig& pull = config.pull;
-  pull.rotation = pull.pacing = pull.split_requests = config.filter.shaping;
+  pull.rotation = config.filter.shaping;
+  pull.pacing = pull.split_requests = config.filter.shaping && !shares_one_address(config);
   table.read_size("window", pull.window, 1000, 1'000'000'000'000);
   table.read_boolean("rotation", pull.rotation);
   table.read_boolean("pacing", pull.pacing);

@@ -11,14 +11,20 @@ constexpr size_t kInitialWindowBytes = 48'000;
 /// The window of a filter that shares its address with all readouts, and so has no switch port.
 constexpr size_t kLoopbackWindowBytes = 4 << 20;
 constexpr size_t kMaxWindowBytes = 32 << 20;
-constexpr size_t kResponsesPerWindow = 4;
+constexpr size_t kResponsesPerSmallWindow = 4;
+constexpr size_t kResponsesPerLargeWindow = 16;
+constexpr size_t kSmallResponseBytes = 32'000;
 /// The window grows by this share of the bytes received. A loss shows only after a retransmission
 /// timeout, which can be a hundred round trips, so doubling would overshoot without bound.
 constexpr size_t kGrowthDivisor = 32;
 /// A response that is later than the base time by less than this was only reordered, or repaired
 /// at no cost: every retransmission timer of TCP takes longer.
 constexpr Duration kMinRecoveryTime = 4ms;
-constexpr double kReductionFactor = 0.7;
+/// A loss removes this share of the part of the window that is waiting in a queue, which the
+/// response times tell, and at least the minimum share of the whole.
+constexpr double kQueueReduction = 0.3;
+constexpr double kMinReduction = 0.1;
+constexpr int kMeanWindow = 32;
 /// After this long without a loss, the window grows again whatever the response times are.
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kBaseTimeLifetime = 10s;
@@ -26,7 +32,7 @@ constexpr Duration kBaseTimeLifetime = 10s;
 constexpr int kQueueDelayDivisor = 16;
 constexpr Duration kQueueDelaySlack = 100us;
 /// Pacing spreads a window over this share of the base time, in bursts of a part of the window.
-constexpr double kPacingFraction = 0.9;
+constexpr double kPacingFraction = 0.5;
 constexpr int kBurstsPerWindow = 8;
 
 size_t get_initial_size(const Config& config) {
@@ -44,7 +50,10 @@ PullWindow::PullWindow(const Config& config)
 
 uint32_t PullWindow::get_max_response_bytes() const {
   if (!config_.split_requests) return UINT32_MAX;
-  return static_cast<uint32_t>(std::min<size_t>(size_ / kResponsesPerWindow, UINT32_MAX));
+  // A large window mostly fills a long path, but each response reaches the queue as one burst.
+  const size_t max_bytes = std::max(std::min(size_ / kResponsesPerSmallWindow, kSmallResponseBytes),
+                                    size_ / kResponsesPerLargeWindow);
+  return static_cast<uint32_t>(std::min<size_t>(max_bytes, UINT32_MAX));
 }
 
 std::optional<PullWindow::Share> PullWindow::acquire_share(size_t expected_bytes, Time now) {
@@ -86,6 +95,7 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
     base_expiry_ = now + kBaseTimeLifetime;
   }
   base_time_ = std::min(*base_time_, response_time);
+  mean_time_ += (std::min(response_time, 2 * mean_time_ + 1ms) - mean_time_) / kMeanWindow;
   const bool met_no_queue =
       response_time <= *base_time_ + *base_time_ / kQueueDelayDivisor + kQueueDelaySlack;
   const bool is_probing = !reduction_time_ || now - *reduction_time_ > kProbeInterval;
@@ -95,12 +105,15 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
 }
 
 void PullWindow::handle_loss(Time request_time, Time now) {
-  if (now - request_time < base_time_.value_or(0s) + kMinRecoveryTime) return;
+  const Duration base_time = base_time_.value_or(0s);
+  if (!is_adaptive_ || now - request_time < base_time + kMinRecoveryTime) return;
   // A request from before the last reduction says nothing about the present size.
-  if (!is_adaptive_ || request_time <= reduction_time_) return;
+  if (request_time <= reduction_time_) return;
   reduction_time_ = now;
+  const double queued_share = 1 - to_seconds(base_time) / to_seconds(std::max(mean_time_, 1ns));
+  const double reduction = std::max(kQueueReduction * queued_share, kMinReduction);
   size_ =
-      std::max(static_cast<size_t>(kReductionFactor * static_cast<double>(size_)), kMinWindowBytes);
+      std::max(static_cast<size_t>((1 - reduction) * static_cast<double>(size_)), kMinWindowBytes);
 }
 
 }  // namespace talvik

@@ -7,7 +7,7 @@ namespace talvik {
 /// Limits the response bytes that a filter has requested and not yet received, so that the
 /// responses fit in the path and in the queue of its switch port (docs/network.md).
 ///
-/// The window grows until TCP reports a lost packet, which shrinks it. For some seconds after
+/// The window grows until TCP reports a lost packet, which shrinks it. For a second after
 /// that, only responses that met no queue make it grow. Response times alone never shrink it,
 /// because busy processors delay responses far more than a port's queue does.
 class PullWindow {
@@ -48,6 +48,7 @@ class PullWindow {
   size_t outstanding_bytes_ = 0;
   std::optional<Duration> base_time_;  // The shortest response time since `base_expiry_` was set.
   Time base_expiry_;
+  Duration mean_time_{};
   std::optional<Time> reduction_time_;
   Time pacing_time_;
   bool is_paced_ = false;  // Pacing refused the last request.
