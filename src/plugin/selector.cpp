@@ -1,7 +1,6 @@
 #include "plugin/selector.h"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include <algorithm>
 
@@ -38,11 +37,11 @@ Verdict Selector::select_event(const talvik_event& event) {
     if (status == 0 && std::bit_width(paths) <= plugin_->path_count) {
       return {.paths = apply_prescales(paths, event)};
     }
+    last_error_ = fmt::format("select returned {} with paths={:#x}", status, paths);
   } catch (const std::exception& error) {
-    spdlog::warn("the selection threw on run={} event={}: {}", event.run, event.event,
-                 error.what());
+    last_error_ = fmt::format("select threw: {}", error.what());
   } catch (...) {
-    spdlog::warn("the selection threw on run={} event={}", event.run, event.event);
+    last_error_ = "select threw an exception of unknown type";
   }
   return {.error = true};
 }

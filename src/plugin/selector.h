@@ -38,6 +38,8 @@ class Selector {
   explicit Selector(const SelectionSetup& setup);
 
   Verdict select_event(const talvik_event& event);
+  /// Describes the latest Verdict::error.
+  const std::string& get_last_error() const { return last_error_; }
   /// Entry i names bit i of Verdict::paths.
   std::vector<std::string> get_path_names() const;
   const talvik_selection_plugin& get_plugin() const { return *plugin_; }
@@ -48,6 +50,7 @@ class Selector {
   const talvik_selection_plugin* plugin_;
   PluginInstance instance_;
   std::vector<uint32_t> prescales_;  // Indexed by path.
+  std::string last_error_;
 };
 
 }  // namespace talvik

@@ -88,6 +88,12 @@ class Worker {
       running_task = &task;
       const Verdict verdict = selector.select_event(make_event(task, fragments));
       running_task = nullptr;
+      if (verdict.error) {
+        // Unlike fmt::print, fputs does not throw if the log's disk is full.
+        const std::string line = fmt::format("selection_error on run={} event={}: {}\n", task.run,
+                                             task.event, selector.get_last_error());
+        std::fputs(line.c_str(), stderr);
+      }
       task.paths = verdict.paths;
       task.busy_time = get_monotonic_time() - start_time;
       task.state = verdict.error ? TaskState::kFailed : TaskState::kDone;

@@ -89,6 +89,7 @@ TEST_F(ScriptedSelectorTest, prescale_each_path_deterministically) {
 TEST_F(ScriptedSelectorTest, treat_undeclared_path_as_error) {
   Selector selector(config_);
   EXPECT_TRUE(select_paths(selector, 0, 0b10000).error);
+  EXPECT_EQ(selector.get_last_error(), "select returned 0 with paths=0x10");
 }
 
 }  // namespace
