@@ -1,7 +1,10 @@
 """Direct requests to a cluster's HTTP API."""
 
 import json
+import urllib.error
 import urllib.request
+
+from harness import wait_until
 
 # The environment may name a proxy, which must not see loopback requests.
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -13,10 +16,19 @@ def get_json(url):
         return json.load(response)
 
 
-def post_command(origin, **command):
-    request = urllib.request.Request(f"{origin}/v1/commands", json.dumps(command).encode(),
-                                     {"Content-Type": "application/json"})
-    return get_json(request)
+def request_from_active_manager(cluster, path, command=None):
+    """Returns the response body, after repeating the request through any failover."""
+    def send_request():
+        request = urllib.request.Request(
+            get_active_origin(cluster.wait_for_status(bool)) + path,
+            command and json.dumps(command).encode(),
+            {"Content-Type": "application/json", "Authorization": f"Bearer {TOKEN}"})
+        try:
+            with OPENER.open(request, timeout=30) as response:
+                return response.read().decode()
+        except urllib.error.HTTPError as error:
+            assert error.code in (307, 502, 503), error.read()
+    return wait_until(send_request)
 
 
 def get_active_origin(status):

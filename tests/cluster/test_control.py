@@ -2,9 +2,8 @@
 
 import json
 import signal
-import urllib.error
 
-from control_api import get_active_node, get_active_origin, get_json, post_command
+from control_api import get_active_node, request_from_active_manager
 from harness import count_decided, wait_until
 
 
@@ -14,8 +13,12 @@ def get_event(cluster, run, event):
 
 
 def get_operator_actions(cluster, run):
-    origin = get_active_origin(cluster.wait_for_status(bool))
-    return get_json(f"{origin}/v1/runs/{run}/summary")["operator_actions"]
+    summary = json.loads(request_from_active_manager(cluster, f"/v1/runs/{run}/summary"))
+    return summary["operator_actions"]
+
+
+def has_alarm(status, code):
+    return any(alarm["code"] == code for alarm in status["alarms"])
 
 
 def test_commands_change_the_run_and_reach_the_ledger(cluster):
@@ -61,9 +64,8 @@ def test_event_answers_during_and_after_a_run(cluster):
     assert get_event(cluster, 2, 5)["outcome"] == "not_triggered"
 
     cluster.signal_node("readout:1", signal.SIGSTOP)
-    status = cluster.wait_for_status(lambda status: status["diagnosis"]["code"] == "busy" and any(
-        alarm["code"] == "stall" for alarm in status["alarms"]))
-    assert status["diagnosis"]["node"] == "readout:1"
+    status = cluster.wait_for_status(lambda status: has_alarm(status, "stall") and (
+        status["diagnosis"]["code"], status["diagnosis"]["node"]) == ("busy", "readout:1"))
     assert get_event(cluster, 1, status["triggered"] - 1)["outcome"] == "in_flight"
     cluster.signal_node("readout:1", signal.SIGCONT)
     cluster.down()
@@ -84,17 +86,14 @@ def test_commands_follow_a_failover_and_apply_once(cluster):
     cluster.up()
 
     def start_run():
-        try:
-            return post_command(get_active_origin(cluster.wait_for_status(bool)),
-                                command="start", request_id=77)
-        except urllib.error.HTTPError as error:
-            assert error.code in (307, 503), error.read()
+        command = {"command": "start", "request_id": 77}
+        return json.loads(request_from_active_manager(cluster, "/v1/commands", command))
 
-    assert wait_until(start_run)["run"] == 1
+    assert start_run()["run"] == 1
     old_manager = get_active_node(cluster.wait_for_events())
     cluster.signal_node(old_manager, signal.SIGSTOP)
     cluster.control("stop", "--timeout", "2min")
-    assert wait_until(start_run)["run"] == 1
+    assert start_run()["run"] == 1
     cluster.signal_node(old_manager, signal.SIGCONT)
 
     assert [action["command"] for action in get_operator_actions(cluster, 1)] == ["start", "stop"]
@@ -102,6 +101,26 @@ def test_commands_follow_a_failover_and_apply_once(cluster):
     assert (status["run"], status["state"]) == (1, "stopped")
     cluster.down()
     cluster.audit()
+
+
+def test_alarms_name_lost_storage_node_and_lost_quorum(cluster):
+    cluster.up({"storage.timeout": "1s", "readout.buffer_size": "200kB"})
+    cluster.control("start")
+    cluster.wait_for_status(lambda status: status["accepted"] > 0)
+    cluster.signal_node("storage:1", signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: has_alarm(status, "single_copy") and (
+        status["diagnosis"]["code"], status["diagnosis"]["node"]) == ("busy", "storage:1"))
+    assert get_event(cluster, 1, 0)["outcome"] in ("accepted", "rejected")
+    cluster.signal_node("storage:1", signal.SIGCONT)
+    cluster.wait_for_status(lambda status: not has_alarm(status, "single_copy"))
+
+    for node in ("etcd:0", "etcd:1"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    # A failover may be in progress, in which case no manager is active.
+    wait_until(lambda: not (status := cluster.get_status())
+               or status["diagnosis"]["code"] == "log_unavailable")
+    result = cluster.control("pause", "--timeout", "500ms", check=False)
+    assert result.returncode == 1 and "was not confirmed" in result.stderr
 
 
 def test_watch_replaces_status_when_cluster_stops(cluster):

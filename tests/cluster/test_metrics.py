@@ -5,11 +5,10 @@ import shutil
 import signal
 import subprocess
 import urllib.parse
-import urllib.request
 
 import pytest
 
-from control_api import OPENER, TOKEN, get_active_origin, get_json, write_token
+from control_api import get_json, request_from_active_manager, write_token
 from harness import REPOSITORY, wait_until
 
 
@@ -51,10 +50,8 @@ def test_prometheus_counts_events_and_raises_alerts(cluster, prometheus):
         wait_until(lambda: query_values(
             prometheus, f'ALERTS{{alertname="{name}", alertstate="firing"}}'))
 
-    request = urllib.request.Request(get_active_origin(cluster.wait_for_status(bool)) + "/metrics",
-                                     headers={"Authorization": f"Bearer {TOKEN}"})
-    with OPENER.open(request) as response:
-        metrics = response.read().decode()
+    metrics = wait_until(lambda: "\ntalvik_manager_active 1" in (
+        text := request_from_active_manager(cluster, "/metrics")) and text)
     subprocess.run(["promtool", "check", "metrics"], input=metrics, text=True, check=True)
     rules = (REPOSITORY / "monitoring/alerts.yml").read_text()
     assert set(re.findall(r"talvik_\w+", rules)) <= set(re.findall(r"TYPE (\w+)", metrics))
