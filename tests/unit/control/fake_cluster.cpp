@@ -5,19 +5,6 @@
 namespace talvik {
 namespace {
 
-/// Binds `descriptor` without listening: a server with SO_REUSEADDR can still take the port.
-uint16_t reserve_port(int descriptor) {
-  const int enabled = 1;
-  setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  socklen_t size = sizeof address;
-  auto* generic_address = reinterpret_cast<sockaddr*>(&address);
-  check_system_call(bind(descriptor, generic_address, size) == 0 &&
-                        getsockname(descriptor, generic_address, &size) == 0,
-                    "reserve a port");
-  return ntohs(address.sin_port);
-}
-
 template <class Report>
 Report create_fresh_report() {
   Report report;
@@ -84,8 +71,7 @@ FakeCluster::FakeCluster() {
   for (const NodeId node :
        {kTriggerId, NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
         NodeId{Role::kStorage, 0}, NodeId{Role::kStorage, 1}}) {
-    reserved_ports_[node] = FileDescriptor(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    config_.nodes[node].second_port = reserve_port(reserved_ports_[node].get());
+    config_.nodes[node].second_port = reserved_ports_[node].get_port();
   }
 }
 
@@ -108,7 +94,7 @@ void FakeCluster::activate_manager(uint16_t index, uint64_t epoch) {
 }
 
 void FakeCluster::listen_silently(NodeId node) {
-  check_system_call(listen(reserved_ports_.at(node).get(), SOMAXCONN) == 0, "listen");
+  check_system_call(listen(reserved_ports_.at(node).get_descriptor(), SOMAXCONN) == 0, "listen");
 }
 
 httplib::Client FakeCluster::connect_to_manager(uint16_t index) const {

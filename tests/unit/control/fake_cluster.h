@@ -9,6 +9,7 @@
 #include "control/client.h"
 #include "control/server.h"
 #include "http/client.h"
+#include "support/reserved_port.h"
 
 namespace talvik {
 
@@ -49,7 +50,7 @@ class FakeCluster : public testing::Test {
   httplib::Client connect_to_manager(uint16_t index) const;
 
   Config config_;
-  std::map<NodeId, FileDescriptor> reserved_ports_;
+  std::map<NodeId, ReservedPort> reserved_ports_;
   std::vector<std::unique_ptr<FakeManager>> managers_;
 };
 
