@@ -23,14 +23,22 @@ constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {8'000'000, 5'000'000
                                                             8'000'000, 64'000'000, 128'000'000};
 /// The threads and child processes of a node, indexed by Role.
 constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32};
-/// The trigger time whose events all filters together hold at once.
-constexpr Duration kFilterHoldTime = 500ms;
+/// The stack, plug-in instance and kernel memory of one selection thread.
+constexpr uint64_t kSlotBytes = 100'000;
 
 uint64_t read_kernel_setting(const char* path) {
   uint64_t value = UINT64_MAX;
   std::ifstream file(path);
   if (file) file >> value;
   return value;
+}
+
+uint64_t count_free_process_ids() {
+  const uint64_t limit = read_kernel_setting("/proc/sys/kernel/pid_max");
+  uint64_t used_count = 0;
+  std::ifstream load("/proc/loadavg");  // Its fourth field is "runnable/all" threads.
+  load.ignore(std::numeric_limits<std::streamsize>::max(), '/') >> used_count;
+  return limit - std::min(limit, used_count);
 }
 
 uint64_t count_sockets(const Config& config, NodeId node) {
@@ -44,24 +52,12 @@ uint64_t count_sockets(const Config& config, NodeId node) {
   return count;
 }
 
-/// Filter memory is touched only as blocks need it, so many filters share the events in flight.
-uint64_t estimate_filter_bytes(const Config& config) {
-  double event_bytes = 0;
-  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    event_bytes += get_mean_payload_size(config.fragments, source);
-  }
-  const double share = event_bytes * get_sustained_rate(config.trigger) *
-                       to_seconds(kFilterHoldTime) / config.cluster.filters;
-  const uint64_t limit =
-      std::min(config.filter.memory, config.filter.blocks * config.manager.max_block_size);
-  return std::min(limit, static_cast<uint64_t>(std::max(share, event_bytes)));
-}
-
 double to_gigabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e9; }
 
 void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64_t limit_bytes) {
   const uint64_t buffer_bytes = sum_buffer_sizes(config, nodes);
-  const uint64_t bytes_per_filter = estimate_filter_bytes(config);
+  const uint64_t bytes_per_filter =
+      config.filter.resident_memory + config.selection.slots * kSlotBytes;
   uint64_t filter_bytes = 0;
   uint64_t process_bytes = 0;
   for (const NodeId node : nodes) {
@@ -73,7 +69,7 @@ void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64
   if (total_bytes <= limit_bytes) return;
   throw InputError(fmt::format(
       "the cluster needs about {:.1f} GB of memory ({:.1f} GB of readout buffers, {:.1f} GB of "
-      "events in filters, {:.1f} GB for {} processes and their connections), but {:.1f} GB is "
+      "filter memory, {:.1f} GB for {} processes and their connections), but {:.1f} GB is "
       "available",
       to_gigabytes(total_bytes), to_gigabytes(buffer_bytes), to_gigabytes(filter_bytes),
       to_gigabytes(process_bytes), nodes.size(), to_gigabytes(limit_bytes)));
@@ -104,7 +100,7 @@ HostLimits acquire_host_limits() {
           .files_per_process = files.rlim_cur,
           .file_count = read_kernel_setting("/proc/sys/fs/file-max"),
           .task_count = std::min<uint64_t>(geteuid() == 0 ? UINT64_MAX : tasks.rlim_cur,
-                                           read_kernel_setting("/proc/sys/kernel/pid_max"))};
+                                           count_free_process_ids())};
 }
 
 uint64_t get_total_buffer_limit(const HostLimits& limits) {
@@ -130,6 +126,7 @@ void check_resources(const Config& config, const std::vector<NodeId>& nodes,
     }
     file_count += node_file_count;
     task_count += kTaskCounts[static_cast<size_t>(node.role)];
+    if (node.role == Role::kFilter) task_count += config.selection.slots;
   }
   check_memory(config, nodes, limits.memory_bytes);
   if (file_count > limits.file_count) {
@@ -137,10 +134,10 @@ void check_resources(const Config& config, const std::vector<NodeId>& nodes,
                                  file_count, limits.file_count));
   }
   if (task_count > limits.task_count) {
-    throw InputError(
-        fmt::format("the cluster needs about {} processes and threads, but the limit (ulimit -u, "
-                    "kernel.pid_max) is {}",
-                    task_count, limits.task_count));
+    throw InputError(fmt::format(
+        "the cluster needs about {} processes and threads with selection.slots={}, but ulimit -u "
+        "and kernel.pid_max leave {}",
+        task_count, config.selection.slots, limits.task_count));
   }
 }
 

@@ -1,4 +1,4 @@
-"""One test for each row of the failure table in docs/. Every run must pass the audit."""
+"""Each kind of failure, under load. Every run must pass the audit."""
 
 import signal
 
@@ -79,7 +79,7 @@ def test_keep_outcomes_when_lagging_and_old_etcd_members_form_majority(cluster):
 
 def test_raise_busy_without_etcd_quorum(cluster):
     report = run_without_loss(cluster, [create_fault("kill", "etcd:0-1", length="1s")],
-                              {"readout.buffer_time": "100ms"})
+                              {"readout.buffer_size": "100kB"})
     assert report["vetoed"] > 0
 
 
@@ -125,7 +125,7 @@ def test_repair_corrupt_event_file(cluster):
 
 def test_save_nothing_with_one_storage_node(cluster):
     launcher = cluster.start_run(
-        {**LONG_RUN, "selection.accept_fraction": 1, "readout.buffer_time": "200ms"})
+        {**LONG_RUN, "selection.accept_fraction": 1, "readout.buffer_size": "100kB"})
     cluster.wait_for_events()
     cluster.signal_node("storage:1", signal.SIGSTOP)
     blocked = cluster.wait_for_status(

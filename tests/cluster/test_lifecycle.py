@@ -108,7 +108,7 @@ def test_start_each_host_of_cluster_file_separately(cluster):
 def test_bench_reports_only_confirmed_rate(cluster):
     # The filters decide at most 200 Hz. A loaded machine may confirm no rate at all.
     scenario = cluster.write_scenario({
-        "trigger.rate": "400Hz", "readout.buffer_time": "100ms", "selection.extra_time": "10ms",
+        "trigger.rate": "400Hz", "readout.buffer_size": "100kB", "selection.extra_time": "10ms",
         "selection.extra_time_mode": "sleep"})
     result = cluster.call("bench", scenario, "--report", cluster.report_path, "--data",
                           cluster.data_directory, "--probe-duration", "1s", "--confirm-duration",

@@ -48,7 +48,7 @@ def test_balance_empty_luminosity_blocks_at_one_hertz(cluster):
 def test_veto_triggers_and_lose_nothing_in_overload(cluster):
     # Two filters decide at most 1 kHz.
     report = cluster.run({
-        "trigger.rate": "10kHz", "trigger.duration": "2s", "readout.buffer_time": "50ms",
+        "trigger.rate": "10kHz", "trigger.duration": "2s", "readout.buffer_size": "100kB",
         "selection.extra_time": "2ms", "selection.extra_time_mode": "sleep"})
     assert report["vetoed"] > report["triggered"] > 0
     assert report["incomplete"] == 0
