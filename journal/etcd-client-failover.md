@@ -29,6 +29,22 @@ help, but syncs longer than it prevent elections ([etcd-recovery.md](etcd-recove
 ## A mistake
 
 The first version preferred whichever member had answered last. Cutting the client off from the leader
-then cost a median of 15 ms, which is less than the two intervals that the fallback waits. The client had
-often not been using the leader: the answer to its first request, from member 0, overrode the probe
-that had found the leader. Now only the answer to a resend changes the preferred member.
+then cost a median of 15 ms, which is less than the two intervals that the fallback waits. The likely cause
+is that the answer to the client's first request, from member 0, overrode the probe that had found the
+leader. Now only the answer to a resend changes the preferred member. The table above predates this
+change. After it, at a load average of 50, a kill cost 71 / 116 ms (median / maximum), a pause
+64 / 175 ms and a two-way cut 65 / 89 ms; the other cases were not measured again.
+
+## CPU
+
+Percent of one core, without TLS, in one 4 s run each on a heavily overloaded machine, so only the
+ratios mean much:
+
+| `GOMAXPROCS` | Idle leader | Leader at 190 commits/s | Follower | Client |
+|---|---|---|---|---|
+| 32 | 14 | 50 | 31 | 14 |
+| 2 (chosen) | 12 | 45 | 29 | 15 |
+| 1 | 10 | 38 | 24 | 14 |
+
+With 1, a compaction or garbage collection would share the only thread with the heartbeats; that
+risk was not measured. Most of the cost is per commit, so a longer commit interval saves more.
