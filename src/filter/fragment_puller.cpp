@@ -106,8 +106,6 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   adapt_window(source, request, now);
   window_.release_share(request.share);
   latency_.add_sample(source, now - request.time);
-  // The readout works on the next request while this response is verified.
-  send_requests(now);
 
   const std::shared_ptr<Attempt> attempt = request.attempt.lock();
   if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, source)) return true;

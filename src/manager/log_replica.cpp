@@ -8,13 +8,13 @@
 namespace talvik {
 namespace {
 
-constexpr Duration kPollInterval = 10ms;
+constexpr Duration kPollInterval = 20ms;
 constexpr Duration kHeartbeatInterval = 20ms;
 constexpr Duration kCheckpointInterval = 1s;
 // A slow read shows that the store is stalled, not that the active manager is.
-constexpr Duration kMaxIdleStep = 25ms;
+constexpr Duration kMaxIdleStep = 35ms;
 // Added for each rank among the standbys, so that they rarely compete.
-constexpr Duration kRankDelay = 15ms;
+constexpr Duration kRankDelay = 25ms;
 // Added for a manager that has just resigned or that few nodes can reach.
 constexpr Duration kUnfitDelay = 500ms;
 // After this time, a cold start needs only half of the storage nodes as witnesses.
