@@ -64,5 +64,7 @@ with `poll()`, and the 1,960-readout run confirmed that it works.
   not arrived, and it is the other buffers that fill. Occupancy is now named only when it is the cause.
 - Alarms were first listed above the controls, so each new alarm moved Stop under the pointer. They
   now sit beside the controls.
+- Just after a failover on an overloaded machine, the line said "not busy" in green, because the new
+  manager had no sample yet. It now says that the dead time has not been measured.
 - The 1,960-readout run went through 63 epochs, and the page followed without showing any of them.
   That led to the `frequent_failover` alarm.

@@ -119,7 +119,7 @@ class AlarmFinder {
     const Severity severity = has_pair ? Severity::kWarning : get_outage_severity();
     add_group_alarm(severity, "storage_unreachable", Role::kStorage,
                     find_nodes(status_.storage_nodes, "unreachable"),
-                    "not reporting: its events have one reachable copy",
+                    "not reporting: its events have at most one reachable copy",
                     "Restart it. After storage.timeout, its events are copied to other nodes.");
     add_group_alarm(severity, "storage_down", Role::kStorage,
                     find_nodes(status_.storage_nodes, "down"), "down",

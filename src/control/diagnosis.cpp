@@ -145,6 +145,13 @@ Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& acti
   if (outage != alarms.end()) return *outage;
   if (std::optional<Finding> busy = explain_busy(status, activity)) return std::move(*busy);
   if (!alarms.empty() && alarms.front().severity == Severity::kCritical) return alarms.front();
+  if (status.state == RunState::kRunning && !activity.sample) {
+    return {Severity::kNotice,
+            "running",
+            {},
+            fmt::format("Run {} is running", status.run),
+            "This manager has not measured the dead time yet."};
+  }
   return describe_run_state(status);
 }
 

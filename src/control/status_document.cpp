@@ -50,7 +50,9 @@ json count_states(const std::vector<Report>& reports) {
 
 json create_node_map(const ClusterStatus& status) {
   const auto get_state = [](const auto& report) { return get_node_state(report); };
-  const auto get_lag_ms = [](const auto& readout) { return get_lag(readout) / 1ms; };
+  const auto get_lag_ms = [](const auto& readout) {
+    return std::chrono::round<std::chrono::milliseconds>(get_lag(readout)).count();
+  };
   const auto get_percent = [](const auto& readout) {
     return std::lround(get_occupancy(readout) * 100);
   };

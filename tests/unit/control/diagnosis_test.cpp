@@ -36,7 +36,10 @@ class DiagnosisTest : public testing::Test {
   Time now_;
 };
 
-TEST_F(DiagnosisTest, report_healthy_run) {
+TEST_F(DiagnosisTest, report_healthy_run_only_after_measuring) {
+  sample_next_second();
+  EXPECT_EQ(diagnose().severity, Severity::kNotice);
+  sample_next_second();
   EXPECT_EQ(diagnose().severity, Severity::kOk);
   EXPECT_THAT(get_alarm_codes(), ElementsAre());
 }
