@@ -19,7 +19,8 @@ constexpr Duration kStallMargin = 30s;
 /// Returns numbers of which one changes whenever the cluster gets closer to being settled.
 std::vector<uint64_t> get_progress_marks(const ClusterStatus& status) {
   std::vector<uint64_t> marks = {static_cast<uint64_t>(status.state), count_decided_events(status),
-                                 find_silent_nodes(status).size()};
+                                 find_silent_nodes(status).size(),
+                                 find_blocked_filters(status).size()};
   for (const StorageReport& node : status.storage_nodes) {
     marks.insert(marks.end(),
                  {std::min(node.status.archived.sequence, status.run_stop_sequence),
@@ -57,7 +58,10 @@ void ClusterDriver::wait_for_cluster() {
     if (is_run_in_progress(status) && std::exchange(interrupted_run, status.run) == 0) {
       console_.print_message(fmt::format("closing the interrupted run {}", status.run));
     }
-    return is_settled(status) && (status.ready || started_count < nodes_.size());
+    // `ready` needs only one filter, while the others may still be dialing hundreds of readouts.
+    const bool is_connected = status.ready && find_blocked_filters(status).empty() &&
+                              status.trigger.status.silent_sources.empty();
+    return is_settled(status) && (is_connected || started_count < nodes_.size());
   });
   startup_time_ = get_monotonic_time() - launch_time_;
   const NodeConfig& manager = config_.nodes.at({Role::kManager, 0});
@@ -209,7 +213,7 @@ void ClusterDriver::advance(Time deadline) {
 void ClusterDriver::print_progress(Time now) {
   next_progress_time_ = now + console_.get_progress_interval();
   const auto snapshot = monitor_->get_snapshot();
-  if (!snapshot->status) return console_.print_progress("no active manager: " + snapshot->failure);
+  if (!snapshot->status) return console_.print_progress("no active manager answers");
   console_.print_progress(format_progress(*snapshot->status, printed_status_));
   printed_status_ = *snapshot->status;
 }

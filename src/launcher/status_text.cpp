@@ -54,6 +54,14 @@ std::vector<NodeId> find_silent_nodes(const ClusterStatus& status) {
   return nodes;
 }
 
+std::vector<NodeId> find_blocked_filters(const ClusterStatus& status) {
+  std::vector<NodeId> nodes;
+  append_nodes(nodes, Role::kFilter, status.filters, [](const FilterReport& filter) {
+    return filter.connected && filter.status.blocked_on;
+  });
+  return nodes;
+}
+
 std::string format_node_list(const std::vector<NodeId>& nodes) {
   std::vector<std::string> names(std::min(nodes.size(), kMaxListedNodes));
   std::transform(nodes.data(), nodes.data() + names.size(), names.begin(), format_node_id);
@@ -95,6 +103,11 @@ std::string describe_obstacles(const ClusterStatus& status) {
   }
   if (const auto nodes = find_silent_nodes(status); !nodes.empty()) {
     obstacles.push_back("no report from " + format_node_list(nodes));
+  }
+  if (const auto nodes = find_blocked_filters(status); !nodes.empty()) {
+    const auto cause = status.filters[nodes.front().index].status.blocked_on;
+    obstacles.push_back(fmt::format("{} blocked, the first on {}", format_node_list(nodes),
+                                    format_node_id(cause.value_or(NodeId{}))));
   }
   if (count_decided_events(status) < status.triggered) {
     obstacles.push_back(fmt::format("event {} waits for {}", status.decided_below,

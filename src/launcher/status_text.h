@@ -9,6 +9,9 @@ Duration sum_dead_time(const ClusterStatus& status);
 /// Returns the nodes that have not reported to the active manager. `status` needs node detail.
 std::vector<NodeId> find_silent_nodes(const ClusterStatus& status);
 
+/// Returns the filters that lack a connection to, or an answer from, a node that they need.
+std::vector<NodeId> find_blocked_filters(const ClusterStatus& status);
+
 /// Returns a text such as "readout:1, readout:2 and 30 more".
 std::string format_node_list(const std::vector<NodeId>& nodes);
 
