@@ -113,6 +113,10 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
     attempt->parked_sources.push_back(source);
   } else if (response->status == FragmentResponse::kData) {
     link.mean_fragment_bytes = static_cast<double>(frame.payload_size) / response->events.count;
+    if (response->gap_end > response->events.first) {
+      attempt->report.gaps.push_back(
+          {response->run, source, SourceChange::kGap, response->gap_end});
+    }
     counters_.discarded_fragments +=
         attempt->builder->add_response(source, response->events, {link.buffer, frame.payload_size});
     if (is_unresolved(*attempt, source)) continue_source(*attempt, source);

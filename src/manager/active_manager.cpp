@@ -156,6 +156,7 @@ void ActiveManager::run_periodic_checks(Time now) {
     sources_.restart_timeouts(now);
     storage_.restart_timeouts(now);
   }
+  sources_.update_times(trigger_, now);
   // After a late check, the silence of the other nodes may be this process's own delay.
   if (interval > 3 * kCheckInterval) {
     listening_time_ = now;
@@ -198,7 +199,7 @@ void ActiveManager::write_entry(Time now) {
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
   if (!commands_.collect_records(trigger_.status.totals.end_event, records)) {
-    sources_.collect_records(trigger_, records, now);
+    sources_.collect_records(trigger_.status, records, now);
     if (records.empty()) scheduler_.collect_outcomes(records);
     collect_run_records(records);
     storage_.collect_records(records, now);

@@ -146,6 +146,7 @@ void Scheduler::find_stalled_blocks(Time now) {
 void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records) {
   for (size_t size = 0; !reports_.empty() && size < kMaxOutcomeBytesPerEntry;
        reports_.pop_front()) {
+    if (collect_gaps(reports_.front(), records)) return;  // The outcome follows in the next entry.
     BlockOutcome& outcome = reports_.front().outcome;
     if (is_committable(reports_.front())) {
       size += estimate_encoded_size(outcome);
@@ -289,6 +290,18 @@ bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, T
          age > std::max(kMinDeadline, kDeadlineFactor * filters_.get_mean_attempt_time());
 }
 
+// Returns true if the ledger lacks any of the gaps of `report`.
+bool Scheduler::collect_gaps(const OutcomeReport& report,
+                             std::vector<LedgerRecord>& records) const {
+  const size_t initial_count = records.size();
+  for (const SourceChange& gap : report.gaps) {
+    if (gap.source < ledger_.gap_ends.size() && gap.event > ledger_.gap_ends[gap.source]) {
+      records.emplace_back(SourceChange{ledger_.run, gap.source, SourceChange::kGap, gap.event});
+    }
+  }
+  return records.size() > initial_count;
+}
+
 bool Scheduler::is_committable(const OutcomeReport& report) const {
   const BlockOutcome& outcome = report.outcome;
   for (size_t copy = 0; !outcome.kept.empty() && copy < outcome.storage_nodes.size(); ++copy) {
@@ -297,6 +310,8 @@ bool Scheduler::is_committable(const OutcomeReport& report) const {
   }
   std::vector<SourceId> masked_sources;
   for (const MissingRange& missing : outcome.missing) {
+    // The source has returned, so a further attempt may find its fragments.
+    if (missing.reason == MissingReason::kDown && !ledger_.is_down(missing.source)) return false;
     if (missing.reason == MissingReason::kMasked) masked_sources.push_back(missing.source);
   }
   return masked_sources == ledger_.get_masked_sources(outcome.first_event);

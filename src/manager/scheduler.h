@@ -60,6 +60,7 @@ class Scheduler {
   void split_block(BlockMap::value_type& block);
   void drop_blocks_after(EventNumber event);
   bool is_stalled(const BlockMap::value_type& block, uint16_t filter, Time now);
+  bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
   bool is_committable(const OutcomeReport& report) const;
 
   const Config& config_;

@@ -56,32 +56,38 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
   return progress;
 }
 
-void SourceMonitor::collect_records(const PeerState<TriggerStatus>& trigger,
-                                    std::vector<LedgerRecord>& records, Time now) {
+void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time now) {
   if (!ledger_.is_run_open()) restart_timeouts(now);
+  // A source is not to blame while the trigger is silent, or has not given it a position.
+  const bool has_trigger = trigger.has_reported_within(kRecentTime, now);
+  for (SourceId id = 0; id < ledger_.source_count; ++id) {
+    Source& source = sources_[id];
+    if (source.status_time &&
+        (!has_trigger || !std::ranges::binary_search(trigger.status.silent_sources, id))) {
+      source.reachable_time = std::max(source.reachable_time, *source.status_time);
+    }
+    if (!has_trigger || source.status.run != ledger_.run ||
+        get_resolved_below(id) >= trigger.status.totals.end_event) {
+      source.progress_time = now;
+    }
+  }
+}
+
+void SourceMonitor::collect_records(const TriggerStatus& trigger,
+                                    std::vector<LedgerRecord>& records, Time now) {
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
     if (const auto change = check_source(source, trigger, now)) records.emplace_back(*change);
   }
 }
 
-std::optional<SourceChange> SourceMonitor::check_source(SourceId id,
-                                                        const PeerState<TriggerStatus>& trigger,
+std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const TriggerStatus& trigger,
                                                         Time now) {
   Source& source = sources_[id];
   const auto make_change = [&](SourceChange::Kind kind, EventNumber event) {
     return SourceChange{ledger_.run, id, kind, event};
   };
   const EventNumber resolved_below = get_resolved_below(id);
-  const bool reaches_trigger = !std::ranges::binary_search(trigger.status.silent_sources, id);
-  // A source is not to blame while the trigger is silent, or has not given it a position.
-  const bool has_trigger = trigger.has_reported_within(kRecentTime, now);
-  if ((reaches_trigger || !has_trigger) && source.status_time) {
-    source.reachable_time = std::max(source.reachable_time, *source.status_time);
-  }
-  if (!has_trigger || source.status.run != ledger_.run ||
-      resolved_below >= trigger.status.totals.end_event) {
-    source.progress_time = now;
-  }
+  const bool reaches_trigger = !std::ranges::binary_search(trigger.silent_sources, id);
 
   if (!ledger_.is_down(id)) {
     source.down_time.reset();

@@ -21,11 +21,12 @@ class SourceMonitor {
   void handle_disconnect(SourceId source) { sources_[source].connected = false; }
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);
+  /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
+  void update_times(const PeerState<TriggerStatus>& trigger, Time now);
 
   /// The progress from `next_event` on, up to the first mask boundary.
   Progress get_progress(EventNumber next_event, const TriggerStatus& trigger) const;
-  void collect_records(const PeerState<TriggerStatus>& trigger, std::vector<LedgerRecord>& records,
-                       Time now);
+  void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
   EventNumber get_resolved_below(SourceId source) const;
@@ -38,8 +39,7 @@ class SourceMonitor {
     std::optional<Time> down_time;
   };
 
-  std::optional<SourceChange> check_source(SourceId id, const PeerState<TriggerStatus>& trigger,
-                                           Time now);
+  std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
   const Config& config_;
   const LedgerState& ledger_;

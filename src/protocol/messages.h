@@ -154,7 +154,8 @@ struct FragmentResponse {
   RunNumber run = 0;
   EventRange events;
   Status status = kData;
-  TALVIK_FIELDS(run, events, status)
+  EventNumber gap_end = 0;  ///< With kData: see ReadoutStatus.
+  TALVIK_FIELDS(run, events, status, gap_end)
 };
 
 /// Filter to the active manager: its credits, and a heartbeat. Followed by its unconfirmed
@@ -204,7 +205,9 @@ struct OutcomeReport {
   Duration build_time{};
   Duration selection_time{};  ///< The sum over the events, divided by the slot count.
   Duration storage_time{};
-  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, storage_time)
+  /// The kGap records that explain its losses. The readout may not live to report them itself.
+  std::vector<SourceChange> gaps;
+  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, storage_time, gaps)
 };
 
 /// Filter to manager: it abandons the attempt.

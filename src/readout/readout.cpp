@@ -122,6 +122,7 @@ bool Readout::handle_request(NodeId filter, const FragmentRequest& request) {
     response.status = FragmentResponse::kNotYet;
   } else {
     response.events.count = collect_fragments(request);
+    response.gap_end = buffer_->get_gap_end();
   }
   transport_.send(filter, response, response_parts_);
   return true;

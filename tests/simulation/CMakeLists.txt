@@ -5,5 +5,14 @@ target_include_directories(talvik_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(talvik_simulation PUBLIC
   talvik_trigger talvik_readout talvik_manager talvik_filter talvik_storage talvik_config)
 
-add_executable(talvik_simulate main.cpp)
+add_library(talvik_simulation_main OBJECT main.cpp)
+target_link_libraries(talvik_simulation_main PRIVATE talvik_simulation)
+add_executable(talvik_simulate $<TARGET_OBJECTS:talvik_simulation_main>)
 target_link_libraries(talvik_simulate PRIVATE talvik_simulation)
+add_test(NAME simulation_seeds COMMAND talvik_simulate --count 2000 --jobs 2)
+
+add_executable(talvik_simulation_tests race_test.cpp seed_test.cpp)
+target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main)
+add_test(NAME simulation_races COMMAND talvik_simulation_tests)
+
+add_subdirectory(planted_bugs)

@@ -24,9 +24,21 @@ bool EventChecker::is_decided(RunNumber run, EventNumber event) const {
 }
 
 bool EventChecker::is_masked(SourceId source, EventNumber event) const {
-  return std::ranges::any_of(masks_, [&](const Mask& mask) {
-    return mask.source == source && mask.first_event <= event && event < mask.end_event;
+  return is_covered(masks_, source, event);
+}
+
+bool EventChecker::is_covered(const std::vector<Outage>& outages, SourceId source,
+                              EventNumber event) {
+  return std::ranges::any_of(outages, [&](const Outage& outage) {
+    return outage.source == source && outage.first_event <= event && event < outage.end_event;
   });
+}
+
+void EventChecker::end_outages(std::vector<Outage>& outages, const SourceChange& change) {
+  for (Outage& outage : outages) {
+    if (outage.source == change.source && outage.end_event == UINT64_MAX)
+      outage.end_event = change.event;
+  }
 }
 
 EventHistory& EventChecker::get_event(RunNumber run, EventNumber event) {
@@ -49,9 +61,9 @@ void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigge
   EventHistory& event = get_event(trigger.run, trigger.event);
   const RunHistory& run = runs_.at(trigger.run);
   if (event.trigger_time_ns.value_or(trigger.time_ns) != trigger.time_ns) {
-    // Without its record, the trigger can learn of an event only from the ledger or a live source.
-    const bool was_untraceable =
-        !event.is_decided && (event.triggered_sources & ~run.excluded_sources) == 0;
+    // Without its record, the trigger can learn of an event only from a manager or a live source.
+    const bool was_untraceable = (!event.is_decided || run.has_lost_soft_state) &&
+                                 (event.triggered_sources & ~run.excluded_sources) == 0;
     simulator_.require(
         run.has_lost_record && (was_untraceable || contains(run.excluded_sources, source)),
         "reused number: run={} event={} has two trigger times", trigger.run, trigger.event);
@@ -182,11 +194,12 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kMasked:
       return is_masked(source, event);
     case MissingReason::kDown:
-      return contains(run.down_sources, source);
+      return is_covered(down_outages_, source, event);
     case MissingReason::kCorrupt:
       return fault == FragmentFault::kCorrupt || (run.has_lost_record && run.excluded_sources != 0);
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
+      if (fault != FragmentFault::kDelay) unexplained_losses_.emplace_back(source, event);
       if (contains(get_event(get_run(), event).triggered_sources, source)) {
         return fault == FragmentFault::kDelay && may_skip_triggers(run, source);
       }
@@ -198,13 +211,15 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
 void EventChecker::start_run(const RunStart& start) {
   simulator_.require(start.run == get_run() + 1 && runs_.back().state == RunState::kStopped,
                      "wrong state: run={} starts before run={} stops", start.run, get_run());
-  std::erase_if(masks_, [](const Mask& mask) { return mask.end_event != UINT64_MAX; });
+  gaps_.clear();
   RunHistory& run = runs_.emplace_back();
   run.first_event = run.decided_below = run.luminosity.end_event = start.first_event;
-  run.down_sources = run.excluded_sources = down_sources_;
-  for (Mask& mask : masks_) {
-    mask.first_event = start.first_event;
-    run.excluded_sources |= get_bit(mask.source);
+  for (std::vector<Outage>* outages : {&masks_, &down_outages_}) {
+    std::erase_if(*outages, [](const Outage& outage) { return outage.end_event != UINT64_MAX; });
+    for (Outage& outage : *outages) {
+      outage.first_event = start.first_event;
+      run.excluded_sources |= get_bit(outage.source);
+    }
   }
 }
 
@@ -216,6 +231,10 @@ void EventChecker::change_state(const RunStateChange& change) {
       get_run_state_name(change.state));
   run.state = change.state;
   if (run.state != RunState::kStopped) return;
+  for (const auto& [source, event] : std::exchange(unexplained_losses_, {})) {
+    simulator_.require(is_covered(gaps_, source, event) || is_covered(down_outages_, source, event),
+                       "unrecorded loss: no SourceChange covers source={} event={}", source, event);
+  }
   const EventNumber end_event = run.luminosity.end_event;
   simulator_.require(run.decided_below == end_event && run.luminosity_block_count > 0,
                      "unbalanced: run={} has triggers below {} and outcomes below {}", change.run,
@@ -248,10 +267,16 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
 void EventChecker::change_source(const SourceChange& change) {
   RunHistory& run = runs_.back();
   const SourceSet bit = get_bit(change.source);
-  if (change.kind == SourceChange::kDown) down_sources_ |= bit;
-  if (change.kind == SourceChange::kUp) down_sources_ &= ~bit;
-  run.down_sources |= down_sources_;
-  run.excluded_sources |= down_sources_;
+  if (change.kind == SourceChange::kDown) {
+    down_sources_ |= bit;
+    run.excluded_sources |= bit;
+    down_outages_.push_back({change.source, change.event});
+  } else if (change.kind == SourceChange::kUp) {
+    down_sources_ &= ~bit;
+    end_outages(down_outages_, change);
+  } else if (change.kind == SourceChange::kGap) {
+    gaps_.push_back({change.source, 0, change.event});
+  }
   if (change.kind < SourceChange::kMask) return;
   for (EventNumber event = change.event; event - run.first_event < run.events.size(); ++event) {
     simulator_.require(!is_decided(get_run(), event), "wrong mask: event={} is already decided",
@@ -260,10 +285,8 @@ void EventChecker::change_source(const SourceChange& change) {
   if (change.kind == SourceChange::kMask) {
     masks_.push_back({change.source, change.event});
     run.excluded_sources |= bit;
-    return;
-  }
-  for (Mask& mask : masks_) {
-    if (mask.source == change.source) mask.end_event = std::min(mask.end_event, change.event);
+  } else {
+    end_outages(masks_, change);
   }
 }
 

@@ -31,10 +31,10 @@ struct RunHistory {
   uint64_t accepted_count = 0;
   uint64_t rejected_count = 0;
   uint64_t incomplete_count = 0;
-  SourceSet down_sources = 0;       ///< At any time in the run.
-  SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
-  SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
-  bool has_lost_record = false;     ///< The trigger's disk was replaced.
+  SourceSet excluded_sources = 0;    ///< Down or masked at any time in the run.
+  SourceSet restarted_sources = 0;   ///< Stopped at any time in the run.
+  bool has_lost_soft_state = false;  ///< A manager took over after `has_lost_record`.
+  bool has_lost_record = false;      ///< The trigger's disk was replaced.
 };
 
 class EventChecker final : public WorkloadObserver {
@@ -54,6 +54,7 @@ class EventChecker final : public WorkloadObserver {
                    std::span<const FragmentHeader* const> fragments) override;
   void observe_readout_stop(SourceId source);
   void observe_record_loss();
+  void observe_takeover() { runs_.back().has_lost_soft_state = runs_.back().has_lost_record; }
 
   void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
   void check_record(const LedgerRecord& record);
@@ -61,12 +62,15 @@ class EventChecker final : public WorkloadObserver {
   void check_trigger_record(const MemoryFileSystem& disk);
 
  private:
-  struct Mask {
+  /// Events of one source, from one SourceChange to the next.
+  struct Outage {
     SourceId source;
     EventNumber first_event;
     EventNumber end_event = UINT64_MAX;
   };
 
+  static bool is_covered(const std::vector<Outage>& outages, SourceId source, EventNumber event);
+  static void end_outages(std::vector<Outage>& outages, const SourceChange& change);
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
   void check_outcome(const BlockOutcome& outcome);
@@ -82,7 +86,10 @@ class EventChecker final : public WorkloadObserver {
   const Workload& workload_;
   std::vector<RunHistory> runs_;
   SourceSet down_sources_ = 0;
-  std::vector<Mask> masks_;
+  std::vector<Outage> masks_;
+  std::vector<Outage> down_outages_;
+  std::vector<Outage> gaps_;
+  std::vector<std::pair<SourceId, EventNumber>> unexplained_losses_;  // Of the open run.
   EventHistory invalid_event_;
 };
 

@@ -72,8 +72,12 @@ int run_seeds(const Options& options) {
       failure_count += wait_for_seed(seeds) ? 0 : 1;
       continue;
     }
-    const uint64_t seed = options.first_seed + index++;
     const pid_t process = fork();
+    if (process < 0 && errno == EAGAIN) {
+      sleep(1);  // Other programs hold all processes of this user.
+      continue;
+    }
+    const uint64_t seed = options.first_seed + index++;
     check_system_call(process >= 0, "fork");
     if (process == 0) _exit(report_seed(seed, options.is_tracing, totals));
     seeds[process] = seed;

@@ -1,0 +1,51 @@
+# Builds talvik_simulate_<name>, in which a copy of src/<source> with `replacement` instead of
+# `original` takes precedence over the library's object file. The test passes if some seed fails
+# with a message that matches `expected`.
+function(talvik_plant_bug name source original replacement expected)
+  set(input ${PROJECT_SOURCE_DIR}/src/${source})
+  add_custom_command(OUTPUT ${name}.cpp
+    COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${name}.cpp "-DORIGINAL=${original}"
+      "-DREPLACEMENT=${replacement}" -P ${CMAKE_CURRENT_SOURCE_DIR}/replace_text.cmake
+    DEPENDS ${input} replace_text.cmake
+    VERBATIM)
+  add_executable(talvik_simulate_${name} EXCLUDE_FROM_ALL ${name}.cpp)
+  target_link_libraries(talvik_simulate_${name} PRIVATE talvik_simulation_main talvik_simulation)
+  add_dependencies(talvik_planted_bugs talvik_simulate_${name})
+  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --count 100)
+  set_tests_properties(planted_${name} PROPERTIES
+    FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "seed=[0-9]+ (${expected}):")
+endfunction()
+
+add_custom_target(talvik_planted_bugs)
+add_test(NAME build_planted_bugs
+  COMMAND ${CMAKE_COMMAND} --build ${PROJECT_BINARY_DIR} --target talvik_planted_bugs)
+set_tests_properties(build_planted_bugs PROPERTIES FIXTURES_SETUP planted_bugs RUN_SERIAL ON)
+
+# The manager announces as decided what it has only assigned.
+talvik_plant_bug(early_release manager/active_manager.cpp
+  ".decided_below = ledger_.decided_below,"
+  ".decided_below = std::max(ledger_.decided_below, scheduler_.get_next_event()),"
+  "release before commit")
+# A storage node acknowledges a batch on arrival, so that only the other copy may be synced.
+talvik_plant_bug(one_copy storage/staging_area.cpp
+  "if (batch.synced) return arrival.acknowledge(true)"
+  "if (batch.synced || context_.index == 0) return arrival.acknowledge(true)"
+  "one copy")
+# A manager that finds a later epoch in the log writes over it.
+talvik_plant_bug(no_epoch_check manager/log_replica.cpp
+  "if (*head != write.next) return set_active(false, now)"
+  "if (*head != write.next) return active_ ? (write.expected = *head, write_ = write, void()) : void()"
+  "wrong epoch|fork")
+# A storage node keeps, and then publishes, every batch of a decided block.
+talvik_plant_bug(published_loser storage/staging_area.cpp
+  "if (!may_be_placed(current)) erase_batch(current)"
+  "if (!may_be_placed(current)) segment.unplaced_keys.erase(current)"
+  "published loser")
+# The manager commits an outcome that cites an earlier incarnation of a storage node.
+talvik_plant_bug(no_incarnation_check manager/scheduler.cpp
+  " || node.incarnation != report.storage_incarnations[copy]" ""
+  "one copy")
+# The trigger sends triggers that its record would lose with the power.
+talvik_plant_bug(unsynced_trigger trigger/recorder.cpp
+  "file->sync()" "void()"
+  "reused number|unbalanced")

@@ -1,0 +1,318 @@
+// One directed test for each race that the protocol must close. The checkers run in all of them.
+#include <gtest/gtest.h>
+#include <spdlog/spdlog.h>
+
+#include "simulation/progress.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr NodeId kReadout0{Role::kReadout, 0};
+constexpr NodeId kReadout1{Role::kReadout, 1};
+constexpr NodeId kFilter0{Role::kFilter, 0};
+constexpr NodeId kStorage0{Role::kStorage, 0};
+using LogFault = LogModel::Fault;
+
+/// The parameter is the seed of the timing.
+class Race : public testing::TestWithParam<uint64_t> {
+ protected:
+  void TearDown() override { EXPECT_EQ(simulator.get_failure(), ""); }
+
+  /// Starts the cluster and a run, and lets it decide some events.
+  void start_cluster(std::vector<std::string> overrides = {}, Workload workload = {}) {
+    spdlog::set_level(spdlog::level::off);
+    workload.seed = GetParam();
+    cluster.emplace(simulator, ClusterSettings{std::move(overrides), workload});
+    cluster->get_log().on_commit = [this,
+                                    check = cluster->get_log().on_commit](const LogWrite& write) {
+      check(write);
+      if (!write.entry.empty()) entries.push_back(decode<LedgerEntry>(write.entry).value());
+    };
+    start_run(*cluster);
+    wait_for_events(10);
+  }
+
+  bool wait_for(std::string_view goal, const std::function<bool()>& predicate) {
+    return wait_until(*cluster, goal, predicate);
+  }
+
+  void wait_for_events(uint64_t count) {
+    const EventNumber end_event = cluster->get_run().decided_below + count;
+    wait_for("events are decided", [&] { return cluster->get_run().decided_below >= end_event; });
+  }
+
+  template <class Record>
+  std::vector<Record> get_records() const {
+    std::vector<Record> records;
+    for (const LedgerEntry& entry : entries) {
+      for (const LedgerRecord& record : entry.records) {
+        if (const auto* match = std::get_if<Record>(&record)) records.push_back(*match);
+      }
+    }
+    return records;
+  }
+
+  void restart_node(NodeId node, StopMode mode) {
+    cluster->stop_node(node, mode);
+    cluster->start_node(node);
+  }
+
+  /// Ends the injected delays, checks progress, and returns the history of the first run.
+  const RunHistory& finish_test() {
+    cluster->on_send = nullptr;
+    cluster->get_network().should_delay = nullptr;
+    check_progress(*cluster);
+    return cluster->get_checker().get_events().get_history(1);
+  }
+
+  Simulator simulator{GetParam(), false};
+  std::optional<Cluster> cluster;
+  std::vector<LedgerEntry> entries;
+};
+
+TEST_P(Race, RepeatTimedOutAppendByteForByte) {
+  start_cluster({"cluster.managers=1"});
+  std::vector<Bytes> attempts;
+  cluster->get_log().choose_fault = [&](uint16_t, const LogWrite* write) {
+    if (write == nullptr || (attempts.empty() && write->entry.empty()) || attempts.size() == 5) {
+      return LogFault::kNone;
+    }
+    attempts.push_back(write->entry);
+    return attempts.size() % 2 == 0 ? LogFault::kApplyLate : LogFault::kLoseResponse;
+  };
+  // The paused filter's blocks are hedged while the append is unresolved.
+  cluster->get_process(kFilter0).pause();
+  wait_for("the append is repeated", [&] { return attempts.size() == 5; });
+  cluster->get_process(kFilter0).resume();
+  EXPECT_EQ(std::ranges::count(attempts, attempts.front()), 5);
+  simulator.run_for(600ms);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, RefuseAcknowledgementOfEarlierIncarnation) {
+  start_cluster({"cluster.storage_nodes=2", "cluster.filters=1", "cluster.managers=1"},
+                {.accept_fraction = 1});
+  std::optional<OutcomeReport> delayed;
+  cluster->get_network().should_delay = [&](const Message& message) {
+    if (!delayed) delayed = message.decode_as<OutcomeReport>();
+    return message.type == OutcomeReport::kType;
+  };
+  ASSERT_TRUE(wait_for("a report is delayed", [&] { return delayed.has_value(); }));
+  const size_t change_count = get_records<StorageChange>().size();
+  restart_node(kStorage0, StopMode::kEmptyDisk);
+  wait_for("the node has repaired its disk", [&] {
+    const ClusterStatus status = cluster->get_status(cluster->get_leader());
+    return get_records<StorageChange>().size() > change_count &&
+           status.storage_nodes[0].status.published_sequence > 0;
+  });
+  finish_test();
+  EXPECT_EQ(std::ranges::count(get_records<BlockOutcome>(), delayed->outcome.batch_id,
+                               &BlockOutcome::batch_id),
+            0);
+}
+
+TEST_P(Race, PublishOnceAfterLostAcknowledgement) {
+  start_cluster({"cluster.storage_nodes=2", "cluster.filters=1"}, {.accept_fraction = 1});
+  std::map<BatchKey, int> write_counts;
+  bool is_lost = false;
+  cluster->on_send = [&](const Message& message) {
+    if (const auto write = message.decode_as<BatchWrite>();
+        write && message.receiver == kStorage0) {
+      ++write_counts[write->key];
+    }
+    if (message.type == BatchWriteResult::kType && message.sender == kStorage0 &&
+        !std::exchange(is_lost, true)) {
+      cluster->get_network().break_connection(kStorage0, kFilter0, 1ms);
+    }
+  };
+  wait_for("a batch is written twice", [&] {
+    return std::ranges::any_of(write_counts, [](const auto& pair) { return pair.second > 1; });
+  });
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, KeepRelocatedCopiesAndDropReplacedOnes) {
+  start_cluster({}, {.accept_fraction = 1});
+  wait_for_events(100);
+  cluster->stop_node(kStorage0, StopMode::kPowerLoss);
+  wait_for("copies are relocated", [&] { return get_records<Relocation>().size() >= 2; });
+  cluster->start_node(kStorage0);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, AcceptTriggerSentInEarlierEpoch) {
+  start_cluster();
+  const uint64_t epoch = cluster->get_log().contents.head.epoch;
+  const NodeId leader = cluster->get_leader();
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == TriggerBatch::kType && message.receiver == kReadout0;
+  };
+  simulator.run_for(30ms);
+  cluster->stop_node(leader, StopMode::kKill);
+  wait_for("the readout follows the new manager", [&] {
+    const ClusterStatus status = cluster->get_status(cluster->get_leader());
+    return status.epoch > epoch && status.active && status.readouts[0].connected;
+  });
+  cluster->start_node(leader);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, ResolveEventsThatAReadoutNeverGot) {
+  start_cluster({}, {.fault_fraction = 0.2});
+  wait_for_events(100);
+  restart_node(kReadout1, StopMode::kKill);
+  wait_for_events(50);
+  EXPECT_GT(finish_test().incomplete_count, 0);
+  EXPECT_EQ(
+      std::ranges::count(get_records<SourceChange>(), SourceChange::kDown, &SourceChange::kind), 0);
+}
+
+TEST_P(Race, ReplayRecordAfterTriggerCrashInBroadcast) {
+  // The readouts notice the power loss after up to 1.5 s.
+  start_cluster({"manager.source_timeout=5s"});
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == TriggerBatch::kType && message.receiver == kReadout0;
+  };
+  simulator.run_for(50ms);
+  restart_node(kTriggerId, StopMode::kPowerLoss);
+  cluster->get_network().should_delay = nullptr;
+  wait_for_events(50);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, RefuseLogThatGrewAfterRollback) {
+  start_cluster();
+  LogModel::Contents fork = cluster->get_log().contents;
+  wait_for_events(50);
+  const LedgerPosition witnessed = cluster->get_checker().get_position();
+  simulator.run_for(100ms);
+  for (const NodeId node : cluster->get_nodes()) cluster->stop_node(node, StopMode::kPowerLoss);
+  while (fork.head.position.sequence < witnessed.sequence + 100) {
+    const Bytes entry =
+        encode(LedgerEntry{.previous = fork.head.position, .epoch = fork.head.epoch});
+    fork.head.position = advance_position(fork.head.position, entry);
+    fork.entries[fork.head.position.sequence] = entry;
+  }
+  cluster->get_log().contents = fork;
+  for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+  simulator.run_for(5s);
+  EXPECT_EQ(cluster->get_log().contents.head, fork.head);
+  EXPECT_NE(cluster->get_status({Role::kManager, 0}).refusal, "");
+  EXPECT_NE(cluster->get_status({Role::kManager, 1}).refusal, "");
+}
+
+TEST_P(Race, SplitBlocksWhenFragmentsGrowToMaximum) {
+  start_cluster(
+      {"filter.memory=20kB", "filter.blocks=4", "trigger.rate=2kHz", "readout.buffer_size=100kB"},
+      {.max_payload_size = 2048, .large_fraction = 0.1});
+  uint64_t oversized_count = 0;
+  cluster->on_send = [&](const Message& message) {
+    const auto block_return = message.decode_as<BlockReturn>();
+    oversized_count += block_return && block_return->reason == BlockReturn::kOversized ? 1 : 0;
+  };
+  wait_for_events(1000);
+  EXPECT_GT(oversized_count, 0);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, HedgeOldestBlockPastStalledFilters) {
+  start_cluster({"cluster.filters=7", "manager.block_events=2", "filter.blocks=4",
+                 "trigger.rate=2kHz", "readout.buffer_size=6kB"},
+                {.max_selection_time = 20ms});
+  wait_for_events(200);
+  for (uint16_t index = 1; index < 7; ++index) cluster->get_process({Role::kFilter, index}).pause();
+  wait_for_events(300);
+  EXPECT_GT(cluster->get_status(cluster->get_leader()).hedge_count, 0);
+  for (uint16_t index = 1; index < 7; ++index)
+    cluster->get_process({Role::kFilter, index}).resume();
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+// The worker pool, which kills a hung worker, has its own tests with real processes.
+TEST_P(Race, StoreEventsOfHungSelectionAcrossFailover) {
+  start_cluster({}, {.error_fraction = 0.1, .slow_fraction = 0.2});
+  wait_for_events(100);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for_events(100);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+  EXPECT_TRUE(std::ranges::any_of(get_records<BlockOutcome>(), [](const BlockOutcome& outcome) {
+    return std::ranges::count(outcome.kept, kEventSelectionError, &KeptEvent::flags) > 0;
+  }));
+}
+
+TEST_P(Race, ThrottleStorageWhileReadoutIsDown) {
+  constexpr double kMaxWriteRate = 50e3;
+  constexpr uint64_t kMemory = 32768;
+  start_cluster({"cluster.storage_nodes=2", "storage.max_write_rate=50kB/s", "storage.memory=32KiB",
+                 "trigger.rate=2kHz", "readout.buffer_size=8kB"},
+                {.accept_fraction = 0.01});
+  cluster->stop_node(kReadout0, StopMode::kKill);
+  wait_for("the source is down", [&] { return cluster->get_run().incomplete_count > 0; });
+  std::map<BatchKey, size_t> sizes;
+  size_t synced_size = 0;
+  cluster->on_send = [&](const Message& message) {
+    if (const auto write = message.decode_as<BatchWrite>())
+      sizes[write->key] = message.payload.size();
+    const auto result = message.decode_as<BatchWriteResult>();
+    if (result && message.sender == kStorage0) synced_size += sizes[result->key];
+  };
+  simulator.run_for(3s);
+  EXPECT_GT(synced_size, kMaxWriteRate);
+  EXPECT_LE(synced_size, 3 * kMaxWriteRate + kMemory);
+  const ClusterStatus status = cluster->get_status(cluster->get_leader());
+  EXPECT_EQ(std::ranges::count(status.dead_times, kReadout0, &DeadTime::cause), 1);
+  cluster->start_node(kReadout0);
+  finish_test();
+}
+
+TEST_P(Race, BoundControlMessagesByTick) {
+  start_cluster({"trigger.rate=20kHz", "readout.buffer_size=1MB", "filter.memory=1MB"},
+                {.accept_fraction = 0.01});
+  uint64_t message_count = 0;
+  cluster->on_send = [&](const Message& message) {
+    const bool is_control =
+        message.sender.role != Role::kFilter && message.receiver.role != Role::kFilter;
+    message_count +=
+        is_control && (message.sender == kReadout0 || message.receiver == kReadout0) ? 1 : 0;
+  };
+  const EventNumber first_event = cluster->get_run().decided_below;
+  simulator.run_for(1s);
+  EXPECT_GT(cluster->get_run().decided_below - first_event, 15'000);
+  EXPECT_LE(message_count, 4 * (1s / cluster->get_config().trigger.tick));
+  finish_test();
+}
+
+TEST_P(Race, RecordCommitTimeInLaterEntry) {
+  start_cluster();
+  // `origin` is late by the age of the trigger's last chunk, so `commit_times` are lower bounds.
+  constexpr Duration kMaxSkew = 40ms;
+  std::map<uint64_t, Duration> commit_times;
+  const Duration origin =
+      simulator.get_time() - cluster->get_status(cluster->get_leader()).run_time;
+  cluster->get_log().on_commit = [&, record = cluster->get_log().on_commit](const LogWrite& write) {
+    record(write);
+    if (!write.entry.empty()) commit_times[entries.size() - 1] = simulator.get_time() - origin;
+  };
+  wait_for_events(50);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for_events(50);
+  execute_command(*cluster, {Command::kStop});
+  wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
+  for (const auto& [index, commit_time] : commit_times) {
+    const std::vector<LedgerRecord>& records = entries[index].records;
+    if (records.empty() || !std::holds_alternative<BlockOutcome>(records.front())) continue;
+    const auto later = std::find_if(
+        entries.begin() + static_cast<ptrdiff_t>(index) + 1, entries.end(),
+        [](const LedgerEntry& entry) { return entry.previous_commit_time.has_value(); });
+    ASSERT_NE(later, entries.end());
+    EXPECT_GE(later->previous_commit_time, commit_time);
+    if (later->epoch == entries[index].epoch) {
+      EXPECT_LE(later->previous_commit_time, commit_time + kMaxSkew);
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, Race, testing::Range<uint64_t>(0, 5));
+
+}  // namespace
+}  // namespace talvik::simulation

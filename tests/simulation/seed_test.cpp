@@ -1,0 +1,27 @@
+#include <gtest/gtest.h>
+
+#include "simulation/random_scenario.h"
+
+namespace talvik::simulation {
+namespace {
+
+TEST(Seed, ReplayExactly) {
+  for (uint64_t seed = 0; seed < 10; ++seed) {
+    const SeedResult first = run_seed(seed);
+    const SeedResult second = run_seed(seed);
+    EXPECT_EQ(first.digest, second.digest) << "seed=" << seed;
+    EXPECT_EQ(first.statistics.step_count, second.statistics.step_count) << "seed=" << seed;
+    EXPECT_NE(first.digest, run_seed(seed + 1).digest) << "seed=" << seed;
+  }
+}
+
+// Each of these once failed (journal/simulator.md).
+TEST(Seed, PassRegressionSeeds) {
+  for (const uint64_t seed :
+       {2, 11, 125, 258, 1312, 1495, 2020, 2268, 3147, 5813, 7131, 10333, 19665}) {
+    EXPECT_EQ(run_seed(seed).failure, "") << "seed=" << seed;
+  }
+}
+
+}  // namespace
+}  // namespace talvik::simulation
