@@ -96,8 +96,11 @@ std::vector<T> concatenate_vectors(std::vector<std::vector<T>> parts) {
 /// The state of one scanning thread.
 class BatchScanner {
  public:
-  BatchScanner(const NodeFiles& node, RunNumber run, const Config& config)
-      : node_(node), run_(run), source_count_(config.cluster.readouts), recomputer_(config) {}
+  BatchScanner(const NodeFiles& node, RunNumber run, const Config& config, RecomputationScope scope)
+      : node_(node),
+        run_(run),
+        source_count_(config.cluster.readouts),
+        recomputer_(config, scope) {}
 
   std::vector<BatchManifest> scan_batches(const SegmentRead& read) {
     const uint64_t start = read.entries.front().offset;
@@ -206,11 +209,12 @@ ScanManifest LocalScanner::scan_events(const ScanRequest& request) const {
   ScanManifest manifest;
   const std::vector<SegmentRead> reads = list_reads(request, manifest.errors);
   if (reads.empty()) return manifest;
-  const Config config =
-      parse_run_config(Ledger(archives_).read_run_header(request.run, request.first_event).start);
+  const RunStart start = Ledger(archives_).read_run_header(request.run, request.first_event).start;
+  const Config config = parse_run_config(start);
+  const RecomputationScope scope = find_recomputation_scope(config, start);
   std::vector<std::vector<BatchManifest>> batches(reads.size());
   run_in_parallel(reads.size(), thread_count_, [&] {
-    return [&, scanner = BatchScanner(*node_, request.run, config)](size_t index) mutable {
+    return [&, scanner = BatchScanner(*node_, request.run, config, scope)](size_t index) mutable {
       throw_if_cancelled();
       batches[index] = scanner.scan_batches(reads[index]);
     };

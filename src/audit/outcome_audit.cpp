@@ -34,7 +34,14 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
                            Findings& findings)
     : run_(run), findings_(findings), config_(parse_run_config(run.start)) {
   for (const SourceOutage& outage : run.outages) outages_.emplace(outage.source, outage);
-  if (!uses_synthetic_source(config_)) return;
+  const RecomputationScope scope = find_recomputation_scope(config_, run.start);
+  if (scope.source != uses_synthetic_source(config_) ||
+      scope.selection != uses_builtin_selection(config_)) {
+    findings.warnings.add_error(
+        "run={} used another version of a built-in plug-in, whose output is not recomputed",
+        run.start.run);
+  }
+  if (!scope.source) return;
   oracle_.emplace(config_);
   long_delays_ = expand_faults(config_, run.start.run);
   std::erase_if(long_delays_, [&](const FaultConfig& fault) {
@@ -42,7 +49,7 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
            fault.delay < config_.manager.source_timeout;
   });
   const uint64_t sample_size = rejected_sample_size.value_or(choose_sample_size(run));
-  if (sample_size > 0 && uses_builtin_selection(config_)) {
+  if (sample_size > 0 && scope.selection) {
     sample_stride_ = (std::max<uint64_t>(run.counts.rejected, 1) - 1) / sample_size + 1;
   }
 }
@@ -125,7 +132,7 @@ void OutcomeAudit::check_rejections() {
   const size_t thread_count =
       std::min(count_usable_cpus(), rejections_.size() / kRejectionsPerThread + 1);
   run_in_parallel(rejections_.size(), thread_count, [&] {
-    return [&, recomputer = Recomputer(config_)](size_t index) mutable {
+    return [&, recomputer = Recomputer(config_, {})](size_t index) mutable {
       const Rejection& rejection = rejections_[index];
       verdicts[index] =
           recomputer.select_generated_event(rejection.trigger, rejection.masked_sources);

@@ -3,8 +3,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "config/load.h"
+#include "plugin/loader.h"
 
 namespace talvik {
 namespace {
@@ -41,9 +43,22 @@ bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node
   return std::ranges::count(select_nodes(config, fault.target), node) > 0;
 }
 
-Recomputer::Recomputer(const Config& config) : source_count_(config.cluster.readouts) {
-  if (uses_synthetic_source(config)) oracle_.emplace(config);
-  if (uses_builtin_selection(config)) selector_.emplace(config);
+RecomputationScope find_recomputation_scope(const Config& config, const RunStart& start) {
+  using nlohmann::json;
+  const json builtin = json::parse(describe_plugins(parse_config("")));
+  const json recorded = json::parse(start.plugins, nullptr, /*allow_exceptions=*/false);
+  const auto has_same_version = [&](const char* pointer) {
+    const json::json_pointer version(pointer);
+    return !recorded.contains(version) || recorded[version] == builtin.at(version);
+  };
+  return {uses_synthetic_source(config) && has_same_version("/source/version"),
+          uses_builtin_selection(config) && has_same_version("/selection/version")};
+}
+
+Recomputer::Recomputer(const Config& config, RecomputationScope scope)
+    : source_count_(config.cluster.readouts) {
+  if (scope.source) oracle_.emplace(config);
+  if (scope.selection) selector_.emplace(config);
 }
 
 const FragmentHeader* Recomputer::find_wrong_fragment(const StoredEventView& event) {

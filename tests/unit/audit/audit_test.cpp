@@ -287,6 +287,15 @@ TEST_F(AuditTest, warn_of_selection_error_that_does_not_recur) {
   EXPECT_EQ(audit_files()["warning_count"], 1);
 }
 
+TEST_F(AuditTest, warn_instead_of_recomputing_another_source_version) {
+  ++run_.batches[0].events[0].fragments[0][sizeof(FragmentHeader)];
+  EXPECT_THAT(write_and_audit(), match_error("differs from the recomputed fragment"));
+  std::string& plugins = std::get<RunStart>(run_.entries[0].records[0]).plugins;
+  plugins = R"({"source": {"version": "old"}, "selection": {"version": "old"}})";
+  EXPECT_THAT(write_and_audit(), IsEmpty());
+  EXPECT_THAT(audit_files()["warnings"][0], HasSubstr("another version of a built-in plug-in"));
+}
+
 TEST_F(AuditTest, allow_stale_copy_only_on_node_that_is_down) {
   RecordedBatch& batch = run_.batches[3];
   const Relocation relocation = relocate_batch(batch);

@@ -102,7 +102,7 @@ RecordedRun::RecordedRun(RunShape shape)
   batches.resize(block_count);
   run_in_parallel(block_count, std::min(count_usable_cpus(), block_count / 100 + 1), [&] {
     return [&, oracle = SyntheticOracle(config),
-            recomputer = Recomputer(config)](size_t index) mutable {
+            recomputer = Recomputer(config, {})](size_t index) mutable {
       const uint64_t offset = index * shape_.block_size;
       const uint32_t count = std::min<uint64_t>(shape_.block_size, shape_.event_count - offset);
       outcomes[index] = {kRun, first_event + offset, count};
