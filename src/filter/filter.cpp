@@ -63,7 +63,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
 Time Filter::advance(Time now) {
   Time deadline = puller_.check_timeouts(now);
   puller_.send_requests(now);
-  deadline = std::min(deadline, puller_.get_pacing_time(now));
+  deadline = std::min(deadline, puller_.get_window().get_pacing_time(now));
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->is_building() && attempt->builder->is_complete()) start_selection(attempt, now);
   }
@@ -209,6 +209,7 @@ void Filter::send_status(Time now) {
                       .byte_credits = memory_.get_capacity(),
                       .blocked_on = blocked_on_,
                       .slowest_source = puller_.get_latency().find_slowest(),
+                      .is_port_limited = puller_.get_window().is_port_limited(now),
                       .held_bytes = memory_.get_used_bytes(),
                       .peak_bytes = memory_.get_peak_bytes(),
                       .counters = counters_};

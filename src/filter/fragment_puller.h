@@ -29,8 +29,7 @@ class FragmentPuller {
   /// A required readout that is disconnected or whose answer is overdue.
   std::optional<SourceId> find_blocking_source() const;
   bool has_requests() const { return request_count_ > 0; }
-  /// The time at which send_requests can go on, if pacing has stopped it.
-  Time get_pacing_time(Time now) const { return window_.get_pacing_time(now); }
+  const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
 
  private:

@@ -28,6 +28,7 @@ constexpr int kMeanWindow = 32;
 /// After this long without a loss, the window grows again whatever the response times are.
 constexpr Duration kProbeInterval = 1s;
 constexpr Duration kBaseTimeLifetime = 10s;
+constexpr Duration kPortLimitLifetime = 5s;
 /// A response met no queue if it took at most the base time, this share of it, and this slack.
 constexpr int kQueueDelayDivisor = 16;
 constexpr Duration kQueueDelaySlack = 100us;
@@ -47,6 +48,10 @@ PullWindow::PullWindow(const Config& config)
     : config_(config.pull),
       is_adaptive_(config.filter.shaping && !config.pull.window && !shares_one_address(config)),
       size_(get_initial_size(config)) {}
+
+bool PullWindow::is_port_limited(Time now) const {
+  return reduction_time_ && now - *reduction_time_ < kPortLimitLifetime;
+}
 
 uint32_t PullWindow::get_max_response_bytes() const {
   if (!config_.split_requests) return UINT32_MAX;

@@ -23,6 +23,8 @@ class PullWindow {
   size_t get_size() const { return size_; }
   /// False if the size is fixed, and handle_loss has no effect.
   bool is_adaptive() const { return is_adaptive_; }
+  /// True if a loss has shrunk the window in the last few seconds.
+  bool is_port_limited(Time now) const;
   /// The largest response to ask for.
   uint32_t get_max_response_bytes() const;
 

@@ -114,8 +114,10 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
       static_cast<double>(event_bytes + config_.cluster.readouts * sizeof(FragmentLocation));
   const double speed =
       filter.events_per_second > 0 ? filter.events_per_second : mean_events_per_second_;
+  // Large blocks save processor time, which gains nothing where the port is the limit.
+  const Duration block_time = config.block_time / (filter.status.is_port_limited ? 2 : 1);
   const double timely_size =
-      std::max<double>(speed * to_seconds(config.block_time), speed > 0 ? 0 : kInitialBlockEvents);
+      std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : kInitialBlockEvents);
   double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,
                          has_backlog ? kBacklogFactor * timely_size : timely_size);
   if (config.block_events > 0) size = config.block_events;

@@ -169,11 +169,12 @@ struct FilterStatus {
   std::optional<NodeId> blocked_on;        ///< A readout or storage node whose answer is overdue.
   std::optional<SourceId> slowest_source;  ///< Set if it answers much later than the others.
   Duration slowest_source_lag{};
+  bool is_port_limited = false;  ///< Its switch port has recently dropped responses.
   uint64_t held_bytes = 0;
   uint64_t peak_bytes = 0;
   NodeCounters counters;
   TALVIK_FIELDS(run, block_credits, byte_credits, blocks, blocked_on, slowest_source,
-                slowest_source_lag, held_bytes, peak_bytes, counters)
+                slowest_source_lag, is_port_limited, held_bytes, peak_bytes, counters)
 };
 
 /// Manager to filter.
