@@ -45,10 +45,12 @@ void read_network(TableReader& table, Config& config) {
 
 void read_tcp(TableReader& table, Config& config) {
   TcpConfig& tcp = config.tcp;
-  table.read_text("congestion_control", tcp.congestion_control);
-  if (!shares_one_address(config)) {
+  if (config.filter.shaping && !shares_one_address(config)) {
+    // Every kernel has Reno and allows it to every user (journal/incast.md).
+    tcp.congestion_control = "reno";
     tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
   }
+  table.read_text("congestion_control", tcp.congestion_control);
   tcp.requires_retransmission_timeout = table.contains("min_retransmission_timeout");
   table.read_duration("min_retransmission_timeout", tcp.min_retransmission_timeout, 0s, 200ms);
 }

@@ -23,7 +23,7 @@ constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
 
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
-void derive_buffer_sizes(Config& config) {
+void derive_buffer_sizes(Config& config, uint64_t min_size) {
   const double event_count =
       to_seconds(config.readout.buffer_time) * get_sustained_rate(config.trigger);
   std::vector<std::pair<NodeConfig*, double>> demands;
@@ -42,7 +42,7 @@ void derive_buffer_sizes(Config& config) {
     const uint64_t fragments_size =
         kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
     settings->buffer_size =
-        round_up(std::max({size, kMinDerivedBufferSize, fragments_size}), kPageSize);
+        round_up(std::max({size, min_size, fragments_size}), kPageSize);
   }
 }
 
@@ -67,7 +67,7 @@ void read_readout(TableReader& table, Config& config) {
     check_buffer_size(table, *readout.buffer_size, settings);
     settings.buffer_size = *readout.buffer_size;
   }
-  derive_buffer_sizes(config);
+  derive_buffer_sizes(config, table.contains("buffer_time") ? 0 : kMinDerivedBufferSize);
 }
 
 void read_manager(TableReader& table, Config& config) {
