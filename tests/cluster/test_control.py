@@ -90,15 +90,18 @@ def test_commands_follow_a_failover_and_apply_once(cluster):
         return json.loads(request_from_active_manager(cluster, "/v1/commands", command))
 
     assert start_run()["run"] == 1
+    cluster.control("drain", 1)
     old_manager = get_active_node(cluster.wait_for_events())
     cluster.signal_node(old_manager, signal.SIGSTOP)
     cluster.control("stop", "--timeout", "2min")
     assert start_run()["run"] == 1
     cluster.signal_node(old_manager, signal.SIGCONT)
 
-    assert [action["command"] for action in get_operator_actions(cluster, 1)] == ["start", "stop"]
+    assert [action["command"] for action in get_operator_actions(cluster, 1)] == [
+        "start", "drain filter:1", "stop"]
     status = cluster.wait_for_status(bool)
     assert (status["run"], status["state"]) == (1, "stopped")
+    assert status["node_counts"]["filters"]["draining"] == 1
     cluster.down()
     cluster.audit()
 

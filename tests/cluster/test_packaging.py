@@ -52,6 +52,9 @@ def test_installed_program_takes_a_run(cluster, install):
     report = json.loads(cluster.report_path.read_text())
     check_balance(report)
     assert report["triggered"] > 0
+    assert str(location) in run_program(
+        "/usr/bin/python3", "-B", "-c", "import talvik; print(talvik.__file__)",
+        cwd=cluster.directory, env={"PYTHONPATH": location / "lib/python3/dist-packages"})
 
     # The program must have used the installed plug-ins, not those of the build directory.
     shutil.rmtree(location / "lib/talvik")
