@@ -56,6 +56,14 @@ the disk. Within a process, the segment is closed and the batch is refused. The 
 miss is a restart without a reboot: the new process finds the batch in the page cache with a valid
 checksum, and would acknowledge a repeated write. Recovery therefore syncs, drops the cache, then reads.
 
+## Transient read errors
+
+A batch that gave `EIO` twice counted as a bad sector: the segment was rewritten without it and the
+original was quarantined. The whole-system simulator found the flaw in 1 of 20,000 seeds. The error was
+transient and the other holder had an empty disk, so the last copy lay intact in a file that nothing
+read again. The storage tests had never failed a read. Now they do, and each check looks for its
+missing batches in the quarantined files before it asks a peer.
+
 ## Do the tests notice?
 
 The random fault test passed 1,500 seeds at its first attempt, which proved little, so eight bugs were

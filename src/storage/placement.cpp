@@ -95,6 +95,14 @@ Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t
     search = find_published_batches(disk, keys);
   }
   for (const PublishedBatch& batch : search.batches) inventory.published.insert(batch.key);
+
+  std::erase_if(keys, [&](const BatchKey& key) {
+    return inventory.published.contains(key) || !placements.at(key).other_holder;
+  });
+  restore_quarantined_batches(disk, keys);
+  for (const PublishedBatch& batch : find_published_batches(disk, keys).batches) {
+    inventory.published.insert(batch.key);
+  }
   return inventory;
 }
 

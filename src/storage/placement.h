@@ -30,7 +30,7 @@ struct Inventory {
 };
 
 /// Blocking. Compares ledger file `file_index`, as of `ledger`, with the published segments.
-/// Rewrites the segments whose index is damaged.
+/// Rewrites the segments whose index is damaged, and restores what it can from quarantined files.
 Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
                          uint16_t node);
 

@@ -15,6 +15,24 @@ namespace {
 
 /// A rewrite syncs this often, so that it never queues much ahead of other processes' syncs.
 constexpr uint64_t kRewriteSyncBytes = 8 << 20;
+constexpr std::string_view kQuarantineSuffix = ".damaged-";
+
+bool covers_any_key(const SegmentPath& path, const std::set<BatchKey>& keys) {
+  const auto first = keys.lower_bound({path.run, path.name.lowest_event, 0});
+  return first != keys.end() && first->run == path.run && path.name.covers(first->first_event);
+}
+
+std::set<RunNumber> get_runs(const std::set<BatchKey>& keys) {
+  std::set<RunNumber> runs;
+  for (const BatchKey& key : keys) runs.insert(key.run);
+  return runs;
+}
+
+/// Renames `source_path` to `path`, or to the next segment id that is unused.
+void add_segment(FileSystem& disk, const std::string& source_path, SegmentPath path) {
+  while (open_existing_file(disk, path.to_string())) ++path.name.segment_id;
+  disk.rename_file(source_path, path.to_string());
+}
 
 /// Makes `file`, which holds `entries`, a complete and synced segment.
 void finish_segment(File& file, RunNumber run, const std::vector<SegmentEntry>& entries) {
@@ -49,17 +67,17 @@ std::vector<SegmentEntry> scan_entries(File& file) {
 void quarantine_segment(FileSystem& disk, const SegmentPath& path) {
   std::string target;
   for (int attempt = 1; target.empty() || open_existing_file(disk, target); ++attempt) {
-    target = fmt::format("{}.damaged-{}", path.to_string(), attempt);
+    target = fmt::format("{}{}{}", path.to_string(), kQuarantineSuffix, attempt);
   }
   spdlog::warn("{} is damaged, and is kept as {}", path.to_string(), target);
   disk.rename_file(path.to_string(), target);
 }
 
-/// Copies the intact ones of `entries` to a new segment at `target_path`, and returns their count.
-size_t copy_batches(FileSystem& disk, File& source, RunNumber run,
-                    const std::vector<SegmentEntry>& entries, const std::string& target_path) {
-  disk.remove_file(target_path);
-  const std::unique_ptr<File> target = disk.open_file(target_path);
+/// Copies the intact ones of `entries` to a new segment at kRewritePath, and returns them.
+std::vector<SegmentEntry> copy_batches(FileSystem& disk, File& source, RunNumber run,
+                                       const std::vector<SegmentEntry>& entries) {
+  disk.remove_file(kRewritePath);
+  const std::unique_ptr<File> target = disk.open_file(kRewritePath);
   std::vector<SegmentEntry> copied;
   Bytes buffer;
   uint64_t offset = kSegmentAlignment;
@@ -76,7 +94,24 @@ size_t copy_batches(FileSystem& disk, File& source, RunNumber run,
     }
   }
   finish_segment(*target, run, copied);
-  return copied.size();
+  return copied;
+}
+
+/// Publishes the intact batches of a quarantined file that are in `keys`, and erases them there.
+void restore_batches(FileSystem& disk, const std::string& quarantined_path, const SegmentPath& path,
+                     std::set<BatchKey>& keys) {
+  const std::unique_ptr<File> source = disk.open_file(quarantined_path, OpenMode::kExisting);
+  const std::optional<SegmentIndex> index = read_segment_index(*source, path.run);
+  std::vector<SegmentEntry> entries = index ? index->entries : scan_entries(*source);
+  std::erase_if(entries, [&](const SegmentEntry& entry) {
+    return !keys.contains({path.run, entry.first_event, entry.batch_id});
+  });
+  if (!entries.empty()) entries = copy_batches(disk, *source, path.run, entries);
+  if (entries.empty()) return disk.remove_file(kRewritePath);
+  for (const SegmentEntry& entry : entries)
+    keys.erase({path.run, entry.first_event, entry.batch_id});
+  add_segment(disk, kRewritePath, path);
+  disk.sync_directory(get_event_directory(path.run));
 }
 
 }  // namespace
@@ -145,14 +180,9 @@ std::vector<ScannedBatch> scan_batches(File& file) {
 
 SegmentSearch find_published_batches(FileSystem& disk, const std::set<BatchKey>& keys) {
   SegmentSearch search;
-  std::set<RunNumber> runs;
-  for (const BatchKey& key : keys) runs.insert(key.run);
-  for (const RunNumber run : runs) {
+  for (const RunNumber run : get_runs(keys)) {
     for (const SegmentPath& path : list_segments(disk, run)) {
-      const auto first = keys.lower_bound({run, path.name.lowest_event, 0});
-      if (first == keys.end() || first->run != run || !path.name.covers(first->first_event)) {
-        continue;
-      }
+      if (!covers_any_key(path, keys)) continue;
       const auto file = disk.open_file(path.to_string(), OpenMode::kExisting);
       const std::optional<SegmentIndex> index = read_segment_index(*file, run);
       if (!index) {
@@ -177,7 +207,7 @@ bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<B
     return removed.contains({path.run, entry.first_event, entry.batch_id});
   });
   const size_t copied_count =
-      entries.empty() ? 0 : copy_batches(disk, *source, path.run, entries, kRewritePath);
+      entries.empty() ? 0 : copy_batches(disk, *source, path.run, entries).size();
   const bool damaged = !index || copied_count < entries.size();
   if (damaged) quarantine_segment(disk, path);
   if (copied_count > 0) {
@@ -200,6 +230,24 @@ bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys) 
   return damaged;
 }
 
+void restore_quarantined_batches(FileSystem& disk, std::set<BatchKey> keys) {
+  for (const RunNumber run : get_runs(keys)) {
+    const std::string directory = get_event_directory(run) + "/";
+    for (const std::string& name : disk.list_directory(get_event_directory(run))) {
+      const size_t suffix = name.find(kQuarantineSuffix);
+      if (suffix == std::string::npos) continue;
+      const std::optional<SegmentName> original = parse_segment_name(name.substr(0, suffix));
+      if (!original || !covers_any_key({run, *original}, keys)) continue;
+      try {
+        restore_batches(disk, directory + name, {run, *original}, keys);
+      } catch (const std::system_error& error) {
+        // An unreadable file must not keep the caller from fetching the batches from a peer.
+        spdlog::warn("cannot restore batches from {}: {}", name, error.what());
+      }
+    }
+  }
+}
+
 void publish_segment(FileSystem& disk, RunNumber run, uint64_t segment_id,
                      const std::vector<SegmentEntry>& entries) {
   const std::string staging_path = get_staging_path(segment_id);
@@ -209,9 +257,7 @@ void publish_segment(FileSystem& disk, RunNumber run, uint64_t segment_id,
   if (const std::unique_ptr<File> file = open_existing_file(disk, staging_path)) {
     finish_segment(*file, run, entries);
     const auto [lowest, highest] = std::ranges::minmax(entries, {}, &SegmentEntry::first_event);
-    SegmentPath path{run, {lowest.first_event, highest.first_event, segment_id}};
-    while (open_existing_file(disk, path.to_string())) ++path.name.segment_id;
-    disk.rename_file(staging_path, path.to_string());
+    add_segment(disk, staging_path, {run, {lowest.first_event, highest.first_event, segment_id}});
   }
   disk.sync_directory(get_event_directory(run));
   disk.sync_directory(kStagingDirectory);

@@ -55,6 +55,10 @@ bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<B
 /// Removes `keys` from all published segments. Returns true if one of them was damaged.
 bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys);
 
+/// Publishes those of `keys`, none of which may be published, that are intact in a quarantined
+/// file. A read error that was only transient may have put their last copy there.
+void restore_quarantined_batches(FileSystem& disk, std::set<BatchKey> keys);
+
 /// Publishes `entries` (sorted by offset, synced) of a staging segment, and discards the rest of
 /// it. May be repeated after a failure.
 void publish_segment(FileSystem& disk, RunNumber run, uint64_t segment_id,

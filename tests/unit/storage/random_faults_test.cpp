@@ -78,8 +78,8 @@ class RandomFaultRun {
     const uint64_t choice = random_.draw_below(6);
     if (!cluster_.is_running(node)) return cluster_.start_node(node);
     if (choice == 0) {
-      cluster_.get_disk(node).inject_fault = [this](std::string_view operation, const auto&) {
-        const bool fails = operation != "read" && random_.draw_below(10) == 0;
+      cluster_.get_disk(node).inject_fault = [this](std::string_view, const auto&) {
+        const bool fails = random_.draw_below(10) == 0;
         return fails ? std::optional(std::errc::io_error) : std::nullopt;
       };
     } else if (choice == 1) {

@@ -306,6 +306,23 @@ TEST_F(StorageNodeTest, never_serve_damaged_batch) {
   EXPECT_THAT(cluster.list_files(0, ".damaged-1"), SizeIs(1));
 }
 
+TEST_F(StorageNodeTest, restore_last_copy_after_transient_read_errors) {
+  store_history();
+  cluster.replace_disk(1);
+  Random random(1);
+  cluster.get_disk(0).inject_fault = [&](std::string_view operation, const std::string& path) {
+    const bool fails = operation == "read" && path.ends_with(".tve") && random.draw_below(4) == 0;
+    return fails ? std::optional(std::errc::io_error) : std::nullopt;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return !cluster.list_files(0, ".damaged-1").empty(); }));
+  cluster.get_disk(0).inject_fault = nullptr;
+  EXPECT_LT(cluster.read_published(0).size(), 30);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.read_published(0), SizeIs(30));
+  cluster.start_node(1);
+  expect_convergence();
+}
+
 TEST_F(StorageNodeTest, relocate_copies_and_drop_them_on_return) {
   store_history();
   declare_down(1);
