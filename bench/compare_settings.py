@@ -35,7 +35,7 @@ def format_report(report: dict[str, Any]) -> str:
     latency = report["latency_ms"]
     cores = " ".join(
         f"{role[0]}{seconds / report['duration_s']:.1f}"
-        for role, seconds in report["cpu_seconds_by_role"].items()
+        for role, seconds in report["running_cpu_seconds_by_role"].items()
     )
     return (
         f"{report['built_gb_per_s']:.2f}GB/s dead={report['dead_time_fraction']:.2%}"
@@ -52,7 +52,7 @@ def main() -> int:
         description=__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,
         epilog="ms is p50 / p99.9 / p99.9 of accepted events. The brackets hold the cores used by"
-        " each role (by initial), start-up included.",
+        " each role (by initial) while the trigger ran.",
     )
     parser.add_argument("scenario")
     parser.add_argument("variants", nargs="+", help="space-separated TABLE.KEY=VALUE settings")

@@ -64,6 +64,10 @@ at 9.4 s, before the first two had rejoined. No copy of the log's end was left i
 manager refused the log, as it must. Nothing rebuilds the log from the storage nodes' archives, so
 the cluster stayed down until the launcher's no-progress timeout.
 
+On two loaded cores, the test that kills a readout for good failed its audit once. The readout came
+back at the end of the run, and outcomes that had given up on it were committed after the record
+that it was up again. The manager now refuses such an outcome and has the block built again.
+
 ## The rate search
 
 Plain bisection from 5 kHz wastes probes, since one overloaded probe already measures the peak. But

@@ -120,6 +120,7 @@ void ClusterDriver::start_monitor() {
 
 void ClusterDriver::take_run() {
   const Duration duration = config_.trigger.duration;
+  recorder_.begin_cpu_interval();
   const CommandResult start = submit_command({.kind = Command::kStart, .duration = duration});
   if (start.status != CommandResult::kCommitted) {
     throw std::runtime_error("the run did not start: " + start.message);
@@ -139,6 +140,7 @@ void ClusterDriver::take_run() {
     advance(end_time);
   }
   injector_.end_run(get_monotonic_time());
+  recorder_.end_cpu_interval();
   wait_for_drain();
   next_progress_time_ = kNever;
 }

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "launcher/memory_usage.h"
+#include "launcher/process_usage.h"
 #include "plugin/loader.h"
 
 namespace talvik {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 #include <numeric>
 
-#include "launcher/memory_usage.h"
+#include "launcher/process_usage.h"
 #include "launcher/status_text.h"
 
 namespace talvik {
@@ -59,6 +59,15 @@ void RunRecorder::record_status(const ClusterStatus& status, Time now) {
   if (now >= next_sample_time_ || state_changed || status.settled) {
     next_sample_time_ = now + sample_interval_;
     record_sample(status);
+  }
+}
+
+void RunRecorder::add_cpu_seconds(double sign) {
+  for (size_t role = 0; role < kRoleCount; ++role) {
+    running_cpu_seconds_[role] += sign * processes_.get_cpu_seconds()[role];
+  }
+  for (const auto& [node, process_id] : processes_.get_process_ids()) {
+    running_cpu_seconds_[static_cast<size_t>(node.role)] += sign * measure_cpu_seconds(process_id);
   }
 }
 
@@ -127,6 +136,7 @@ void RunRecorder::add_to_report(json& report) const {
   const std::array<double, kRoleCount>& cpu_seconds = processes_.get_cpu_seconds();
   report["cpu_seconds"] = std::reduce(cpu_seconds.begin(), cpu_seconds.end());
   report["cpu_seconds_by_role"] = format_by_role(cpu_seconds);
+  report["running_cpu_seconds_by_role"] = format_by_role(running_cpu_seconds_);
   report["peak_filter_bytes"] = peak_filter_bytes_;
   report["peak_resident_bytes"] = peak_total_resident_bytes_;
   report["peak_resident_bytes_by_role"] = format_by_role(peak_resident_bytes_);

@@ -13,6 +13,10 @@ class RunRecorder {
   explicit RunRecorder(const ProcessTable& processes) : processes_(processes) {}
 
   void record_status(const ClusterStatus& status, Time now);
+  /// These two enclose the time in which the trigger runs. Call them on the main thread; they may
+  /// run concurrently with record_status.
+  void begin_cpu_interval() { add_cpu_seconds(-1); }
+  void end_cpu_interval() { add_cpu_seconds(1); }
   /// Adds the members that docs/running.md lists. The processes must have been stopped.
   void add_to_report(nlohmann::json& report) const;
 
@@ -46,6 +50,7 @@ class RunRecorder {
     Duration response_lag{};
   };
 
+  void add_cpu_seconds(double sign);
   void record_counters(const ClusterStatus& status);
   void record_sample(const ClusterStatus& status);
   void record_memory(Time now);
@@ -54,6 +59,7 @@ class RunRecorder {
   nlohmann::json format_lagging_nodes() const;
 
   const ProcessTable& processes_;
+  std::array<double, kRoleCount> running_cpu_seconds_{};
   std::vector<Sample> samples_;
   Duration sample_interval_ = 250ms;
   Time next_sample_time_;

@@ -16,6 +16,7 @@ def test_report_matches_outcomes_of_back_to_back_runs(cluster):
     assert report["process_count"] == 4 + 2 + 2 + 3 + 3 + 1
     assert report["peak_filter_bytes"] > 0
     assert all(seconds > 0 for seconds in report["cpu_seconds_by_role"].values())
+    assert 0 < sum(report["running_cpu_seconds_by_role"].values()) < report["cpu_seconds"]
     assert all(size > 0 for size in report["peak_resident_bytes_by_role"].values())
     assert report["accepted"] > 0 and report["rejected"] > 0 and report["incomplete"] == 0
     outcomes = cluster.read_outcomes(1) + cluster.read_outcomes(2)

@@ -1,10 +1,13 @@
-#include "launcher/memory_usage.h"
+#include "launcher/process_usage.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -23,6 +26,24 @@ uint64_t sum_memory_fields(const std::string& path, const std::vector<std::strin
   return total_bytes;
 }
 
+std::vector<pid_t> list_children(pid_t process_id) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", process_id));
+  return {std::istream_iterator<pid_t>(file), {}};
+}
+
+/// Returns utime + stime + cutime + cstime, fields 14 to 17 of /proc/PID/stat.
+uint64_t read_cpu_ticks(pid_t process_id) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
+  std::istringstream fields(line.substr(line.rfind(')') + 1));  // Field 2 may contain spaces.
+  uint64_t ticks = 0;
+  std::string field;
+  for (int number = 3; number <= 17 && fields >> field; ++number) {
+    if (number >= 14) ticks += std::stoull(field);
+  }
+  return ticks;
+}
+
 std::filesystem::path find_cgroup() {
   constexpr std::string_view kPrefix = "0::/";
   std::ifstream file("/proc/self/cgroup");
@@ -37,11 +58,16 @@ std::filesystem::path find_cgroup() {
 uint64_t measure_resident_bytes(pid_t process_id) {
   uint64_t total_bytes =
       sum_memory_fields(fmt::format("/proc/{}/status", process_id), {"RssAnon:", "RssShmem:"});
-  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", process_id));
-  for (pid_t child = 0; children >> child;) {
+  for (const pid_t child : list_children(process_id)) {
     total_bytes += sum_memory_fields(fmt::format("/proc/{}/status", child), {"RssAnon:"});
   }
   return total_bytes;
+}
+
+double measure_cpu_seconds(pid_t process_id) {
+  uint64_t ticks = read_cpu_ticks(process_id);
+  for (const pid_t child : list_children(process_id)) ticks += read_cpu_ticks(child);
+  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
 uint64_t measure_available_bytes() {
