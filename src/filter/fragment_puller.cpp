@@ -143,6 +143,7 @@ void FragmentPuller::continue_source(Attempt& attempt, SourceId source) {
 
 void FragmentPuller::send_requests(Time now) {
   bool is_window_open = true;
+  bool has_memory = true;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->phase == Attempt::kQueued) start_attempt(attempt, now);
     if (!attempt->is_building() || !is_window_open) continue;
@@ -150,10 +151,9 @@ void FragmentPuller::send_requests(Time now) {
       std::erase_if(attempt->probed_sources,
                     [&](SourceId source) { return !is_unresolved(*attempt, source); });
       if (!attempt->probed_sources.empty()) continue;
-      if (!reserve_memory(*attempt)) {
-        is_window_open = false;  // A younger block must not take the memory.
-        continue;
-      }
+      // A younger block must not take the memory, but one that has it must finish to release it.
+      has_memory = has_memory && reserve_memory(*attempt);
+      if (!has_memory) continue;
       attempt->phase = Attempt::kPulling;
       attempt->phase_time = now;
     }

@@ -1,15 +1,9 @@
 #pragma once
 
 #include "protocol/control.h"
+#include "protocol/ledger_file.h"
 
 namespace talvik {
-
-/// The events from `first` up to, but not including, `end`.
-struct EventInterval {
-  EventNumber first = 0;
-  EventNumber end = 0;
-  TALVIK_FIELDS(first, end)
-};
 
 struct SourceMask {
   static constexpr EventNumber kOpen = UINT64_MAX;

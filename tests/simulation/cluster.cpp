@@ -1,12 +1,7 @@
 #include "simulation/cluster.h"
 
 #include "config/load.h"
-#include "filter/filter.h"
-#include "manager/manager.h"
-#include "readout/readout.h"
 #include "simulation/trace.h"
-#include "storage/storage_node.h"
-#include "trigger/trigger.h"
 
 namespace talvik::simulation {
 namespace {
@@ -36,6 +31,8 @@ reserved_space = "64kB"
 segment_size = "128kB"
 )";
 
+}  // namespace
+
 Config create_config(const ClusterSettings& settings) {
   std::vector<std::string> overrides = settings.overrides;
   const uint32_t max_size = settings.workload.max_payload_size;
@@ -43,8 +40,6 @@ Config create_config(const ClusterSettings& settings) {
   overrides.push_back(fmt::format("fragments.max_size={}B", max_size));
   return parse_config(kBaseConfig, "simulation", overrides);
 }
-
-}  // namespace
 
 Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
     : simulator_(simulator),
@@ -83,10 +78,6 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   sample_outages();
 }
 
-Cluster::~Cluster() {
-  for (const auto& [id, host] : hosts_) host->process.stop();
-}
-
 const RunHistory& Cluster::get_run() {
   const EventChecker& events = checker_.get_events();
   return events.get_history(events.get_run());
@@ -98,39 +89,11 @@ ClusterStatus Cluster::get_status(NodeId manager) {
   return host.control->get_cluster_status(host.process.get_local_time());
 }
 
-std::unique_ptr<Node> Cluster::create_node(Host& host) {
-  const NodeId id = host.process.get_id();
-  const uint64_t incarnation = simulator_.get_random().draw_bits();
-  switch (id.role) {
-    case Role::kTrigger:
-      host.disk_queue = host.disk.create_queue();
-      return std::make_unique<Trigger>(config_, incarnation, *host.transport, *host.disk_queue);
-    case Role::kReadout:
-      host.source = create_source(workload_, id.index, checker_.get_events());
-      host.buffer.assign(config_.nodes.at(id).buffer_size, 0);
-      return std::make_unique<Readout>(config_, id.index, *host.transport, *host.source,
-                                       host.buffer);
-    case Role::kManager: {
-      host.log = log_.create_client(host.process);
-      auto manager = std::make_unique<Manager>(config_, id.index, "{}", *host.transport, *host.log);
-      host.control = manager.get();
-      return manager;
-    }
-    case Role::kFilter:
-      host.selection = create_selection(workload_, config_.filter.memory, simulator_, host.process,
-                                        checker_.get_events());
-      return std::make_unique<Filter>(config_, incarnation, *host.transport, *host.selection);
-    default:
-      return create_storage_node(config_, id.index, incarnation, *host.transport,
-                                 [&host] { return host.disk.create_queue(); });
-  }
-}
-
 void Cluster::start_node(NodeId node) {
   Host& host = *hosts_.at(node);
   if (host.process.is_running()) return;
   simulator_.trace("fault: start {}", format_node_id(node));
-  host.process.start(create_node(host));
+  host.start_node({simulator_, config_, workload_, checker_.get_events(), log_});
   network_.handle_start(node);
 }
 

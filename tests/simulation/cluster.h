@@ -1,10 +1,8 @@
 // The production state machines, wired to the simulated environment and to the checkers.
 #pragma once
 
-#include "protocol/control.h"
-#include "simulation/disk.h"
+#include "simulation/host.h"
 #include "simulation/ledger_checker.h"
-#include "simulation/log_model.h"
 
 namespace talvik::simulation {
 
@@ -15,6 +13,8 @@ struct ClusterSettings {
   Duration max_disk_delay = 1ms;
   Duration max_log_delay = 1ms;
 };
+
+Config create_config(const ClusterSettings& settings);
 
 enum class StopMode : uint8_t {
   kKill,       ///< The page cache survives, and the peers notice at once.
@@ -27,7 +27,6 @@ class Cluster {
  public:
   /// Starts every node. `simulator` must outlive the cluster, and must not run afterwards.
   Cluster(Simulator& simulator, const ClusterSettings& settings);
-  ~Cluster();
 
   Simulator& get_simulator() { return simulator_; }
   const Config& get_config() const { return config_; }
@@ -58,22 +57,6 @@ class Cluster {
   bool has_pending_commands() const { return !pending_requests_.empty(); }
 
  private:
-  struct Host {
-    Host(Simulator& simulator, NodeId id, Duration max_disk_delay)
-        : process(simulator, id), disk(simulator, process, max_disk_delay) {}
-    Process process;
-    Disk disk;
-    Transport* transport = nullptr;
-    // The resources of the running node.
-    std::unique_ptr<DiskQueue> disk_queue;
-    std::unique_ptr<FragmentSource> source;
-    Bytes buffer;
-    std::unique_ptr<OutcomeLog> log;
-    ControlTarget* control = nullptr;
-    std::unique_ptr<SelectionPool> selection;
-  };
-
-  std::unique_ptr<Node> create_node(Host& host);
   void probe_readout(NodeId readout);
   void sample_outages();
   void send_command(const Command& command);

@@ -1,0 +1,16 @@
+// Replaces common/checksum.cpp in the fuzz targets, so that mutations get past the checksums.
+#include "common/checksum.h"
+
+namespace talvik {
+
+uint32_t compute_crc32c(ByteView data, uint32_t /*previous*/) {
+  // The sanitizer checks that the range is readable.
+  if (!data.empty()) {
+    [[maybe_unused]] const volatile uint8_t sum = data.front() + data.back();
+  }
+  return 0;
+}
+
+uint64_t compute_crc64(ByteView data, uint64_t /*previous*/) { return compute_crc32c(data); }
+
+}  // namespace talvik

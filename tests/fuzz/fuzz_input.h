@@ -1,0 +1,37 @@
+// What the fuzz targets share with the program that writes their seed corpus.
+#pragma once
+
+#include <cstdlib>
+
+#include "simulation/cluster.h"
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
+
+namespace talvik::fuzz {
+
+/// An input of the node target is a Role, then any number of these.
+struct Step {
+  uint8_t delay_ms = 0;
+  NodeId peer;
+  MessageType type{};  ///< 0 closes and reopens the connection.
+  Bytes body;
+  Bytes payload;
+  TALVIK_FIELDS(delay_ms, peer, type, body, payload)
+};
+
+inline simulation::ClusterSettings get_settings() {
+  return {{"cluster.readouts=2", "cluster.managers=1", "trigger.rate=100Hz",
+           "readout.buffer_size=4kB", "storage.timeout=200ms"},
+          {.max_payload_size = 16, .accept_fraction = 0.5}};
+}
+
+inline const Config& get_config() {
+  static const Config kConfig = simulation::create_config(get_settings());
+  return kConfig;
+}
+
+inline void check_invariant(bool condition) {
+  if (!condition) std::abort();
+}
+
+}  // namespace talvik::fuzz

@@ -1,0 +1,39 @@
+// A trigger record, as a restarted trigger reads, repairs and continues it.
+#include "fuzz/fuzz_input.h"
+#include "trigger/recorder.h"
+
+namespace talvik::fuzz {
+namespace {
+
+/// Appends one chunk to the record, and returns the chunks that preceded it.
+std::vector<TriggerChunk> continue_record(MemoryFileSystem& disk) {
+  ManualDiskQueue queue(disk);
+  std::vector<TriggerChunk> chunks;
+  Recorder recorder(queue, [](const std::vector<TriggerChunk>&, Time) {});
+  recorder.open_run(1, 0, [&](const std::vector<TriggerChunk>& read_chunks, Time) {
+    chunks = read_chunks;
+    recorder.append({1});
+  });
+  for (recorder.advance({}); queue.run_job(); recorder.advance({})) queue.run_completion({});
+  return chunks;
+}
+
+void parse_file(ByteView input) {
+  MemoryFileSystem disk;
+  disk.create_directories(get_run_directory_name(1));
+  disk.open_file(get_trigger_record_path(1, 0))->write(0, input);
+  std::vector<TriggerChunk> expected = continue_record(disk);
+  TriggerInterval totals;
+  for (const TriggerChunk& chunk : expected) totals.extend(chunk.interval);
+  expected.push_back({1});
+  disk.lose_power();
+  check_invariant(encode(continue_record(disk)) == encode(expected));
+}
+
+}  // namespace
+}  // namespace talvik::fuzz
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  talvik::fuzz::parse_file({data, size});
+  return 0;
+}

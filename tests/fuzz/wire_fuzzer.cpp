@@ -1,0 +1,71 @@
+// The bytes that a listening node receives on one connection: the handshake, then any frames.
+#include <sys/socket.h>
+
+#include "common/system.h"
+#include "fuzz/fuzz_input.h"
+#include "net/frame_reader.h"
+#include "net/handshake.h"
+
+namespace talvik::fuzz {
+namespace {
+
+constexpr size_t kMaxAcceptedPayloadSize = 1 << 16;
+
+class Listener final : public FrameHandler {
+ public:
+  size_t get_max_body_size() const override {
+    return handshake_.is_complete() ? kMaxBodySize : kMaxHelloSize;
+  }
+  bool is_closing() const override { return false; }
+
+  PayloadTarget get_payload_target(const FrameHeader& header, ByteView /*body*/) override {
+    if (!handshake_.is_complete() || header.payload_size > kMaxAcceptedPayloadSize) return {};
+    if (std::exchange(should_defer_, !should_defer_)) return {PayloadTarget::kDefer};
+    payload_ = Bytes(header.payload_size);
+    return {PayloadTarget::kReceive, payload_.data()};
+  }
+
+  bool handle_frame(const FrameHeader& header, ByteView body) override {
+    check_invariant(body.size() == header.body_size && body.size() <= get_max_body_size());
+    if (handshake_.is_complete()) return true;
+    Bytes reply;
+    if (header.type != MessageType::kHello || !handshake_.handle_hello(body, reply)) return false;
+    check_invariant(get_config().nodes.contains(handshake_.get_peer()));
+    return true;
+  }
+
+ private:
+  Handshake handshake_{get_config(), {Role::kStorage, 0}, std::nullopt};
+  bool should_defer_ = false;
+  Bytes payload_;
+};
+
+// The first byte sets the size of the pieces in which the rest arrives.
+void receive_stream(ByteView input) {
+  if (input.empty()) return;
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()) == 0,
+                    "socketpair");
+  const FileDescriptor sender(sockets[0]);
+  const FileDescriptor receiver(sockets[1]);
+  FrameReader reader(receiver.get());
+  Listener listener;
+  const size_t piece_size = input[0] + 1;
+  Bytes scratch(64);
+  for (input = input.subspan(1); !input.empty();) {
+    const ssize_t size = send(sender.get(), input.data(), std::min(piece_size, input.size()), 0);
+    if (size <= 0) return;
+    input = input.subspan(size);
+    for (size_t read_count = 0; read_count <= piece_size / 32; ++read_count) {
+      if (reader.read_frames(listener, scratch) >= FrameReader::kClosed) return;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace talvik::fuzz
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  talvik::fuzz::receive_stream({data, size});
+  return 0;
+}

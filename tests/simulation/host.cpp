@@ -1,0 +1,40 @@
+#include "simulation/host.h"
+
+#include "filter/filter.h"
+#include "manager/manager.h"
+#include "readout/readout.h"
+#include "storage/storage_node.h"
+#include "trigger/trigger.h"
+
+namespace talvik::simulation {
+
+void Host::start_node(const Environment& environment) {
+  const NodeId id = process.get_id();
+  const Config& config = environment.config;
+  const uint64_t incarnation = environment.simulator.get_random().draw_bits();
+  switch (id.role) {
+    case Role::kTrigger:
+      disk_queue = disk.create_queue();
+      return process.start(std::make_unique<Trigger>(config, incarnation, *transport, *disk_queue));
+    case Role::kReadout:
+      source = create_source(environment.workload, id.index, environment.observer);
+      buffer.assign(config.nodes.at(id).buffer_size, 0);
+      return process.start(
+          std::make_unique<Readout>(config, id.index, *transport, *source, buffer));
+    case Role::kManager: {
+      log = environment.log.create_client(process);
+      auto manager = std::make_unique<Manager>(config, id.index, "{}", *transport, *log);
+      control = manager.get();
+      return process.start(std::move(manager));
+    }
+    case Role::kFilter:
+      selection = create_selection(environment.workload, config.filter.memory,
+                                   environment.simulator, process, environment.observer);
+      return process.start(std::make_unique<Filter>(config, incarnation, *transport, *selection));
+    default:
+      return process.start(create_storage_node(config, id.index, incarnation, *transport,
+                                               [this] { return disk.create_queue(); }));
+  }
+}
+
+}  // namespace talvik::simulation
