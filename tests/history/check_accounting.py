@@ -1,0 +1,147 @@
+"""Checks the ledger, the trigger record and the sources' triggers against each other."""
+
+import itertools
+import math
+import re
+
+from plugin_records import MASK, hash_trigger
+
+UNITS = {"": 1, "Hz": 1, "kHz": 1e3, "MHz": 1e6, "ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1,
+         "min": 60, "h": 3600}
+LATENCY_LIMIT_NS = 250_000_000
+
+
+def parse_quantity(value):
+    """Returns a rate in Hz, or a duration in seconds."""
+    number, unit = re.fullmatch(r"([0-9.]+)\s*([A-Za-z]*)", str(value)).groups()
+    return float(number) * UNITS[unit]
+
+
+def sum_dead_time(intervals):
+    return sum(row["duration"] for interval in intervals for row in interval["dead_times"])
+
+
+def check_archives(history):
+    hashes = [entry["hash"] for entry in history.ledger]
+    for node in history.storage:
+        if [entry["hash"] for entry in node["ledger"]] != hashes[:len(node["ledger"])]:
+            history.report("archives", f"storage:{node['node']} has a different ledger")
+    last_stop = max((run.stop_sequence or 0 for run in history.runs.values()), default=0)
+    if sum(len(node["ledger"]) >= last_stop for node in history.storage) < 2:
+        history.report("archives", f"fewer than two archives reach sequence={last_stop}")
+    for sequence, (before, entry) in enumerate(itertools.pairwise(history.ledger), 2):
+        is_same_term = (entry["epoch"], entry["manager"]) == (before["epoch"], before["manager"])
+        if not is_same_term and entry["epoch"] <= before["epoch"]:
+            history.report("fencing", f"sequence={sequence} is from a deposed manager")
+        history.statistics["failovers"] += not is_same_term
+
+
+def check_one_outcome(history, run):
+    if not run.stop_sequence:
+        history.report("runs", f"run={run.number} is not stopped")
+    for event in sorted(run.trigger_times.keys() - run.outcomes.keys()):
+        history.report("one_outcome", f"run={run.number} event={event} has no outcome")
+    for event in sorted(run.outcomes.keys() - run.trigger_times.keys()):
+        history.report("one_outcome", f"run={run.number} event={event} was never triggered")
+    history.statistics.update(run.count_outcomes(run.outcomes), triggered=len(run.trigger_times))
+    for event, time in run.trigger_times.items():
+        if outcome := run.outcomes.get(event):
+            commit_time = outcome.block["commit_time"]
+            is_late = commit_time is None or not 0 <= commit_time - time <= LATENCY_LIMIT_NS
+            history.statistics["late"] += is_late
+            history.statistics["reassigned"] += outcome.block["assignment_count"] > 1
+
+
+def check_trigger_record(history, run):
+    position = (0, run.start["first_event"])
+    for chunk in run.chunks:
+        subject = f"run={run.number} chunk at start_time={chunk['start_time']}"
+        history.expect_equal("trigger_record", subject,
+                             (chunk["start_time"], chunk["first_event"]), position)
+        history.expect_equal("trigger_record", f"{subject}, event count",
+                             len(chunk["time_offsets"]), chunk["end_event"] - chunk["first_event"])
+        position = (chunk["end_time"], chunk["end_event"])
+    if not run.chunks or not run.chunks[-1]["ends_run"]:
+        history.report("trigger_record", f"run={run.number} has no last chunk")
+
+
+def check_seen_triggers(history):
+    """Every trigger that reached a source is in the trigger record, with the same time."""
+    prefix_hashes = {}
+    for run in history.runs.values():
+        total = 0
+        prefix_hashes[run.number, run.start["first_event"]] = 0
+        for event, time in run.trigger_times.items():
+            total += hash_trigger(event, time)
+            prefix_hashes[run.number, event + 1] = total
+    for source, incarnations in history.incarnations.items():
+        for seen in (row for incarnation in incarnations for row in incarnation["triggers"]):
+            first, end = (prefix_hashes.get((seen["run"], seen[key])) for key in ("first", "end"))
+            if None in (first, end) or (end - first) & MASK != seen["time_hash"]:
+                history.report("seen_triggers", f"readout:{source} saw other triggers: {seen}")
+        for before, row in itertools.pairwise(history.index_ranges(source, "triggers").rows):
+            if row[0] == before[0] and row[1] < before[2]:
+                history.report("no_regeneration", f"readout:{source} got triggers twice: (run, "
+                                                  f"first, end, incarnation)={before} and {row}")
+
+
+def check_luminosity_blocks(history, run):
+    expected = []
+    for number, group in itertools.groupby(run.chunks, lambda chunk: chunk["block"]):
+        chunks = list(group)
+        expected.append((number, chunks[0]["start_time"], chunks[-1]["end_time"],
+                         chunks[0]["first_event"], chunks[-1]["end_event"],
+                         sum(chunk["vetoed"] for chunk in chunks),
+                         sum(chunk["paused_time"] for chunk in chunks), sum_dead_time(chunks)))
+    names = ("block", "start_time", "end_time", "first_event", "end_event", "vetoed", "paused_time")
+    actual = [(*(block[name] for name in names), sum_dead_time([block]))
+              for block in run.luminosity_blocks]
+    for rows in itertools.zip_longest(actual, expected):
+        history.expect_equal("luminosity_blocks", f"run={run.number}", *rows)
+    for block in run.luminosity_blocks:
+        if any(run.outcomes[event].block["sequence"] > block["sequence"]
+               for event in range(block["first_event"], block["end_event"])
+               if event in run.outcomes):
+            history.report("luminosity_blocks",
+                           f"run={run.number} block={block['block']} precedes an outcome")
+
+
+def check_dead_time(history, run):
+    """At a constant Poisson rate, live and dead time predict the triggers and the vetoes."""
+    trigger = run.configuration.get("trigger", {})
+    if not run.chunks or trigger.keys() & {"step", "burst", "modulation_depth", "max_count"}:
+        history.statistics["runs_without_dead_time_check"] += 1
+        return
+    rate = parse_quantity(trigger.get("rate", 1000))
+    dead_time = sum_dead_time(run.chunks) / 1e9
+    total_time = (run.chunks[-1]["end_time"] - sum(row["paused_time"] for row in run.chunks)) / 1e9
+    vetoed = sum(chunk["vetoed"] for chunk in run.chunks)
+    history.statistics.update(vetoed=vetoed, dead_time_ms=round(1000 * dead_time),
+                              run_time_ms=round(1000 * total_time))
+    for name, count, time in (("triggered", len(run.trigger_times), total_time - dead_time),
+                              ("vetoed", vetoed, dead_time)):
+        expected = rate * time
+        if abs(count - expected) > 6 * math.sqrt(abs(expected)) + 10:
+            history.report("dead_time", f"run={run.number} has {name}={count}, but dead_time="
+                                        f"{dead_time:.3f} of {total_time:.3f} s predicts "
+                                        f"{expected:.0f}")
+
+
+def check_run_length(history, run):
+    """A run that nobody stopped lasts its duration, so that no outage escapes the dead time."""
+    is_stopped_early = any(action["run"] == run.number and action["command"] == "stop"
+                           for action in history.records["operator_action"])
+    if run.chunks and run.start["duration"] and not is_stopped_early:
+        history.expect_equal("run_length", f"run={run.number} end_time",
+                             run.chunks[-1]["end_time"], run.start["duration"])
+
+
+def check_accounting(history):
+    if not history.runs:
+        history.report("runs", "the history has no run")
+    check_archives(history)
+    check_seen_triggers(history)
+    for run in history.runs.values():
+        for check in (check_one_outcome, check_trigger_record, check_luminosity_blocks,
+                      check_dead_time, check_run_length):
+            check(history, run)

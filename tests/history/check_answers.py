@@ -1,0 +1,146 @@
+"""Checks everything that the HTTP API told the client against the final history."""
+
+import bisect
+import collections
+
+from history_model import REASON_NAMES, SOURCE_MASK, SOURCE_UNMASK, get_batch_key
+
+OUTCOME_NAMES = ("accepted", "rejected", "incomplete")
+PATH_NAMES = ("first", "second")
+
+
+def index_progress(run):
+    """Returns rows of sequence, `decided_below` and the counts, after each block outcome."""
+    decided_below = run.start["first_event"]
+    counts = collections.Counter()
+    ends = {}
+    rows = [(0, decided_below, (0, 0, 0))]
+    for block in run.blocks:
+        first = block["first_event"]
+        ends[first] = first + block["event_count"]
+        counts.update(run.count_outcomes(range(first, ends[first])))
+        while decided_below in ends:
+            decided_below = ends.pop(decided_below)
+        rows.append((block["sequence"], decided_below, tuple(map(counts.get, OUTCOME_NAMES))))
+    return rows
+
+
+def check_status(history, status, progress):
+    subject = f"status={status}"
+    sequence = status["sequence"]
+    counts = tuple(map(status.get, OUTCOME_NAMES))
+    history.expect_equal("told_counts", subject, status["triggered"],
+                         sum(counts) + status["in_flight"])
+    if status["run"] == 0:
+        return
+    if status["run"] not in history.runs:
+        history.report("told_counts", f"the ledger lacks the run of {subject}")
+        return
+    run = history.runs[status["run"]]
+    rows = progress[run.number]
+    _, decided_below, expected = rows[bisect.bisect(rows, (sequence + 1,)) - 1]
+    history.expect_equal("told_counts", subject, (counts, status["decided_below"]),
+                         (expected, decided_below))
+    vetoed = sum(block["vetoed"] for block in run.luminosity_blocks)
+    if status["triggered"] > len(run.trigger_times) or status["vetoed"] > vetoed:
+        history.report("told_counts", f"{subject} exceeds the final counts")
+    if status["state"] == "stopped" or status["settled"]:
+        history.expect_equal("told_counts", f"final {subject}",
+                             (status["triggered"], status["vetoed"], status["in_flight"]),
+                             (len(run.trigger_times), vetoed, 0))
+
+
+def check_final_answer(history, run, event, body):
+    subject = f"answer={body}"
+    if not run or event not in run.outcomes:
+        history.report("told_outcomes", f"the ledger lacks {subject}")
+        return
+    outcome = run.outcomes[event]
+    paths = outcome.kept["paths"] if outcome.kept else 0
+    expected = {"outcome": outcome.get_name(),
+                "paths": [name for bit, name in enumerate(PATH_NAMES) if paths >> bit & 1],
+                "missing_sources": {(source, REASON_NAMES[reason])
+                                    for source, reason in outcome.missing.items() if outcome.kept},
+                **{name: outcome.block[name]
+                   for name in ("filter", "assignment_count", "sequence")}}
+    actual = {**body, "missing_sources": {(row["source"], row["reason"])
+                                          for row in body["missing_sources"]}}
+    history.expect_equal("told_outcomes", f"run={run.number} event={event}",
+                         {name: actual[name] for name in expected}, expected)
+    pairs = history.holders[get_batch_key(outcome.block)] if outcome.kept else [set()]
+    if set(body["storage_nodes"]) not in pairs:
+        history.report("told_outcomes", f"{subject} has none of holders={pairs}")
+    time = run.trigger_times.get(event, -1) / 1e9
+    if abs(body.get("trigger_time_s", time) - time) > 1e-6:
+        history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
+    history.statistics["told_outcomes"] += 1
+
+
+def check_event_answers(history, answers):
+    final_times = {}  # By run and event: when the client first had its final outcome.
+    for answer in sorted(answers, key=lambda answer: answer["received"]):
+        run, event = history.runs.get(answer["run"]), answer["event"]
+        name = answer["body"].get("outcome")
+        if name in OUTCOME_NAMES:
+            check_final_answer(history, run, event, answer["body"])
+            final_times.setdefault((answer["run"], event), answer["received"])
+        elif name == "in_flight" and not (run and event in run.trigger_times):
+            history.report("told_outcomes", f"answer={answer} is for an event without a trigger")
+        elif (not answer["unconfirmed"]
+              and final_times.get((answer["run"], event), answer["sent"]) < answer["sent"]):
+            history.report("final_answers", f"answer={answer} follows a final outcome")
+
+
+def check_summary(history, answer):
+    run = history.runs.get(answer["run"])
+    blocks = {block["block"]: block for block in run.luminosity_blocks} if run else {}
+    for row in answer["body"].get("luminosity_blocks", []):
+        block = blocks.get(row["luminosity_block"])
+        if not block:
+            history.report("told_counts", f"the ledger lacks run={answer['run']} block={row}")
+            continue
+        events = range(block["first_event"], block["end_event"])
+        expected = {**run.count_outcomes(events), "first_event": events.start,
+                    "triggered": len(events), "vetoed": block["vetoed"],
+                    "offered": len(events) + block["vetoed"]}
+        history.expect_equal("told_counts", f"run={run.number} block={block['block']}",
+                             {name: row[name] for name in expected}, expected)
+
+
+def check_commands(history, sent, answers):
+    actions = collections.defaultdict(list)
+    for action in history.records["operator_action"]:
+        actions[action["request_id"]].append(action)
+    for command in (record["command"] for record in sent):
+        if len(actions[command["request_id"]]) > 1:
+            history.report("commands", f"command={command} took effect twice")
+    first_results = {}
+    for answer in answers:
+        command = answer["command"]
+        subject = f"command={command} code={answer['code']} body={answer['body']}"
+        committed = actions[command["request_id"]]
+        history.expect_equal("commands", f"{subject} is in the ledger", bool(committed),
+                             answer["code"] == 200)
+        history.expect_equal("commands", f"repeated {subject}", answer["body"],
+                             first_results.setdefault(command["request_id"], answer["body"]))
+        kind = {"mask": SOURCE_MASK, "unmask": SOURCE_UNMASK}.get(command["command"])
+        if kind and answer["code"] == 200 and not any(
+                (f"readout:{change['source']}", change["kind"], change["run"], change["event"])
+                == (command["target"], kind, answer["body"]["run"], answer["body"]["event"])
+                for change in history.records["source_change"]):
+            history.report("commands", f"the ledger has no source change for {subject}")
+    history.statistics["commands"] += len(first_results)
+
+
+def check_answers(history):
+    records = collections.defaultdict(list)
+    for record in history.client_records:
+        records[record["type"]].append(record)
+    progress = {run.number: index_progress(run) for run in history.runs.values()}
+    for answer in records["status"]:
+        check_status(history, answer["body"], progress)
+    history.statistics["told_statuses"] += len(records["status"])
+    check_event_answers(history, records["event"])
+    for answer in records["summary"]:
+        check_summary(history, answer)
+    check_commands(history, records["command_sent"], records["command"])

@@ -1,0 +1,154 @@
+"""Checks verdicts and stored events against the fragments that the sources produced."""
+
+import collections
+
+import plugin_records
+from check_losses import has_fragment_fault
+from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, MASKED, get_batch_key
+
+MAX_ATTEMPT_COUNT = 3
+
+
+class ProducedFragments:
+    """Recomputes what the sources of one run wrote, from their keys."""
+
+    def __init__(self, history, run):
+        self.history = history
+        self.run = run
+        self.indexes = [history.index_ranges(source, "fragments")
+                        for source in range(run.start["source_count"])]
+
+    def get_fragments(self, event):
+        """Returns the digest and size by source, for the sources that produced `event`."""
+        fragments = {}
+        for source, ranges in enumerate(self.indexes):
+            index = ranges.find_incarnation(self.run.number, event)
+            if index is not None:
+                incarnation = self.history.incarnations[source][index]
+                token = plugin_records.compute_token(incarnation["key"], self.run.number, event)
+                size = plugin_records.compute_size(token, incarnation["mean_size"])
+                fragments[source] = (token if size else plugin_records.EMPTY_DIGEST, size)
+        return fragments
+
+    def compute_digest(self, event, fragments, missing, damaged):
+        """Returns None if a source outside `missing` has no fragment, or `damaged` has no cause."""
+        time = self.run.trigger_times[event]
+        digests = {source: digest for source, (digest, _) in fragments.items()}
+        for source in damaged:
+            if not has_fragment_fault(self.history, self.run, source, time, valid_checksum=True):
+                return None
+            digests[source] = plugin_records.DAMAGED_DIGEST
+        digests.update(dict.fromkeys(missing, plugin_records.MISSING_DIGEST))
+        if len(digests) < len(self.indexes):
+            return None
+        return plugin_records.compute_event_digest(map(digests.get, sorted(digests)), time)
+
+
+def check_verdict(history, subject, outcome, attempts):
+    """`attempts` has the filter and result of each selection of exactly the outcome's fragments."""
+    flags, paths = (outcome.kept["flags"], outcome.kept["paths"]) if outcome.kept else (0, 0)
+    if outcome.kept:
+        history.expect_equal("verdicts", f"{subject} incomplete flag",
+                             bool(flags & FLAG_INCOMPLETE), bool(outcome.missing))
+    if any(reason != MASKED for reason in outcome.missing.values()):
+        if not outcome.kept:
+            history.report("verdicts", f"{subject} is rejected on partial data")
+        return
+    results = {result for index, result in attempts if index == outcome.block["filter"]}
+    if len(results) != 1:
+        history.report("verdicts", f"{subject}: filter:{outcome.block['filter']} has "
+                                   f"results={results} for the produced fragments")
+        return
+    result = results.pop()
+    is_error = result >= plugin_records.RESULT_ERROR
+    history.expect_equal("verdicts", f"{subject} (kept, selection error, paths)",
+                         (bool(outcome.kept), bool(flags & FLAG_SELECTION_ERROR), paths),
+                         (result != 0, is_error, 0 if is_error else result))
+    history.statistics["selection_errors"] += is_error
+    # A failover resets `assignment_count`, so it bounds the attempts only under one manager.
+    if (is_error and not history.statistics["failovers"]
+            and len(attempts) > MAX_ATTEMPT_COUNT * outcome.block["assignment_count"]):
+        history.report("attempts", f"{subject} failed in attempts={attempts}")
+
+
+def check_event(history, produced, event, verdicts, copies):
+    """Returns the payload bytes of `event`."""
+    run = produced.run
+    outcome = run.outcomes[event]
+    subject = f"run={run.number} event={event}"
+    fragments = produced.get_fragments(event)
+    attempts = []
+    for filter_index, digest, result, damaged_source in verdicts:
+        damaged = {damaged_source} - {plugin_records.NO_SOURCE}
+        if digest == produced.compute_digest(event, fragments, outcome.missing, damaged):
+            attempts.append((filter_index, result))
+        elif digest not in (produced.compute_digest(event, fragments, missing, damaged)
+                            for missing in ((), history.find_masked_sources(run.number, event))):
+            history.report("selection_input", f"{subject}: filter:{filter_index} selected "
+                                              "fragments that its sources did not produce")
+    check_verdict(history, subject, outcome, attempts)
+    for node, copy in copies:
+        history.expect_equal(
+            "stored_events", f"{subject} on storage:{node} (digest, missing, flags, paths)",
+            (copy["digest"], copy["missing"], copy["flags"], copy["paths"]),
+            (produced.compute_digest(event, fragments, outcome.missing, copy["damaged"]),
+             sorted(outcome.missing), *map((outcome.kept or {}).get, ("flags", "paths"))))
+        history.statistics["verified_copies"] += 1
+    return sum(size for source, (_, size) in fragments.items() if source not in outcome.missing)
+
+
+def collect_copies(history):
+    """Returns (node, stored event) pairs by run and event, and checks each batch's holders."""
+    is_up = {change["node"]: change["up"] for change in history.records["storage_change"]}
+    copies = collections.defaultdict(list)
+    hashes = {}
+    for storage in history.storage:
+        node = storage["node"]
+        is_down = not is_up.get(node, True)  # The documents allow stale files on such a node.
+        for error in [] if is_down else storage["errors"]:
+            history.report("format", error)
+        for batch in storage["batches"]:
+            key = get_batch_key(batch)
+            if node not in history.holders.get(key, [()])[-1]:
+                if not is_down:
+                    history.report("no_extra_copy", f"storage:{node} publishes batch={key}")
+                continue
+            history.expect_equal("stored_events", f"hash of batch={key} on storage:{node}",
+                                 batch["hash"], hashes.setdefault(key, batch["hash"]))
+            for event in batch["events"]:
+                copies[batch["run"], event["event"]].append((node, event))
+    return copies
+
+
+def check_copy_count(history, run, event, copies):
+    outcome = run.outcomes[event]
+    nodes = sorted(node for node, _ in copies)
+    holders = sorted(history.holders[get_batch_key(outcome.block)][-1]) if outcome.kept else []
+    if nodes != holders or (outcome.kept and len(holders) != 2):
+        history.report("two_copies", f"run={run.number} event={event} is stored on nodes={nodes}, "
+                                     f"and the ledger has holders={holders}")
+
+
+def check_events(history):
+    copies = collect_copies(history)
+    verdicts = collections.defaultdict(list)
+    for run_number, event, *verdict in history.verdicts:
+        verdicts[run_number, event].append(verdict)
+    pruned_runs = {record["run"] for record in history.records["run_prune"]}
+    for run in history.runs.values():
+        produced = ProducedFragments(history, run)
+        for block in run.blocks:
+            payload_bytes = 0
+            for event in range(block["first_event"], block["first_event"] + block["event_count"]):
+                if event not in run.trigger_times or run.outcomes[event].block is not block:
+                    continue  # Reported as `one_outcome`.
+                event_copies = copies.pop((run.number, event), [])
+                if run.number not in pruned_runs:
+                    check_copy_count(history, run, event, event_copies)
+                payload_bytes += check_event(history, produced, event,
+                                             verdicts.pop((run.number, event), []), event_copies)
+            history.expect_equal("payload_bytes", f"run={run.number} first_event="
+                                 f"{block['first_event']}", block["payload_bytes"], payload_bytes)
+    for check, rows in (("no_extra_copy", copies), ("selection_input", verdicts)):
+        for run_number, event in rows:
+            history.report(check, f"run={run_number} event={event} has no trigger or no outcome")

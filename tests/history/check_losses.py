@@ -1,0 +1,130 @@
+"""Checks that each missing fragment has a real cause at its readout."""
+
+import math
+
+import plugin_records
+from check_accounting import parse_quantity
+from history_model import CORRUPT, MASKED, REASON_NAMES
+
+# Bounds the error of fault times, and the time for a connection to recover after a fault.
+SLACK_S = 1.0
+LOSSY_ACTIONS = ("drop_fragments", "corrupt_fragments", "misnumber_fragments")
+SILENCING_ACTIONS = ("kill", "restart", "pause", "partition")
+
+
+def has_fragment_fault(history, run, source, trigger_time, valid_checksum=False):
+    """Returns whether the scenario loses this fragment, or with `valid_checksum` alters it."""
+    for fault in run.configuration.get("fault", []):
+        start = parse_quantity(fault.get("at", 0))
+        end = start + parse_quantity(fault["for"]) if "for" in fault else math.inf
+        if (fault["action"] in LOSSY_ACTIONS and fault["target"] == f"readout:{source}"
+                and fault.get("run", run.number) == run.number
+                and fault.get("valid_checksum", False) == valid_checksum
+                and start <= trigger_time / 1e9 <= end):
+            return True
+    return False
+
+
+def list_fault_intervals(history, run, node, actions):
+    """Returns the start and end on the run clock, in seconds, of the faults that hit `node`."""
+    intervals = []
+    for fault in history.faults:
+        is_peer = fault["action"] == "partition" and node in (fault.get("peers") or [node])
+        # A readout that is a peer is silent only if the other side has a manager.
+        is_cut_off = is_peer and any(name.startswith("manager") for name in fault["nodes"])
+        if fault["action"] not in actions or not (node in fault["nodes"] or is_cut_off):
+            continue
+        if "start_unix_s" in fault:
+            origin = (run.origin_unix_ns or run.start["unix_time_ns"]) / 1e9
+            intervals.append((fault["start_unix_s"] - origin,
+                              fault.get("end_unix_s", math.inf) - origin))
+        elif fault["run"] == run.number:
+            intervals.append((fault["start_s"], fault["end_s"]))
+    return sorted(intervals)
+
+
+class SourceLosses:
+    """Finds the cause of the losses of one readout in one run."""
+
+    def __init__(self, history, run, source):
+        self.history = history
+        self.run = run
+        self.source = source
+        self.incarnations = history.incarnations[source]
+        self.triggers = history.index_ranges(source, "triggers")
+        self.kills = list_fault_intervals(history, run, f"readout:{source}", ("kill", "restart"))
+        self.timeouts = self.find_timeouts()
+
+    def find_timeouts(self):
+        """Returns the intervals in which faults silenced the readout for `source_timeout`."""
+        merged = []
+        for start, end in list_fault_intervals(self.history, self.run, f"readout:{self.source}",
+                                               SILENCING_ACTIONS):
+            if merged and start <= merged[-1][1] + SLACK_S:
+                merged[-1][1] = max(merged[-1][1], end)
+            else:
+                merged.append([start, end])
+        manager = self.run.configuration.get("manager", {})
+        timeout = parse_quantity(manager.get("source_timeout", 5))
+        return [(start, end) for start, end in merged if end - start + SLACK_S >= timeout]
+
+    def has_died(self, index):
+        return index + 1 < len(self.incarnations) or bool(self.kills)
+
+    def was_destroyed(self, index, commit_time):
+        """Returns whether incarnation `index` died, and saw no trigger after `commit_time`."""
+        last = self.incarnations[index]["triggers"][-1]
+        return (self.has_died(index) and last["run"] == self.run.number
+                and self.run.trigger_times.get(last["end"] - 1, 0) <= commit_time)
+
+    def was_absent(self, event):
+        """Returns whether `event` lies between the triggers of two incarnations."""
+        position = (self.run.number, event)
+        before = [row[3] for row in self.triggers.rows if row[:2] < position]
+        after = [row[3] for row in self.triggers.rows if row[:2] > position]
+        if not after:
+            return self.has_died(before[-1] if before else 0)
+        return after[0] > (before[-1] if before else 0)
+
+    def find_cause(self, event, reason):
+        trigger_time = self.run.trigger_times[event]
+        commit_time = self.run.outcomes[event].block["commit_time"] or math.inf
+        if reason == MASKED:
+            is_masked = self.source in self.history.find_masked_sources(self.run.number, event)
+            return "mask" if is_masked else None
+        if has_fragment_fault(self.history, self.run, self.source, trigger_time):
+            return "fragment_fault"
+        if reason == CORRUPT:
+            return None
+        index = self.triggers.find_incarnation(self.run.number, event)
+        if index is None:
+            if self.was_absent(event):
+                return "absent_process"
+        else:
+            incarnation = self.incarnations[index]
+            token = plugin_records.compute_token(incarnation["key"], self.run.number, event)
+            if plugin_records.is_dropped(token, incarnation["drop_modulus"]):
+                return "source_drop"
+            if self.was_destroyed(index, commit_time):
+                return "destroyed_buffer"
+        if any(start <= commit_time / 1e9 and trigger_time / 1e9 <= end + SLACK_S
+               for start, end in self.timeouts):
+            return "source_timeout"
+        return None
+
+
+def check_losses(history):
+    for run in history.runs.values():
+        sources = [SourceLosses(history, run, index) for index in range(run.start["source_count"])]
+        for event, trigger_time in run.trigger_times.items():
+            outcome = run.outcomes.get(event)
+            for source, reason in outcome.missing.items() if outcome else ():
+                if cause := sources[source].find_cause(event, reason):
+                    history.statistics[f"missing_by_{cause}"] += 1
+                    continue
+                index = sources[source].triggers.find_incarnation(run.number, event)
+                history.report(
+                    "real_loss", f"run={run.number} event={event} trigger_time="
+                    f"{trigger_time / 1e9:.3f} lacks readout:{source} as {REASON_NAMES[reason]} at "
+                    f"sequence={outcome.block['sequence']}; incarnation={index} of "
+                    f"{len(sources[source].incarnations)} saw the trigger")

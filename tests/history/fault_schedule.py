@@ -1,0 +1,161 @@
+"""Draws a scenario with random faults from a seed."""
+
+import json
+import random
+
+SOURCE_TIMEOUT_S = 4
+STORAGE_TIMEOUT_S = 2
+READOUT_COUNT = 16
+
+
+def format_value(value):
+    if isinstance(value, dict):
+        return "{ " + ", ".join(f"{key} = {format_value(value[key])}" for key in value) + " }"
+    return json.dumps(value)
+
+
+def format_scenario(scenario):
+    lines = [f"seed = {scenario['seed']}"]
+    for name, value in scenario.items():
+        if name == "seed":
+            continue
+        is_array = isinstance(value, list)
+        for table in value if is_array else [value]:
+            lines += ["", f"[[{name}]]" if is_array else f"[{name}]"]
+            lines += [f"{key} = {format_value(table[key])}" for key in table]
+    return "\n".join(lines) + "\n"
+
+
+def format_time(seconds):
+    return f"{round(seconds * 1000)}ms"
+
+
+class FaultDrawer:
+    """Each draw_* method returns the faults of one incident, without `at` and `run`."""
+
+    def __init__(self, generator, cluster):
+        self.random = generator
+        self.counts = {"readout": cluster["readouts"], "filter": cluster["filters"],
+                       "storage": cluster["storage_nodes"], "manager": 3, "etcd": 3, "trigger": 1}
+
+    def pick_node(self, *roles):
+        role = self.random.choice(roles or list(self.counts))
+        if role in ("manager", "etcd") and self.random.random() < 0.7:
+            return f"{role}:leader"
+        if role == "filter" and self.random.random() < 0.5:
+            return "filter:busiest"
+        return f"{role}:{self.random.randrange(self.counts[role])}"
+
+    def pick_index_node(self, role):
+        return f"{role}:{self.random.randrange(self.counts[role])}"
+
+    def create_fault(self, action, target, shortest=0.05, longest=1.8, **keys):
+        duration = format_time(self.random.uniform(shortest, longest))
+        return {"action": action, "target": target, "for": duration, **keys}
+
+    def draw_process_fault(self):
+        action = self.random.choice(["kill", "restart", "pause"])
+        return [self.create_fault(action, self.pick_node())]
+
+    def draw_group_fault(self):
+        groups = self.random.choice([
+            ["manager"], ["etcd"], ["etcd:0-1"], ["filter"], ["storage"], ["storage:0-1"],
+            ["manager:leader", "etcd:leader"], ["manager:leader", "trigger"],
+            ["manager:leader", "filter:busiest", self.pick_node("storage")],
+            ["manager:leader", self.pick_node("readout")], ["trigger", self.pick_node("readout")]])
+        action = self.random.choice(["restart", "restart", "pause"])
+        return [self.create_fault(action, target) for target in groups]
+
+    def draw_partition(self):
+        target = self.pick_node()
+        keys = {"one_way": self.random.random() < 0.4}
+        if self.random.random() < 0.5:
+            roles = [role for role in self.counts if not target.startswith(role)]
+            keys["peers"] = self.random.choice(roles)
+        return [self.create_fault("partition", target, **keys)]
+
+    def draw_link_fault(self):
+        keys = self.random.choice([{"rate": "2Mbit"}, {"loss": 0.05}, {"delay": "20ms"}])
+        role = self.random.choice(["readout", "filter", "storage"])
+        return [self.create_fault("throttle", self.pick_index_node(role), **keys)]
+
+    def draw_timeout(self):
+        role = self.random.choice(["readout", "storage", "storage"])
+        timeout = SOURCE_TIMEOUT_S if role == "readout" else STORAGE_TIMEOUT_S
+        action = self.random.choice(["kill", "pause", "partition"])
+        return [self.create_fault(action, self.pick_node(role), timeout + 0.3, timeout + 2.5)]
+
+    def draw_disk_fault(self):
+        action = self.random.choice(["full_disk", "io_error", "slow_sync"])
+        keys = {"delay": "150ms"} if action == "slow_sync" else {}
+        return [self.create_fault(action, self.pick_node("storage", "storage", "trigger"), **keys)]
+
+    def draw_fragment_fault(self):
+        action = self.random.choice(["drop", "duplicate", "reorder", "misnumber", "corrupt"])
+        return [self.create_fault(f"{action}_fragments", self.pick_node("readout"),
+                                  fraction=self.random.choice([0.02, 0.3, 1]))]
+
+    def draw_straggler(self):
+        action = self.random.choice(["delay_fragments", "delay_responses"])
+        return [self.create_fault(action, self.pick_node("readout"), delay="50ms")]
+
+    def draw_clock_step(self):
+        target = self.pick_index_node(
+            self.random.choice(["trigger", "manager", "readout", "filter", "storage"]))
+        return [self.create_fault("clock_step", target, step=self.random.choice(["1h", "-1h"]))]
+
+    def draw_drain(self):
+        return [self.create_fault("drain", self.pick_index_node("filter"))]
+
+    def draw_incident(self):
+        weights = {self.draw_process_fault: 10, self.draw_group_fault: 3, self.draw_partition: 5,
+                   self.draw_link_fault: 1, self.draw_timeout: 2, self.draw_disk_fault: 3,
+                   self.draw_fragment_fault: 2, self.draw_straggler: 1, self.draw_clock_step: 1,
+                   self.draw_drain: 1}
+        return self.random.choices(list(weights), list(weights.values()))[0]()
+
+    def draw_run_faults(self, run, duration, incident_count):
+        incidents = [self.draw_incident() for _ in range(incident_count)]
+        # Two copies tolerate one lost disk until they are repaired, which each run's end awaits.
+        for role in ("storage", "etcd"):
+            if self.random.random() < 0.6:
+                incidents.append([self.create_fault("restart", self.pick_index_node(role),
+                                                    disk=self.random.choice(["old", "empty"]))])
+        if self.random.random() < 0.2:
+            incidents.append([self.create_fault("corrupt_fragments", self.pick_node("readout"),
+                                                fraction=0.1, valid_checksum=True)])
+        times = sorted(self.random.uniform(0.2, duration - 0.02) for _ in incidents)
+        self.random.shuffle(incidents)
+        return [{"run": run, "at": format_time(time), **fault}
+                for time, faults in zip(times, incidents) for fault in faults]
+
+
+def draw_scenario(seed, run_count=2, duration=10):
+    generator = random.Random(seed)
+    cluster = {"readouts": READOUT_COUNT, "filters": generator.randint(3, 6),
+               "storage_nodes": generator.choice([2, 3, 3, 4])}
+    is_overloaded = generator.random() < 0.25
+    selection = {"accept_modulus": generator.choice([2, 10, 50]),
+                 "error_modulus": generator.choice([0, 500]),
+                 "crash_modulus": generator.choice([0, 0, 3000]),
+                 "hang_modulus": generator.choice([0, 0, 0, 15000]),
+                 "sleep_us": 1000 * cluster["filters"] if is_overloaded else 0}
+    source = {"mean_size": 300, "drop_modulus": generator.choice([0, 0, 20000])}
+    scenario = {
+        "seed": seed,
+        "cluster": cluster,
+        "trigger": {"rate": 2000, "duration": format_time(duration), "runs": run_count,
+                    "luminosity_block": "2s", "first_event": generator.choice([0, 2**32 - 3000])},
+        "fragments": {"mean_size": 300, "max_size": 600, "parameters": source},
+        "selection": {"timeout": "3s", "parameters": selection},
+        "readout": {"buffer_size": generator.choice(["256kB", "1MB"])},
+        "manager": {"source_timeout": format_time(SOURCE_TIMEOUT_S)},
+        "filter": {"memory": "32MiB"},
+        "storage": {"timeout": format_time(STORAGE_TIMEOUT_S),
+                    "segment_size": generator.choice(["4MiB", "256MiB"])},
+        "fault": []}
+    drawer = FaultDrawer(generator, cluster)
+    for run in range(1, run_count + 1):
+        incident_count = round(duration * generator.choice([0.5, 1, 2]))
+        scenario["fault"] += drawer.draw_run_faults(run, duration, incident_count)
+    return scenario

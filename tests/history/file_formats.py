@@ -1,0 +1,212 @@
+"""Reads event files, ledger archives and the trigger record as docs/formats.md defines them."""
+
+import ctypes
+import hashlib
+import struct
+
+from plugin_records import DAMAGED_DIGEST, MISSING_DIGEST
+from plugin_records import compute_event_digest, compute_fragment_digest
+
+ISAL = ctypes.CDLL("libisal.so.2")
+ISAL.crc32_iscsi.argtypes = [ctypes.c_char_p, ctypes.c_int, ctypes.c_uint32]
+ISAL.crc32_iscsi.restype = ctypes.c_uint32
+ISAL.crc64_ecma_refl.argtypes = [ctypes.c_uint64, ctypes.c_char_p, ctypes.c_uint64]
+ISAL.crc64_ecma_refl.restype = ctypes.c_uint64
+
+ENTRIES_PER_FILE = 1024
+
+# A schema is a struct format character, "string", a list of one schema, or a dict of fields.
+INTERVAL = {"block": "I", "start_time": "q", "end_time": "q", "first_event": "Q", "end_event": "Q",
+            "vetoed": "Q", "paused_time": "q",
+            "dead_times": [{"role": "B", "index": "H", "duration": "q"}]}
+LEDGER_RECORDS = [
+    ("outcome", {"run": "I", "first_event": "Q", "event_count": "I", "filter": "H",
+                 "assignment_count": "H", "payload_bytes": "Q", "batch_id": "Q",
+                 "first_node": "H", "second_node": "H",
+                 "kept": [{"index": "I", "flags": "H", "paths": "Q"}],
+                 "missing": [{"source": "H", "reason": "B", "first_index": "I", "count": "I"}]}),
+    ("run_start", {"run": "I", "first_event": "Q", "source_count": "H", "unix_time_ns": "q",
+                   "duration": "q", "configuration": "string", "plugins": "string"}),
+    ("run_state", {"run": "I", "state": "B"}),
+    ("luminosity_block", {"run": "I", **INTERVAL}),
+    ("source_change", {"run": "I", "source": "H", "kind": "B", "event": "Q"}),
+    ("storage_change", {"node": "H", "up": "?", "incarnation": "Q"}),
+    ("relocation", {"kept_node": "H", "old_node": "H", "new_node": "H",
+                    "batches": [{"run": "I", "first_event": "Q", "batch_id": "Q"}]}),
+    ("run_prune", {"run": "I"}),
+    ("operator_action", {"run": "I", "unix_time_ns": "q", "request_id": "Q", "command": "string",
+                         "user": "string", "comment": "string"}),
+    ("filter_change", {"filter": "H", "draining": "?"}),
+]
+TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
+SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q"}]
+
+
+class FormatError(Exception):
+    """The bytes contradict docs/formats.md."""
+
+
+def require(condition, message):
+    if not condition:
+        raise FormatError(message)
+
+
+def compute_crc32c(data):
+    return ISAL.crc32_iscsi(data, len(data), 0xFFFFFFFF) ^ 0xFFFFFFFF
+
+
+def compute_crc64(data):
+    return ISAL.crc64_ecma_refl(0, data, len(data))
+
+
+class Decoder:
+    def __init__(self, data):
+        self.data = data
+        self.offset = 0
+
+    def read_value(self, schema):
+        if isinstance(schema, dict):
+            return {name: self.read_value(field) for name, field in schema.items()}
+        if isinstance(schema, list):
+            return [self.read_value(schema[0]) for _ in range(self.read_value("I"))]
+        if schema == "string":
+            return self.read_value(f"{self.read_value('I')}s").decode()
+        value, = struct.unpack_from("<" + schema, self.data, self.offset)
+        self.offset += struct.calcsize("<" + schema)
+        return value
+
+    def read_last_value(self, schema):
+        value = self.read_value(schema)
+        require(self.offset == len(self.data), f"{len(self.data) - self.offset} trailing bytes")
+        return value
+
+
+def read_record(data, offset, expected_magic):
+    """Returns the body and end offset of the record at `offset`, or None if it is torn."""
+    if offset + 14 > len(data):
+        return None
+    checksum, magic, version, size = struct.unpack_from("<I4sHI", data, offset)
+    end = offset + 14 + size
+    if end > len(data) or compute_crc32c(data[offset + 4:end]) != checksum:
+        return None
+    require((magic, version) == (expected_magic, 1), f"magic={magic} version={version}")
+    return data[offset + 14:end], end
+
+
+def read_bodies(data, offset, magic, may_be_torn):
+    while record := read_record(data, offset, magic):
+        body, offset = record
+        yield body
+    require(may_be_torn or offset == len(data), f"invalid record at offset={offset}")
+
+
+def decode_entry(body):
+    decoder = Decoder(body)
+    entry = decoder.read_value(
+        {"version": "H", "previous": "Q", "previous_hash": "Q", "epoch": "Q", "manager": "H"})
+    entry["previous_commit_time"] = decoder.read_value("q") if decoder.read_value("?") else None
+    entry["records"] = []
+    for _ in range(decoder.read_value("I")):
+        name, schema = LEDGER_RECORDS[decoder.read_value("B")]
+        entry["records"].append({"type": name, **decoder.read_value(schema)})
+    decoder.read_last_value({})
+    return entry
+
+
+def read_ledger(directory):
+    """Yields the entries of the archive in `directory`, each with its chain `hash`."""
+    position = (0, 0)
+    paths = sorted(directory.glob("[0-9]*/[0-9]*.tvl"))
+    for path in paths:
+        data = path.read_bytes()
+        header = read_record(data, 0, b"TLVH")
+        if header is None and path == paths[-1]:
+            return
+        require(header, f"{path}: invalid summary")
+        require(struct.unpack_from("<QQ", header[0]) == position
+                and position[0] == int(path.stem) * ENTRIES_PER_FILE,
+                f"{path}: the summary does not follow position={position}")
+        for body in read_bodies(data, header[1], b"TLVL", may_be_torn=path == paths[-1]):
+            entry = decode_entry(body)
+            require((entry.pop("previous"), entry.pop("previous_hash")) == position,
+                    f"{path}: the hash chain breaks after position={position}")
+            position = (position[0] + 1, compute_crc64(body))
+            yield {**entry, "hash": position[1]}
+
+
+def read_trigger_chunks(run_directory):
+    paths = sorted(run_directory.glob("block-*.tvt"))
+    for path in paths:
+        for body in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn=path == paths[-1]):
+            yield Decoder(body).read_last_value(TRIGGER_CHUNK)
+
+
+def read_event(data, offset, run, source_count):
+    """Returns the summary of the event at `offset`, and its end offset."""
+    checksum, flags, fragment_count, event, size, paths = struct.unpack_from(
+        "<IHHQQQ", data, offset)
+    require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
+    end = offset + size
+    offset += 32
+    digests = {}
+    times = set()
+    for _ in range(fragment_count):
+        checksum, payload_size, stamp_event, time, stamp_run, source, fragment_flags = (
+            struct.unpack_from("<IIQqIHH", data, offset))
+        payload_end = offset + 32 + payload_size
+        where = f"event={event} source={source}"
+        require(checksum == compute_crc32c(data[offset + 4:payload_end]), f"{where}: bad checksum")
+        require((stamp_run, stamp_event, fragment_flags) == (run, event, 0), f"{where}: bad stamp")
+        require(next(reversed(digests), -1) < source < source_count, f"{where}: out of order")
+        digests[source] = compute_fragment_digest(data[offset + 32:payload_end])
+        times.add(time)
+        offset = payload_end + -payload_size % 8
+        require(not any(data[payload_end:offset]), f"{where}: nonzero padding")
+    require(offset == end and len(times) <= 1, f"event={event}: bad size, or times={times}")
+    sources = range(source_count)
+    return {"event": event, "flags": flags, "paths": paths,
+            "missing": [source for source in sources if source not in digests],
+            "damaged": [source for source in digests if digests[source] == DAMAGED_DIGEST],
+            "digest": compute_event_digest(
+                (digests.get(source, MISSING_DIGEST) for source in sources), max(times, default=0))
+            }, end
+
+
+def read_batch(data):
+    (checksum, magic, version, source_count, run, batch_id, size, first_event, event_count,
+     stored_count) = struct.unpack_from("<I4sHHIQQQII", data)
+    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 1, len(data)),
+            f"bad batch header, first_event={first_event}")
+    events = []
+    offset = 48
+    for _ in range(stored_count):
+        event, offset = read_event(data, offset, run, source_count)
+        events.append(event)
+    require(offset == size, f"batch first_event={first_event} has trailing bytes")
+    return {"run": run, "first_event": first_event, "batch_id": batch_id,
+            "event_count": event_count, "events": events,
+            "hash": hashlib.sha256(data).hexdigest()[:12]}
+
+
+def read_segment(path):
+    """Yields the batches of one event file, and verifies all its other bytes."""
+    data = path.read_bytes()
+    header = read_record(data, 0, b"TLVS")
+    require(header, "invalid segment header")
+    run, index_offset = struct.unpack("<IQ", header[0])
+    index = read_record(data, index_offset, b"TLVI")
+    require(index and index[1] == len(data), "the index is invalid or does not end the file")
+    require(path.parent.name == f"run-{run:06}", f"the file has run={run}")
+    lowest, highest = map(int, path.name.split("-")[:2])
+    end = header[1]
+    for row in Decoder(index[0]).read_last_value(SEGMENT_INDEX):
+        offset = row["offset"]
+        require(offset % 4096 == 0 and data.count(0, end, offset) == offset - end,
+                f"misaligned batch or nonzero gap before offset={offset}")
+        end = offset + row["size"]
+        batch = read_batch(data[offset:end])
+        require((batch["run"], batch["first_event"], batch["batch_id"])
+                == (run, row["first_event"], row["batch_id"])
+                and lowest <= row["first_event"] <= highest, f"index row={row} is wrong")
+        yield batch
+    require(data.count(0, end, index_offset) == index_offset - end, "nonzero gap before the index")

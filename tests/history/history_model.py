@@ -1,0 +1,179 @@
+"""Merges host summaries into one history. Defects of the ledger's structure are found here."""
+
+import bisect
+import collections
+import dataclasses
+import tomllib
+
+LOST, CORRUPT, DOWN, MASKED = range(4)
+REASON_NAMES = ("lost", "corrupt", "down", "masked")
+SOURCE_MASK, SOURCE_UNMASK = 3, 4
+STATE_STOPPED = 4
+FLAG_INCOMPLETE, FLAG_SELECTION_ERROR = 1, 2
+
+
+@dataclasses.dataclass
+class Outcome:
+    block: dict  # The BlockOutcome record.
+    kept: dict | None
+    missing: dict  # Reason by source.
+
+    def get_name(self):
+        if not self.kept:
+            return "rejected"
+        return "incomplete" if self.kept["flags"] & FLAG_INCOMPLETE else "accepted"
+
+
+@dataclasses.dataclass
+class Run:
+    number: int
+    start: dict  # The RunStart record.
+    configuration: dict
+    stop_sequence: int | None = None
+    origin_unix_ns: int | None = None  # When the run clock was 0, as the sources saw it.
+    blocks: list = dataclasses.field(default_factory=list)
+    luminosity_blocks: list = dataclasses.field(default_factory=list)
+    chunks: list = dataclasses.field(default_factory=list)
+    trigger_times: dict = dataclasses.field(default_factory=dict)
+    outcomes: dict = dataclasses.field(default_factory=dict)
+
+    def count_outcomes(self, events):
+        counts = {"accepted": 0, "rejected": 0, "incomplete": 0}
+        for event in events:
+            if event in self.outcomes:
+                counts[self.outcomes[event].get_name()] += 1
+        return counts
+
+
+def get_batch_key(record):
+    return record["run"], record["first_event"], record["batch_id"]
+
+
+class History:
+    def __init__(self, summaries, client_records, faults):
+        self.client_records = client_records
+        self.faults = faults
+        self.violations = collections.defaultdict(list)
+        self.statistics = collections.Counter()
+        self.storage, self.verdicts, incarnations, chunks, errors = (
+            [item for summary in summaries for item in summary[name]]
+            for name in ("storage", "verdicts", "incarnations", "trigger_chunks", "errors"))
+        for error in errors:
+            self.report("format", error)
+        self.ledger = max((node["ledger"] for node in self.storage), key=len, default=[])
+        self.records = collections.defaultdict(list)  # By type, in ledger order.
+        self.runs = {}
+        self.holders = {}  # By batch key: each pair of nodes that held it, in order.
+        self.read_ledger()
+        for chunk in chunks:
+            self.add_chunk(chunk)
+        self.incarnations = collections.defaultdict(list)  # By source, oldest first.
+        for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
+            self.add_incarnation(incarnation)
+
+    def report(self, check, message):
+        self.violations[check].append(message)
+
+    def expect_equal(self, check, subject, actual, expected):
+        if actual != expected:
+            self.report(check, f"{subject}: actual={actual} expected={expected}")
+
+    def read_ledger(self):
+        commit_time = None
+        for entry in reversed(self.ledger):
+            for record in entry["records"]:
+                record["commit_time"] = commit_time
+            if entry["previous_commit_time"] is not None:
+                commit_time = entry["previous_commit_time"]
+        for sequence, entry in enumerate(self.ledger, 1):
+            for record in entry["records"]:
+                self.add_record({**record, "sequence": sequence})
+
+    def add_record(self, record):
+        kind = record["type"]
+        self.records[kind].append(record)
+        run = self.runs.get(record.get("run"))
+        if kind == "run_start":
+            if record["run"] <= max(self.runs, default=0):
+                self.report("runs", f"run={record['run']} is not a new number")
+            self.runs[record["run"]] = Run(record["run"], record,
+                                           tomllib.loads(record["configuration"]))
+        elif kind == "relocation":
+            self.add_relocation(record)
+        elif kind in ("outcome", "luminosity_block", "run_state"):
+            if not run or run.stop_sequence:
+                self.report("runs", f"record outside its run: {record}")
+            elif kind == "outcome":
+                self.add_outcome(run, record)
+            elif kind == "luminosity_block":
+                run.luminosity_blocks.append(record)
+            elif record["state"] == STATE_STOPPED:
+                run.stop_sequence = record["sequence"]
+
+    def add_outcome(self, run, block):
+        run.blocks.append(block)
+        kept = {row["index"]: row for row in block["kept"]}
+        if kept:
+            self.holders[get_batch_key(block)] = [{block["first_node"], block["second_node"]}]
+        for index in range(block["event_count"]):
+            event = block["first_event"] + index
+            missing = {row["source"]: row["reason"] for row in block["missing"]
+                       if 0 <= index - row["first_index"] < row["count"]}
+            outcome = Outcome(block, kept.get(index), missing)
+            if run.outcomes.setdefault(event, outcome) is not outcome:
+                self.report("one_outcome", f"run={run.number} event={event} has a second outcome "
+                                           f"at sequence={block['sequence']}")
+
+    def add_relocation(self, record):
+        for key in map(get_batch_key, record["batches"]):
+            pairs = self.holders.setdefault(key, [set()])
+            self.expect_equal("two_copies", f"holders before the relocation of batch={key}",
+                              pairs[-1], {record["kept_node"], record["old_node"]})
+            pairs.append({record["kept_node"], record["new_node"]})
+            self.statistics["relocated_batches"] += 1
+
+    def add_chunk(self, chunk):
+        if chunk["run"] not in self.runs:
+            self.report("runs", f"the ledger lacks run={chunk['run']} of the trigger record")
+            return
+        run = self.runs[chunk["run"]]
+        run.chunks.append(chunk)
+        for event, offset in enumerate(chunk["time_offsets"], chunk["first_event"]):
+            run.trigger_times[event] = chunk["start_time"] + offset
+
+    def add_incarnation(self, incarnation):
+        self.incarnations[incarnation["source"]].append(incarnation)
+        for seen in incarnation["triggers"]:
+            if run := self.runs.get(seen["run"]):
+                origin = seen["origin_unix_ns"]
+                run.origin_unix_ns = min(run.origin_unix_ns or origin, origin)
+
+    def index_ranges(self, source, name):
+        """Returns the `name` ranges of all incarnations of `source`."""
+        return RangeIndex((row["run"], row["first"], row["end"], index)
+                          for index, incarnation in enumerate(self.incarnations[source])
+                          for row in incarnation[name])
+
+    def find_masked_sources(self, run, event):
+        masked = set()
+        for change in self.records["source_change"]:
+            if (change["run"], change["event"]) <= (run, event):
+                if change["kind"] == SOURCE_MASK:
+                    masked.add(change["source"])
+                elif change["kind"] == SOURCE_UNMASK:
+                    masked.discard(change["source"])
+        return masked
+
+
+class RangeIndex:
+    """Sorted rows of run, first event, end event and incarnation index."""
+
+    def __init__(self, rows):
+        self.rows = sorted(rows)
+
+    def find_incarnation(self, run, event):
+        position = bisect.bisect(self.rows, (run, event + 1))
+        if position == 0:
+            return None
+        row_run, _, end, index = self.rows[position - 1]
+        return index if row_run == run and event < end else None

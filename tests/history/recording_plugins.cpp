@@ -1,0 +1,288 @@
+// A source and a selection that record every trigger, fragment and verdict.
+// plugin_records.py reads the records and mirrors compute_token and the event digest.
+#include <fcntl.h>
+#include <isa-l/crc.h>
+#include <sys/syscall.h>
+#include <talvik/plugin.h>
+#include <unistd.h>
+
+#include <array>
+#include <chrono>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <deque>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <random>
+#include <string>
+#include <system_error>
+#include <thread>
+#include <vector>
+
+namespace {
+
+enum class Kind : uint8_t { kStart, kTrigger, kFragment, kVerdict };
+
+// Values of Record::result above the path bits.
+constexpr uint8_t kResultError = 4;
+constexpr uint8_t kResultCrash = 5;
+constexpr uint8_t kResultHang = 6;
+
+// What a fragment without a valid token adds to the event digest. A masked one adds 0.
+constexpr uint64_t kEmptyDigest = 1;
+constexpr uint64_t kDamagedDigest = 2;
+
+constexpr uint16_t kNoSource = 0xffff;
+constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+constexpr uint32_t kMinPayloadSize = 16;
+
+struct Record {
+  Kind kind;
+  uint8_t result;   // kVerdict.
+  uint16_t source;  // kStart: the node index. kVerdict: the first damaged source.
+  uint32_t run;
+  uint64_t event;           // kStart: `mean_size`.
+  int64_t trigger_time_ns;  // kStart: `drop_modulus`.
+  uint64_t digest;          // kStart: the key. kFragment: the token. kVerdict: the event digest.
+  int64_t unix_time_ns;
+};
+static_assert(sizeof(Record) == 40);
+
+uint64_t mix_bits(uint64_t value) {
+  value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
+  value = (value ^ (value >> 27)) * 0x94d049bb133111eb;
+  return value ^ (value >> 31);
+}
+
+uint64_t draw_key() {
+  std::random_device device;
+  return (uint64_t{device()} << 32) | device();
+}
+
+// Uses the system call, because the `clock_step` fault shifts the C library's clock.
+int64_t read_unix_time_ns() {
+  timespec time{};
+  syscall(SYS_clock_gettime, CLOCK_REALTIME, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+bool is_multiple(uint64_t value, uint64_t modulus) { return modulus != 0 && value % modulus == 0; }
+
+// One file for each plug-in instance. Writes are unbuffered, so they survive SIGKILL.
+class RecordFile {
+ public:
+  RecordFile(const nlohmann::json& parameters, const std::string& prefix) {
+    const std::filesystem::path directory = parameters.at("record_directory").get<std::string>();
+    std::filesystem::create_directories(directory);
+    path_ = directory / (prefix + "-" + std::to_string(draw_key()) + ".records");
+    descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), path_.string());
+  }
+  RecordFile(const RecordFile&) = delete;
+  RecordFile& operator=(const RecordFile&) = delete;
+
+  // Removes the file of an instance that was created only for validation.
+  ~RecordFile() {
+    close(descriptor_);
+    if (record_count_ <= 1) unlink(path_.c_str());
+  }
+
+  void append_records(const Record* records, size_t count) {
+    const size_t size = count * sizeof(Record);
+    if (write(descriptor_, records, size) != static_cast<ssize_t>(size)) {
+      std::perror(path_.c_str());
+      std::abort();
+    }
+    record_count_ += count;
+  }
+  void append_record(const Record& record) { append_records(&record, 1); }
+
+ private:
+  std::filesystem::path path_;
+  int descriptor_;
+  size_t record_count_ = 0;
+};
+
+// A payload is a token, pseudo-random bytes and a CRC-32 of both. The token depends on a key that
+// each instance draws from the kernel, so no other process or restart can reproduce it.
+class Source {
+ public:
+  Source(const talvik_plugin_context& context, const nlohmann::json& parameters)
+      : source_(static_cast<uint16_t>(context.node_index)),
+        mean_size_(parameters.value("mean_size", 500U)),
+        drop_modulus_(parameters.value("drop_modulus", 0U)),
+        set_checksum_(context.set_checksum),
+        file_(parameters, "source") {
+    if (mean_size_ <= kMinPayloadSize || 2 * mean_size_ > context.max_payload_size) {
+      throw std::invalid_argument("mean_size must be above 16 and at most half of max_size");
+    }
+    file_.append_record(
+        {Kind::kStart, 0, source_, 0, mean_size_, drop_modulus_, key_, read_unix_time_ns()});
+  }
+
+  void add_triggers(const talvik_trigger* triggers, size_t count) {
+    const int64_t unix_time_ns = read_unix_time_ns();
+    std::vector<Record> records;
+    for (const talvik_trigger* trigger = triggers; trigger != triggers + count; ++trigger) {
+      records.push_back({Kind::kTrigger, 0, source_, trigger->run, trigger->event, trigger->time_ns,
+                         0, unix_time_ns});
+      if (!is_multiple(compute_token(*trigger) >> 32, drop_modulus_)) pending_.push_back(*trigger);
+    }
+    file_.append_records(records.data(), records.size());
+  }
+
+  bool read_fragment(talvik_fragment_header* header) {
+    if (pending_.empty()) return false;
+    const talvik_trigger trigger = pending_.front();
+    pending_.pop_front();
+    const uint64_t token = compute_token(trigger);
+    *header = {0, compute_size(token), trigger.event, trigger.time_ns, trigger.run, source_, 0};
+    fill_payload(reinterpret_cast<uint8_t*>(header + 1), header->payload_size, token);
+    set_checksum_(header);
+    file_.append_record({Kind::kFragment, 0, source_, trigger.run, trigger.event, trigger.time_ns,
+                         token, read_unix_time_ns()});
+    return true;
+  }
+
+ private:
+  [[nodiscard]] uint64_t compute_token(const talvik_trigger& trigger) const {
+    return mix_bits(key_ + trigger.run * kMultiplier + trigger.event);
+  }
+
+  [[nodiscard]] uint32_t compute_size(uint64_t token) const {
+    if (token % 64 == 0) return 0;
+    return kMinPayloadSize + (token >> 8) % (uint64_t{2} * (mean_size_ - kMinPayloadSize));
+  }
+
+  static void fill_payload(uint8_t* payload, uint32_t size, uint64_t token) {
+    if (size == 0) return;
+    for (uint32_t offset = 0; offset < size; offset += 8) {
+      const uint64_t word = offset == 0 ? token : mix_bits(token + offset);
+      std::memcpy(payload + offset, &word, std::min(8U, size - offset));
+    }
+    const uint32_t checksum = crc32_gzip_refl(0, payload, size - 4);
+    std::memcpy(payload + size - 4, &checksum, 4);
+  }
+
+  uint16_t source_;
+  uint32_t mean_size_;
+  uint32_t drop_modulus_;
+  void (*set_checksum_)(talvik_fragment_header*);
+  uint64_t key_ = draw_key();
+  RecordFile file_;
+  std::deque<talvik_trigger> pending_;
+};
+
+uint64_t compute_fragment_digest(const talvik_fragment& fragment) {
+  if (fragment.payload == nullptr) return 0;
+  if (fragment.payload_size == 0) return kEmptyDigest;
+  if (fragment.payload_size < kMinPayloadSize) return kDamagedDigest;
+  const auto* payload = static_cast<const uint8_t*>(fragment.payload);
+  uint64_t token = 0;
+  uint32_t checksum = 0;
+  std::memcpy(&token, payload, 8);
+  std::memcpy(&checksum, payload + fragment.payload_size - 4, 4);
+  return checksum == crc32_gzip_refl(0, payload, fragment.payload_size - 4) ? token
+                                                                            : kDamagedDigest;
+}
+
+// The verdict is a function of the tokens of all fragments, and is recorded before it is returned.
+class Selection {
+ public:
+  Selection(const talvik_plugin_context& context, const nlohmann::json& parameters)
+      : accept_modulus_(parameters.value("accept_modulus", 10U)),
+        error_modulus_(parameters.value("error_modulus", 0U)),
+        crash_modulus_(parameters.value("crash_modulus", 0U)),
+        hang_modulus_(parameters.value("hang_modulus", 0U)),
+        sleep_time_(parameters.value("sleep_us", 0U)),
+        file_(parameters, "selection") {
+    file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0, 0, 0, 0,
+                         read_unix_time_ns()});
+  }
+
+  int select_event(const talvik_event& event, uint64_t* paths) {
+    uint64_t digest = 0;
+    uint16_t damaged_source = kNoSource;
+    for (uint32_t source = 0; source < event.source_count; ++source) {
+      const uint64_t fragment_digest = compute_fragment_digest(event.fragments[source]);
+      if (fragment_digest == kDamagedDigest && damaged_source == kNoSource) {
+        damaged_source = static_cast<uint16_t>(source);
+      }
+      digest = (digest + fragment_digest) * kMultiplier;
+    }
+    const uint8_t result = compute_result(digest);
+    file_.append_record({Kind::kVerdict, result, damaged_source, event.run, event.event,
+                         event.trigger_time_ns, digest, read_unix_time_ns()});
+    std::this_thread::sleep_for(sleep_time_);
+    if (result == kResultCrash) std::_Exit(3);
+    if (result == kResultHang) std::this_thread::sleep_for(std::chrono::hours(1));
+    if (result >= kResultError) return 1;
+    *paths = result;
+    return 0;
+  }
+
+ private:
+  [[nodiscard]] uint8_t compute_result(uint64_t digest) const {
+    if (is_multiple(mix_bits(digest + 1), error_modulus_)) return kResultError;
+    if (is_multiple(mix_bits(digest + 2), crash_modulus_)) return kResultCrash;
+    if (is_multiple(mix_bits(digest + 3), hang_modulus_)) return kResultHang;
+    return is_multiple(mix_bits(digest), accept_modulus_) ? 1 + (digest >> 32) % 3 : 0;
+  }
+
+  uint32_t accept_modulus_;
+  uint32_t error_modulus_;
+  uint32_t crash_modulus_;
+  uint32_t hang_modulus_;
+  std::chrono::microseconds sleep_time_;
+  RecordFile file_;
+};
+
+template <typename Plugin>
+void* create_instance(const talvik_plugin_context* context, char* error, size_t error_capacity) {
+  try {
+    return new Plugin(*context, nlohmann::json::parse(context->parameters));
+  } catch (const std::exception& exception) {
+    std::snprintf(error, error_capacity, "%s", exception.what());
+    return nullptr;
+  }
+}
+
+template <typename Plugin>
+void destroy_instance(void* instance) {
+  delete static_cast<Plugin*>(instance);
+}
+
+}  // namespace
+
+const talvik_source_plugin* talvik_get_source_plugin() {
+  static const talvik_source_plugin plugin = {
+      TALVIK_ABI_VERSION,
+      "history",
+      "1",
+      create_instance<Source>,
+      destroy_instance<Source>,
+      [](void* instance, const talvik_trigger* triggers, size_t count, int64_t /*now_ns*/) {
+        static_cast<Source*>(instance)->add_triggers(triggers, count);
+      },
+      [](void* instance, talvik_fragment_header* fragment, int64_t /*now_ns*/) {
+        return static_cast<Source*>(instance)->read_fragment(fragment) ? 1 : 0;
+      }};
+  return &plugin;
+}
+
+const talvik_selection_plugin* talvik_get_selection_plugin() {
+  static const std::array<const char*, 2> path_names = {"first", "second"};
+  static const talvik_selection_plugin plugin = {
+      TALVIK_ABI_VERSION,
+      "history",
+      "1",
+      path_names.size(),
+      path_names.data(),
+      create_instance<Selection>,
+      destroy_instance<Selection>,
+      [](void* instance, const talvik_event* event, uint64_t* paths) {
+        return static_cast<Selection*>(instance)->select_event(*event, paths);
+      }};
+  return &plugin;
+}

@@ -1,0 +1,70 @@
+#!/usr/bin/python3
+"""Reduces the node directories and plug-in records of one host to a summary file."""
+
+import argparse
+import json
+import lzma
+import struct
+from pathlib import Path
+
+import file_formats
+import plugin_records
+
+
+def collect_items(items, path, errors):
+    """Returns what `items` yields before its first format error, which goes to `errors`."""
+    collected = []
+    try:
+        for item in items:
+            collected.append(item)
+    except (file_formats.FormatError, struct.error, IndexError, UnicodeDecodeError) as error:
+        errors.append(f"{path}: {error}")
+    return collected
+
+
+def summarize_storage(directory):
+    errors = []
+    ledger_directory = directory / "ledger"
+    ledger = collect_items(file_formats.read_ledger(ledger_directory), ledger_directory, errors)
+    batches = []
+    for path in sorted(directory.glob("events/run-*/*.tve")):
+        batches += collect_items(file_formats.read_segment(path), path, errors)
+    return {"node": int(directory.name.split("-")[1]), "ledger": ledger, "batches": batches,
+            "errors": errors}
+
+
+def summarize_host(data_directory, record_directory):
+    summary = {"errors": [], "trigger_chunks": [], "verdicts": []}
+    summary["storage"] = [summarize_storage(path)
+                          for path in sorted(data_directory.glob("storage-[0-9]*"))]
+    for path in sorted(data_directory.glob("trigger-0/run-*")):
+        summary["trigger_chunks"] += collect_items(
+            file_formats.read_trigger_chunks(path), path, summary["errors"])
+    incarnations = map(plugin_records.summarize_source, record_directory.glob("source-*.records"))
+    summary["incarnations"] = [incarnation for incarnation in incarnations if incarnation]
+    for path in record_directory.glob("selection-*.records"):
+        summary["verdicts"] += plugin_records.summarize_selection(path)
+    return summary
+
+
+def write_summary(summary, path):
+    path.write_bytes(lzma.compress(json.dumps(summary, separators=(",", ":")).encode(), preset=4))
+
+
+def read_summary(path):
+    return json.loads(lzma.decompress(path.read_bytes()))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data", type=Path, required=True, help="the host's data directory")
+    parser.add_argument("--records", type=Path, required=True, help="the record_directory")
+    parser.add_argument("--output", type=Path, required=True)
+    arguments = parser.parse_args()
+    if not arguments.data.is_dir():
+        parser.error(f"--data={arguments.data} is not a directory")
+    write_summary(summarize_host(arguments.data, arguments.records), arguments.output)
+
+
+if __name__ == "__main__":
+    main()

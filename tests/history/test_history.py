@@ -1,0 +1,217 @@
+"""Checks real histories, and that the checker rejects each tampered copy of one."""
+
+import copy
+import os
+import shutil
+import subprocess
+import sys
+import tomllib
+
+import pytest
+
+import file_formats
+from check_history import check_history, format_result
+from fault_schedule import draw_scenario
+from history_model import LOST, MASKED
+from run_campaign import SOURCE_DIRECTORY, check_scenario, load_history
+from summarize_host import summarize_host
+
+REGRESSIONS = sorted(SOURCE_DIRECTORY.glob("regressions/*.toml"))
+
+
+def assert_no_violation(history):
+    assert not history.violations, format_result(history)
+    assert history.statistics["verified_copies"] > 0
+    assert history.statistics["told_statuses"] > 0
+
+
+def test_checksums_have_the_documented_values():
+    assert file_formats.compute_crc32c(b"123456789") == 0xE3069283
+    assert file_formats.compute_crc64(b"123456789") == 0x995DC9BBDF1939FA
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_random_faults_keep_every_promise(seed, tmp_path):
+    assert_no_violation(check_scenario(draw_scenario(seed, 2, 4), tmp_path / "history"))
+
+
+@pytest.mark.parametrize("path", REGRESSIONS, ids=[path.stem for path in REGRESSIONS])
+def test_regression_keeps_every_promise(path, tmp_path):
+    assert_no_violation(check_scenario(tomllib.loads(path.read_text()), tmp_path / "history"))
+
+
+@pytest.fixture(scope="module")
+def overloaded_run(tmp_path_factory):
+    """The directory and history of a run at over three times the capacity of its selection."""
+    scenario = draw_scenario(0, 1, 4)
+    scenario["cluster"] = {"readouts": 4, "filters": 2, "storage_nodes": 3}
+    scenario["fault"] = []
+    scenario["fragments"]["parameters"]["drop_modulus"] = 0
+    scenario["readout"]["buffer_size"] = "256kB"
+    scenario["selection"]["parameters"] = {"accept_modulus": 3, "sleep_us": 3500}
+    directory = tmp_path_factory.mktemp("overload") / "history"
+    return directory, check_scenario(scenario, directory)
+
+
+def test_overload_causes_dead_time_and_no_loss(overloaded_run):
+    history = overloaded_run[1]
+    assert_no_violation(history)
+    assert history.statistics["vetoed"] > 0 and history.statistics["dead_time_ms"] > 0
+    assert {name for name in history.statistics if "missing" in name} <= {"missing_by_mask"}
+
+
+class Tamperer:
+    """Each tamper_* method plants one defect."""
+
+    def __init__(self, summary, client_records):
+        self.summary = summary
+        self.client_records = client_records
+        self.ledger = max((node["ledger"] for node in summary["storage"]), key=len)
+        self.entry, self.block = next(
+            (entry, record) for entry in self.ledger for record in entry["records"]
+            if record["type"] == "outcome" and record["kept"])
+        self.node = next(node for node in summary["storage"] if node["batches"])
+        self.batch = self.node["batches"][0]
+        self.event = self.batch["events"][0]
+        self.verdicts = [row for row in summary["verdicts"] if row[1] == self.event["event"]]
+
+    def add_answer(self, kind, body, time=0, **members):
+        self.client_records.append({"type": kind, "code": 200, "unconfirmed": False, "sent": time,
+                                    "received": time, "body": body, **members})
+
+    def add_event_answer(self, name, time=0):
+        self.add_answer("event", {**self.block, "outcome": name, "sequence": 0, "paths": [],
+                                  "missing_sources": [], "storage_nodes": []},
+                        time, run=1, event=self.event["event"])
+
+    def add_missing_source(self, reason):
+        missing = {row["source"] for row in self.block["missing"]}
+        self.block["missing"].append({"source": min({0, 1} - missing), "reason": reason,
+                                      "first_index": 0, "count": self.block["event_count"]})
+
+    def tamper_dropped_outcome(self):
+        self.entry["records"].remove(self.block)
+
+    def tamper_second_outcome(self):
+        self.entry["records"].append({**self.block, "kept": []})
+
+    def tamper_lost_trigger(self):
+        next(row for row in self.summary["trigger_chunks"] if row["time_offsets"]
+             )["time_offsets"].pop()
+
+    def tamper_trigger_time(self):
+        next(row for row in self.summary["trigger_chunks"] if row["time_offsets"]
+             )["time_offsets"][0] += 1
+
+    def tamper_hidden_dead_time(self):
+        for chunk in self.summary["trigger_chunks"]:
+            chunk["dead_times"] = []
+
+    def tamper_short_run(self):
+        self.summary["trigger_chunks"][-1]["end_time"] -= 1
+
+    def tamper_veto_count(self):
+        self.summary["trigger_chunks"][0]["vetoed"] += 1
+
+    def tamper_forked_archive(self):
+        self.ledger[0]["hash"] ^= 1
+
+    def tamper_deposed_manager(self):
+        self.ledger[-1]["epoch"] = 0
+
+    def tamper_regenerated_fragments(self):
+        self.summary["incarnations"] += copy.deepcopy(self.summary["incarnations"])
+
+    def tamper_single_copy(self):
+        self.node["batches"].remove(self.batch)
+
+    def tamper_repeated_copy(self):
+        self.node["batches"].append(self.batch)
+
+    def tamper_losing_attempt(self):
+        self.node["batches"].append({**self.batch, "batch_id": self.batch["batch_id"] ^ 1})
+
+    def tamper_mixed_event(self):
+        self.event["digest"] ^= 1
+
+    def tamper_mixed_selection_input(self):
+        self.verdicts[0][3] ^= 1
+
+    def tamper_verdict(self):
+        for row in self.verdicts:
+            row[4] = 0
+
+    def tamper_payload_bytes(self):
+        self.block["payload_bytes"] += 1
+
+    def tamper_shed_load(self):
+        self.add_missing_source(LOST)
+
+    def tamper_unrecorded_mask(self):
+        self.add_missing_source(MASKED)
+
+    def tamper_told_count(self):
+        status = next(row["body"] for row in reversed(self.client_records)
+                      if row["type"] == "status" and row["body"]["run"])
+        status["accepted"] += 1
+        status["rejected"] -= 1
+
+    def tamper_told_outcome(self):
+        self.add_event_answer("rejected")
+
+    def tamper_revoked_outcome(self):
+        self.add_event_answer("accepted")
+        self.add_event_answer("in_flight", time=1)
+
+    def tamper_lost_command(self):
+        self.add_answer("command", {"run": 1}, command={"command": "pause", "request_id": 7})
+
+
+EXPECTED_CHECKS = {
+    "dropped_outcome": "one_outcome", "second_outcome": "one_outcome",
+    "lost_trigger": "trigger_record", "trigger_time": "seen_triggers",
+    "hidden_dead_time": "dead_time", "short_run": "run_length", "veto_count": "luminosity_blocks",
+    "forked_archive": "archives", "deposed_manager": "fencing",
+    "regenerated_fragments": "no_regeneration", "single_copy": "two_copies",
+    "repeated_copy": "two_copies", "losing_attempt": "no_extra_copy",
+    "mixed_event": "stored_events", "mixed_selection_input": "selection_input",
+    "verdict": "verdicts", "payload_bytes": "payload_bytes", "shed_load": "real_loss",
+    "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
+    "revoked_outcome": "final_answers", "lost_command": "commands"}
+
+
+@pytest.mark.parametrize("defect", EXPECTED_CHECKS)
+def test_checker_rejects_tampered_history(overloaded_run, defect):
+    summaries, client_records, faults = load_history(overloaded_run[0])
+    getattr(Tamperer(summaries[0], client_records), f"tamper_{defect}")()
+    assert EXPECTED_CHECKS[defect] in check_history(summaries, client_records, faults).violations
+
+
+@pytest.mark.parametrize("pattern, offset", [
+    ("storage-*/events/*/*.tve", 100), ("storage-*/events/*/*.tve", 4096 + 48 + 32 + 8),
+    ("storage-*/ledger/*/*.tvl", 200), ("trigger-0/*/*.tvt", 30)])
+def test_checker_rejects_flipped_bit(overloaded_run, tmp_path, pattern, offset):
+    directory = overloaded_run[0]
+    shutil.copytree(directory / "data", tmp_path / "data", ignore=shutil.ignore_patterns("etcd-*"))
+    for path in (tmp_path / "data").glob(pattern):
+        data = bytearray(path.read_bytes().ljust(offset + 1, b"\0"))
+        data[offset] ^= 1
+        path.write_bytes(data)
+    _, client_records, faults = load_history(directory)
+    summary = summarize_host(tmp_path / "data", directory / "records")
+    assert check_history([summary], client_records, faults).violations
+
+
+def test_commands_merge_the_summaries_of_several_hosts(overloaded_run, tmp_path):
+    directory = overloaded_run[0]
+    hosts = [tmp_path / f"host-{index}" for index in range(3)]
+    for index, host in enumerate(hosts):
+        host.mkdir()
+        for path in sorted([*directory.glob("data/*"), *directory.glob("records/*")])[index::3]:
+            os.symlink(path, host / path.name)
+        subprocess.run([sys.executable, "-B", SOURCE_DIRECTORY / "summarize_host.py", "--data",
+                        host, "--records", host, "--output", host / "summary"], check=True)
+    command = [sys.executable, "-B", SOURCE_DIRECTORY / "check_history.py", "--client",
+               directory / "client.jsonl", *(host / "summary" for host in hosts)]
+    assert subprocess.run(command).returncode == 0
+    assert subprocess.run(command[:-1]).returncode == 1
