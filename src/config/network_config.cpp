@@ -45,9 +45,9 @@ void read_network(TableReader& table, Config& config) {
 
 void read_tcp(TableReader& table, Config& config) {
   TcpConfig& tcp = config.tcp;
+  // Every kernel has Reno and allows it to every user (journal/incast.md).
+  if (config.filter.shaping) tcp.congestion_control = "reno";
   if (config.filter.shaping && !shares_one_address(config)) {
-    // Every kernel has Reno and allows it to every user (journal/incast.md).
-    tcp.congestion_control = "reno";
     tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
   }
   table.read_text("congestion_control", tcp.congestion_control);

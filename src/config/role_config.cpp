@@ -17,6 +17,8 @@ constexpr double kMaxDerivedBufferSize = 0x1p40;
 constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 /// Covers the location tables and the alignment of a filter's blocks.
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
+constexpr Duration kReadoutCoalescingInterval = 8ms;
+constexpr Duration kFilterCoalescingInterval = 2ms;
 constexpr Duration kResidentTime = 500ms;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
@@ -41,8 +43,7 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
     const auto size = static_cast<uint64_t>(std::min(demand * scale, kMaxDerivedBufferSize));
     const uint64_t fragments_size =
         kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
-    settings->buffer_size =
-        round_up(std::max({size, min_size, fragments_size}), kPageSize);
+    settings->buffer_size = round_up(std::max({size, min_size, fragments_size}), kPageSize);
   }
 }
 
@@ -61,6 +62,8 @@ void read_readout(TableReader& table, Config& config) {
   table.read_size("buffer_size", readout.buffer_size, 1);
   table.read_size("total_buffer_limit", readout.total_buffer_limit, 1);
   table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
+  if (shares_one_address(config)) readout.coalescing_interval = kReadoutCoalescingInterval;
+  table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
   table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
     if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
@@ -109,6 +112,8 @@ void read_filter(TableReader& table, Config& config) {
       static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
   table.read_integer("blocks", filter.blocks, 1, 1024);
+  if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;
+  table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }

@@ -13,14 +13,17 @@ struct ReadoutConfig {
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;
   Duration gap_timeout = 100ms;  ///< A fragment is lost this long after a later one has arrived.
-  bool zero_copy = true;         ///< Send large responses with sendfile.
+  /// See EventLoop::set_coalescing_interval. Off across a network, where a filter's window may
+  /// hold much less than this interval of data.
+  Duration coalescing_interval{};
+  bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
 struct ManagerConfig {
   Duration source_timeout = 5s;
   std::optional<Duration> auto_mask_after;
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
-  Duration commit_interval = 5ms;     ///< The shortest time between two ledger entries.
+  Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
   Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
   Duration block_time = 80ms;         ///< The time that a filter should need for one block.
@@ -32,7 +35,8 @@ struct FilterConfig {
   uint64_t memory = 256 << 20;  ///< The default grows to hold two events of maximum size.
   /// The part of `memory` that is allocated at start. Default: the filter's share of 0.5 s of data.
   uint64_t resident_memory = 0;
-  uint32_t blocks = 2;          ///< The blocks that a filter accepts at a time.
+  uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
+  Duration coalescing_interval{};  ///< As for the readout.
   bool shaping = true;
   bool straggler_mitigation = true;
 };

@@ -96,8 +96,12 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
     if (now - source.reachable_time > timeout || now - source.progress_time > 2 * timeout) {
       return make_change(SourceChange::kDown, ledger_.decided_below);
     }
+    // A masked readout may miss triggers on every tick, which needs no record.
+    const bool is_gap_masked =
+        ledger_.is_masked(id, std::max(ledger_.gap_ends[id], ledger_.decided_below)) &&
+        ledger_.is_masked(id, source.status.gap_end - 1);
     if (source.status.run == ledger_.run && source.status.gap_end > ledger_.gap_ends[id] &&
-        !ledger_.is_masked(id, source.status.gap_end - 1)) {
+        !is_gap_masked) {
       return make_change(SourceChange::kGap, source.status.gap_end);
     }
     return std::nullopt;

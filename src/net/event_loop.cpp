@@ -5,9 +5,13 @@
 
 #include <algorithm>
 #include <array>
+#include <thread>
 
 namespace talvik {
 namespace {
+
+// Bounds the time between two runs of the pollers, which send the heartbeats.
+constexpr int kMaxBatchSize = 64;
 
 int get_timeout_ms(Time deadline) {
   if (deadline == kNever) return -1;
@@ -65,15 +69,28 @@ void EventLoop::run_tasks(Time now) {
   for (const Task& task : tasks) task(now);
 }
 
+Time EventLoop::run_pollers() {
+  Time deadline = kNever;
+  const Time now = get_monotonic_time();
+  for (const Poller& poller : pollers_) deadline = std::min(deadline, poller(now));
+  return deadline;
+}
+
 void EventLoop::run() {
-  std::array<epoll_event, 512> events{};
+  std::array<epoll_event, kMaxBatchSize> events{};
+  Time batch_time;
+  bool should_coalesce = false;
   while (!stopped_) {
-    Time deadline = kNever;
-    const Time now = get_monotonic_time();
-    for (const Poller& poller : pollers_) deadline = std::min(deadline, poller(now));
+    const Time deadline = run_pollers();
     if (stopped_) break;
+    if (should_coalesce)
+      std::this_thread::sleep_until(std::min(deadline, batch_time + coalescing_interval_));
+    const Time wait_time = get_monotonic_time();
     const int count =
         epoll_wait(epoll_.get(), events.data(), events.size(), get_timeout_ms(deadline));
+    batch_time = get_monotonic_time();
+    should_coalesce =
+        count > 0 && count < kMaxBatchSize && batch_time - wait_time < coalescing_interval_ / 2;
     check_system_call(count >= 0 || errno == EINTR, "epoll_wait");
     for (int index = 0; index < count; ++index) {
       if (const Handler* handler = handlers_[events[index].data.fd].get()) {

@@ -26,18 +26,23 @@ class EventLoop {
   void unwatch(int descriptor);
   /// Pollers run in order of addition, at start and after each batch of handlers and tasks.
   void add_poller(Poller poller);
+  /// While events arrive more often than `interval`, the loop handles them in one batch per
+  /// `interval`. Their senders then need not wake the process (journal/wake-ups.md).
+  void set_coalescing_interval(Duration interval) { coalescing_interval_ = interval; }
   void post(Task task);
   void run();
   void stop();
 
  private:
   void run_tasks(Time now);
+  Time run_pollers();
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::vector<std::unique_ptr<Handler>> handlers_;  // Indexed by descriptor.
   std::vector<std::unique_ptr<Handler>> removed_handlers_;
   std::vector<Poller> pollers_;
+  Duration coalescing_interval_{};
   std::atomic<bool> stopped_ = false;
   std::mutex task_mutex_;
   std::vector<Task> tasks_;  // Guarded by task_mutex_.

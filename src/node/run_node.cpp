@@ -1,5 +1,6 @@
 #include "node/run_node.h"
 
+#include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
@@ -26,6 +27,14 @@
 namespace talvik {
 namespace {
 
+constexpr Duration kControlCoalescingInterval = 1ms;
+
+/// Keeps a message from making this process, or its children, preempt the sender.
+void use_batch_scheduling() {
+  const sched_param parameters{};
+  check_system_call(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "sched_setscheduler");
+}
+
 /// The resources that every role needs. Construct it before any thread starts.
 class NodeProcess {
  public:
@@ -45,6 +54,7 @@ class NodeProcess {
     const auto disk = create_disk_queue(node_.data_directory, loop_);
     const DataServer server(config_, id_);
     Trigger trigger(config_, draw_system_random(), transport_, *disk);
+    loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(trigger);
   }
 
@@ -54,6 +64,7 @@ class NodeProcess {
     memory.populate(node_.buffer_size);
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
+    loop_.set_coalescing_interval(config_.readout.coalescing_interval);
     run_loop(readout);
   }
 
@@ -61,12 +72,14 @@ class NodeProcess {
     const auto log = create_etcd_log(config_, loop_);
     Manager manager(config_, id_.index, describe_plugins(config_), transport_, *log);
     const ControlServer server(config_, id_.index, loop_, manager);
+    loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }
 
   void run_filter() {
     const auto selection = create_selection_pool(config_, id_.index, loop_);
     Filter filter(config_, draw_system_random(), transport_, *selection);
+    loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);
   }
 
@@ -111,6 +124,8 @@ int run_node(const Config& config, NodeId id) {
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
 
+  const bool moves_fragments = id.role == Role::kReadout || id.role == Role::kFilter;
+  if (moves_fragments && shares_one_address(config)) use_batch_scheduling();
   NodeProcess process(config, id);
   if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout();

@@ -5,7 +5,7 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kMaxChunkSize = 512 << 10;
+constexpr size_t kMaxChunkSize = 4 << 20;
 constexpr size_t kMinChunkCount = 32;
 constexpr size_t kMinChunkSlots = 4;
 
