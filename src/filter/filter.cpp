@@ -209,6 +209,7 @@ void Filter::send_status(Time now) {
                       .byte_credits = memory_.get_capacity(),
                       .blocked_on = blocked_on_,
                       .slowest_source = puller_.get_latency().find_slowest(),
+                      .waiting_block_count = puller_.count_waiting_attempts(),
                       .is_port_limited = puller_.get_window().is_port_limited(now),
                       .held_bytes = memory_.get_used_bytes(),
                       .peak_bytes = memory_.get_peak_bytes(),

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr int kOverdueFactor = 8;
+constexpr uint32_t kMaxWaitingAttempts = 16;
 // An unanswered request stops counting against the window after this time.
 constexpr Duration kShareTimeout = 15ms;
 // The readout may have closed the connection during a partition, without the filter's knowledge.
@@ -152,7 +153,7 @@ void FragmentPuller::send_requests(Time now) {
                     [&](SourceId source) { return !is_unresolved(*attempt, source); });
       if (!attempt->probed_sources.empty()) continue;
       // A younger block must not take the memory, but one that has it must finish to release it.
-      has_memory = has_memory && reserve_memory(*attempt);
+      has_memory = has_memory && has_credit(*attempt) && reserve_memory(*attempt);
       if (!has_memory) continue;
       attempt->phase = Attempt::kPulling;
       attempt->phase_time = now;
@@ -188,6 +189,17 @@ void FragmentPuller::start_attempt(const std::shared_ptr<Attempt>& attempt, Time
       attempt->unrequested_sources.push_back(source);
     }
   }
+}
+
+// Waiting attempts let the manager assign more blocks than `filter.blocks`, but no more than that
+// many may hold their fragments.
+bool FragmentPuller::has_credit(const Attempt& attempt) const {
+  uint32_t older_count = 0;
+  for (const std::shared_ptr<Attempt>& other : attempts_) {
+    if (other.get() == &attempt) break;
+    older_count += other->phase >= Attempt::kPulling && other->phase != Attempt::kEnded ? 1 : 0;
+  }
+  return older_count < config_.filter.blocks;
 }
 
 // True if the estimated remainder of `attempt` fits beside those of the attempts being pulled, or
@@ -262,6 +274,13 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {
     transport_.disconnect({Role::kReadout, source});
   }
+}
+
+uint32_t FragmentPuller::count_waiting_attempts() const {
+  const auto count = std::ranges::count_if(attempts_, [](const std::shared_ptr<Attempt>& attempt) {
+    return attempt->phase == Attempt::kProbing && !attempt->probed_sources.empty();
+  });
+  return std::min<uint32_t>(count, kMaxWaitingAttempts);
 }
 
 std::optional<SourceId> FragmentPuller::find_blocking_source() const {

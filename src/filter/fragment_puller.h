@@ -28,6 +28,8 @@ class FragmentPuller {
 
   /// A required readout that is disconnected or whose answer is overdue.
   std::optional<SourceId> find_blocking_source() const;
+  /// The attempts that wait for a slow source, up to a limit.
+  uint32_t count_waiting_attempts() const;
   bool has_requests() const { return request_count_ > 0; }
   const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
@@ -53,6 +55,7 @@ class FragmentPuller {
 
   std::optional<FragmentResponse> decode_response(const Frame& frame) const;
   void start_attempt(const std::shared_ptr<Attempt>& attempt, Time now);
+  bool has_credit(const Attempt& attempt) const;
   bool reserve_memory(const Attempt& attempt) const;
   bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
                       Time now);

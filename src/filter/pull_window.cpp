@@ -30,8 +30,10 @@ constexpr Duration kProbeInterval = 1s;
 constexpr Duration kBaseTimeLifetime = 10s;
 constexpr Duration kPortLimitLifetime = 5s;
 /// A response met no queue if it took at most the base time, this share of it, and this slack.
+/// The maximum is below the delay of a shallow queue.
 constexpr int kQueueDelayDivisor = 16;
 constexpr Duration kQueueDelaySlack = 100us;
+constexpr Duration kMaxQueueDelaySlack = 250us;
 /// Pacing spreads a window over this share of the base time, in bursts of a part of the window.
 constexpr double kPacingFraction = 0.5;
 constexpr int kBurstsPerWindow = 8;
@@ -102,7 +104,8 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
   base_time_ = std::min(*base_time_, response_time);
   mean_time_ += (std::min(response_time, 2 * mean_time_ + 1ms) - mean_time_) / kMeanWindow;
   const bool met_no_queue =
-      response_time <= *base_time_ + *base_time_ / kQueueDelayDivisor + kQueueDelaySlack;
+      response_time <= *base_time_ + std::min(*base_time_ / kQueueDelayDivisor + kQueueDelaySlack,
+                                              kMaxQueueDelaySlack);
   const bool is_probing = !reduction_time_ || now - *reduction_time_ > kProbeInterval;
   if (is_adaptive_ && share.fills_window && (is_probing || met_no_queue)) {
     size_ = std::min(size_ + share.bytes / kGrowthDivisor, kMaxWindowBytes);

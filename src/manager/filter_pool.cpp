@@ -22,7 +22,10 @@ constexpr double kMemoryFill = 0.75;
 FilterPool::FilterPool(const Config& config) : config_(config), filters_(config.cluster.filters) {}
 
 FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
-  return {filters_[index].attempts.size(), ~filters_[index].assignment_order, index};
+  const Filter& filter = filters_[index];
+  const size_t attempt_count = filter.attempts.size();
+  return {attempt_count >= filter.get_credit_count(), attempt_count, ~filter.assignment_order,
+          index};
 }
 
 template <class Function>
@@ -93,9 +96,9 @@ void FilterPool::remove_attempt(uint16_t index, EventNumber first_event) {
 
 std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided, Load max_load,
                                                   Time now) const {
-  for (const auto& [attempt_count, order, index] : candidates_) {
+  for (const auto& [is_full, attempt_count, order, index] : candidates_) {
     const Filter& filter = filters_[index];
-    const size_t limit = filter.status.block_credits + (max_load == Load::kFull ? 1 : 0);
+    const size_t limit = filter.get_credit_count() + (max_load == Load::kFull ? 1 : 0);
     if (attempt_count >= (max_load == Load::kIdle ? 1 : limit)) break;
     if (filter.has_reported_within(kIdleSilenceTimeout, now) &&
         std::ranges::find(avoided, index) == avoided.end()) {

@@ -24,6 +24,10 @@ class FilterPool {
     double events_per_second = 0;  ///< A slowly decaying maximum; 0 until its first report.
     uint64_t decided_events = 0;
     uint64_t assignment_order = 0;
+
+    size_t get_credit_count() const {
+      return size_t{status.block_credits} + status.waiting_block_count;
+    }
   };
 
   explicit FilterPool(const Config& config);
@@ -54,8 +58,9 @@ class FilterPool {
   uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
 
  private:
-  // Fewest attempts first; then the most recently used, whose memory and connections are warm.
-  using Rank = std::tuple<size_t, uint64_t, uint16_t>;
+  // A free credit first; then the fewest attempts; then the most recently used, whose memory and
+  // connections are warm.
+  using Rank = std::tuple<bool, size_t, uint64_t, uint16_t>;
   Rank get_rank(uint16_t index) const;
   template <class Function>
   void modify_filter(uint16_t index, Function&& function);

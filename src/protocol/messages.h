@@ -169,12 +169,15 @@ struct FilterStatus {
   std::optional<NodeId> blocked_on;        ///< A readout or storage node whose answer is overdue.
   std::optional<SourceId> slowest_source;  ///< Set if it answers much later than the others.
   Duration slowest_source_lag{};
+  /// Blocks that wait for a slow source and hold almost no memory. Each extends `block_credits`.
+  uint32_t waiting_block_count = 0;
   bool is_port_limited = false;  ///< Its switch port has recently dropped responses.
   uint64_t held_bytes = 0;
   uint64_t peak_bytes = 0;
   NodeCounters counters;
   TALVIK_FIELDS(run, block_credits, byte_credits, blocks, blocked_on, slowest_source,
-                slowest_source_lag, is_port_limited, held_bytes, peak_bytes, counters)
+                slowest_source_lag, waiting_block_count, is_port_limited, held_bytes, peak_bytes,
+                counters)
 };
 
 /// Manager to filter.

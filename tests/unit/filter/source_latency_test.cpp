@@ -1,0 +1,48 @@
+#include "filter/source_latency.h"
+
+#include <gtest/gtest.h>
+
+#include "config/load.h"
+
+namespace talvik {
+namespace {
+
+constexpr SourceId kSourceCount = 100;
+
+class SourceLatencyTest : public testing::Test {
+ protected:
+  /// Adds the samples of one block, in which the sources from `first_slow` on take 50 ms longer.
+  void add_block(Duration response_time, SourceId first_slow = kSourceCount) {
+    for (SourceId source = 0; source < kSourceCount; ++source) {
+      latency.add_sample(source, response_time + (source >= first_slow ? 50ms : 0ms));
+    }
+  }
+
+  SourceLatency latency{parse_config("cluster.readouts = 100")};
+};
+
+TEST_F(SourceLatencyTest, ignore_one_late_response) {
+  add_block(1ms);
+  add_block(1ms, 99);
+  EXPECT_EQ(latency.find_slowest(), std::nullopt);
+}
+
+TEST_F(SourceLatencyTest, find_several_stragglers_until_they_recover) {
+  add_block(1ms, 92);
+  add_block(1ms, 92);
+  for (SourceId source = 0; source < kSourceCount; ++source) {
+    EXPECT_EQ(latency.is_slow(source), source >= 92);
+  }
+  EXPECT_NEAR(to_seconds(latency.get_lag(95)), 0.05, 0.002);
+  add_block(1ms);
+  EXPECT_EQ(latency.find_slowest(), std::nullopt);
+}
+
+TEST_F(SourceLatencyTest, name_nobody_when_all_sources_are_slow) {
+  add_block(40ms);
+  add_block(40ms);
+  EXPECT_EQ(latency.find_slowest(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace talvik
