@@ -227,7 +227,8 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
     records.emplace_back(RunStateChange{ledger_.run, RunState::kDraining});
   } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
              committed.luminosity_block >= trigger.luminosity_block_count &&
-             committed.end_event >= ledger_.get_decided_end() &&
+             committed.end_event >=
+                 std::max(ledger_.get_decided_end(), scheduler_.get_end_event()) &&
              clock_.get_upper_bound(commit_time_)) {
     records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
   }

@@ -8,7 +8,8 @@ namespace {
 constexpr size_t kMaxOutcomeBytesPerEntry = 256 << 10;
 // An attempt that the filter does not list after this time was lost.
 constexpr Duration kUnlistedTimeout = 1s;
-// A live filter's attempt is hedged, once, after this multiple of the usual time.
+// A live filter's first attempt is hedged after this multiple of the usual time. A further attempt
+// gets this multiple again for each holder.
 constexpr int kDeadlineFactor = 4;
 constexpr Duration kMinDeadline = 150ms;
 // At most this share of the blocks is hedged, so that hedging cannot feed an overload.
@@ -95,6 +96,8 @@ void Scheduler::handle_commit(const LedgerEntry& entry) {
       drop_blocks_after(0);
       next_event_ = ledger_.decided_below;
       available_times_.clear();
+    } else if (!ledger_.is_run_open()) {
+      drop_blocks_after(0);
     }
   }
   for (const LedgerRecord& record : entry.records) {
@@ -286,8 +289,10 @@ bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, T
     return age > timeout && (peer->role != Role::kReadout ||
                              sources_.get_peer(peer->index).has_reported_within(timeout, now));
   }
-  return block.second.assignment_count == 1 &&
-         age > std::max(kMinDeadline, kDeadlineFactor * filters_.get_mean_attempt_time());
+  const Duration deadline =
+      std::max(kMinDeadline, kDeadlineFactor * filters_.get_mean_attempt_time());
+  const int64_t holder_count = std::ssize(block.second.holders);
+  return age > deadline * (block.second.assignment_count == 1 ? 1 : kDeadlineFactor * holder_count);
 }
 
 // Returns true if the ledger lacks any of the gaps of `report`.

@@ -83,6 +83,11 @@ const RunHistory& Cluster::get_run() {
   return events.get_history(events.get_run());
 }
 
+NodeId Cluster::draw_node(Role role) {
+  const uint16_t count = get_node_count(config_.cluster, role);
+  return {role, static_cast<uint16_t>(simulator_.get_random().draw_below(count))};
+}
+
 ClusterStatus Cluster::get_status(NodeId manager) {
   const Host& host = *hosts_.at(manager);
   if (!host.process.is_responsive()) return {};
@@ -105,6 +110,7 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
   host.disk.disarm_crash();
   network_.handle_stop(node, mode != StopMode::kKill);
   if (node.role == Role::kReadout) checker_.get_events().observe_readout_stop(node.index);
+  if (node == kTriggerId) checker_.get_events().observe_trigger_stop();
   if (mode == StopMode::kKill) return;
 
   host.process.reset_clock();

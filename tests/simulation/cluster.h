@@ -39,6 +39,7 @@ class Cluster {
   Disk& get_disk(NodeId node) { return hosts_.at(node)->disk; }
   /// The history of the latest run.
   const RunHistory& get_run();
+  NodeId draw_node(Role role);
   /// The manager that last wrote to the log.
   NodeId get_leader() const { return {Role::kManager, log_.contents.head.manager}; }
   /// Returns an empty status if `manager` is stopped or paused.

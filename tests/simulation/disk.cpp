@@ -11,7 +11,7 @@ class Disk::Queue final : public DiskQueue {
     jobs_->submit(std::move(job), std::move(completion));
     Simulator& simulator = disk_.simulator_;
     end_time_ = std::max(end_time_, simulator.get_time()) +
-                simulator.draw_duration(20us, disk_.max_delay_ + disk_.extra_delay);
+                simulator.draw_duration(20us, disk_.max_delay_ + disk_.extra_delay_);
     simulator.schedule(end_time_ - simulator.get_time(),
                        [&disk = disk_, jobs = std::weak_ptr(jobs_)] { run_job(disk, jobs); });
   }
@@ -46,14 +46,27 @@ void Disk::arm_crash(uint64_t operation_count, std::function<void()> crash) {
   crash_ = std::move(crash);
 }
 
-void Disk::limit_space(std::optional<uint64_t> free_bytes) {
+void Disk::begin_fault() {
+  const uint64_t kind = simulator_.get_random().draw_below(3);
+  if (kind == 0) extra_delay_ = simulator_.draw_duration(10ms, 300ms);
+  if (kind == 1) error_probability_ = simulator_.draw_choice({0.05, 0.3, 1.0});
+  if (kind == 2) {
+    file_system_.capacity_bytes +=
+        simulator_.draw_choice({0, 6000, 90'000}) - file_system_.get_free_bytes();
+  }
+  simulator_.trace("fault: the disk of {} is {}", format_node_id(process_.get_id()),
+                   std::array{"slow", "failing", "full"}[kind]);
+}
+
+void Disk::end_fault() {
+  extra_delay_ = {};
+  error_probability_ = 0;
   file_system_.capacity_bytes = MemoryFileSystem().capacity_bytes;
-  if (free_bytes) file_system_.capacity_bytes -= file_system_.get_free_bytes() - *free_bytes;
 }
 
 void Disk::replace_contents(bool from_backup) {
   file_system_ = from_backup ? backup_.copy_durable_state() : MemoryFileSystem();
-  limit_space(std::nullopt);
+  end_fault();
   install_fault_hook();
 }
 
@@ -71,7 +84,7 @@ void Disk::corrupt_file() {
 std::optional<std::errc> Disk::start_operation(std::string_view operation) {
   if (crash_ && operations_until_crash_-- == 0) throw Crash{};
   has_name_change_ |= operation == "rename" || operation == "remove";
-  if (error_probability > 0 && simulator_.draw_chance(error_probability)) {
+  if (error_probability_ > 0 && simulator_.draw_chance(error_probability_)) {
     return std::errc::io_error;
   }
   return std::nullopt;

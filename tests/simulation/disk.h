@@ -13,8 +13,6 @@ class Disk {
 
   /// Called after each job that renamed or removed a file.
   std::function<void()> on_name_change;
-  Duration extra_delay{};
-  double error_probability = 0;  ///< Of each operation.
 
   MemoryFileSystem& get_file_system() { return file_system_; }
   std::unique_ptr<DiskQueue> create_queue();
@@ -22,8 +20,9 @@ class Disk {
   /// Aborts the job that starts operation number `operation_count` from now, then calls `crash`.
   void arm_crash(uint64_t operation_count, std::function<void()> crash);
   void disarm_crash() { crash_ = nullptr; }
-  /// Leaves `free_bytes` of space, or removes the limit.
-  void limit_space(std::optional<uint64_t> free_bytes);
+  /// Makes the disk slow, failing or full.
+  void begin_fault();
+  void end_fault();
   void save_backup() { backup_ = file_system_.copy_durable_state(); }
   /// Replaces the contents with the last backup, or with nothing. The process must be stopped.
   void replace_contents(bool from_backup);
@@ -39,6 +38,8 @@ class Disk {
   Simulator& simulator_;
   Process& process_;
   Duration max_delay_;
+  Duration extra_delay_{};
+  double error_probability_ = 0;  // Of each operation.
   MemoryFileSystem file_system_;
   MemoryFileSystem backup_;
   std::function<void()> crash_;

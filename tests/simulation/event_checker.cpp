@@ -1,5 +1,7 @@
 #include "simulation/event_checker.h"
 
+#include "trigger/schedule.h"
+
 namespace talvik::simulation {
 namespace {
 
@@ -260,8 +262,28 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
           (interval.start_time == run.luminosity.end_time || run.has_lost_record),
       "wrong luminosity block: run={} block={} events=[{}, {})", block.run,
       interval.luminosity_block, interval.first_event, interval.end_event);
+  // A restarted trigger draws other Poisson times.
+  if (!run.has_lost_record && config_.trigger.arrivals == Arrivals::kPeriodic) {
+    check_offered_count(interval);
+  }
   run.luminosity = interval;
   ++run.luminosity_block_count;
+}
+
+// Each scheduled trigger outside a pause is issued or vetoed, also while the trigger is down.
+void EventChecker::check_offered_count(const TriggerInterval& interval) {
+  TriggerSchedule schedule(config_, get_run());
+  uint64_t scheduled_count = 0;
+  for (Duration time{}; (time = schedule.draw_next_time()) < interval.end_time;) {
+    scheduled_count += time >= interval.start_time ? 1 : 0;
+  }
+  const uint64_t offered_count = interval.end_event - interval.first_event + interval.vetoed_count;
+  const uint64_t tolerance = runs_.back().trigger_stop_count;  // A restart shifts the phase.
+  simulator_.require(
+      offered_count <= scheduled_count + tolerance &&
+          (offered_count + tolerance >= scheduled_count || interval.paused_time > 0ns),
+      "wrong dead time: block={} offers {} of {} scheduled triggers", interval.luminosity_block,
+      offered_count, scheduled_count);
 }
 
 void EventChecker::change_source(const SourceChange& change) {

@@ -28,6 +28,7 @@ struct RunHistory {
   std::vector<EventHistory> events;  ///< From `first_event` on.
   TriggerInterval luminosity;        ///< The last committed block.
   uint32_t luminosity_block_count = 0;
+  uint32_t trigger_stop_count = 0;
   uint64_t accepted_count = 0;
   uint64_t rejected_count = 0;
   uint64_t incomplete_count = 0;
@@ -53,6 +54,7 @@ class EventChecker final : public WorkloadObserver {
   void check_event(RunNumber run, EventNumber event,
                    std::span<const FragmentHeader* const> fragments) override;
   void observe_readout_stop(SourceId source);
+  void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_record_loss();
   void observe_takeover() { runs_.back().has_lost_soft_state = runs_.back().has_lost_record; }
 
@@ -79,6 +81,7 @@ class EventChecker final : public WorkloadObserver {
   void start_run(const RunStart& start);
   void change_state(const RunStateChange& change);
   void check_luminosity_block(const LuminosityBlock& block);
+  void check_offered_count(const TriggerInterval& interval);
   void change_source(const SourceChange& change);
 
   Simulator& simulator_;

@@ -6,7 +6,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
     : cluster_(cluster),
       simulator_(cluster.get_simulator()),
       network_(cluster.get_network()),
-      lossy_node_(draw_node(Role::kStorage)),
+      lossy_node_(cluster_.draw_node(Role::kStorage)),
       log_fault_probabilities_(cluster.get_config().cluster.managers) {
   const std::vector<std::pair<Fault, size_t>> weights = {{&FaultInjector::crash_node, 6},
                                                          {&FaultInjector::crash_many_nodes, 1},
@@ -19,6 +19,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
                                                          {&FaultInjector::delay_node, 2},
                                                          {&FaultInjector::impair_disk, 3},
                                                          {&FaultInjector::corrupt_disk, 1},
+                                                         {&FaultInjector::corrupt_payloads, 1},
                                                          {&FaultInjector::impair_log, 3},
                                                          {&FaultInjector::issue_command, 8}};
   while (faults_.empty()) {
@@ -47,7 +48,8 @@ void FaultInjector::inject_faults(Duration duration) {
         simulator_.draw_duration(1ms, simulator_.draw_chance(0.3) ? 30ms : max_duration));
     ++fault_count_;
   }
-  simulator_.run_until([this] { return active_count_ == 0; }, 1h, 10ms);
+  simulator_.run_until([this] { return active_count_ == 0 && !network_.has_broken_connection(); },
+                       1h, 10ms);
   cluster_.get_log().choose_fault = [](uint16_t, const LogWrite*) {
     return LogModel::Fault::kNone;
   };
@@ -138,19 +140,16 @@ void FaultInjector::delay_node(Duration duration) {
 }
 
 void FaultInjector::impair_disk(Duration duration) {
-  const NodeId node = draw_disk_node();
-  Disk& disk = cluster_.get_disk(node);
-  const uint64_t kind = simulator_.get_random().draw_below(3);
-  simulator_.trace("fault: impair the disk of {} kind={} for {:.3f}s", format_node_id(node), kind,
-                   to_seconds(duration));
-  if (kind == 0) disk.extra_delay = simulator_.draw_duration(10ms, 300ms);
-  if (kind == 1) disk.error_probability = simulator_.draw_choice({0.05, 0.3, 1.0});
-  if (kind == 2) disk.limit_space(simulator_.draw_choice({0, 6000, 90'000}));
-  schedule_end(duration, [&disk] {
-    disk.extra_delay = {};
-    disk.error_probability = 0;
-    disk.limit_space(std::nullopt);
-  });
+  Disk& disk = cluster_.get_disk(draw_disk_node());
+  disk.begin_fault();
+  schedule_end(duration, [&disk] { disk.end_fault(); });
+}
+
+// A fragment that is bad twice counts as corrupt, so this spares the readouts' messages.
+void FaultInjector::corrupt_payloads(Duration duration) {
+  simulator_.trace("fault: corrupt batches in transit for {:.3f}s", to_seconds(duration));
+  network_.corruption_probability = 0.3;
+  schedule_end(duration, [this] { network_.corruption_probability = 0; });
 }
 
 void FaultInjector::corrupt_disk(Duration /*duration*/) { cluster_.corrupt_disk(lossy_node_); }
@@ -174,7 +173,8 @@ void FaultInjector::issue_command(Duration duration) {
   Command command{simulator_.draw_choice({Command::kStart, Command::kPause, Command::kStop,
                                           Command::kStop, Command::kMask, Command::kMask,
                                           Command::kUnmask, Command::kDrain, Command::kPrune})};
-  command.target = draw_node(command.kind == Command::kDrain ? Role::kFilter : Role::kReadout);
+  command.target =
+      cluster_.draw_node(command.kind == Command::kDrain ? Role::kFilter : Role::kReadout);
   if (cluster_.get_run().state == RunState::kStopped && command.kind < Command::kMask) {
     command.kind = Command::kStart;
   }
@@ -192,20 +192,15 @@ void FaultInjector::issue_command(Duration duration) {
   }
 }
 
-NodeId FaultInjector::draw_node(Role role) {
-  const uint16_t count = get_node_count(cluster_.get_config().cluster, role);
-  return {role, static_cast<uint16_t>(simulator_.get_random().draw_below(count))};
-}
-
 NodeId FaultInjector::draw_node() {
   if (simulator_.draw_chance(0.15)) return cluster_.get_leader();
-  return draw_node(
+  return cluster_.draw_node(
       simulator_.draw_choice({Role::kTrigger, Role::kReadout, Role::kReadout, Role::kManager,
                               Role::kFilter, Role::kFilter, Role::kStorage, Role::kStorage}));
 }
 
 NodeId FaultInjector::draw_disk_node() {
-  return draw_node(simulator_.draw_chance(0.25) ? Role::kTrigger : Role::kStorage);
+  return cluster_.draw_node(simulator_.draw_chance(0.25) ? Role::kTrigger : Role::kStorage);
 }
 
 void FaultInjector::restart_node(NodeId node, StopMode mode, Duration duration) {

@@ -27,11 +27,11 @@ class FaultInjector {
   void break_connections(Duration duration);
   void delay_node(Duration duration);
   void impair_disk(Duration duration);
+  void corrupt_payloads(Duration duration);
   void corrupt_disk(Duration duration);
   void impair_log(Duration duration);
   void issue_command(Duration duration);
 
-  NodeId draw_node(Role role);
   NodeId draw_node();
   NodeId draw_disk_node();
   void restart_node(NodeId node, StopMode mode, Duration duration);

@@ -9,6 +9,7 @@ namespace {
 constexpr Duration kMaxRedialDelay = 100ms;
 constexpr Duration kMaxRetransmissionDelay = 60ms;
 constexpr Duration kMaxKeepaliveDelay = 1500ms;
+constexpr int kCongestionWindow = 10;  // In packets.
 
 }  // namespace
 
@@ -100,6 +101,11 @@ bool Network::is_impaired(NodeId first, NodeId second) {
                              });
 }
 
+bool Network::has_broken_connection() const {
+  return std::ranges::any_of(
+      links_, [](const Link& link) { return link.socket && link.socket->is_broken; });
+}
+
 void Network::probe_node(const Message& message) {
   const Process& process = ports_[get_index(message.receiver)]->get_process();
   is_probing_ = true;
@@ -141,6 +147,11 @@ void Network::send_packet(Socket& socket, Packet packet) {
   if (!remote || remote->is_closed || remote->is_broken || socket.is_broken) return;
   packet.arrival_time = simulator_.get_time() + simulator_.draw_duration(10us, max_delay_) +
                         get_link(socket.process.get_id(), socket.peer).extra_delay;
+  Bytes& payload = packet.message.payload;
+  if (corruption_probability > 0 && socket.peer.role == Role::kStorage && !payload.empty() &&
+      simulator_.draw_chance(corruption_probability)) {
+    payload[simulator_.get_random().draw_below(payload.size())] ^= 0xff;
+  }
   remote->inbox.push_back(std::move(packet));
   schedule_receive(remote, 0ns);
 }
@@ -156,12 +167,21 @@ void Network::schedule_receive(const SocketPointer& socket, Duration min_delay) 
       [this, socket](Time now) { receive_packet(socket, now); });
 }
 
+bool Network::is_stalled(Socket& socket) {
+  const NodeId receiver = socket.process.get_id();
+  const bool lacks_acknowledgements = get_link(receiver, socket.peer).block_count > 0;
+  socket.unacknowledged_count = lacks_acknowledgements ? socket.unacknowledged_count + 1 : 0;
+  const Packet& packet = socket.inbox.front();
+  return get_link(socket.peer, receiver).block_count > 0 ||
+         socket.unacknowledged_count > kCongestionWindow ||
+         (should_delay && packet.kind == Packet::kData && should_delay(packet.message));
+}
+
 void Network::receive_packet(const SocketPointer& socket, Time now) {
   socket->is_scheduled = false;
   if (socket->is_closed || socket->is_broken || socket->inbox.empty()) return;
   const Packet& packet = socket->inbox.front();
-  if (get_link(socket->peer, socket->process.get_id()).block_count > 0 ||
-      (should_delay && packet.kind == Packet::kData && should_delay(packet.message))) {
+  if (!socket->has_header && is_stalled(*socket)) {
     return schedule_receive(socket, simulator_.draw_duration(1ms, kMaxRetransmissionDelay));
   }
   if (packet.kind == Packet::kClose) return close_socket(socket);
@@ -185,8 +205,9 @@ bool Network::receive_message(const SocketPointer& socket, Time now) {
     const PayloadTarget target =
         is_first_part ? node.get_payload_target(frame, now) : *socket->target;
     socket->is_deferred = target.action == PayloadTarget::kDefer;
+    const bool was_deferred = std::exchange(socket->has_header, socket->is_deferred);
     if (socket->is_deferred || socket->is_closed) return false;
-    const bool is_partial = is_first_part && simulator_.draw_chance(0.2);
+    const bool is_partial = is_first_part && (was_deferred || simulator_.draw_chance(0.2));
     if (target.action == PayloadTarget::kReceive) {
       std::copy_n(message.payload.data(), frame.payload_size / (is_partial ? 2 : 1), target.buffer);
     }

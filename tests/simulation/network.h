@@ -35,6 +35,9 @@ class Network {
   /// If set: a message for which it returns true waits, with all later ones of its connection.
   std::function<bool(const Message&)> should_delay;
 
+  /// Of a payload to a storage node: one of its bytes is inverted.
+  double corruption_probability = 0;
+
   /// Returns the transport of `process`, which must outlive the network.
   Transport& add_process(Process& process);
   /// Starts to dial the peers of a process that has just started.
@@ -52,6 +55,9 @@ class Network {
   void break_connection(NodeId first, NodeId second, Duration max_delay);
   /// True if a fault delays or loses the messages between the two nodes.
   bool is_impaired(NodeId first, NodeId second);
+
+  /// True until both sides have noticed the end of every broken connection.
+  bool has_broken_connection() const;
 
   /// Hands `message` to its receiver at once. Only `on_send` sees the answer.
   void probe_node(const Message& message);
@@ -72,8 +78,10 @@ class Network {
     std::weak_ptr<Socket> remote;
     std::deque<Packet> inbox;
     std::optional<PayloadTarget> target;  // Set while the payload of the first packet arrives.
+    int unacknowledged_count = 0;         // Received while the opposite direction is blocked.
     bool is_scheduled = false;
     bool is_deferred = false;
+    bool has_header = false;  // Of a deferred message, so no fault can delay its repeated call.
     bool is_broken = false;
     bool is_closed = false;
   };
@@ -98,6 +106,7 @@ class Network {
   void establish_connection(const SocketPointer& socket, Time now);
   void send_packet(Socket& socket, Packet packet);
   void schedule_receive(const SocketPointer& socket, Duration min_delay);
+  bool is_stalled(Socket& socket);
   void receive_packet(const SocketPointer& socket, Time now);
   bool receive_message(const SocketPointer& socket, Time now);
   void close_socket(const SocketPointer& socket);

@@ -1,5 +1,7 @@
 #include "simulation/progress.h"
 
+#include "simulation/tolerated_fault.h"
+
 namespace talvik::simulation {
 namespace {
 
@@ -25,6 +27,16 @@ void restore_all_nodes(Cluster& cluster) {
     if (!filters[index].draining) continue;
     execute_command(cluster, {Command::kUndrain, {Role::kFilter, static_cast<uint16_t>(index)}});
   }
+}
+
+// Events that are triggered well after the start of the fault must be decided during it.
+void check_fault_tolerance(Cluster& cluster) {
+  const std::function<void()> end_fault = begin_tolerated_fault(cluster);
+  cluster.get_simulator().run_for(100ms);
+  const RunHistory& run = cluster.get_run();
+  wait_for_events(cluster,
+                  run.first_event + run.events.size() - run.decided_below + kFinalRunEventCount);
+  end_fault();
 }
 
 bool are_buffers_empty(const ClusterStatus& status) {
@@ -85,6 +97,12 @@ bool wait_until(Cluster& cluster, std::string_view goal, const std::function<boo
   return has_succeeded;
 }
 
+void wait_for_events(Cluster& cluster, uint64_t count) {
+  const EventNumber end_event = cluster.get_run().decided_below + count;
+  wait_until(cluster, "events are decided",
+             [&] { return cluster.get_run().decided_below >= end_event; });
+}
+
 void execute_command(Cluster& cluster, const Command& command) {
   cluster.submit_command(command);
   wait_until(cluster, "a command is answered", [&] { return !cluster.has_pending_commands(); });
@@ -98,7 +116,7 @@ void start_run(Cluster& cluster) {
   execute_command(cluster, {Command::kStart});
 }
 
-void check_progress(Cluster& cluster) {
+void check_progress(Cluster& cluster, bool with_lasting_fault) {
   wait_until(cluster, "the pending commands are answered",
              [&] { return !cluster.has_pending_commands(); });
   restore_all_nodes(cluster);
@@ -107,11 +125,8 @@ void check_progress(Cluster& cluster) {
 
   cluster.get_workload().fault_fraction = 0;
   start_run(cluster);
-  wait_until(cluster, "a new run decides events", [&] {
-    const RunHistory& run = cluster.get_run();
-    return run.state == RunState::kRunning &&
-           run.decided_below >= run.first_event + kFinalRunEventCount;
-  });
+  wait_for_events(cluster, kFinalRunEventCount);
+  if (with_lasting_fault) check_fault_tolerance(cluster);
   stop_run(cluster);
   check_final_state(cluster);
 }

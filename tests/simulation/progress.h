@@ -7,12 +7,15 @@ namespace talvik::simulation {
 
 /// Runs until `predicate` holds. Fails with `goal` in the message after 8 simulated seconds.
 bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate);
+/// Waits until the next `count` events of the run are decided.
+void wait_for_events(Cluster& cluster, uint64_t count);
 /// Submits `command` and waits for its result.
 void execute_command(Cluster& cluster, const Command& command);
 /// Waits until the cluster is ready, and starts a run that lasts until it is stopped.
 void start_run(Cluster& cluster);
 /// Stops the run, takes a short further one with every source and filter, and then compares the
-/// counts, buffers, credits and disks with the ledger.
-void check_progress(Cluster& cluster);
+/// counts, buffers, credits and disks with the ledger. With `with_lasting_fault`, the further run
+/// must also continue during a fault of begin_tolerated_fault.
+void check_progress(Cluster& cluster, bool with_lasting_fault = false);
 
 }  // namespace talvik::simulation

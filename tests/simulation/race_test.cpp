@@ -36,10 +36,7 @@ class Race : public testing::TestWithParam<uint64_t> {
     return wait_until(*cluster, goal, predicate);
   }
 
-  void wait_for_events(uint64_t count) {
-    const EventNumber end_event = cluster->get_run().decided_below + count;
-    wait_for("events are decided", [&] { return cluster->get_run().decided_below >= end_event; });
-  }
+  void wait_for_events(uint64_t count) { simulation::wait_for_events(*cluster, count); }
 
   template <class Record>
   std::vector<Record> get_records() const {

@@ -41,6 +41,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("cluster.managers", {"1", "2", "2", "3"});
   draw_value("cluster.storage_nodes", {"2", "3", "3", "4"});
   draw_value("trigger.rate", {"20Hz", "60Hz", "150Hz", "500Hz"});
+  draw_value("trigger.arrivals", {"poisson", "poisson", "periodic"});
   draw_value("trigger.first_event", {"0", "0", "4294967200"});
   draw_value("trigger.luminosity_block", {"50ms", "400ms", "10s"});
   draw_value("trigger.tick", {"10ms", "25ms"});
@@ -117,7 +118,7 @@ SeedResult run_seed(uint64_t seed, bool is_tracing) {
   // A few seeds last long enough to fill several ledger files.
   injector.inject_faults(simulator.draw_chance(0.01) ? 20s
                                                      : simulator.draw_duration(500ms, 2500ms));
-  check_progress(cluster);
+  check_progress(cluster, simulator.draw_chance(0.7));
   const SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
   if (simulator.draw_chance(0.1) && !simulator.has_failed()) {
     check_log_rollback(cluster, old_contents);

@@ -1,0 +1,69 @@
+#include "simulation/tolerated_fault.h"
+
+namespace talvik::simulation {
+namespace {
+
+using Undo = std::function<void()>;
+
+Undo block_links(Cluster& cluster, NodeId node, const std::vector<NodeId>& peers) {
+  const int directions = cluster.get_simulator().draw_choice({1, 2, 3});
+  cluster.get_simulator().trace("fault: cut {} off from {} peers, directions={}",
+                                format_node_id(node), peers.size(), directions);
+  const auto apply = [=, &network = cluster.get_network()](auto method) {
+    for (const NodeId peer : peers) {
+      if ((directions & 1) != 0) (network.*method)(node, peer);
+      if ((directions & 2) != 0) (network.*method)(peer, node);
+    }
+  };
+  apply(&Network::block_link);
+  return [=] { apply(&Network::unblock_link); };
+}
+
+Undo impair_disk(Cluster& cluster, NodeId node) {
+  Disk& disk = cluster.get_disk(node);
+  disk.begin_fault();
+  return [&disk] { disk.end_fault(); };
+}
+
+Undo cut_off_log(Cluster& cluster, NodeId node) {
+  using enum LogModel::Fault;
+  LogModel& log = cluster.get_log();
+  const auto previous = std::exchange(
+      log.choose_fault,
+      [=, fault = cluster.get_simulator().draw_choice({kLoseRequest, kLoseResponse})](
+          uint16_t manager, const LogWrite*) { return manager == node.index ? fault : kNone; });
+  return [&log, previous] { log.choose_fault = previous; };
+}
+
+// A fault that only this role can have.
+Undo impair_role(Cluster& cluster, NodeId node) {
+  if (node.role == Role::kManager) return cut_off_log(cluster, node);
+  if (node.role == Role::kStorage) return impair_disk(cluster, node);
+  return block_links(
+      cluster, node,
+      {cluster.draw_node(cluster.get_simulator().draw_choice({Role::kReadout, Role::kStorage}))});
+}
+
+}  // namespace
+
+Undo begin_tolerated_fault(Cluster& cluster) {
+  Simulator& simulator = cluster.get_simulator();
+  const Role role = simulator.draw_choice({Role::kManager, Role::kFilter, Role::kStorage});
+  if (get_node_count(cluster.get_config().cluster, role) < (role == Role::kStorage ? 3 : 2)) {
+    return [] {};
+  }
+  const NodeId node = role == Role::kManager ? cluster.get_leader() : cluster.draw_node(role);
+  const uint64_t kind = simulator.get_random().draw_below(5);
+  simulator.trace("fault: lasting kind={} on {}", kind, format_node_id(node));
+  if (kind == 0) {
+    cluster.stop_node(node, simulator.draw_choice({StopMode::kKill, StopMode::kPowerLoss}));
+    return [=, &cluster] { cluster.start_node(node); };
+  }
+  if (kind == 1) {
+    cluster.get_process(node).pause();
+    return [=, &cluster] { cluster.get_process(node).resume(); };
+  }
+  return kind == 2 ? block_links(cluster, node, cluster.get_nodes()) : impair_role(cluster, node);
+}
+
+}  // namespace talvik::simulation
