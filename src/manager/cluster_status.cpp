@@ -9,6 +9,17 @@ namespace {
 constexpr Duration kStallTime = 150ms;
 constexpr Duration kReportTimeout = 3s;
 
+/// The lag of the median readout comes from the ticks and the load, not from any one source.
+void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
+  std::vector<Duration> lags(readouts.size());
+  std::ranges::transform(readouts, lags.begin(), &ReadoutReport::fragment_lag);
+  const auto median = lags.begin() + (std::ssize(lags) - 1) / 2;
+  std::ranges::nth_element(lags, median);
+  for (ReadoutReport& readout : readouts) {
+    readout.fragment_lag = std::max(readout.fragment_lag - *median, 0ns);
+  }
+}
+
 }  // namespace
 
 NodeId ActiveManager::find_bottleneck(Time now) const {
@@ -87,6 +98,7 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns});
   }
+  subtract_common_lag(status.readouts);
   for (uint16_t index = 0; index < config_.cluster.filters; ++index) {
     const FilterPool::Filter& filter = scheduler_.get_filters().get_filter(index);
     FilterReport& report = status.filters.emplace_back(

@@ -51,7 +51,7 @@ struct NodeReport {
 struct ReadoutReport : NodeReport<ReadoutStatus> {
   bool down = false;
   bool masked = false;
-  Duration fragment_lag{};  ///< The age of its oldest trigger without a fragment.
+  Duration fragment_lag{};  ///< How much later than the median readout it has its fragments.
   Duration response_lag{};  ///< How much later than the other sources it answers filters.
 };
 
