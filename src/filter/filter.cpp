@@ -190,6 +190,7 @@ void Filter::finish_selection(const std::shared_ptr<Attempt>& attempt,
 
 void Filter::report_outcome(Attempt& attempt) {
   attempt.phase = Attempt::kEnded;
+  attempt.report.trigger_incarnation = attempt.assignment.trigger_incarnation;
   manager_.send(reports_.emplace_back(std::move(attempt.report)));
 }
 

@@ -101,6 +101,7 @@ bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
 }
 
 void ActiveManager::handle_trigger_status(TriggerStatus status, Time now) {
+  scheduler_.set_trigger_incarnation(status.incarnation);
   if (!is_current_run(status.run)) return;
   clock_.handle_status(status, now);
   trigger_.update(std::move(status), now);
@@ -225,6 +226,13 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
   if (!trigger.finished) return;
   if (ledger_.state != RunState::kDraining) {
     records.emplace_back(RunStateChange{ledger_.run, RunState::kDraining});
+  } else if (next_block >= trigger.luminosity_block_count &&
+             trigger.totals.end_event > next_event) {
+    // The trigger lost its record, and put these events in a block that was already committed.
+    if (!records.empty() || trigger.totals.end_event > ledger_.decided_below) return;
+    records.emplace_back(LuminosityBlock{ledger_.run,
+                                         {next_block, committed.end_time, committed.end_time,
+                                          next_event, trigger.totals.end_event}});
   } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
              committed.luminosity_block >= trigger.luminosity_block_count &&
              committed.end_event >=

@@ -189,7 +189,9 @@ struct Assignment {
   uint64_t estimated_bytes = 0;
   std::vector<SourceId> masked_sources;
   EventNumber decided_below = 0;
-  TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below)
+  uint64_t trigger_incarnation = 0;  ///< The last that the manager has heard of, or 0.
+  TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
+                trigger_incarnation)
 };
 
 /// Manager to filter: another attempt has won or replaced this one.
@@ -211,7 +213,9 @@ struct OutcomeReport {
   Duration storage_time{};
   /// The kGap records that explain its losses. The readout may not live to report them itself.
   std::vector<SourceChange> gaps;
-  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, storage_time, gaps)
+  uint64_t trigger_incarnation = 0;  ///< Of the Assignment.
+  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, storage_time, gaps,
+                trigger_incarnation)
 };
 
 /// Filter to manager: it abandons the attempt.

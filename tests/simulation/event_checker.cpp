@@ -63,9 +63,9 @@ void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigge
   EventHistory& event = get_event(trigger.run, trigger.event);
   const RunHistory& run = runs_.at(trigger.run);
   if (event.trigger_time_ns.value_or(trigger.time_ns) != trigger.time_ns) {
-    // Without its record, the trigger can learn of an event only from a manager or a live source.
-    const bool was_untraceable = (!event.is_decided || run.has_lost_soft_state) &&
-                                 (event.triggered_sources & ~run.excluded_sources) == 0;
+    // Without its record, the trigger can learn of an event only from the ledger or a live source.
+    const bool was_untraceable =
+        !event.is_decided && (event.triggered_sources & ~run.excluded_sources) == 0;
     simulator_.require(
         run.has_lost_record && (was_untraceable || contains(run.excluded_sources, source)),
         "reused number: run={} event={} has two trigger times", trigger.run, trigger.event);

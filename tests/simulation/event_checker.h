@@ -32,10 +32,9 @@ struct RunHistory {
   uint64_t accepted_count = 0;
   uint64_t rejected_count = 0;
   uint64_t incomplete_count = 0;
-  SourceSet excluded_sources = 0;    ///< Down or masked at any time in the run.
-  SourceSet restarted_sources = 0;   ///< Stopped at any time in the run.
-  bool has_lost_soft_state = false;  ///< A manager took over after `has_lost_record`.
-  bool has_lost_record = false;      ///< The trigger's disk was replaced.
+  SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
+  SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
+  bool has_lost_record = false;     ///< The trigger's disk was replaced.
 };
 
 class EventChecker final : public WorkloadObserver {
@@ -56,7 +55,6 @@ class EventChecker final : public WorkloadObserver {
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_record_loss();
-  void observe_takeover() { runs_.back().has_lost_soft_state = runs_.back().has_lost_record; }
 
   void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
   void check_record(const LedgerRecord& record);

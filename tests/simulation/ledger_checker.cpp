@@ -71,7 +71,6 @@ void LedgerChecker::check_commit(const LogWrite& write) {
                      "wrong epoch: manager={} wrote in epoch={} after epoch={}", next.manager,
                      next.epoch, head_.epoch);
   managers_.resize(std::max<size_t>(managers_.size(), next.epoch + 1), next.manager);
-  if (next.epoch != head_.epoch) events_.observe_takeover();
   head_ = next;
   if (write.entry.empty()) {
     return simulator_.require(next.position == get_position(), "fork: a heartbeat moved the head");

@@ -11,8 +11,13 @@ constexpr uint64_t kFinalRunEventCount = 10;
 
 void stop_run(Cluster& cluster) {
   if (cluster.get_run().state < RunState::kDraining) execute_command(cluster, {Command::kStop});
-  wait_until(cluster, "the run stops",
-             [&] { return cluster.get_run().state == RunState::kStopped; });
+  // A backlog may take any time to drain, but must keep shrinking.
+  const RunHistory& run = cluster.get_run();
+  for (bool is_draining = true; is_draining && run.state != RunState::kStopped;) {
+    is_draining = wait_until(cluster, "the run stops", [&, decided_below = run.decided_below] {
+      return run.state == RunState::kStopped || run.decided_below > decided_below;
+    });
+  }
 }
 
 void restore_all_nodes(Cluster& cluster) {
