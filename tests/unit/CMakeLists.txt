@@ -1,6 +1,7 @@
+find_package(rapidcheck REQUIRED)
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 add_executable(talvik_unit_tests ${sources})
 target_include_directories(talvik_unit_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-target_link_libraries(talvik_unit_tests PRIVATE GTest::gtest_main GTest::gmock)
+target_link_libraries(talvik_unit_tests PRIVATE GTest::gtest_main GTest::gmock rapidcheck)
 talvik_link_all(talvik_unit_tests)
 add_test(NAME unit COMMAND talvik_unit_tests)

@@ -1,0 +1,102 @@
+#include "filter/block_builder.h"
+
+#include "support/check_property.h"
+
+namespace talvik {
+namespace {
+
+constexpr RunNumber kRun = 2;
+constexpr EventRange kEvents{100, 4};
+constexpr uint16_t kSourceCount = 3;
+constexpr uint32_t kPayloadSize = 13;
+constexpr size_t kFragmentSize = get_fragment_size(kPayloadSize);
+
+struct BuilderFixture {
+  explicit BuilderFixture(const std::vector<SourceId>& masked_sources = {})
+      : builder({.run = kRun, .events = kEvents, .masked_sources = masked_sources}, kSourceCount,
+                memory) {}
+
+  /// Answers for the unresolved events of `source`. `edit` changes a header before its checksum is
+  /// computed; the byte at `corrupt_offset` of the response changes after that.
+  size_t add_response(SourceId source, const std::function<void(FragmentHeader&)>& edit = {},
+                      size_t corrupt_offset = SIZE_MAX) {
+    const EventRange events = builder.get_unresolved_events(source);
+    const size_t size = events.count * kFragmentSize;
+    const MutableByteView response(builder.allocate_response(size), size);
+    for (uint32_t index = 0; index < events.count; ++index) {
+      auto& header = *reinterpret_cast<FragmentHeader*>(&response[index * kFragmentSize]);
+      header = {0, kPayloadSize, events.first + index, 0, kRun, source, 0};
+      if (edit) edit(header);
+      header.checksum = compute_fragment_checksum(header);
+    }
+    if (corrupt_offset < size) response[corrupt_offset] ^= 0x10;
+    return builder.add_response(source, events, response);
+  }
+
+  /// Completes the block with intact responses.
+  BlockOutcome finish_block() {
+    for (SourceId source = 0; source < kSourceCount; ++source) {
+      if (builder.get_unresolved_events(source).count > 0) add_response(source);
+    }
+    EXPECT_TRUE(builder.is_complete());
+    return builder.finish(job);
+  }
+
+  Bytes bytes = Bytes(64 << 10);
+  EventMemory memory{bytes};
+  BlockBuilder builder;
+  SelectionJob job;
+};
+
+void expect_missing(BlockOutcome outcome, const MissingRange& expected) {
+  outcome.storage_nodes = {0, 1};
+  ASSERT_EQ(outcome.missing.size(), 1);
+  EXPECT_EQ(outcome.missing[0].get_fields(), expected.get_fields());
+  EXPECT_TRUE(is_well_formed(outcome, kSourceCount));
+}
+
+TEST(BlockBuilderTest, recover_from_any_single_corrupt_byte) {
+  check_property([] {
+    BuilderFixture fixture;
+    const size_t offset = draw_between(0, kEvents.count - 1) * kFragmentSize +
+                          draw_between(0, sizeof(FragmentHeader) + kPayloadSize - 1);
+    RC_ASSERT(fixture.add_response(1, {}, offset) == 1U);
+    RC_ASSERT(fixture.builder.get_unresolved_events(1).first ==
+              kEvents.first + offset / kFragmentSize);
+    const BlockOutcome outcome = fixture.finish_block();
+    RC_ASSERT(outcome.missing.empty());
+    RC_ASSERT(outcome.payload_bytes == uint64_t{kSourceCount} * kEvents.count * kPayloadSize);
+  });
+}
+
+TEST(BlockBuilderTest, mark_fragment_corrupt_on_second_failure) {
+  BuilderFixture fixture;
+  fixture.add_response(1, {}, 2 * kFragmentSize);
+  fixture.add_response(1, {}, 0);
+  expect_missing(fixture.finish_block(), {1, MissingReason::kCorrupt, 2, 1});
+  EXPECT_EQ(fixture.job.event_indices, (std::vector<uint32_t>{0, 1, 3}));
+}
+
+TEST(BlockBuilderTest, merge_lost_fragments_into_one_range) {
+  BuilderFixture fixture;
+  fixture.add_response(2,
+                       [](auto& header) { header.flags = header.event > 101 ? kFragmentLost : 0; });
+  expect_missing(fixture.finish_block(), {2, MissingReason::kLost, 2, 2});
+  EXPECT_TRUE(fixture.builder.get_fragment(2, 3).empty());
+  EXPECT_EQ(fixture.builder.get_fragment(2, 1).size(), kFragmentSize);
+}
+
+TEST(BlockBuilderTest, drop_fragment_with_minority_trigger_time) {
+  BuilderFixture fixture;
+  fixture.add_response(0, [](auto& header) { header.trigger_time_ns = header.event == 101; });
+  expect_missing(fixture.finish_block(), {0, MissingReason::kCorrupt, 1, 1});
+}
+
+TEST(BlockBuilderTest, select_events_without_masked_source) {
+  BuilderFixture fixture({1});
+  expect_missing(fixture.finish_block(), {1, MissingReason::kMasked, 0, kEvents.count});
+  EXPECT_EQ(fixture.job.event_indices.size(), kEvents.count);
+}
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,63 @@
+#include "manager/ledger_state.h"
+
+#include "support/check_property.h"
+
+namespace talvik {
+namespace {
+
+constexpr EventNumber kFirstEvent = uint64_t{1} << 40;
+
+void apply_record(LedgerState& state, const LedgerRecord& record) {
+  state.apply_entry({.records = {record}}, {state.position.sequence + 1});
+}
+
+LedgerState create_running_state() {
+  LedgerState state;
+  apply_record(state, RunStart{.run = 1, .first_event = kFirstEvent, .source_count = 4});
+  return state;
+}
+
+TEST(LedgerStateTest, track_outcomes_in_any_order_across_checkpoints) {
+  check_property([] {
+    std::vector<BlockOutcome> outcomes(draw_between(1, 20));
+    EventNumber end_event = kFirstEvent;
+    for (BlockOutcome& outcome : outcomes) {
+      outcome = {1, end_event, static_cast<uint32_t>(draw_between(1, 4))};
+      end_event += outcome.event_count;
+    }
+    LedgerState state = create_running_state();
+    std::vector<bool> decided(end_event - kFirstEvent + 1);
+    for (; !outcomes.empty(); outcomes.pop_back()) {
+      std::swap(outcomes[draw_between(0, outcomes.size() - 1)], outcomes.back());
+      const BlockOutcome& outcome = outcomes.back();
+      apply_record(state, outcome);
+      state = decode<LedgerState>(encode(state)).value();
+      std::fill_n(decided.begin() + static_cast<ptrdiff_t>(outcome.first_event - kFirstEvent),
+                  outcome.event_count, true);
+      EventNumber first_undecided = end_event;
+      for (EventNumber event = end_event; event-- > kFirstEvent;) {
+        if (!decided[event - kFirstEvent]) first_undecided = event;
+        RC_ASSERT(state.find_undecided(event).first == first_undecided);
+      }
+      RC_ASSERT(state.decided_below == first_undecided);
+    }
+    RC_ASSERT(state.decided_above.empty());
+    RC_ASSERT(state.counts.rejected == end_event - kFirstEvent);
+  });
+}
+
+TEST(LedgerStateTest, carry_only_open_masks_into_the_next_run) {
+  LedgerState state = create_running_state();
+  apply_record(state, SourceChange{1, 1, SourceChange::kMask, kFirstEvent + 10});
+  apply_record(state, SourceChange{1, 1, SourceChange::kUnmask, kFirstEvent + 20});
+  apply_record(state, SourceChange{1, 2, SourceChange::kMask, kFirstEvent + 15});
+  EXPECT_FALSE(state.is_masked(1, kFirstEvent + 9));
+  EXPECT_EQ(state.get_masked_sources(kFirstEvent + 19), (std::vector<SourceId>{1, 2}));
+  EXPECT_EQ(state.get_masked_sources(kFirstEvent + 20), std::vector<SourceId>{2});
+  EXPECT_EQ(state.find_mask_boundary(kFirstEvent + 10), kFirstEvent + 15);
+  apply_record(state, RunStart{.run = 2, .source_count = 4});
+  EXPECT_EQ(state.get_masked_sources(0), std::vector<SourceId>{2});
+}
+
+}  // namespace
+}  // namespace talvik
