@@ -4,12 +4,6 @@
 #include <utility>
 
 namespace talvik {
-namespace {
-
-constexpr Duration kBusyStatusInterval = 25ms;
-constexpr Duration kIdleStatusInterval = 1s;
-
-}  // namespace
 
 Filter::Filter(const Config& config, uint64_t seed, Transport& transport, SelectionPool& selection)
     : config_(config),
@@ -84,8 +78,8 @@ Time Filter::advance(Time now) {
   if (attempts_.size() < attempt_count && !attempts_.empty()) deadline = now;  // Memory is free.
 
   const auto get_status_time = [&] {
-    return status_time_ +
-           (needs_status_ || !attempts_.empty() ? kBusyStatusInterval : kIdleStatusInterval);
+    return status_time_ + (needs_status_ || !attempts_.empty() ? kFilterBusyStatusInterval
+                                                               : kFilterIdleStatusInterval);
   };
   if (now >= get_status_time()) send_status(now);
   return std::min(deadline, get_status_time());

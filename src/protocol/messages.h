@@ -123,6 +123,9 @@ struct TriggerStatus {
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters)
 };
 
+/// A readout answers a ManagerStatus unless it has reported within this time.
+inline constexpr Duration kReadoutAnswerInterval = 25ms;
+
 /// Readout to the active manager, on progress and as a heartbeat.
 struct ReadoutStatus {
   static constexpr MessageType kType = MessageType::kReadoutStatus;
@@ -157,6 +160,10 @@ struct FragmentResponse {
   EventNumber gap_end = 0;  ///< With kData: see ReadoutStatus.
   TALVIK_FIELDS(run, events, status, gap_end)
 };
+
+/// The time between two FilterStatus messages while the filter holds a block, and otherwise.
+inline constexpr Duration kFilterBusyStatusInterval = 25ms;
+inline constexpr Duration kFilterIdleStatusInterval = 1s;
 
 /// Filter to the active manager: its credits, and a heartbeat. Followed by its unconfirmed
 /// outcome reports when the manager or the connection is new.

@@ -5,8 +5,6 @@ namespace {
 
 constexpr Duration kSourcePollInterval = 2ms;
 constexpr Duration kHeartbeatInterval = 200ms;
-// A ManagerStatus is answered unless progress was reported within this time.
-constexpr Duration kAnswerInterval = 25ms;
 // Credit is sent when it has grown by this fraction of the remaining room.
 constexpr uint64_t kCreditStepDivisor = 8;
 constexpr uint32_t kMaxResponseSize = 16 << 20;
@@ -82,7 +80,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (result == ManagerFollower::kStale || !enter_run(status.run)) return;
   released_below_ = std::max(released_below_, status.decided_below);
   if (buffer_) buffer_->release_below(released_below_);
-  if (result == ManagerFollower::kNewManager || now >= status_time_ + kAnswerInterval) {
+  if (result == ManagerFollower::kNewManager || now >= status_time_ + kReadoutAnswerInterval) {
     send_status(now);
   }
 }
