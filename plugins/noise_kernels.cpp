@@ -4,7 +4,9 @@
 #include <immintrin.h>
 #endif
 
+#include <array>
 #include <cstring>
+#include <new>
 
 #include "calorimeter_model.h"
 
@@ -69,14 +71,34 @@ void write_noise_portable(talvik_fragment_header* header, uint64_t seed,
 #if defined(__x86_64__)
 #define TALVIK_AVX512 gnu::target("avx512f,avx512bw,vpclmulqdq,pclmul,bmi2")
 
-[[gnu::target("avx2")]] void write_noise_avx2(talvik_fragment_header* header, uint64_t seed,
-                                              ChecksumSetter set_checksum) {
-  write_noise<Words8>(header, seed, set_checksum);
-}
-
 constexpr size_t kLineSize = 64;
 /// Smaller payloads have too few whole lines to gain from non-temporal stores.
 constexpr size_t kMinStreamingSize = 1024;
+constexpr size_t kStagingSize = 64 << 10;
+
+// An ordinary store first reads its line from DRAM. A fragment that is generated and checksummed in
+// the cache, then copied with non-temporal stores, causes half the memory traffic.
+[[gnu::target("avx2")]] void write_noise_avx2(talvik_fragment_header* header, uint64_t seed,
+                                              ChecksumSetter set_checksum) {
+  const size_t size = sizeof *header + header->payload_size;
+  if (size < kMinStreamingSize || size > kStagingSize) {
+    return write_noise<Words8>(header, seed, set_checksum);
+  }
+  alignas(kLineSize) std::array<uint8_t, kStagingSize> staging;  // NOLINT(*-member-init)
+  write_noise<Words8>(new (staging.data()) talvik_fragment_header(*header), seed, set_checksum);
+
+  auto* output = reinterpret_cast<uint8_t*>(header);
+  const auto address = reinterpret_cast<uintptr_t>(output);
+  const size_t lines_start =
+      (address + sizeof *header + kLineSize - 1) / kLineSize * kLineSize - address;
+  const size_t lines_end = size - (address + size) % kLineSize;
+  std::memcpy(output, staging.data(), lines_start);
+  for (size_t offset = lines_start; offset < lines_end; offset += sizeof(__m256i)) {
+    _mm256_stream_si256(reinterpret_cast<__m256i*>(output + offset),
+                        _mm256_loadu_si256(reinterpret_cast<const __m256i*>(&staging[offset])));
+  }
+  std::memcpy(output + lines_end, staging.data() + lines_end, size - lines_end);
+}
 
 /// Returns x^exponent modulo the CRC32C polynomial, bit-reflected.
 constexpr int64_t compute_power(int exponent) {

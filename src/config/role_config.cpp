@@ -64,6 +64,7 @@ void read_readout(TableReader& table, Config& config) {
   table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
   if (shares_one_address(config)) readout.coalescing_interval = kReadoutCoalescingInterval;
   table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
+  table.read_integer("nice", readout.nice, 0, 19);
   table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
     if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
@@ -114,6 +115,7 @@ void read_filter(TableReader& table, Config& config) {
   table.read_integer("blocks", filter.blocks, 1, 1024);
   if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
+  table.read_integer("nice", filter.nice, 0, 19);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }

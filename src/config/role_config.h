@@ -16,6 +16,9 @@ struct ReadoutConfig {
   /// See EventLoop::set_coalescing_interval. Off across a network, where a filter's window may
   /// hold much less than this interval of data.
   Duration coalescing_interval{};
+  /// Readouts and filters can use every core. The other roles are on the path of every commit,
+  /// and every filter waits for the busiest readout.
+  int nice = 3;
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
@@ -37,6 +40,7 @@ struct FilterConfig {
   uint64_t resident_memory = 0;
   uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
   Duration coalescing_interval{};  ///< As for the readout.
+  int nice = 10;                   ///< As for the readout; the selection inherits it.
   bool shaping = true;
   bool straggler_mitigation = true;
 };

@@ -45,7 +45,6 @@ bool prepare_child(const SpawnOptions& options, int log_descriptor, pid_t parent
   if (options.prepare && !options.prepare()) return false;
   // Set after `prepare`, because a change of credentials clears it.
   prctl(PR_SET_PDEATHSIG, SIGKILL);
-  [[maybe_unused]] const int niceness = nice(options.nice_increment);
   sigset_t signals;
   sigemptyset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);

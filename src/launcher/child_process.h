@@ -15,7 +15,6 @@ struct SpawnOptions {
   std::vector<std::string> arguments;    ///< Those after the program name.
   std::vector<std::string> environment;  ///< "NAME=VALUE" entries; they override inherited ones.
   std::filesystem::path log_path;        ///< Standard output and error are appended to it.
-  int nice_increment = 0;
   /// Runs in the child before exec, so it must be async-signal-safe. Returns false on failure.
   std::function<bool()> prepare;
 };

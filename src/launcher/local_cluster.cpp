@@ -9,8 +9,6 @@ namespace talvik {
 namespace {
 
 constexpr Duration kStopTimeout = 2s;
-/// Readouts and filters can use every core. The other roles are on the path of every commit.
-constexpr int kBulkNiceIncrement = 5;
 /// The roles that others depend on start first.
 constexpr std::array kStartOrder = {Role::kEtcd,    Role::kManager, Role::kStorage,
                                     Role::kTrigger, Role::kReadout, Role::kFilter};
@@ -61,12 +59,10 @@ void LocalCluster::stop_all() {
 
 void LocalCluster::start_node(NodeId node) {
   ProcessEnvironment environment = testbed_.get_process_environment(node);
-  const bool is_bulk = node.role == Role::kReadout || node.role == Role::kFilter;
   processes_.start(node, {.arguments = {"node", std::string(get_role_name(node.role)), "--config",
                                         paths_.config_file, "--id", std::to_string(node.index)},
                           .environment = std::move(environment.variables),
                           .log_path = get_log_path(node),
-                          .nice_increment = is_bulk ? kBulkNiceIncrement : 0,
                           .prepare = [descriptor = environment.network_namespace] {
                             return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
                           }});

@@ -8,7 +8,9 @@ namespace talvik {
 namespace {
 
 constexpr Duration kIdleSilenceTimeout = 2500ms;
+// Until the first report. No link limits the filters of a cluster on one host.
 constexpr uint32_t kInitialBlockEvents = 8;
+constexpr uint32_t kInitialLocalBlockEvents = 48;
 // Contention makes single reports slow. Blocks sized by those would be less efficient and add to
 // the contention, so the size follows a maximum that decays by this factor per report.
 constexpr double kSpeedDecay = 0.95;
@@ -19,7 +21,10 @@ constexpr double kMemoryFill = 0.75;
 
 }  // namespace
 
-FilterPool::FilterPool(const Config& config) : config_(config), filters_(config.cluster.filters) {}
+FilterPool::FilterPool(const Config& config)
+    : config_(config),
+      filters_(config.cluster.filters),
+      initial_size_(shares_one_address(config) ? kInitialLocalBlockEvents : kInitialBlockEvents) {}
 
 FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
   const Filter& filter = filters_[index];
@@ -53,6 +58,7 @@ void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time
   const Duration work_time = std::max<Duration>(report.build_time + report.selection_time, 1us);
   const double speed = report.outcome.event_count / to_seconds(work_time);
   filter.events_per_second = std::max(speed, filter.events_per_second * kSpeedDecay);
+  if (mean_events_per_second_ == 0) mean_events_per_second_ = speed;
   mean_events_per_second_ += (filter.events_per_second - mean_events_per_second_) / kMeanWindow;
 
   const auto attempt =
@@ -120,7 +126,7 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
   // Large blocks save processor time, which gains nothing where the port is the limit.
   const Duration block_time = config.block_time / (filter.status.is_port_limited ? 2 : 1);
   const double timely_size =
-      std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : kInitialBlockEvents);
+      std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : initial_size_);
   double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,
                          has_backlog ? kBacklogFactor * timely_size : timely_size);
   if (config.block_events > 0) size = config.block_events;

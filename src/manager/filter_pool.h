@@ -67,6 +67,7 @@ class FilterPool {
 
   const Config& config_;
   std::vector<Filter> filters_;
+  uint32_t initial_size_;
   std::set<Rank> candidates_;  // The filters that may be given work.
   uint64_t assignment_count_ = 0;
   double mean_events_per_second_ = 0;

@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kHeartbeatInterval = 20ms;
+constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCheckpointInterval = 1s;
 // A slow read shows that the store is stalled, not that the active manager is.
 constexpr Duration kMaxIdleStep = 35ms;
@@ -138,10 +139,11 @@ bool LogReplica::has_storage_witnesses(Time now) const {
 }
 
 bool LogReplica::can_write(Time now) const {
-  return active_ && !write_ && now >= operation_time_ + config_.manager.commit_interval;
+  return active_ && !write_ && now >= entry_time_ + config_.manager.commit_interval;
 }
 
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
+  entry_time_ = now;
   prepare_write(std::move(entry));
   if (now >= checkpoint_time_ + kCheckpointInterval) {
     checkpoint_time_ = now;
@@ -161,11 +163,14 @@ void LogReplica::resign(Time now) {
 
 Time LogReplica::maintain(Time now) {
   if (has_operation_) return kNever;
-  if (!write_ && now >= operation_time_ + kHeartbeatInterval) prepare_write(std::nullopt);
-  const Time write_time = operation_time_ + config_.manager.commit_interval;
-  if (now < write_time) return write_time;
-  if (write_) send_write(now);
-  return write_ ? kNever : now + config_.manager.commit_interval;
+  const Time write_time = operation_time_ + (write_ ? kRetryInterval : kHeartbeatInterval);
+  if (now < write_time) {
+    const Time entry_time = entry_time_ + config_.manager.commit_interval;
+    return now < entry_time ? std::min(write_time, entry_time) : write_time;
+  }
+  if (!write_) prepare_write(std::nullopt);
+  send_write(now);
+  return kNever;
 }
 
 // A standby's write claims the next epoch.

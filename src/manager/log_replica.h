@@ -71,6 +71,7 @@ class LogReplica {
   Time operation_time_;            // The start of the last operation.
   std::optional<LogWrite> write_;  // Repeated byte for byte until its result is known.
   Time write_time_;
+  Time entry_time_;  // The start of the last write with an entry.
   Time checkpoint_time_;
 
   std::optional<Time> read_time_;  // The end of the last successful read.

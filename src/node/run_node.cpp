@@ -6,6 +6,7 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
+#include <unistd.h>
 
 #include <csignal>
 
@@ -29,8 +30,12 @@ namespace {
 
 constexpr Duration kControlCoalescingInterval = 1ms;
 
-/// Keeps a message from making this process, or its children, preempt the sender.
-void use_batch_scheduling() {
+/// Lowers the priority of a readout or filter, and of its children. On one host, batch scheduling
+/// also keeps a message from making its receiver preempt its sender.
+void lower_priority(const Config& config, int increment) {
+  errno = 0;
+  check_system_call(nice(increment) != -1 || errno == 0, "nice");
+  if (!shares_one_address(config)) return;
   const sched_param parameters{};
   check_system_call(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "sched_setscheduler");
 }
@@ -124,8 +129,8 @@ int run_node(const Config& config, NodeId id) {
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
 
-  const bool moves_fragments = id.role == Role::kReadout || id.role == Role::kFilter;
-  if (moves_fragments && shares_one_address(config)) use_batch_scheduling();
+  if (id.role == Role::kReadout) lower_priority(config, config.readout.nice);
+  if (id.role == Role::kFilter) lower_priority(config, config.filter.nice);
   NodeProcess process(config, id);
   if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout();
