@@ -77,6 +77,8 @@ def list_incast_cases() -> Iterator[Case]:
     yield Case("incast/queue_1MB", "network.port_queue=1MB")
     yield Case("incast/large_sources", tables=large_sources)
     yield Case("incast/load_80_percent", "trigger.rate=400Hz")
+    yield Case("incast/load_80_percent_system_timeout",
+               "trigger.rate=400Hz tcp.min_retransmission_timeout=0s")
     for path, (queue, delay) in PATHS.items():
         for name, settings in MECHANISMS.items():
             yield create_throttled_case(
@@ -101,6 +103,11 @@ def list_straggler_cases(rate: str) -> Iterator[Case]:
     yield Case("straggler/unmitigated", f"trigger.rate={rate} filter.straggler_mitigation=false",
                "straggler")
     yield create_case("no_fault", "")
+    for mitigation in ("true", "false"):
+        yield create_case(
+            f"few_credits/{mitigation}",
+            format_fault("delay_responses", "readout:17", delay="50ms"),
+            f"cluster.filters=12 filter.blocks=1 filter.straggler_mitigation={mitigation}")
     yield create_case("several", format_fault("delay_responses", "readout:40-47", delay="50ms"))
     yield create_case("moving", "".join(
         format_fault("delay_responses", f"readout:{30 * second}", f"{second}s", length="1s",
@@ -144,7 +151,8 @@ def main() -> int:
     parser.add_argument("--binary", default=str(ROOT / "build/bin/talvik"))
     parser.add_argument("--results", type=Path, default=RESULTS_PATH)
     arguments = parser.parse_args()
-    cases = [case for case in [*list_incast_cases(), *list_straggler_cases(arguments.straggler_rate)]
+    all_cases = [*list_incast_cases(), *list_straggler_cases(arguments.straggler_rate)]
+    cases = [case for case in all_cases
              if any(re.fullmatch(pattern, case.name) for pattern in arguments.patterns)]
     if not cases:
         parser.error("no case matches")
