@@ -21,6 +21,7 @@ struct Options {
   uint64_t first_seed = 0;
   uint64_t seed_count = 1;
   size_t job_count = 1;
+  uint64_t max_failure_count = UINT64_MAX;
   bool is_tracing = false;
 };
 
@@ -67,8 +68,12 @@ int run_seeds(const Options& options) {
   SeedStatistics& totals = *new (memory) SeedStatistics;
   std::map<pid_t, uint64_t> seeds;
   uint64_t failure_count = 0;
-  for (uint64_t index = 0; index < options.seed_count || !seeds.empty();) {
-    if (index == options.seed_count || seeds.size() == options.job_count) {
+  uint64_t index = 0;
+  const auto is_finished = [&] {
+    return index == options.seed_count || failure_count >= options.max_failure_count;
+  };
+  while (!is_finished() || !seeds.empty()) {
+    if (is_finished() || seeds.size() == options.job_count) {
       failure_count += wait_for_seed(seeds) ? 0 : 1;
       continue;
     }
@@ -82,7 +87,7 @@ int run_seeds(const Options& options) {
     if (process == 0) _exit(report_seed(seed, options.is_tracing, totals));
     seeds[process] = seed;
   }
-  fmt::print("seeds={} failed={}", options.seed_count, failure_count);
+  fmt::print("seeds={} failed={}", index, failure_count);
   for (const auto& [name, member] : kStatistics) fmt::print(" {}={}", name, totals.*member);
   fmt::print("\n");
   return failure_count == 0 ? 0 : 1;
@@ -97,6 +102,7 @@ int main(int argc, char** argv) {
   app.add_option("--seed", options.first_seed, "The first seed");
   app.add_option("--count", options.seed_count, "The number of consecutive seeds");
   app.add_option("--jobs", options.job_count, "Seeds to run at a time")->check(CLI::Range(1, 1024));
+  app.add_option("--max-failures", options.max_failure_count, "Start no seed after this many fail");
   app.add_flag("--trace", options.is_tracing, "Print every fault, message, disk call and commit");
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);

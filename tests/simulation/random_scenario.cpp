@@ -49,7 +49,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
-  draw_value("manager.commit_interval", {"5ms", "5ms", "20ms"});
+  draw_value("manager.commit_interval", {"0ms", "10ms", "10ms", "50ms"});
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
   set_value("filter.memory",

@@ -11,7 +11,7 @@ function(talvik_plant_bug name source original replacement expected)
   add_executable(talvik_simulate_${name} EXCLUDE_FROM_ALL ${name}.cpp)
   target_link_libraries(talvik_simulate_${name} PRIVATE talvik_simulation_main talvik_simulation)
   add_dependencies(talvik_planted_bugs talvik_simulate_${name})
-  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --count 100)
+  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --count 2000 --max-failures 5)
   set_tests_properties(planted_${name} PROPERTIES
     FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "seed=[0-9]+ (${expected}):")
 endfunction()
