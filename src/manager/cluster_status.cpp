@@ -39,7 +39,7 @@ NodeId ActiveManager::find_bottleneck(Time now) const {
   const uint16_t holder = scheduler_.find_oldest_holder().value_or(0);
   const FilterStatus& status = filters.get_filter(holder).status;
   if (status.blocked_on) return *status.blocked_on;
-  if (status.slowest_source && 2 * status.slowest_source_lag > filters.get_mean_attempt_time()) {
+  if (status.slowest_source && status.slowest_source_lag > filters.get_mean_attempt_time() / 2) {
     return {Role::kReadout, *status.slowest_source};
   }
   if (!filters.is_storage_bound()) return {Role::kFilter, holder};

@@ -1,0 +1,85 @@
+# The deterministic simulator
+
+## Problem
+
+The state machines had passed a run without faults, and nothing else. A real-process fault test takes
+seconds and does not repeat. The simulator takes about 16 ms of CPU for a seed of 4 simulated seconds
+and 25 faults, and repeats exactly. `docs/testing.md` lists its faults and checks.
+
+## Decisions
+
+| Decision | Reason |
+|---|---|
+| The checkers keep their own history and read the simulated disks | A checker built on `LedgerState`, or on acknowledgements, would share the bugs that it looks for |
+| Each seed enables a random half of the fault kinds, and draws tiny buffers and memory | Bugs 1 and 7 need a filter near its memory limit; bugs 2 and 9 to 11 need several faults on the trigger |
+| A timer never calls `advance` early | A spurious call would hide a missing deadline |
+| The checker probes a readout after each control message | An early release would otherwise show only if a filter failed at that moment. With the probe, 996 of 1,000 seeds catch it |
+| Bugs are planted by text replacement at build time | Message rewriting cannot forge a hash-chained entry, and tests the decorator more than the product. The cost is one compilation and link per bug |
+| One process per seed | A crash or an endless loop names its seed. It costs about a fifth of the CPU time |
+
+## Bugs found
+
+A seed reproduces its bug only on the commit before the fix. Rates are from the first sweep that
+showed the bug.
+
+| # | Seed | Rate | Cause | Fix |
+|---|---|---|---|---|
+| 1 | 11 | 187 of 5,000 | The smallest accepted `filter.memory` had no room for a block's table and alignment, so a one-event block was returned forever | The minimum includes the overhead |
+| 2 | 258, 2268 | 7 of 5,000 | A trigger without its record recovered events only at its start, from the committed outcomes and the required readouts. It closed the run below events that were in flight or in a masked readout, or reused their numbers | The manager states the highest event that it has heard of, and the trigger recovers at any time |
+| 3 | 1495, 3147 | 7 of 15,000 | The last status of a dead trigger listed a readout as silent, so the healthy readout was declared down | Only a trigger that reports can blame a source |
+| 4 | 7131 | 1 of 20,000 | The times at which sources were healthy advanced only when the log was writable. After a log outage, a short silence counted as a full timeout | They advance in the periodic check |
+| 5 | 2 | 8 of the first few hundred | An outcome that called a source down could commit after the source was up: avoidable loss, and a failed audit | Such a block is built again |
+| 6 | 125, 420 | 3 of 8,000 | A readout that lost fragments and died again never reported the gap, so the ledger did not explain the loss | The gap travels with the response and the report, and commits before the outcome |
+| 7 | 1574, 6171 | 3 of 16,000 | Deadlock in the filter: an older block that waited for memory also stopped the requests of the younger block that held it | Waiting for memory stops only new reservations |
+| 8 | 1625, 1697 | 2 of 6,000 | Only first attempts were hedged. A split block on a filter that could not reach one storage node stalled the run | Later attempts are hedged too, after a longer deadline |
+| 9 | 1873 | 1 of 6,000 | After the loss of the trigger's record, an outcome committed after the run had stopped | The stop waits for all blocks, and drops any later one |
+| 10 | 14152, 25103 | 2 of 30,000 | Recovered events fell into a luminosity block that an earlier manager had committed, and the run never stopped | The manager adds a closing block |
+| 11 | 14922, 19665 | 1 of 30,000 | With the trigger's disk, the readouts and the manager lost together, a filter's old report decided a new event with the same number | A report carries the trigger's incarnation, and is refused if that has changed |
+| 12 | 10333 | 1 of 20,000 | A transient read error made a storage node quarantine the only intact copy of a batch | Missing batches are also restored from quarantined files |
+
+The fix of bug 11 leaves a window: a report that commits before the manager has heard from the new
+trigger. It needs the same triple loss.
+
+Bugs 5 and 8 were invisible until a check was added for them: the audit's rule that a ledger record
+covers each loss, and progress *during* a lasting fault. Progress after healing alone passed both.
+
+The simulator missed one bug, which a real-process test found: heartbeats starved ledger entries if
+`manager.commit_interval` exceeded 20 ms. It drew only 5 ms and 20 ms, and now draws 0 to 50 ms.
+
+## False alarms
+
+| Symptom | Mistake in the simulator |
+|---|---|
+| A manager stopped polling after a pause | A timer with a deadline in the past was dropped |
+| A manager that could hear but not send never resigned | Data kept flowing without acknowledgements. TCP stalls after one congestion window, and so does the model now |
+| A storage node kept memory for a sender that was cut off | A partition delayed the repeated `get_payload_target` call, whose header the real transport already holds |
+| Offered and scheduled counts differed | A restarted trigger draws other Poisson times by design. The check applies to periodic triggers, within one trigger per restart |
+| A run did not stop within 8 s | It was draining a backlog. The timeout now restarts with each decided block |
+
+## Planted bugs
+
+Seeds 0 to 999, each with one bug.
+
+| Bug | Seeds that fail | Check |
+|---|---|---|
+| The manager releases events that it has only assigned | 996 | `release before commit` |
+| One storage node acknowledges before its sync | 905 | `one copy` |
+| A replaced manager writes over the later epoch | 189 | `wrong epoch` (179), `no progress` (10) |
+| Storage publishes losing attempts | 412 | `published loser` (407), `surplus copy` (5) |
+| The manager ignores storage incarnations | 16 | `one copy` |
+| The trigger does not sync its record | 1,000 | `unbalanced` (874), `reused number` (2), others |
+
+## Fuzzers
+
+Under ASan and UBSan, on one core each of a loaded AMD EPYC machine:
+
+| Target | Time | Inputs | Findings |
+|---|---|---|---|
+| `wire` | 60 s | 352,032 | None |
+| `event_file` | 60 s | 73,520 | None |
+| `ledger` | 60 s | 205,374 | None |
+| `trigger_record` | 60 s | 181,597 | None |
+| `node` | 60 s, then a second pass | 12,661, then over 26,000 | A signed overflow in the bottleneck diagnosis, from a huge lag in a `FilterStatus`; fixed |
+
+`node` runs up to 2 simulated seconds per input, so it is slow and far from saturated. Durations from
+authenticated peers are not range-checked in general.
