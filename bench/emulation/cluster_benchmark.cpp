@@ -19,7 +19,9 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kThreadCount = 16;
+constexpr size_t kThreadCount = 8;
+// On loopback a sender pays for waking the receiver, which it does not across a network.
+constexpr Duration kCoalescingInterval = 2ms;
 constexpr Duration kTimeout = 30s;
 constexpr Duration kWarmUpTime = 3s;
 
@@ -40,7 +42,10 @@ class EmulatedPeers {
             *nodes_.emplace_back(create_emulated_node(view, id, transport, benchmark.emulation)));
       }
     }
-    for (EventLoop& loop : loops_) threads_.emplace_back([&loop] { loop.run(); });
+    for (EventLoop& loop : loops_) {
+      loop.set_coalescing_interval(kCoalescingInterval);
+      threads_.emplace_back([&loop] { loop.run(); });
+    }
   }
   ~EmulatedPeers() {
     for (EventLoop& loop : loops_) loop.stop();
@@ -109,7 +114,8 @@ void print_usage(const Sample& first, const Sample& last) {
       get_rate(count_decided_events(start), count_decided_events(end)),
       get_rate(start.counts.payload_bytes, end.counts.payload_bytes) / 1e6,
       get_rate(start.sequence, end.sequence), end.vetoed - start.vetoed, end.counts.incomplete,
-      end.hedge_count - start.hedge_count, end.epoch - start.epoch);
+      end.hedge_count - (end.epoch == start.epoch ? start.hedge_count : 0),
+      end.epoch - start.epoch);
   std::map<Role, double> cores;
   for (const auto& [node, used] : last.cpu_seconds) {
     cores[node.role] = std::max(cores[node.role], (used - first.cpu_seconds.at(node)) / seconds);

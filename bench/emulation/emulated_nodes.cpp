@@ -160,6 +160,7 @@ class EmulatedFilter final : public EmulatedNode {
     Duration work_time{};
     Time end_time;
     std::optional<uint64_t> size;  // Unset until the fragments have arrived.
+    uint64_t trigger_incarnation = 0;
   };
 
   void handle_status(bool is_new_manager, Time now) override {
@@ -175,7 +176,8 @@ class EmulatedFilter final : public EmulatedNode {
     const Duration work_time = from_seconds(to_seconds(emulation_.event_time) * events.count *
                                             (0.8 + 0.4 * random_.draw_uniform()));
     const Time start_time = blocks_.empty() ? now : std::max(now, blocks_.back().end_time);
-    blocks_.push_back({events, work_time, start_time + work_time, assignment.estimated_bytes});
+    blocks_.push_back({events, work_time, start_time + work_time, assignment.estimated_bytes,
+                       assignment.trigger_incarnation});
     credit_time_ = now + emulation_.block_interval;
     if (!emulation_.pulls_fragments) return;
     blocks_.back().size.reset();
@@ -190,7 +192,8 @@ class EmulatedFilter final : public EmulatedNode {
                                                       sizeof(FragmentHeader) * block.events.count *
                                                           config_.cluster.readouts},
                          .storage_incarnations = {kIncarnation, kIncarnation},
-                         .build_time = block.work_time};
+                         .build_time = block.work_time,
+                         .trigger_incarnation = block.trigger_incarnation};
     BlockOutcome& outcome = report.outcome;
     for (uint32_t index = 0; index < block.events.count; ++index) {
       if (random_.draw_uniform() >= config_.selection.accept_fraction) continue;
