@@ -3,7 +3,7 @@
 ## Problem
 
 The state machines had passed a run without faults, and nothing else. A real-process fault test takes
-seconds and does not repeat. The simulator takes about 16 ms of CPU for a seed of 4 simulated seconds
+seconds and does not repeat. The simulator takes about 14 ms of CPU for a seed of 4 simulated seconds
 and 25 faults, and repeats exactly. `docs/testing.md` lists its faults and checks.
 
 ## Decisions
@@ -15,7 +15,7 @@ and 25 faults, and repeats exactly. `docs/testing.md` lists its faults and check
 | A timer never calls `advance` early | A spurious call would hide a missing deadline |
 | The checker probes a readout after each control message | An early release would otherwise show only if a filter failed at that moment. With the probe, 996 of 1,000 seeds catch it |
 | Bugs are planted by text replacement at build time | Message rewriting cannot forge a hash-chained entry, and tests the decorator more than the product. The cost is one compilation and link per bug |
-| One process per seed | A crash or an endless loop names its seed. It costs about a fifth of the CPU time |
+| One process per seed | A crash or an endless loop names its seed. System time, mostly from that, is 29% of a sweep |
 
 ## Bugs found
 
@@ -54,6 +54,7 @@ The simulator missed one bug, which a real-process test found: heartbeats starve
 | A manager that could hear but not send never resigned | Data kept flowing without acknowledgements. TCP stalls after one congestion window, and so does the model now |
 | A storage node kept memory for a sender that was cut off | A partition delayed the repeated `get_payload_target` call, whose header the real transport already holds |
 | Offered and scheduled counts differed | A restarted trigger draws other Poisson times by design. The check applies to periodic triggers, within one trigger per restart |
+| Seed 77981: a run never stopped | The only filter was drained, and the harness had asked a standby which filters to undrain |
 | A run did not stop within 8 s | It was draining a backlog. The timeout now restarts with each decided block |
 
 ## Planted bugs

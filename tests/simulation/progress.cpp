@@ -27,6 +27,8 @@ void restore_all_nodes(Cluster& cluster) {
       execute_command(cluster, {Command::kUnmask, node});
     }
   }
+  wait_until(cluster, "a manager is active",
+             [&] { return cluster.get_status(cluster.get_leader()).active; });
   const std::vector<FilterReport> filters = cluster.get_status(cluster.get_leader()).filters;
   for (size_t index = 0; index < filters.size(); ++index) {
     if (!filters[index].draining) continue;
