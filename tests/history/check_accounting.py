@@ -2,19 +2,12 @@
 
 import itertools
 import math
-import re
 
+from check_losses import KILLING_ACTIONS, list_fault_intervals
+from fault_schedule import parse_quantity
 from plugin_records import MASK, hash_trigger
 
-UNITS = {"": 1, "Hz": 1, "kHz": 1e3, "MHz": 1e6, "ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1,
-         "min": 60, "h": 3600}
 LATENCY_LIMIT_NS = 250_000_000
-
-
-def parse_quantity(value):
-    """Returns a rate in Hz, or a duration in seconds."""
-    number, unit = re.fullmatch(r"([0-9.]+)\s*([A-Za-z]*)", str(value)).groups()
-    return float(number) * UNITS[unit]
 
 
 def sum_dead_time(intervals):
@@ -47,7 +40,10 @@ def check_one_outcome(history, run):
     for event, time in run.trigger_times.items():
         if outcome := run.outcomes.get(event):
             commit_time = outcome.block["commit_time"]
-            is_late = commit_time is None or not 0 <= commit_time - time <= LATENCY_LIMIT_NS
+            if commit_time is not None and commit_time < time:
+                history.report("commit_times", f"run={run.number} event={event} has "
+                                               f"commit_time={commit_time} before its time={time}")
+            is_late = commit_time is None or commit_time - time > LATENCY_LIMIT_NS
             history.statistics["late"] += is_late
             history.statistics["reassigned"] += outcome.block["assignment_count"] > 1
 
@@ -131,7 +127,12 @@ def check_run_length(history, run):
     """A run that nobody stopped lasts its duration, so that no outage escapes the dead time."""
     is_stopped_early = any(action["run"] == run.number and action["command"] == "stop"
                            for action in history.records["operator_action"])
-    if run.chunks and run.start["duration"] and not is_stopped_early:
+    # The run clock is lost, and the run closed, once the trigger and all managers have restarted.
+    manager_count = run.configuration.get("cluster", {}).get("managers", 3)
+    is_interrupted = all(
+        list_fault_intervals(history, run, node, KILLING_ACTIONS)
+        for node in ["trigger:0", *(f"manager:{index}" for index in range(manager_count))])
+    if run.chunks and run.start["duration"] and not is_stopped_early and not is_interrupted:
         history.expect_equal("run_length", f"run={run.number} end_time",
                              run.chunks[-1]["end_time"], run.start["duration"])
 
@@ -142,6 +143,8 @@ def check_accounting(history):
     check_archives(history)
     check_seen_triggers(history)
     for run in history.runs.values():
-        for check in (check_one_outcome, check_trigger_record, check_luminosity_blocks,
-                      check_dead_time, check_run_length):
-            check(history, run)
+        check_one_outcome(history, run)
+        if not run.has_lost_record:
+            for check in (check_trigger_record, check_luminosity_blocks, check_dead_time,
+                          check_run_length):
+                check(history, run)

@@ -41,7 +41,8 @@ class ProducedFragments:
         digests.update(dict.fromkeys(missing, plugin_records.MISSING_DIGEST))
         if len(digests) < len(self.indexes):
             return None
-        return plugin_records.compute_event_digest(map(digests.get, sorted(digests)), time)
+        stamp = time if len(missing) < len(digests) else 0  # Only fragments carry the time.
+        return plugin_records.compute_event_digest(map(digests.get, sorted(digests)), stamp)
 
 
 def check_verdict(history, subject, outcome, attempts):
@@ -77,13 +78,16 @@ def check_event(history, produced, event, verdicts, copies):
     outcome = run.outcomes[event]
     subject = f"run={run.number} event={event}"
     fragments = produced.get_fragments(event)
+    masks = history.list_masks(run.number, event)
+    if not masks[-1] <= outcome.missing.keys():
+        history.report("masks", f"{subject} ignores the mask of sources={masks[-1]}")
     attempts = []
     for filter_index, digest, result, damaged_source in verdicts:
         damaged = {damaged_source} - {plugin_records.NO_SOURCE}
         if digest == produced.compute_digest(event, fragments, outcome.missing, damaged):
             attempts.append((filter_index, result))
         elif digest not in (produced.compute_digest(event, fragments, missing, damaged)
-                            for missing in ((), history.find_masked_sources(run.number, event))):
+                            for missing in masks):
             history.report("selection_input", f"{subject}: filter:{filter_index} selected "
                                               "fragments that its sources did not produce")
     check_verdict(history, subject, outcome, attempts)

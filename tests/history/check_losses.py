@@ -3,13 +3,14 @@
 import math
 
 import plugin_records
-from check_accounting import parse_quantity
-from history_model import CORRUPT, MASKED, REASON_NAMES
+from fault_schedule import parse_quantity
+from history_model import CORRUPT, DOWN, MASKED, REASON_NAMES, SOURCE_DOWN, SOURCE_UP
 
 # Bounds the error of fault times, and the time for a connection to recover after a fault.
 SLACK_S = 1.0
 LOSSY_ACTIONS = ("drop_fragments", "corrupt_fragments", "misnumber_fragments")
-SILENCING_ACTIONS = ("kill", "restart", "pause", "partition")
+KILLING_ACTIONS = ("kill", "restart")
+SILENCING_ACTIONS = (*KILLING_ACTIONS, "pause", "partition")
 
 
 def has_fragment_fault(history, run, source, trigger_time, valid_checksum=False):
@@ -52,7 +53,7 @@ class SourceLosses:
         self.source = source
         self.incarnations = history.incarnations[source]
         self.triggers = history.index_ranges(source, "triggers")
-        self.kills = list_fault_intervals(history, run, f"readout:{source}", ("kill", "restart"))
+        self.kills = list_fault_intervals(history, run, f"readout:{source}", KILLING_ACTIONS)
         self.timeouts = self.find_timeouts()
 
     def find_timeouts(self):
@@ -86,11 +87,27 @@ class SourceLosses:
             return self.has_died(before[-1] if before else 0)
         return after[0] > (before[-1] if before else 0)
 
+    def is_recorded_down(self, event, sequence):
+        """Returns whether the ledger, up to `sequence`, lets `event` go without this readout."""
+        is_down = False
+        for change in self.history.records["source_change"]:
+            if change["source"] == self.source and change["sequence"] <= sequence:
+                if change["kind"] == SOURCE_DOWN:
+                    is_down = True
+                elif change["kind"] == SOURCE_UP:
+                    is_down &= (self.run.number, event) < (change["run"], change["event"])
+        return is_down
+
     def find_cause(self, event, reason):
         trigger_time = self.run.trigger_times[event]
-        commit_time = self.run.outcomes[event].block["commit_time"] or math.inf
+        block = self.run.outcomes[event].block
+        commit_time = block["commit_time"]
+        if commit_time is None or commit_time < trigger_time:  # Reported as `commit_times`.
+            commit_time = math.inf
+        if reason == DOWN and not self.is_recorded_down(event, block["sequence"]):
+            return None
         if reason == MASKED:
-            is_masked = self.source in self.history.find_masked_sources(self.run.number, event)
+            is_masked = self.source in self.history.list_masks(self.run.number, event)[-1]
             return "mask" if is_masked else None
         if has_fragment_fault(self.history, self.run, self.source, trigger_time):
             return "fragment_fault"
@@ -100,6 +117,8 @@ class SourceLosses:
         if index is None:
             if self.was_absent(event):
                 return "absent_process"
+            if event in self.run.unrecorded_events:
+                return "lost_trigger"
         else:
             incarnation = self.incarnations[index]
             token = plugin_records.compute_token(incarnation["key"], self.run.number, event)

@@ -2,10 +2,19 @@
 
 import json
 import random
+import re
 
 SOURCE_TIMEOUT_S = 4
 STORAGE_TIMEOUT_S = 2
 READOUT_COUNT = 16
+UNITS = {"": 1, "Hz": 1, "kHz": 1e3, "MHz": 1e6, "ns": 1e-9, "us": 1e-6, "ms": 1e-3, "s": 1,
+         "min": 60, "h": 3600}
+
+
+def parse_quantity(value):
+    """Returns a rate in Hz, or a duration in seconds."""
+    number, unit = re.fullmatch(r"([0-9.]+)\s*([A-Za-z]*)", str(value)).groups()
+    return float(number) * UNITS[unit]
 
 
 def format_value(value):
@@ -37,9 +46,23 @@ class FaultDrawer:
         self.random = generator
         self.counts = {"readout": cluster["readouts"], "filter": cluster["filters"],
                        "storage": cluster["storage_nodes"], "manager": 3, "etcd": 3, "trigger": 1}
+        self.roles = list(self.counts)
+        self.longest_fault = 1.8
+        self.weights = {
+            self.draw_process_fault: 10, self.draw_group_fault: 3, self.draw_partition: 5,
+            self.draw_link_fault: 1, self.draw_timeout: 2, self.draw_disk_fault: 3,
+            self.draw_fragment_fault: 2, self.draw_straggler: 1, self.draw_clock_step: 1,
+            self.draw_drain: 1}
+
+    def narrow_faults(self):
+        """Keeps a few roles and kinds of fault, which makes their rare interleavings likely."""
+        self.roles = ["manager", *self.random.sample(self.roles, 2)]
+        self.longest_fault = self.random.choice([0.2, 0.5])
+        kinds = [self.draw_process_fault, *self.random.sample(list(self.weights), 3)]
+        self.weights = {kind: self.weights[kind] for kind in kinds}
 
     def pick_node(self, *roles):
-        role = self.random.choice(roles or list(self.counts))
+        role = self.random.choice(roles or self.roles)
         if role in ("manager", "etcd") and self.random.random() < 0.7:
             return f"{role}:leader"
         if role == "filter" and self.random.random() < 0.5:
@@ -49,8 +72,8 @@ class FaultDrawer:
     def pick_index_node(self, role):
         return f"{role}:{self.random.randrange(self.counts[role])}"
 
-    def create_fault(self, action, target, shortest=0.05, longest=1.8, **keys):
-        duration = format_time(self.random.uniform(shortest, longest))
+    def create_fault(self, action, target, shortest=0.05, longest=None, **keys):
+        duration = format_time(self.random.uniform(shortest, longest or self.longest_fault))
         return {"action": action, "target": target, "for": duration, **keys}
 
     def draw_process_fault(self):
@@ -105,20 +128,18 @@ class FaultDrawer:
         return [self.create_fault("clock_step", target, step=self.random.choice(["1h", "-1h"]))]
 
     def draw_drain(self):
-        return [self.create_fault("drain", self.pick_index_node("filter"))]
+        target = self.pick_index_node("filter")
+        return [self.random.choice([self.create_fault("drain", target),
+                                    {"action": "join", "target": target}])]
 
     def draw_incident(self):
-        weights = {self.draw_process_fault: 10, self.draw_group_fault: 3, self.draw_partition: 5,
-                   self.draw_link_fault: 1, self.draw_timeout: 2, self.draw_disk_fault: 3,
-                   self.draw_fragment_fault: 2, self.draw_straggler: 1, self.draw_clock_step: 1,
-                   self.draw_drain: 1}
-        return self.random.choices(list(weights), list(weights.values()))[0]()
+        return self.random.choices(list(self.weights), list(self.weights.values()))[0]()
 
     def draw_run_faults(self, run, duration, incident_count):
         incidents = [self.draw_incident() for _ in range(incident_count)]
         # Two copies tolerate one lost disk until they are repaired, which each run's end awaits.
-        for role in ("storage", "etcd"):
-            if self.random.random() < 0.6:
+        for role, probability in (("storage", 0.6), ("etcd", 0.6), ("trigger", 0.1)):
+            if self.random.random() < probability:
                 incidents.append([self.create_fault("restart", self.pick_index_node(role),
                                                     disk=self.random.choice(["old", "empty"]))])
         if self.random.random() < 0.2:
@@ -155,7 +176,11 @@ def draw_scenario(seed, run_count=2, duration=10):
                     "segment_size": generator.choice(["4MiB", "256MiB"])},
         "fault": []}
     drawer = FaultDrawer(generator, cluster)
+    incident_rates = [0.5, 1, 2]
+    if generator.random() < 0.5:
+        drawer.narrow_faults()
+        incident_rates = [2, 4]
     for run in range(1, run_count + 1):
-        incident_count = round(duration * generator.choice([0.5, 1, 2]))
+        incident_count = round(duration * generator.choice(incident_rates))
         scenario["fault"] += drawer.draw_run_faults(run, duration, incident_count)
     return scenario

@@ -7,7 +7,7 @@ import tomllib
 
 LOST, CORRUPT, DOWN, MASKED = range(4)
 REASON_NAMES = ("lost", "corrupt", "down", "masked")
-SOURCE_MASK, SOURCE_UNMASK = 3, 4
+SOURCE_DOWN, SOURCE_UP, SOURCE_GAP, SOURCE_MASK, SOURCE_UNMASK = range(5)
 STATE_STOPPED = 4
 FLAG_INCOMPLETE, FLAG_SELECTION_ERROR = 1, 2
 
@@ -35,6 +35,8 @@ class Run:
     luminosity_blocks: list = dataclasses.field(default_factory=list)
     chunks: list = dataclasses.field(default_factory=list)
     trigger_times: dict = dataclasses.field(default_factory=dict)
+    unrecorded_events: set = dataclasses.field(default_factory=set)
+    has_lost_record: bool = False  # The trigger's disk was replaced.
     outcomes: dict = dataclasses.field(default_factory=dict)
 
     def count_outcomes(self, events):
@@ -67,6 +69,9 @@ class History:
         self.read_ledger()
         for chunk in chunks:
             self.add_chunk(chunk)
+        if any(fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]
+               for fault in faults):
+            self.restore_trigger_times(row for item in summaries for row in item["trigger_times"])
         self.incarnations = collections.defaultdict(list)  # By source, oldest first.
         for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
             self.add_incarnation(incarnation)
@@ -83,7 +88,9 @@ class History:
         for entry in reversed(self.ledger):
             for record in entry["records"]:
                 record["commit_time"] = commit_time
-            if entry["previous_commit_time"] is not None:
+            if any(record["type"] == "run_start" for record in entry["records"]):
+                commit_time = None  # Earlier entries are on another run's clock.
+            elif entry["previous_commit_time"] is not None:
                 commit_time = entry["previous_commit_time"]
         for sequence, entry in enumerate(self.ledger, 1):
             for record in entry["records"]:
@@ -141,6 +148,20 @@ class History:
         for event, offset in enumerate(chunk["time_offsets"], chunk["first_event"]):
             run.trigger_times[event] = chunk["start_time"] + offset
 
+    def restore_trigger_times(self, rows):
+        """Completes a lost trigger record from the sources' records and the luminosity blocks."""
+        seen_times = collections.defaultdict(dict)
+        for run_number, event, time in rows:
+            seen_times[run_number][event] = time
+        for run in self.runs.values():
+            times = {**seen_times[run.number], **run.trigger_times}
+            for block in run.luminosity_blocks:
+                for event in range(block["first_event"], block["end_event"]):
+                    times.setdefault(event, block["start_time"])
+            run.has_lost_record = True
+            run.unrecorded_events = times.keys() - run.trigger_times.keys()
+            run.trigger_times = dict(sorted(times.items()))
+
     def add_incarnation(self, incarnation):
         self.incarnations[incarnation["source"]].append(incarnation)
         for seen in incarnation["triggers"]:
@@ -154,15 +175,16 @@ class History:
                           for index, incarnation in enumerate(self.incarnations[source])
                           for row in incarnation[name])
 
-    def find_masked_sources(self, run, event):
-        masked = set()
+    def list_masks(self, run, event):
+        """Returns the masked sources of `event` as of each ledger prefix; the last is final."""
+        masks = [set()]
         for change in self.records["source_change"]:
             if (change["run"], change["event"]) <= (run, event):
                 if change["kind"] == SOURCE_MASK:
-                    masked.add(change["source"])
+                    masks.append(masks[-1] | {change["source"]})
                 elif change["kind"] == SOURCE_UNMASK:
-                    masked.discard(change["source"])
-        return masked
+                    masks.append(masks[-1] - {change["source"]})
+        return masks
 
 
 class RangeIndex:

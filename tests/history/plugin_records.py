@@ -89,6 +89,12 @@ def summarize_source(path):
     return incarnation
 
 
+def collect_trigger_times(paths):
+    """Returns rows of run, event and time for the triggers that any source saw."""
+    return sorted({(run, event, time) for path in paths
+                   for kind, _, _, run, event, time, _, _ in read_records(path) if kind == TRIGGER})
+
+
 def summarize_selection(path):
     """Returns rows of run, event, filter, event digest, result and first damaged source."""
     rows = []

@@ -117,13 +117,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--talvik", default="talvik", help="the program, to list the managers")
     parser.add_argument("--config", type=Path, required=True, help="the cluster file")
-    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--output", type=Path, required=True, help="records are appended")
     parser.add_argument("--duration", type=float, help="seconds; the default is until SIGTERM")
     parser.add_argument("--command-interval", type=float, default=0,
                         help="mean seconds between a mask, drain or pause; 0 sends none")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    with arguments.output.open("w") as output:
+    with arguments.output.open("a") as output:
         client = Client(arguments.talvik, arguments.config, output)
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
         generator = random.Random(arguments.seed)

@@ -5,6 +5,7 @@ import argparse
 import collections
 import json
 import os
+import random
 import shutil
 import subprocess
 import sys
@@ -14,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from check_history import check_history, format_result, read_client_records
-from fault_schedule import draw_scenario, format_scenario
+from fault_schedule import draw_scenario, format_scenario, parse_quantity
 from summarize_host import summarize_host, write_summary
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
@@ -37,7 +38,7 @@ def write_scenario(scenario, directory):
 
 def start_client(launcher, directory, seed):
     """Starts the client in the launcher's network namespace. Returns None if `launcher` exits."""
-    while not list(directory.glob("data/logs/manager-*.log")):
+    while "nodes ready" not in (directory / "launcher.log").read_text():
         if launcher.poll() is not None:
             return None
         time.sleep(0.02)
@@ -53,10 +54,11 @@ def start_client(launcher, directory, seed):
     return subprocess.Popen(command)
 
 
-def record_history(scenario, directory):
-    """Takes the runs of `scenario` in `directory`. Returns the failures of the two processes."""
-    directory.mkdir(parents=True)
-    (directory / "client.jsonl").touch()
+def record_history(scenario, directory, crash_time=None):
+    """Takes the runs of `scenario` in `directory`, and returns the failures of the two processes.
+
+    Kills the launcher, and with it every node, `crash_time` seconds after start-up.
+    """
     with (directory / "launcher.log").open("w") as log:
         launcher = subprocess.Popen(
             [TALVIK, "run", write_scenario(scenario, directory), "--data", directory / "data",
@@ -64,7 +66,7 @@ def record_history(scenario, directory):
     client = None
     try:
         client = start_client(launcher, directory, scenario["seed"])
-        launcher.wait(RUN_TIMEOUT_S * scenario["trigger"]["runs"])
+        launcher.wait(crash_time or RUN_TIMEOUT_S * scenario["trigger"]["runs"])
     except subprocess.TimeoutExpired:
         pass
     finally:
@@ -73,30 +75,59 @@ def record_history(scenario, directory):
             client.terminate()
     return [f"{name} exited with status={process.wait()}"
             for name, process in (("talvik run", launcher), ("the client", client))
-            if process and process.wait() != 0]
+            if process and process.wait() != 0 and not (crash_time and process is launcher)]
 
 
-def read_report(directory):
-    path = directory / "report.json"
+def crash_cluster(scenario, directory, crash_time):
+    """Kills the whole cluster in run 1. No report lists its faults, so writes them to a file."""
+    failures = record_history(scenario, directory, crash_time)
+    (directory / "launcher.log").rename(directory / "crashed-launcher.log")
+    cluster = scenario["cluster"]
+    nodes = ["trigger:0", *(f"manager:{index}" for index in range(3)),
+             *(f"readout:{index}" for index in range(cluster["readouts"]))]
+    faults = [{"run": 1, "action": "kill", "nodes": nodes, "start_s": crash_time,
+               "end_s": crash_time}]
+    for fault in scenario["fault"]:
+        start = parse_quantity(fault["at"])
+        if fault["run"] == 1 and start < crash_time:
+            peers = [node for node in nodes if node.startswith(fault.get("peers", ""))]
+            faults.append({"run": 1, "action": fault["action"], "nodes": [fault["target"]],
+                           "peers": peers or [fault["peers"]], "start_s": start,
+                           "end_s": start + parse_quantity(fault.get("for", 0))})
+    (directory / "crash.json").write_text(json.dumps({"faults": faults}))
+    scenario["trigger"]["runs"] -= 1
+    return failures
+
+
+def read_report(path):
     return json.loads(path.read_text() or "{}") if path.exists() else {}
 
 
 def load_history(directory):
     """Returns the arguments of check_history."""
-    return ([summarize_host(directory / "data", directory / "records")],
-            read_client_records(directory / "client.jsonl"),
-            read_report(directory).get("faults", []))
+    faults = [fault for name in ("crash.json", "report.json")
+              for fault in read_report(directory / name).get("faults", [])]
+    # The report does not say which restarts replaced a disk.
+    scenario = tomllib.loads((directory / "scenario.toml").read_text())
+    faults += [{"action": "replace_disk", "nodes": [fault["target"]]}
+               for fault in scenario.get("fault", []) if "disk" in fault]
+    return ([summarize_host(directory / "data", directory / "records", with_trigger_times=True)],
+            read_client_records(directory / "client.jsonl"), faults)
 
 
-def check_scenario(scenario, directory):
-    failures = record_history(scenario, directory)
+def check_scenario(scenario, directory, crash_time=None):
+    directory.mkdir(parents=True)
+    (directory / "client.jsonl").touch()
+    (directory / "schedule.toml").write_text(format_scenario(scenario))
+    failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
+    failures += record_history(scenario, directory)
     summaries, client_records, faults = load_history(directory)
     write_summary(summaries[0], directory / "host.summary")
     history = check_history(summaries, client_records, faults)
-    history.statistics["faults"] = len(faults)
+    history.statistics["faults"] = sum("start_s" in fault for fault in faults)
     for failure in failures:
         history.report("progress", f"{failure}; see {directory}/launcher.log")
-    for crash in read_report(directory).get("crashes", []):
+    for crash in read_report(directory / "report.json").get("crashes", []):
         history.report("crashes", str(crash))
     return history
 
@@ -110,13 +141,16 @@ def main():
     parser.add_argument("--runs", type=int, default=2, help="runs of each cluster")
     parser.add_argument("--duration", type=float, default=10, help="seconds of each run")
     parser.add_argument("--scenario", type=Path, help="repeats this schedule instead of drawing")
+    parser.add_argument("--crash", action="store_true",
+                        help="kills the whole cluster in the first run, and starts it again")
     arguments = parser.parse_args()
 
     def check_seed(seed):
         scenario = (tomllib.loads(arguments.scenario.read_text()) if arguments.scenario
                     else draw_scenario(seed, arguments.runs, arguments.duration))
         directory = arguments.output.resolve() / f"seed-{seed}"
-        history = check_scenario(scenario, directory)
+        crash_time = random.Random(seed).uniform(0.1, 1) * arguments.duration
+        history = check_scenario(scenario, directory, crash_time if arguments.crash else None)
         print(f"seed {seed}: {format_result(history)}", flush=True)
         if not history.violations:
             shutil.rmtree(directory)

@@ -33,14 +33,17 @@ def summarize_storage(directory):
             "errors": errors}
 
 
-def summarize_host(data_directory, record_directory):
+def summarize_host(data_directory, record_directory, with_trigger_times=False):
     summary = {"errors": [], "trigger_chunks": [], "verdicts": []}
     summary["storage"] = [summarize_storage(path)
                           for path in sorted(data_directory.glob("storage-[0-9]*"))]
     for path in sorted(data_directory.glob("trigger-0/run-*")):
         summary["trigger_chunks"] += collect_items(
             file_formats.read_trigger_chunks(path), path, summary["errors"])
-    incarnations = map(plugin_records.summarize_source, record_directory.glob("source-*.records"))
+    source_paths = list(record_directory.glob("source-*.records"))
+    summary["trigger_times"] = plugin_records.collect_trigger_times(
+        source_paths if with_trigger_times else [])
+    incarnations = map(plugin_records.summarize_source, source_paths)
     summary["incarnations"] = [incarnation for incarnation in incarnations if incarnation]
     for path in record_directory.glob("selection-*.records"):
         summary["verdicts"] += plugin_records.summarize_selection(path)
@@ -60,10 +63,13 @@ def main():
     parser.add_argument("--data", type=Path, required=True, help="the host's data directory")
     parser.add_argument("--records", type=Path, required=True, help="the record_directory")
     parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--trigger-times", action="store_true",
+                        help="needed if the trigger's disk was replaced; about 5 bytes an event")
     arguments = parser.parse_args()
     if not arguments.data.is_dir():
         parser.error(f"--data={arguments.data} is not a directory")
-    write_summary(summarize_host(arguments.data, arguments.records), arguments.output)
+    summary = summarize_host(arguments.data, arguments.records, arguments.trigger_times)
+    write_summary(summary, arguments.output)
 
 
 if __name__ == "__main__":

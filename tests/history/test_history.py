@@ -119,6 +119,14 @@ class Tamperer:
     def tamper_deposed_manager(self):
         self.ledger[-1]["epoch"] = 0
 
+    def tamper_commit_times(self):
+        for entry in self.ledger:
+            entry["previous_commit_time"] = 0
+
+    def tamper_ignored_mask(self):
+        self.entry["records"] += [{"type": "source_change", "run": 1, "source": source, "kind": 3,
+                                   "event": 0} for source in range(4)]
+
     def tamper_regenerated_fragments(self):
         self.summary["incarnations"] += copy.deepcopy(self.summary["incarnations"])
 
@@ -177,7 +185,8 @@ EXPECTED_CHECKS = {
     "mixed_event": "stored_events", "mixed_selection_input": "selection_input",
     "verdict": "verdicts", "payload_bytes": "payload_bytes", "shed_load": "real_loss",
     "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
-    "revoked_outcome": "final_answers", "lost_command": "commands"}
+    "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
+    "ignored_mask": "masks"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
