@@ -82,5 +82,6 @@ Under ASan and UBSan, on one core each of a loaded AMD EPYC machine:
 | `trigger_record` | 60 s | 181,597 | None |
 | `node` | 60 s, then a second pass | 12,661, then over 26,000 | A signed overflow in the bottleneck diagnosis, from a huge lag in a `FilterStatus`; fixed |
 
-`node` runs up to 2 simulated seconds per input, so it is slow and far from saturated. Durations from
+After that fix, a further 60 s of each target found nothing, and 200 simulator seeds passed under the
+same sanitizers. `node` runs up to 2 simulated seconds per input, so it is slow and far from saturated. Durations from
 authenticated peers are not range-checked in general.
