@@ -29,8 +29,8 @@ FilterPool::FilterPool(const Config& config)
 FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
   const Filter& filter = filters_[index];
   const size_t attempt_count = filter.attempts.size();
-  return {attempt_count >= filter.get_credit_count(), attempt_count, ~filter.assignment_order,
-          index};
+  const uint64_t order = attempt_count == 0 ? ~filter.assignment_order : filter.assignment_order;
+  return {attempt_count >= filter.get_credit_count(), attempt_count, order, index};
 }
 
 template <class Function>

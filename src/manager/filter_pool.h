@@ -58,8 +58,8 @@ class FilterPool {
   uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
 
  private:
-  // A free credit first; then the fewest attempts; then the most recently used, whose memory and
-  // connections are warm.
+  // A free credit first; then the fewest attempts; then the most recently used idle filter, whose
+  // memory and connections are warm, or the least recently used busy one, which finishes first.
   using Rank = std::tuple<bool, size_t, uint64_t, uint16_t>;
   Rank get_rank(uint16_t index) const;
   template <class Function>
