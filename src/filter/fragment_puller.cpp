@@ -36,7 +36,7 @@ void FragmentPuller::handle_connect(SourceId source) {
   links_[source].connected = true;
   // Packets that were lost in the burst of handshakes say nothing about the window.
   if (window_.is_adaptive()) {
-    links_[source].lost_packet_count = transport_.count_lost_packets({Role::kReadout, source});
+    links_[source].losses = {transport_.count_lost_packets({Role::kReadout, source}).suspected, 0};
   }
 }
 
@@ -104,7 +104,7 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   link.overdue = false;
   link.receiver.reset();
   --request_count_;
-  adapt_window(source, request, now);
+  adapt_window(source, request, *response, now);
   window_.release_share(request.share);
   latency_.add_sample(source, now - request.time);
 
@@ -127,12 +127,18 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   return true;
 }
 
-void FragmentPuller::adapt_window(SourceId source, const Request& request, Time now) {
+void FragmentPuller::adapt_window(SourceId source, const Request& request,
+                                  const FragmentResponse& response, Time now) {
   if (window_.is_adaptive()) {
-    const uint32_t count = transport_.count_lost_packets({Role::kReadout, source});
-    if (count > std::exchange(links_[source].lost_packet_count, count)) {
-      window_.handle_loss(request.time, now);
-    }
+    Link& link = links_[source];
+    // A retransmission that proves to be a duplicate is in one report, but not in the next.
+    const uint32_t previous_report =
+        std::exchange(link.reported_losses, response.lost_packet_count);
+    const LossCounts losses{transport_.count_lost_packets({Role::kReadout, source}).suspected,
+                            std::min(previous_report, link.reported_losses)};
+    const LossCounts previous = std::exchange(link.losses, losses);
+    if (losses.confirmed > previous.confirmed) window_.confirm_loss();
+    if (losses.suspected > previous.suspected) window_.handle_loss(request.time, now);
   }
   window_.handle_response(request.share, now - request.time, now);
 }
@@ -240,7 +246,8 @@ bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, Sou
   if (!share) return false;
   ++request_count_;
   link.requests.push_back({attempt, events, *share, now});
-  transport_.send({Role::kReadout, source}, FragmentRequest{assignment.run, events, max_bytes});
+  transport_.send({Role::kReadout, source},
+                  FragmentRequest{assignment.run, events, max_bytes, window_.is_adaptive()});
   return true;
 }
 

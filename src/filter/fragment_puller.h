@@ -47,7 +47,8 @@ class FragmentPuller {
     bool masked = false;
     bool overdue = false;
     double mean_fragment_bytes = 0;
-    uint32_t lost_packet_count = 0;
+    LossCounts losses;  // Suspected by this filter, and confirmed by the readout.
+    uint32_t reported_losses = 0;
     std::vector<Request> requests;
     std::shared_ptr<Attempt> receiver;  // Owns `buffer` while a payload arrives.
     uint8_t* buffer = nullptr;
@@ -60,7 +61,8 @@ class FragmentPuller {
   bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
                       Time now);
   void continue_source(Attempt& attempt, SourceId source);
-  void adapt_window(SourceId source, const Request& request, Time now);
+  void adapt_window(SourceId source, const Request& request, const FragmentResponse& response,
+                    Time now);
   void check_link(SourceId source, Time now);
 
   const Config& config_;

@@ -24,6 +24,11 @@ constexpr Duration kMinRecoveryTime = 4ms;
 /// response times tell, and at least the minimum share of the whole.
 constexpr double kQueueReduction = 0.3;
 constexpr double kMinReduction = 0.1;
+/// Each suspected loss takes 1 from the credibility, and each confirmed one adds this weight. Under
+/// jitter, false confirmations come in bursts, which the minimum absorbs (journal/scale-out.md).
+constexpr int kConfirmationWeight = 3;
+constexpr int kMinCredibility = -256;
+constexpr int kMaxCredibility = 32;
 constexpr int kMeanWindow = 32;
 /// After this long without a loss, the window grows again whatever the response times are.
 constexpr Duration kProbeInterval = 1s;
@@ -49,7 +54,8 @@ size_t get_initial_size(const Config& config) {
 PullWindow::PullWindow(const Config& config)
     : config_(config.pull),
       is_adaptive_(config.filter.shaping && !config.pull.window && !shares_one_address(config)),
-      size_(get_initial_size(config)) {}
+      size_(get_initial_size(config)),
+      loss_credibility_(kMaxCredibility) {}
 
 bool PullWindow::is_port_limited(Time now) const {
   return reduction_time_ && now - *reduction_time_ < kPortLimitLifetime;
@@ -112,11 +118,16 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
   }
 }
 
+void PullWindow::confirm_loss() {
+  loss_credibility_ = std::min(loss_credibility_ + kConfirmationWeight, kMaxCredibility);
+}
+
 void PullWindow::handle_loss(Time request_time, Time now) {
+  loss_credibility_ = std::max(loss_credibility_ - 1, kMinCredibility);
   const Duration base_time = base_time_.value_or(0s);
   if (!is_adaptive_ || now - request_time < base_time + kMinRecoveryTime) return;
   // A request from before the last reduction says nothing about the present size.
-  if (request_time <= reduction_time_) return;
+  if (request_time <= reduction_time_ || loss_credibility_ < 0) return;
   reduction_time_ = now;
   const double queued_share = 1 - to_seconds(base_time) / to_seconds(std::max(mean_time_, 1ns));
   const double reduction = std::max(kQueueReduction * queued_share, kMinReduction);

@@ -38,8 +38,11 @@ class PullWindow {
 
   /// Adapts to the answer to a request. Call it before release_share.
   void handle_response(const Share& share, Duration response_time, Time now);
-  /// The answer to the request of `request_time` needed a retransmission.
+  /// The answer to the request of `request_time` seems to have needed a retransmission.
   void handle_loss(Time request_time, Time now);
+  /// A readout has found that it really lost a packet. That is known too late to steer the window,
+  /// but it tells whether the calls of handle_loss come from losses or from jitter.
+  void confirm_loss();
 
  private:
   bool consume_pacing_budget(size_t bytes, Time now);
@@ -52,6 +55,7 @@ class PullWindow {
   Time base_expiry_;
   Duration mean_time_{};
   std::optional<Time> reduction_time_;
+  int loss_credibility_;  // Suspected losses are ignored while it is negative.
   Time pacing_time_;
   bool is_paced_ = false;  // Pacing refused the last request.
 };

@@ -53,11 +53,13 @@ void set_peer_options(int socket, Role local, Role remote) {
 
 // A receiver cannot see the peer's retransmissions. But if a part of a response is lost, the rest
 // arrives out of order; and if all of it is lost, so is the acknowledgement of the request.
-uint32_t read_loss_count(int socket) {
+LossCounts read_loss_counts(int socket) {
   tcp_info info{};
   socklen_t size = sizeof info;
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_rcv_ooopack + info.tcpi_total_retrans;
+  return {.suspected = info.tcpi_rcv_ooopack + info.tcpi_total_retrans,
+          .confirmed =
+              info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)};
 }
 
 }  // namespace talvik

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "protocol/node.h"
 
 namespace talvik {
 
@@ -11,7 +12,6 @@ void set_common_options(int socket, const TcpConfig& config);
 /// Sets the options that depend on the roles at the two ends.
 void set_peer_options(int socket, Role local, Role remote);
 
-/// Returns the packets that arrived out of order, plus those that were retransmitted.
-uint32_t read_loss_count(int socket);
+LossCounts read_loss_counts(int socket);
 
 }  // namespace talvik

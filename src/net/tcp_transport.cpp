@@ -231,9 +231,9 @@ void TcpTransport::resume_receive(NodeId peer) {
   if (Connection* connection = find_connection(peer)) resumed_.push_back(connection);
 }
 
-uint32_t TcpTransport::count_lost_packets(NodeId peer) {
+LossCounts TcpTransport::count_lost_packets(NodeId peer) {
   const Connection* connection = find_connection(peer);
-  return connection != nullptr ? read_loss_count(connection->get_socket()) : 0;
+  return connection != nullptr ? read_loss_counts(connection->get_socket()) : LossCounts{};
 }
 
 TcpTransport::Peer* TcpTransport::find_peer(NodeId peer) {

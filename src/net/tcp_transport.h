@@ -29,7 +29,7 @@ class TcpTransport final : public Transport {
   void disconnect(NodeId peer) override;
   void resume_receive(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override { return malformed_frame_count_; }
-  uint32_t count_lost_packets(NodeId peer) override;
+  LossCounts count_lost_packets(NodeId peer) override;
 
  private:
   class Connection;

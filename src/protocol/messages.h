@@ -146,7 +146,8 @@ struct FragmentRequest {
   RunNumber run = 0;
   EventRange events;
   uint32_t max_bytes = 0;
-  TALVIK_FIELDS(run, events, max_bytes)
+  bool needs_loss_count = false;
+  TALVIK_FIELDS(run, events, max_bytes, needs_loss_count)
 };
 
 /// Readout to filter, one for each request, in order. With kData, the payload is one fragment or
@@ -157,8 +158,9 @@ struct FragmentResponse {
   RunNumber run = 0;
   EventRange events;
   Status status = kData;
-  EventNumber gap_end = 0;  ///< With kData: see ReadoutStatus.
-  TALVIK_FIELDS(run, events, status, gap_end)
+  EventNumber gap_end = 0;         ///< With kData: see ReadoutStatus.
+  uint32_t lost_packet_count = 0;  ///< If requested: the readout's LossCounts::confirmed.
+  TALVIK_FIELDS(run, events, status, gap_end, lost_packet_count)
 };
 
 /// The time between two FilterStatus messages while the filter holds a block, and otherwise.

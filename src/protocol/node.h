@@ -11,6 +11,15 @@ enum class MessageType : uint16_t;
 inline constexpr size_t kMaxBodySize = 4 << 20;
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 30;
 
+/// The packet losses of one connection since it was established.
+struct LossCounts {
+  /// Rises at once with most losses in either direction, but also with jitter and reordering.
+  uint32_t suspected = 0;
+  /// Retransmissions of this side that the peer has not reported as duplicates. It is too high
+  /// until the last one has been acknowledged.
+  uint32_t confirmed = 0;
+};
+
 /// Keeps one connection to each peer (see should_dial) and reopens it after a failure. Messages
 /// arrive in order; they are lost only if the connection closes, which each side learns through
 /// Node::handle_disconnect, possibly much later. No method calls back into the Node.
@@ -29,9 +38,8 @@ class Transport {
   /// The number of connections closed because of a malformed, oversized or unauthenticated frame.
   virtual uint64_t get_malformed_frame_count() const = 0;
 
-  /// A count that rises if packets are lost on the connection to `peer`, in either direction. It
-  /// starts at 0 with each connection, may miss a loss, and costs a system call.
-  virtual uint32_t count_lost_packets(NodeId /*peer*/) { return 0; }
+  /// The counts of the connection to `peer`. It costs a system call.
+  virtual LossCounts count_lost_packets(NodeId /*peer*/) { return {}; }
 
   template <class Message>
   void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {}) {

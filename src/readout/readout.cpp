@@ -111,6 +111,9 @@ void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
 bool Readout::handle_request(NodeId filter, const FragmentRequest& request) {
   if (!request.events.is_valid()) return false;
   FragmentResponse response{request.run, request.events};
+  if (request.needs_loss_count) {
+    response.lost_packet_count = transport_.count_lost_packets(filter).confirmed;
+  }
   response_parts_.clear();
   if (request.run != run_) ++counters_.other_run_messages;
   if (request.run < run_ || (request.run == run_ && request.events.first < released_below_)) {

@@ -58,7 +58,10 @@ class PortModel {
   void receive_response() {
     Response response = responses_.extract(responses_.begin()).mapped();
     (response.was_dropped ? dropped_count_ : delivered_count_) += 1;
-    if (response.was_dropped) window_.handle_loss(response.request_time, now_);
+    if (response.was_dropped) {
+      window_.handle_loss(response.request_time, now_);
+      window_.confirm_loss();
+    }
     window_.handle_response(response.share, now_ - response.request_time, now_);
     window_.release_share(response.share);
   }
@@ -116,6 +119,22 @@ TEST(PullWindowTest, shrink_once_for_losses_of_one_window) {
   EXPECT_EQ(window.get_size(), reduced_size);
   EXPECT_TRUE(window.is_port_limited(start_time + 30ms));
   EXPECT_FALSE(window.is_port_limited(start_time + 1min));
+}
+
+TEST(PullWindowTest, stop_shrinking_for_unconfirmed_losses) {
+  const Config config = create_config();
+  PullWindow window(config);
+  Time now{1s};
+  for (; now < Time{1min}; now += 100ms) window.handle_loss(now - 50ms, now);
+  EXPECT_FALSE(window.is_port_limited(now));
+  for (int count = 0; count < 30; ++count) window.confirm_loss();  // A burst of false reports.
+  window.handle_loss(now - 50ms, now);
+  EXPECT_FALSE(window.is_port_limited(now));
+  for (int count = 0; count < 100; ++count) {
+    window.confirm_loss();
+    window.handle_loss(now - 50ms, now);
+  }
+  EXPECT_TRUE(window.is_port_limited(now));
 }
 
 TEST(PullWindowTest, admit_one_oversized_response) {
