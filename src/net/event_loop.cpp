@@ -50,6 +50,7 @@ void EventLoop::add_poller(Poller poller) { pollers_.push_back(std::move(poller)
 void EventLoop::post(Task task) {
   const std::lock_guard lock(task_mutex_);
   tasks_.push_back(std::move(task));
+  has_tasks_ = true;
   if (tasks_.size() == 1) eventfd_write(wakeup_.get(), 1);
 }
 
@@ -65,6 +66,7 @@ void EventLoop::run_tasks(Time now) {
     eventfd_t count = 0;
     eventfd_read(wakeup_.get(), &count);
     tasks.swap(tasks_);
+    has_tasks_ = false;
   }
   for (const Task& task : tasks) task(now);
 }
@@ -97,6 +99,8 @@ void EventLoop::run() {
         (*handler)(events[index].events, get_monotonic_time());
       }
     }
+    // epoll returns ready descriptors in turn. A commit must not wait behind thousands of sockets.
+    if (has_tasks_) run_tasks(get_monotonic_time());
     removed_handlers_.clear();
   }
 }

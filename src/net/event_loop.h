@@ -44,6 +44,7 @@ class EventLoop {
   std::vector<Poller> pollers_;
   Duration coalescing_interval_{};
   std::atomic<bool> stopped_ = false;
+  std::atomic<bool> has_tasks_ = false;
   std::mutex task_mutex_;
   std::vector<Task> tasks_;  // Guarded by task_mutex_.
 };
