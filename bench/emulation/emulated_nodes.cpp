@@ -168,7 +168,10 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   Time get_status_time() const {
-    return status_time_ + (blocks_.empty() ? kFilterIdleStatusInterval : kFilterBusyStatusInterval);
+    return status_time_ +
+           (blocks_.empty()
+                ? kFilterIdleStatusInterval
+                : get_busy_status_interval(config_.cluster.filters, config_.manager.hedge_timeout));
   }
 
   void add_block(const Assignment& assignment, Time now) {

@@ -77,9 +77,11 @@ Time Filter::advance(Time now) {
   });
   if (attempts_.size() < attempt_count && !attempts_.empty()) deadline = now;  // Memory is free.
 
+  const Duration busy_interval =
+      get_busy_status_interval(config_.cluster.filters, config_.manager.hedge_timeout);
   const auto get_status_time = [&] {
-    return status_time_ + (needs_status_ || !attempts_.empty() ? kFilterBusyStatusInterval
-                                                               : kFilterIdleStatusInterval);
+    return status_time_ +
+           (needs_status_ || !attempts_.empty() ? busy_interval : kFilterIdleStatusInterval);
   };
   if (now >= get_status_time()) send_status(now);
   return std::min(deadline, get_status_time());
