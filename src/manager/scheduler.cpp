@@ -15,6 +15,9 @@ constexpr Duration kMinDeadline = 150ms;
 // At most this share of the blocks is hedged, so that hedging cannot feed an overload.
 constexpr size_t kHedgeShareDivisor = 4;
 constexpr size_t kMinHedgeLimit = 4;
+// After a stall, thousands of blocks are due. Sending them in one call would delay the next write
+// to the log, and could cost the manager its epoch.
+constexpr int kMaxAssignmentsPerCall = 64;
 
 }  // namespace
 
@@ -111,7 +114,7 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
   if (available_times_.empty() || progress.available_below > available_times_.back().first) {
     available_times_.emplace_back(progress.available_below, now);
   }
-  while (true) {
+  for (int index = 0; index < kMaxAssignmentsPerCall; ++index) {
     const EventInterval unassigned = find_unassigned(next_event_);
     next_event_ = unassigned.first;
     while (available_times_.size() > 1 && available_times_.front().first <= next_event_) {
@@ -130,6 +133,7 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
     assign_block(*blocks_.emplace(next_event_, Block{count}).first, *filter,
                  progress.mean_event_bytes, now);
   }
+  return now;
 }
 
 void Scheduler::find_stalled_blocks(Time now) {
