@@ -35,13 +35,18 @@ FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
 
 template <class Function>
 void FilterPool::modify_filter(uint16_t index, Function&& function) {
-  candidates_.erase(get_rank(index));
   Filter& filter = filters_[index];
+  const auto find_rank = [&] {
+    const bool is_candidate = filter.connected && !filter.draining && !filter.suspect &&
+                              !filter.status.blocked_on && filter.status.block_credits > 0;
+    return is_candidate ? std::optional(get_rank(index)) : std::nullopt;
+  };
+  const std::optional<Rank> old_rank = find_rank();
   function(filter);
-  if (filter.connected && !filter.draining && !filter.suspect && !filter.status.blocked_on &&
-      filter.status.block_credits > 0) {
-    candidates_.insert(get_rank(index));
-  }
+  const std::optional<Rank> new_rank = find_rank();
+  if (old_rank == new_rank) return;  // As after most heartbeats.
+  if (old_rank) candidates_.erase(*old_rank);
+  if (new_rank) candidates_.insert(*new_rank);
 }
 
 void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
