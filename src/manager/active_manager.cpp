@@ -40,10 +40,10 @@ void ActiveManager::handle_connect(NodeId peer, Time now) {
   transport_.send(peer, create_status(now));
 }
 
-void ActiveManager::handle_disconnect(NodeId peer) {
+void ActiveManager::handle_disconnect(NodeId peer, Time now) {
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
-  if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
+  if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index, now);
   if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
 }
 

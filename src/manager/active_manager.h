@@ -16,7 +16,7 @@ class ActiveManager {
                 LogReplica& replica, RunClock& clock, Time now);
 
   void handle_connect(NodeId peer, Time now);
-  void handle_disconnect(NodeId peer);
+  void handle_disconnect(NodeId peer, Time now);
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
   void handle_commit(const LedgerEntry& entry, Time now);
   Time advance(Time now);

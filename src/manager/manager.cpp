@@ -16,9 +16,9 @@ void Manager::handle_connect(NodeId peer, Time now) {
   if (active_) active_->handle_connect(peer, now);
 }
 
-void Manager::handle_disconnect(NodeId peer, Time /*now*/) {
+void Manager::handle_disconnect(NodeId peer, Time now) {
   --connection_count_;
-  if (active_) active_->handle_disconnect(peer);
+  if (active_) active_->handle_disconnect(peer, now);
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {

@@ -1,6 +1,9 @@
 #include "manager/scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -81,10 +84,12 @@ void Scheduler::handle_return(uint16_t filter, const BlockReturn& block_return) 
   }
 }
 
-void Scheduler::handle_disconnect(uint16_t filter) {
+void Scheduler::handle_disconnect(uint16_t filter, Time now) {
   filters_.handle_disconnect(filter);
   for (const auto& attempt : std::vector(filters_.get_filter(filter).attempts)) {
-    remove_holder(*blocks_.find(attempt.first_event), filter, true);
+    auto& block = *blocks_.find(attempt.first_event);
+    remove_holder(block, filter, true);
+    if (block.second.holders.empty()) block.second.failure_time = now;
   }
 }
 
@@ -138,12 +143,15 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
 
 void Scheduler::find_stalled_blocks(Time now) {
   hedged_block_count_ = 0;
-  for (const auto& block : blocks_) {
+  for (auto& block : blocks_) {
     const std::vector<uint16_t>& holders = block.second.holders;
     if (holders.empty()) continue;
     if (std::ranges::all_of(holders, [&](uint16_t id) { return is_stalled(block, id, now); })) {
       waiting_blocks_.insert(block.first);
+      const FilterPool::Filter& holder = filters_.get_filter(holders.back());
+      if (holder.suspect) block.second.failure_time = holder.heard_time;
     } else {
+      block.second.failure_time.reset();
       waiting_blocks_.erase(block.first);
       hedged_block_count_ += holders.size() > 1 ? 1 : 0;
     }
@@ -229,6 +237,10 @@ void Scheduler::assign_waiting_blocks(uint64_t event_bytes, Time now) {
 void Scheduler::assign_block(BlockMap::value_type& block, uint16_t filter, uint64_t event_bytes,
                              Time now) {
   const EventRange events{block.first, block.second.event_count};
+  if (const auto failure_time = std::exchange(block.second.failure_time, std::nullopt)) {
+    spdlog::info("reassigned first_event={} event_count={} delay_ms={:.1f}", events.first,
+                 events.count, 1e3 * to_seconds(now - *failure_time));
+  }
   block.second.holders.push_back(filter);
   if (block.second.assignment_count < UINT16_MAX) ++block.second.assignment_count;
   filters_.add_attempt(filter, {events.first, events.count, now});

@@ -20,7 +20,7 @@ class Scheduler {
   /// `report` must be well-formed and of the current run.
   void handle_report(uint16_t filter, OutcomeReport report, Time now);
   void handle_return(uint16_t filter, const BlockReturn& block_return);
-  void handle_disconnect(uint16_t filter);
+  void handle_disconnect(uint16_t filter, Time now);
   void set_trigger_incarnation(uint64_t incarnation) { trigger_incarnation_ = incarnation; }
   /// Call after `entry` has been applied to the ledger state.
   void handle_commit(const LedgerEntry& entry);
@@ -49,6 +49,7 @@ class Scheduler {
     bool reported = false;
     std::vector<uint16_t> holders;
     std::vector<uint16_t> failed_filters;
+    std::optional<Time> failure_time;  // When a holder disconnected or went silent; for the log.
   };
   using BlockMap = std::map<EventNumber, Block>;
 
