@@ -12,12 +12,19 @@ import random
 import subprocess
 import sys
 import tempfile
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 
-def take_run(binary: str, scenario: str, settings: list[str]) -> dict[str, Any]:
-    """Returns the report of a run with a new seed. Exits if the run writes none."""
+def take_run(
+    binary: str, scenario: str, settings: list[str],
+    read_data: Callable[[Path], dict[str, Any]] = lambda data_directory: {},
+) -> dict[str, Any]:
+    """Returns the report of a run with a new seed. Exits if the run writes none.
+
+    `read_data` is called before the data directory is deleted, and returns further members.
+    """
     with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
         report_path = Path(directory, "report.json")
         command = [binary, "run", scenario, "--data", f"{directory}/data"]
@@ -28,7 +35,7 @@ def take_run(binary: str, scenario: str, settings: list[str]) -> dict[str, Any]:
         if not report_path.exists():
             sys.exit(result.stderr[-1000:])
         report: dict[str, Any] = json.loads(report_path.read_text())
-        return report
+        return report | read_data(Path(directory, "data"))
 
 
 def format_report(report: dict[str, Any]) -> str:
