@@ -5,4 +5,6 @@ source "$(dirname "$0")/common.sh"
 
 install_packages build test
 build_project -DTALVIK_BUILD_TESTS=ON
+# ctest does not print why it skips a test.
+tests/support/require_private_network.sh || true
 ctest --test-dir build --output-on-failure --no-tests=error --parallel $((($(count_cores) + 7) / 8)) "$@"

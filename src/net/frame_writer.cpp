@@ -55,7 +55,8 @@ ssize_t FrameWriter::splice_parts(std::span<const ByteView> payload) {
   if (std::cmp_not_equal(total, get_queued_size())) return total;
   for (const ByteView part : payload) {
     off_t offset = part.data() - zero_copy_memory_->get_bytes().data();
-    const ssize_t size = sendfile(socket_, zero_copy_memory_->get_descriptor(), &offset, part.size());
+    const ssize_t size =
+        sendfile(socket_, zero_copy_memory_->get_descriptor(), &offset, part.size());
     total += std::max<ssize_t>(size, 0);
     if (std::cmp_not_equal(size, part.size())) break;  // The next flush reports any failure.
   }

@@ -3,6 +3,13 @@ import shutil
 import pytest
 
 from harness import Cluster
+from kernel_features import require_network_features
+
+
+class FeatureCheckedCluster(Cluster):
+    def write_scenario(self, settings=None, faults=()):
+        require_network_features(settings or {}, faults)
+        return super().write_scenario(settings, faults)
 
 
 def pytest_addoption(parser):
@@ -15,7 +22,7 @@ def create_cluster(tmp_path, request):
     clusters = []
 
     def create():
-        clusters.append(Cluster(tmp_path / f"cluster-{len(clusters)}"))
+        clusters.append(FeatureCheckedCluster(tmp_path / f"cluster-{len(clusters)}"))
         return clusters[-1]
 
     failure_count = request.session.testsfailed

@@ -13,6 +13,7 @@ import file_formats
 from check_history import check_history, format_result
 from fault_schedule import draw_scenario
 from history_model import LOST, MASKED
+from kernel_features import require_network_features
 from run_campaign import SOURCE_DIRECTORY, check_scenario, load_history
 from summarize_host import summarize_host
 
@@ -25,6 +26,11 @@ def assert_no_violation(history):
     assert history.statistics["told_statuses"] > 0
 
 
+def check_fault_scenario(scenario, directory):
+    require_network_features(scenario, scenario.get("fault", []))
+    assert_no_violation(check_scenario(scenario, directory / "history"))
+
+
 def test_checksums_have_the_documented_values():
     assert file_formats.compute_crc32c(b"123456789") == 0xE3069283
     assert file_formats.compute_crc64(b"123456789") == 0x995DC9BBDF1939FA
@@ -32,12 +38,12 @@ def test_checksums_have_the_documented_values():
 
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_faults_keep_every_promise(seed, tmp_path):
-    assert_no_violation(check_scenario(draw_scenario(seed, 2, 4), tmp_path / "history"))
+    check_fault_scenario(draw_scenario(seed, 2, 4), tmp_path)
 
 
 @pytest.mark.parametrize("path", REGRESSIONS, ids=[path.stem for path in REGRESSIONS])
 def test_regression_keeps_every_promise(path, tmp_path):
-    assert_no_violation(check_scenario(tomllib.loads(path.read_text()), tmp_path / "history"))
+    check_fault_scenario(tomllib.loads(path.read_text()), tmp_path)
 
 
 @pytest.fixture(scope="module")
