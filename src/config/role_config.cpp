@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "config/sections.h"
 #include "protocol/fragment.h"
@@ -19,7 +20,8 @@ constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
 constexpr Duration kReadoutCoalescingInterval = 8ms;
 constexpr Duration kFilterCoalescingInterval = 2ms;
-constexpr Duration kResidentTime = 500ms;
+constexpr Duration kResidentTime = 750ms;
+constexpr double kMaxResidentSize = 12e9;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
@@ -45,6 +47,27 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
         kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
     settings->buffer_size = round_up(std::max({size, min_size, fragments_size}), kPageSize);
   }
+}
+
+/// The manager uses a filter only when those with a lower index are busy, so a large farm that
+/// shares one host allocates memory only for its first filters.
+void derive_resident_memory(Config& config) {
+  double event_size = 0;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    event_size += get_mean_payload_size(config.fragments, source) + sizeof(FragmentHeader);
+  }
+  const double total_size =
+      std::min(to_seconds(kResidentTime) * get_sustained_rate(config.trigger) * event_size,
+               kMaxResidentSize);
+  FilterConfig& filter = config.filter;
+  const double size = std::min({total_size, static_cast<double>(filter.memory),
+                                std::max(total_size / config.cluster.filters,
+                                         static_cast<double>(config.manager.max_block_size))});
+  filter.resident_memory = static_cast<uint64_t>(size);
+  filter.resident_filters = size > 0 && shares_one_address(config)
+                                ? static_cast<uint16_t>(std::min<double>(
+                                      std::ceil(total_size / size), config.cluster.filters))
+                                : config.cluster.filters;
 }
 
 }  // namespace
@@ -103,14 +126,8 @@ void read_filter(TableReader& table, Config& config) {
     table.fail("memory",
                fmt::format("must be at least {}B, for two events of maximum size", min_memory));
   }
-  double event_size = 0;
-  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    event_size += get_mean_payload_size(config.fragments, source) + sizeof(FragmentHeader);
-  }
-  const double resident_size = to_seconds(kResidentTime) * get_sustained_rate(config.trigger) *
-                               event_size / config.cluster.filters;
-  filter.resident_memory =
-      static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
+  derive_resident_memory(config);
+  if (table.contains("resident_memory")) filter.resident_filters = config.cluster.filters;
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
   table.read_integer("blocks", filter.blocks, 1, 1024);
   if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;

@@ -16,9 +16,8 @@ struct ReadoutConfig {
   /// See EventLoop::set_coalescing_interval. Off across a network, where a filter's window may
   /// hold much less than this interval of data.
   Duration coalescing_interval{};
-  /// Readouts and filters can use every core. The other roles are on the path of every commit,
-  /// and every filter waits for the busiest readout.
-  int nice = 3;
+  /// Readouts and filters can use every core. The other roles are on the path of every commit.
+  int nice = 5;
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
@@ -36,11 +35,13 @@ struct ManagerConfig {
 
 struct FilterConfig {
   uint64_t memory = 256 << 20;  ///< The default grows to hold two events of maximum size.
-  /// The part of `memory` that is allocated at start. Default: the filter's share of 0.5 s of data.
+  /// The part of `memory` that is allocated at start. Default: the filter's share of 0.75 s of
+  /// data.
   uint64_t resident_memory = 0;
+  uint16_t resident_filters = 0;   ///< Not a key: the filters, from index 0, that allocate it.
   uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
   Duration coalescing_interval{};  ///< As for the readout.
-  int nice = 10;                   ///< As for the readout; the selection inherits it.
+  int nice = 5;                    ///< As for the readout; the selection inherits it.
   bool shaping = true;
   bool straggler_mitigation = true;
 };

@@ -148,6 +148,7 @@ void Filter::start_selection(const std::shared_ptr<Attempt>& attempt, Time now) 
   attempt->report.build_time =
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns;
   attempt->phase = Attempt::kSelecting;
+  attempt->phase_time = now;
   if (job.event_indices.empty()) return finish_selection(attempt, {}, {}, now);
   selecting_.push_back(attempt);
   const auto callback = [this, owner = std::weak_ptr(attempt), indices = job.event_indices](
@@ -173,6 +174,9 @@ void Filter::finish_selection(const std::shared_ptr<Attempt>& attempt,
   }
   std::ranges::sort(outcome.kept, {}, &KeptEvent::index);
   attempt->report.selection_time = result.busy_time;
+  if (config_.selection.slots > 1) {
+    attempt->report.selection_tail = std::max(now - attempt->phase_time - result.busy_time, 0ns);
+  }
   attempt->phase = Attempt::kStoring;
   attempt->phase_time = now;
   if (estimate_encoded_size(outcome) > kMaxOutcomeSize) {

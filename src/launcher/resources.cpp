@@ -56,12 +56,14 @@ double to_gigabytes(uint64_t bytes) { return static_cast<double>(bytes) / 1e9; }
 
 void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64_t limit_bytes) {
   const uint64_t buffer_bytes = sum_buffer_sizes(config, nodes);
-  const uint64_t bytes_per_filter =
-      config.filter.resident_memory + config.selection.slots * kSlotBytes;
   uint64_t filter_bytes = 0;
   uint64_t process_bytes = 0;
   for (const NodeId node : nodes) {
-    if (node.role == Role::kFilter) filter_bytes += bytes_per_filter;
+    if (node.role == Role::kFilter) {
+      const bool is_resident = node.index < config.filter.resident_filters;
+      filter_bytes +=
+          (is_resident ? config.filter.resident_memory : 0) + config.selection.slots * kSlotBytes;
+    }
     process_bytes +=
         kProcessBytes[static_cast<size_t>(node.role)] + count_sockets(config, node) * kSocketBytes;
   }

@@ -70,6 +70,7 @@ void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time
       std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
   if (attempt == filter.attempts.end()) return;
   mean_attempt_time_ += (now - attempt->time - mean_attempt_time_) / kMeanWindow;
+  mean_selection_tail_ += (report.selection_tail - mean_selection_tail_) / kMeanWindow;
   mean_storage_time_ += (report.storage_time - mean_storage_time_) / kMeanWindow;
 }
 
@@ -129,7 +130,9 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
   const double speed =
       filter.events_per_second > 0 ? filter.events_per_second : mean_events_per_second_;
   // Large blocks save processor time, which gains nothing where the port is the limit.
-  const Duration block_time = config.block_time / (filter.status.is_port_limited ? 2 : 1);
+  const Duration budget = config.block_time / (filter.status.is_port_limited ? 2 : 1);
+  // A smaller block does not shorten the longest selection, so that takes only part of the budget.
+  const Duration block_time = std::max(budget - mean_selection_tail_, budget / 3);
   const double timely_size =
       std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : initial_size_);
   double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,

@@ -72,6 +72,7 @@ class FilterPool {
   uint64_t assignment_count_ = 0;
   double mean_events_per_second_ = 0;
   Duration mean_attempt_time_{};
+  Duration mean_selection_tail_{};
   Duration mean_storage_time_{};
 };
 

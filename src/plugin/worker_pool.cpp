@@ -34,7 +34,7 @@ Duration get_check_interval(Duration timeout) {
 
 class WorkerPool final : public SelectionPool {
  public:
-  WorkerPool(const Config& config, const Bytes& worker_setup, EventLoop& loop)
+  WorkerPool(const Config& config, uint16_t filter, const Bytes& worker_setup, EventLoop& loop)
       : loop_(loop),
         event_memory_(SharedMemory::create_memory("talvik-events", config.filter.memory)),
         control_memory_(
@@ -45,7 +45,8 @@ class WorkerPool final : public SelectionPool {
         timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
     check_system_call(static_cast<bool>(timer_), "timerfd_create");
     std::ranges::copy(worker_setup, control_memory_.get_bytes().data() + sizeof(TaskRing));
-    event_memory_.populate(config.filter.resident_memory);
+    if (filter < config.filter.resident_filters)
+      event_memory_.populate(config.filter.resident_memory);
     start_worker();
     wait_until_ready();
     watch_worker();
@@ -168,7 +169,7 @@ class WorkerPool final : public SelectionPool {
 
 std::unique_ptr<SelectionPool> create_selection_pool(const Config& config, uint16_t filter,
                                                      EventLoop& loop) {
-  return std::make_unique<WorkerPool>(config, encode_worker_setup(config, filter), loop);
+  return std::make_unique<WorkerPool>(config, filter, encode_worker_setup(config, filter), loop);
 }
 
 }  // namespace talvik

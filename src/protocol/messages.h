@@ -226,12 +226,13 @@ struct OutcomeReport {
   std::array<uint64_t, 2> storage_incarnations{};
   Duration build_time{};
   Duration selection_time{};  ///< The sum over the events, divided by the slot count.
+  Duration selection_tail{};  ///< The rest of the selection's elapsed time: its longest events.
   Duration storage_time{};
   /// The kGap records that explain its losses. The readout may not live to report them itself.
   std::vector<SourceChange> gaps;
   uint64_t trigger_incarnation = 0;  ///< Of the Assignment.
-  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, storage_time, gaps,
-                trigger_incarnation)
+  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, selection_tail,
+                storage_time, gaps, trigger_incarnation)
 };
 
 /// Filter to manager: it abandons the attempt.
