@@ -1,0 +1,62 @@
+# The independent history check
+
+## Problem
+
+The audit and the simulator share their authors, formats and assumptions with the system. With a
+source plug-in, the audit also takes a readout's word that a fragment was lost. The history check
+was written by a model that read only the promises, `docs/` and `talvik/plugin.h`. The reader decoded
+all three file formats at its first run, so `docs/formats.md` needed no correction.
+
+## Decisions
+
+| Question | Choice | Reason |
+|---|---|---|
+| How to know what a source wrote | A random key for each process; each payload derives from key, run and event | A restart cannot reproduce it. A summary needs only the key and event ranges, not 8 bytes a fragment: 98,000 events on three hosts took 1.6 MB |
+| How to check a rejected event | The selection records a digest of all its fragments | No stored byte shows a mixed event that was rejected |
+| How to explain a loss | By the triggers that each readout process saw, and the commit time | It needs no fault times, except for `source_timeout`, so it works across hosts |
+| How to check dead time | Triggers and vetoes against rate x live time and rate x dead time; and the run's length | The first holds within a record, and misses an outage that the record omits. The second found finding 3 |
+| Which schedules | Half of the seeds use few fault kinds, short and dense | Findings 3 to 5 came from campaigns with such seeds |
+
+## Campaigns
+
+16 readouts at 2 kHz on a shared 32-core machine with a load average of 100 to 190, at most two
+clusters at a time. The system and the schedule generator changed between campaigns, so a seed
+number alone does not restore an earlier schedule.
+
+| Seeds | Runs | Build | Seeds with a violation |
+|---|---|---|---|
+| 3-16 | 2 x 10 s | 51e0a7b | 3, 13, 16: finding 1 |
+| 100-111 | 2 x 5 s, whole cluster killed in the first | 3b02d6c | None |
+| 200-209 | 5 x 3 s | 3b02d6c | None |
+| 6 from 300 on | 2 x 6 s | 3b02d6c | None |
+| 400-411 | 2 x 6 s | c7961cb | 404: finding 3. 401: finding 4 |
+| 500-521 | 2 x 6 s | 361cb23 | 508, 519: finding 3. 516: finding 5 |
+| 600-615 | 3 x 4 s | 361cb23 | 609: finding 3 |
+| 700-712 | 2 x 6 s | 381539c | 700, 706: finding 3 |
+
+In all: 105 seeds, 2,834 faults, 413 failovers, 1,634,491 triggers, 872,960 verified copies, 24,281
+statuses, 15,993 told outcomes and 786 commands. No event had no outcome or two, was mixed, or was
+stored on other than two nodes, and nothing that the client was told changed. The same commands
+passed on three loopback hosts under `talvik up`, with TLS and a token, and one host down for 7 s.
+
+## Findings
+
+| | Finding | Seen by the audit | State |
+|---|---|---|---|
+| 1 | Blocks after a readout's `up` record were still committed without it, as `down`. In seed 13 the readout held those 66 fragments | Yes | Fixed; the simulator had found it too. `regressions/down_after_up.toml` fails on 51e0a7b |
+| 2 | With `manager.commit_interval = "50ms"`, nothing was committed for about 20 s | No | Fixed in ef6cc3c, and covered by the simulator |
+| 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Open: `restarted_leader_has_no_clock.toml` |
+| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Open: `commit_time_after_old_trigger_disk.toml` |
+| 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Open, cause unknown: `triggers_skipped_after_unmask.toml`. Two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it |
+
+Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was
+rejected under a mask, and `trigger_time_s` is null after the trigger lost its record.
+
+## Mistakes of the checker
+
+| Mistake | Correction |
+|---|---|
+| It missed finding 1, which only the audit reported: 1 s of slack around a timeout covered those events | The reason `down` also needs the ledger's down range |
+| It blamed finding 1 on a failover, which the first history happened to contain | The second history had one epoch |
+| It expected a trigger time in a stored event that has no fragment | Only fragments carry the time |
+| It refused a losing attempt that was selected before a later mask covered its event | An attempt may have the mask of any ledger prefix; the outcome must have the final one |
