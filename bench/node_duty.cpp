@@ -7,15 +7,16 @@
 namespace talvik {
 namespace {
 
-// Each emulated filter takes a block only this often, so that 95% of the connections carry data.
+// Each emulated filter takes a block only this often, so that the requests use all connections.
 constexpr Duration kFilterIntervalPerEvent = 14250us;
+constexpr Duration kCreditDelay = 20ms;  // Until a returned credit brings the next block.
 
 void configure_readout(ClusterBenchmark& benchmark, int block_events) {
   benchmark.scenario = R"(
       cluster = {readouts = 1, filters = 1500}
       trigger = {rate = "100kHz"})";
   benchmark.emulated_roles = {Role::kFilter, Role::kStorage};
-  benchmark.emulation.block_interval = block_events * kFilterIntervalPerEvent;
+  benchmark.emulation.block_interval = block_events * kFilterIntervalPerEvent - kCreditDelay;
   benchmark.emulation.pulls_fragments = true;
 }
 
@@ -36,7 +37,7 @@ int main(int argc, char** argv) {
   std::string role;
   int block_events = 16;
   parser.add_option("role", role)->required()->check(CLI::IsMember({"readout", "filter"}));
-  parser.add_option("--block-events", block_events, "Events per block")->check(CLI::Range(1, 64));
+  parser.add_option("--block-events", block_events, "Events per block")->check(CLI::Range(2, 64));
   return talvik::run_cluster_benchmark(
       parser, argc, argv, [&](talvik::ClusterBenchmark& benchmark) {
         if (role == "readout") talvik::configure_readout(benchmark, block_events);
