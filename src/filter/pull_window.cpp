@@ -123,9 +123,9 @@ void PullWindow::confirm_loss() {
 }
 
 void PullWindow::handle_loss(Time request_time, Time now) {
-  loss_credibility_ = std::max(loss_credibility_ - 1, kMinCredibility);
   const Duration base_time = base_time_.value_or(0s);
   if (!is_adaptive_ || now - request_time < base_time + kMinRecoveryTime) return;
+  loss_credibility_ = std::max(loss_credibility_ - 1, kMinCredibility);
   // A request from before the last reduction says nothing about the present size.
   if (request_time <= reduction_time_ || loss_credibility_ < 0) return;
   reduction_time_ = now;
