@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/paths.h"
 #include "common/system.h"
 #include "disk/posix_disk.h"
 
@@ -87,12 +88,6 @@ class PosixFile final : public File {
   FileDescriptor descriptor_;
   std::string path_;
 };
-
-void sync_path(const fs::path& path) {
-  const std::string operation = "fsync " + path.string();
-  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check_system_call(descriptor && fsync(descriptor.get()) == 0, operation);
-}
 
 void create_durable_directories(const fs::path& path) {
   if (fs::is_directory(path)) return;

@@ -8,6 +8,7 @@
 #include <fstream>
 #include <regex>
 
+#include "common/paths.h"
 #include "config/load.h"
 
 namespace talvik {
@@ -40,11 +41,6 @@ void check_topology(const fs::path& directory, const ClusterConfig& previous,
   if (next.etcd_members != previous.etcd_members) {
     refuse("etcd_members", next.etcd_members, previous.etcd_members);
   }
-}
-
-void sync_path(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  check_system_call(file && fsync(file.get()) == 0, "fsync " + path.string());
 }
 
 }  // namespace

@@ -10,8 +10,8 @@
 
 #include <algorithm>
 #include <csignal>
-#include <sstream>
 
+#include "common/paths.h"
 #include "common/system.h"
 #include "ledger/credentials.h"
 
@@ -40,18 +40,8 @@ constexpr std::array kFixedFlags{
     "--log-level=error",
 };
 
-std::string get_search_path() {
-  const char* search_path = std::getenv("PATH");
-  return search_path != nullptr ? search_path : "/usr/bin";
-}
-
 std::string find_program(const std::string& program) {
-  const bool is_path = program.find('/') != std::string::npos;
-  std::istringstream directories(is_path ? "." : get_search_path());
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    const std::filesystem::path path = std::filesystem::path(directory) / program;
-    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
-  }
+  if (const auto path = find_executable(program)) return *path;
   throw InputError(fmt::format(
       "etcd.program=\"{}\" is not an executable file; install the package etcd-server", program));
 }

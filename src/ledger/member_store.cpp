@@ -8,6 +8,7 @@
 #include <charconv>
 #include <thread>
 
+#include "common/paths.h"
 #include "ledger/etcd_files.h"
 
 namespace talvik {
@@ -19,11 +20,6 @@ constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
 constexpr Duration kLockTimeout = 5s;
-
-void sync_directory(const fs::path& path) {
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  check_system_call(directory && fsync(directory.get()) == 0, "fsync " + path.string());
-}
 
 FileDescriptor open_or_create(const fs::path& path) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -47,7 +43,7 @@ std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
 MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) {
   try {
     fs::create_directories(directory_);
-    sync_directory(directory_ / "..");
+    sync_path(directory_ / "..");
     lock_ = open_or_create(directory_ / "lock");
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use etcd's data directory: {}", error.what()));
@@ -93,15 +89,15 @@ fs::path MemberStore::create_member_directory(uint64_t generation) const {
   for (const fs::path& created : {path, path / "member"}) {
     fs::create_directory(created);
     fs::permissions(created, fs::perms::owner_all);
-    sync_directory(created.parent_path());
+    sync_path(created.parent_path());
   }
   return path;
 }
 
 void MemberStore::retire_old_directories(const fs::path& current) const {
   open_or_create(current / kCaughtUpMarker);
-  sync_directory(current);
-  sync_directory(current / "member/snap");
+  sync_path(current);
+  sync_path(current / "member/snap");
   for (const auto& [directory, generation] : list_member_directories()) {
     if (directory == current) continue;
     fs::remove(directory / kCaughtUpMarker);  // A partly removed directory is not a damaged one.

@@ -6,21 +6,13 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <cstdlib>
-#include <sstream>
+#include "common/paths.h"
 
 namespace talvik {
 namespace {
 
-/// Searches PATH and the sbin directories, which the PATH of an unprivileged user lacks.
 std::string find_program(const NetworkTool& tool) {
-  const char* search_path = std::getenv("PATH");
-  std::istringstream directories(
-      fmt::format("{}:/usr/sbin:/sbin", search_path != nullptr ? search_path : ""));
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    std::string path = directory + "/" + tool.arguments.front();
-    if (access(path.c_str(), X_OK) == 0) return path;
-  }
+  if (const auto path = find_executable(tool.arguments.front())) return *path;
   throw std::runtime_error(fmt::format("a private network needs the program {}: install {}",
                                        tool.arguments.front(), tool.package));
 }

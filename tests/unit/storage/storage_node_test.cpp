@@ -57,6 +57,14 @@ class StorageNodeTest : public testing::Test {
     }
   }
 
+  /// Compares the three ledger files of store_history on nodes 0 and 1.
+  void expect_equal_ledger_files() {
+    for (uint64_t file_index = 0; file_index < 3; ++file_index) {
+      const std::string path = get_ledger_file_path(file_index);
+      EXPECT_EQ(read_file(0, path), read_file(1, path));
+    }
+  }
+
   void declare_down(uint16_t node) {
     cluster.kill_node(node);
     cluster.commit(StorageChange{node, false});
@@ -222,10 +230,7 @@ TEST_F(StorageNodeTest, restore_empty_disk_from_peers) {
   cluster.replace_disk(1);
   cluster.start_node(1);
   expect_convergence();
-  for (uint64_t file_index = 0; file_index < 3; ++file_index) {
-    const std::string path = get_ledger_file_path(file_index);
-    EXPECT_EQ(read_file(1, path), read_file(0, path));
-  }
+  expect_equal_ledger_files();
 }
 
 TEST_F(StorageNodeTest, restore_old_disk_from_peers) {
@@ -286,10 +291,7 @@ TEST_F(StorageNodeTest, scrub_restores_deleted_segment_and_damaged_ledger_files)
   disk.corrupt_byte(get_ledger_file_path(2), 500);
   cluster.run_for(15s);
   expect_convergence();
-  for (uint64_t file_index = 0; file_index < 3; ++file_index) {
-    const std::string path = get_ledger_file_path(file_index);
-    EXPECT_EQ(read_file(0, path), read_file(1, path));
-  }
+  expect_equal_ledger_files();
 }
 
 TEST_F(StorageNodeTest, never_serve_damaged_batch) {
