@@ -7,4 +7,7 @@ install_packages build test
 build_project -DTALVIK_BUILD_TESTS=ON
 # ctest does not print why it skips a test.
 tests/support/require_private_network.sh || true
-ctest --test-dir build --output-on-failure --no-tests=error --parallel $((($(count_cores) + 7) / 8)) "$@"
+TALVIK_TEST_CORES=$(count_cores)
+export TALVIK_TEST_CORES
+ctest --test-dir build --output-on-failure --no-tests=error \
+  --parallel $(((TALVIK_TEST_CORES + 7) / 8)) "$@"

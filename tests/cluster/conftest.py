@@ -1,3 +1,4 @@
+import os
 import shutil
 
 import pytest
@@ -14,6 +15,12 @@ class FeatureCheckedCluster(Cluster):
 
 def pytest_addoption(parser):
     parser.addoption("--cycles", type=int, default=10, help="start and stop cycles to take")
+
+
+@pytest.hookimpl(optionalhook=True)
+def pytest_xdist_auto_num_workers():
+    """A small cluster mostly waits, so two run at once even on two cores."""
+    return 2 + int(os.environ.get("TALVIK_TEST_CORES", len(os.sched_getaffinity(0)))) // 4
 
 
 @pytest.fixture
