@@ -51,7 +51,7 @@ def plot_straggler(results: Results) -> None:
     latency_axes.axhline(LATENCY_LIMIT_MS, color="0.3", linestyle="--", linewidth=1)
     memory_axes.set(ylabel="fullest filter (MB)", ylim=(0, None))
     latency_axes.set(xlabel="run time (s)", ylabel="p99.9 latency (ms)", ylim=(0, None))
-    memory_axes.legend(loc="upper right")
+    memory_axes.legend(loc="lower right")
     figure.savefig(IMAGE_DIRECTORY / "straggler.png", dpi=100)
 
 
