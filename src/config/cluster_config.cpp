@@ -53,7 +53,6 @@ void read_security(TableReader& table, Config& config) {
   table.read_path("secret_file", security.secret_file);
   table.read_path("api_token_file", security.api_token_file);
   table.read_path("tls_directory", security.tls_directory);
-  table.read_boolean("private_network", security.private_network);
 }
 
 }  // namespace talvik

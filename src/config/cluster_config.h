@@ -24,12 +24,11 @@ struct ClusterConfig {
   std::string secret;  ///< Not a key: the contents of `security.secret_file`.
 };
 
-/// A non-loopback address requires all three paths, unless `private_network` is set.
+/// A non-loopback address requires all three paths.
 struct SecurityConfig {
   std::filesystem::path secret_file;
   std::filesystem::path api_token_file;
   std::filesystem::path tls_directory;  ///< The certificates of etcd's members and clients.
-  bool private_network = false;         ///< The addresses are in the launcher's own namespaces.
   std::string api_token;                ///< Not a key: the contents of `api_token_file`.
 };
 

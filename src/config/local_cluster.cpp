@@ -65,7 +65,6 @@ Config resolve_local_cluster(const Config& scenario, const LocalDeployment& depl
       "cluster.data_directory=" + quote_text(std::filesystem::absolute(deployment.data_directory)),
       fmt::format("cluster.base_port={}", deployment.base_port),
       fmt::format("host=[{}]", deployment.get_address ? format_hosts(scenario, deployment) : "")};
-  if (deployment.get_address) overrides.emplace_back("security.private_network=true");
   if (const std::optional<uint64_t> limit = deployment.total_buffer_limit) {
     overrides.push_back(
         fmt::format("readout.total_buffer_limit={}",

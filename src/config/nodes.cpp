@@ -60,7 +60,7 @@ void check_credentials(const TableReader& table, const std::string& address,
   const std::optional<uint32_t> number = parse_ipv4_address(address);
   if (number == INADDR_ANY) table.fail("address", "expected an address that peers can connect to");
   const bool is_loopback = number ? *number >> 24 == IN_LOOPBACKNET : address == "localhost";
-  if (is_loopback || security.private_network) return;
+  if (is_loopback) return;
   if (security.secret_file.empty() || security.api_token_file.empty() ||
       security.tls_directory.empty()) {
     table.fail("address",

@@ -109,7 +109,7 @@ void HttpServer::bind_port(const Config& config, NodeId node) {
   sockaddr_in address{};
   socklen_t address_size = sizeof address;
   getsockname(svr_sock_, reinterpret_cast<sockaddr*>(&address), &address_size);
-  if (config.security.api_token.empty() && !config.security.private_network &&
+  if (config.security.api_token.empty() &&
       ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
     close(svr_sock_);
     throw InputError(

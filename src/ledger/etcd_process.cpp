@@ -107,7 +107,7 @@ EtcdCommand::EtcdCommand(const Config& config, size_t index)
       scheme_(tls_ ? "https" : "http"),
       listen_host_(resolve_host(member_.endpoint.host)) {
   if (tls_) check_certificate(tls_->certificate, member_.endpoint.host);
-  if (!tls_ && !listen_host_.starts_with("127.") && !config.security.private_network) {
+  if (!tls_ && !listen_host_.starts_with("127.")) {
     throw InputError(fmt::format(
         "etcd:{} listens on {}, which is not a loopback address, so security.tls_directory is "
         "required; `talvik credentials` generates it",

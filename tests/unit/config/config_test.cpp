@@ -203,7 +203,9 @@ TEST(ClusterFile, read_secret_beside_the_file) {
 }
 
 TEST(LocalCluster, assign_distinct_ports_and_directories) {
-  const Config scenario = parse_config(kTwoHosts, "a.toml", {"security.private_network=true"});
+  const Config scenario = parse_config(
+      kTwoHosts, "a.toml",
+      {"security.secret_file=/s", "security.api_token_file=/t", "security.tls_directory=/c"});
   const Config config = parse_config(
       resolve_local_cluster(scenario, {.data_directory = "/a 'b' \"é\\", .base_port = 9000}).text);
   std::set<uint16_t> ports;
@@ -219,7 +221,7 @@ TEST(LocalCluster, assign_distinct_ports_and_directories) {
 
 TEST(LocalCluster, keep_text_small_with_an_address_per_node) {
   const auto get_address = [](NodeId node) {
-    return "10." + std::to_string(static_cast<int>(node.role)) + "." +
+    return "127." + std::to_string(static_cast<int>(node.role) + 1) + "." +
            std::to_string(node.index / 256) + "." + std::to_string(node.index % 256);
   };
   const Config config =
