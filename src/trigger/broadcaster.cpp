@@ -32,9 +32,10 @@ void Broadcaster::query_readouts(RunNumber run, Time now) {
 
 void Broadcaster::exclude_sources(const ManagerStatus& status) {
   for (size_t source = 0; source < links_.size(); ++source) {
-    links_[source].excluded = source >= status.source_count ||
-                              std::ranges::binary_search(status.down_sources, source) ||
-                              std::ranges::binary_search(status.masked_sources, source);
+    Link& link = links_[source];
+    link.down =
+        source >= status.source_count || std::ranges::binary_search(status.down_sources, source);
+    link.masked = std::ranges::binary_search(status.masked_sources, source);
   }
 }
 
@@ -83,7 +84,7 @@ std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
   std::optional<Limit> lowest;
   for (size_t source = 0; source < links_.size(); ++source) {
     const Link& link = links_[source];
-    if (link.excluded) continue;
+    if (link.down || link.masked) continue;
     if (!link.limit) return std::nullopt;
     if (!lowest || *link.limit < lowest->end_event) {
       lowest = {*link.limit, static_cast<SourceId>(source)};
@@ -118,7 +119,8 @@ void Broadcaster::send_triggers_to(SourceId source) {
   while (*link.next_event < end) {
     send_range(source, *link.next_event, std::min(end, *link.next_event + kMaxBatchEvents));
   }
-  if (link.excluded && *link.next_event < get_end_event()) {
+  // A masked readout catches up instead: an unmask may already cover these events.
+  if (link.down && *link.next_event < get_end_event()) {
     send_range(source, get_end_event(), get_end_event());
   }
 }

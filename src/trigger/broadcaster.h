@@ -20,7 +20,8 @@ class Broadcaster {
   void reset(EventNumber first_event);
   /// Asks every readout for its position in `run` and its credit.
   void query_readouts(RunNumber run, Time now);
-  /// The readouts that are down or masked do not limit the trigger, and may miss triggers.
+  /// The readouts that are down or masked do not limit the trigger. Only those that are down may
+  /// miss undecided triggers.
   void exclude_sources(const ManagerStatus& status);
 
   void handle_connect(SourceId source);
@@ -41,7 +42,8 @@ class Broadcaster {
  private:
   struct Link {
     bool connected = false;
-    bool excluded = false;
+    bool down = false;
+    bool masked = false;
     std::optional<EventNumber> next_event;  // Unset until this connection has granted credit.
     std::optional<EventNumber> limit;
     Time credit_time;

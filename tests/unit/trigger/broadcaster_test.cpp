@@ -1,0 +1,52 @@
+#include "trigger/broadcaster.h"
+
+#include <gtest/gtest.h>
+
+namespace talvik {
+namespace {
+
+/// Counts the triggers that are delivered, and those that a batch skips.
+class TriggerCounter final : public Transport {
+ public:
+  void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
+                  std::span<const ByteView> /*payload*/) override {
+    const TriggerBatch batch = decode<TriggerBatch>(body).value_or(TriggerBatch{});
+    if (batch.query) return;
+    skipped_count = batch.first_event - delivered_count;
+    delivered_count += batch.times.size();
+  }
+  void disconnect(NodeId /*peer*/) override {}
+  void resume_receive(NodeId /*peer*/) override {}
+  uint64_t get_malformed_frame_count() const override { return 0; }
+
+  uint64_t delivered_count = 0;
+  uint64_t skipped_count = 0;
+};
+
+/// Issues 10 triggers while the readout has room for 4, then grants room for all.
+void send_beyond_credit(TriggerCounter& counter, const ManagerStatus& status) {
+  Broadcaster broadcaster(counter, 1);
+  broadcaster.query_readouts(1, {});
+  broadcaster.exclude_sources(status);
+  broadcaster.handle_credit(0, {1, 0, 4}, {});
+  broadcaster.add_chunk({1, {.end_event = 10}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}});
+  broadcaster.send_triggers();
+  broadcaster.handle_credit(0, {1, 4, 20}, {});
+}
+
+TEST(Broadcaster, deliver_undecided_triggers_to_a_masked_readout_late) {
+  TriggerCounter counter;
+  send_beyond_credit(counter, {.source_count = 1, .masked_sources = {0}});
+  EXPECT_EQ(counter.delivered_count, 10);
+  EXPECT_EQ(counter.skipped_count, 0);
+}
+
+TEST(Broadcaster, skip_triggers_beyond_the_credit_of_a_down_readout) {
+  TriggerCounter counter;
+  send_beyond_credit(counter, {.source_count = 1, .down_sources = {0}});
+  EXPECT_EQ(counter.delivered_count, 4);
+  EXPECT_EQ(counter.skipped_count, 6);
+}
+
+}  // namespace
+}  // namespace talvik
