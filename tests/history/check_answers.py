@@ -42,7 +42,9 @@ def check_status(history, status, progress):
     history.expect_equal("told_counts", subject, (counts, status["decided_below"]),
                          (expected, decided_below))
     vetoed = sum(block["vetoed"] for block in run.luminosity_blocks)
-    if status["triggered"] > len(run.trigger_times) or status["vetoed"] > vetoed:
+    # Until their luminosity block commits, vetoes are durable only in the trigger record.
+    has_lost_vetoes = status["vetoed"] > vetoed and not run.has_lost_record
+    if status["triggered"] > len(run.trigger_times) or has_lost_vetoes:
         history.report("told_counts", f"{subject} exceeds the final counts")
     if status["state"] == "stopped" or status["settled"]:
         history.expect_equal("told_counts", f"final {subject}",
