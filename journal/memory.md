@@ -57,3 +57,11 @@ series ran on different hosts, at the same 11.3 GB/s, and only the roofline read
 
 Selecting on each response while it is in the cache, and pulling only accepted events again, would
 save two more crossings. It was not built: the selection would no longer see whole events.
+
+## A batch that the socket does not take
+
+The transport copies whatever a socket refuses, so that no slow storage node can pin event memory.
+That is rare at 1% accepted, but at 100% it is nearly all of a 64 MB batch, twice. The queue first grew
+by doubling, and moved its remainder forward as it drained. Reserving it once cut the filters' CPU
+time in a run with a 2 s burst from 28 to 21 s, and the dead time from 25% to 5% (one run each, on a
+loaded host). The copy and its page faults remain, and are not counted in `peak_filter_bytes`.

@@ -20,6 +20,10 @@ constexpr size_t kMinSpliceSize = 16 << 10;
 bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const ByteView> payload) {
   size_t payload_size = 0;
   for (const ByteView part : payload) payload_size += part.size();
+  if (sent_size_ >= get_queued_size()) {
+    queue_.erase(queue_.begin(),
+                 queue_.begin() + static_cast<ptrdiff_t>(std::exchange(sent_size_, 0)));
+  }
   Encoder encoder(queue_);
   encoder.write_bytes(view_object(make_frame_header(type, body, payload_size)));
   encoder.write_bytes(body);
@@ -33,6 +37,9 @@ bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const B
   const size_t sent_from_queue = std::min(sent_size, get_queued_size());
   sent_size_ += sent_from_queue;
   sent_size -= sent_from_queue;
+  // A batch has thousands of parts; growing by doubling would copy and fault it in twice.
+  const size_t needed_size = queue_.size() + payload_size - sent_size;
+  if (needed_size > 2 * queue_.capacity()) queue_.reserve(needed_size);
   for (const ByteView part : payload) {
     const size_t sent_from_part = std::min(sent_size, part.size());
     encoder.write_bytes(part.subspan(sent_from_part));
@@ -89,10 +96,10 @@ bool FrameWriter::flush() {
     if (result < 0) return errno == EAGAIN;
     sent_size_ += result;
   }
-  if (sent_size_ >= get_queued_size()) {
-    queue_.erase(queue_.begin(), queue_.begin() + static_cast<ptrdiff_t>(sent_size_));
+  if (get_queued_size() == 0) {
+    queue_.clear();
     sent_size_ = 0;
-    if (queue_.empty() && queue_.capacity() > kMaxIdleCapacity) queue_.shrink_to_fit();
+    if (queue_.capacity() > kMaxIdleCapacity) queue_.shrink_to_fit();
   }
   return true;
 }
