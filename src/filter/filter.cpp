@@ -56,6 +56,8 @@ bool Filter::handle_message(const Frame& frame, Time now) {
 
 Time Filter::advance(Time now) {
   Time deadline = puller_.check_timeouts(now);
+  const bool has_checked = std::exchange(check_time_, deadline) != deadline;
+  if (has_checked && find_blocking_node() != blocked_on_) send_status(now);
   puller_.send_requests(now);
   deadline = std::min(deadline, puller_.get_window().get_pacing_time(now));
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {

@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr int kOverdueFactor = 8;
+// Across a network, one path can stall while another filter would get an answer at once. The last
+// responses of a block take about twice the typical time (journal/scale-out.md).
+constexpr int kNetworkOverdueFactor = 2;
 constexpr uint32_t kMaxWaitingAttempts = 16;
 // An unanswered request stops counting against the window after this time.
 constexpr Duration kShareTimeout = 15ms;
@@ -274,10 +277,11 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   if (link.requests.empty()) return;
   const Duration wait_time = now - link.requests.front().time;
   const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
+  const Duration overdue_time =
+      window_.is_adaptive() ? kNetworkOverdueFactor * latency_.get_typical_time() : typical_time;
+  if (wait_time >= std::max(config_.manager.hedge_timeout, overdue_time)) link.overdue = true;
   if (wait_time < std::max(kShareTimeout, typical_time)) return;
   for (Request& request : link.requests) window_.release_share(request.share);
-  if (wait_time < config_.manager.hedge_timeout) return;
-  link.overdue = true;
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {
     transport_.disconnect({Role::kReadout, source});
   }
