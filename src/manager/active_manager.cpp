@@ -245,6 +245,15 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
 ManagerStatus ActiveManager::create_status(Time now) const {
   const EventNumber next_trigger =
       std::max(trigger_.status.totals.end_event, ledger_.decided_below);
+  std::vector<SourceId> masked_sources = ledger_.get_masked_sources(next_trigger);
+  // Until the trigger has reported, it may be beyond the end of any mask. It must not skip a
+  // readout that the events need again.
+  if (trigger_.status.run != ledger_.run) {
+    const std::vector<SourceId> still_masked = ledger_.get_masked_sources(SourceMask::kOpen - 1);
+    std::erase_if(masked_sources, [&](SourceId source) {
+      return !std::ranges::binary_search(still_masked, source);
+    });
+  }
   return {.epoch = replica_.get_head().epoch,
           .position = ledger_.position,
           .send_time = now.time_since_epoch(),
@@ -260,7 +269,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .luminosity_end_event = ledger_.luminosity.end_event,
           .luminosity_end_time = ledger_.luminosity.end_time,
           .down_sources = ledger_.down_sources,
-          .masked_sources = ledger_.get_masked_sources(next_trigger),
+          .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
           .bottleneck = find_bottleneck(now)};
 }

@@ -108,6 +108,31 @@ TEST_P(Race, RefuseAcknowledgementOfEarlierIncarnation) {
             0);
 }
 
+TEST_P(Race, KeepTriggeringUnmaskedReadoutAfterFailover) {
+  start_cluster({"cluster.managers=3"});
+  // The masked events stay undecided.
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == OutcomeReport::kType;
+  };
+  for (const Command::Kind kind : {Command::kMask, Command::kUnmask}) {
+    cluster->submit_command({.kind = kind, .target = kReadout1});
+    wait_for("the command is committed", [&] { return !cluster->has_pending_commands(); });
+    simulator.run_for(100ms);
+  }
+  const NodeId old_leader = cluster->get_leader();
+  size_t status_count = 0;
+  cluster->on_send = [&](const Message& message) {
+    const auto status = message.decode_as<ManagerStatus>();
+    if (!status || message.sender == old_leader || message.receiver != kTriggerId) return;
+    ++status_count;
+    EXPECT_TRUE(status->masked_sources.empty());
+  };
+  cluster->stop_node(old_leader, StopMode::kKill);
+  wait_for("the new manager informs the trigger", [&] { return status_count >= 3; });
+  cluster->start_node(old_leader);
+  finish_test();
+}
+
 TEST_P(Race, PublishOnceAfterLostAcknowledgement) {
   start_cluster({"cluster.storage_nodes=2", "cluster.filters=1"}, {.accept_fraction = 1});
   std::map<BatchKey, int> write_counts;
