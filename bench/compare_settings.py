@@ -20,18 +20,21 @@ from typing import Any
 def take_run(
     binary: str, scenario: str, settings: list[str],
     read_data: Callable[[Path], dict[str, Any]] = lambda data_directory: {},
+    timeout: float | None = None,
 ) -> dict[str, Any]:
     """Returns the report of a run with a new seed. Exits if the run writes none.
 
     `read_data` is called before the data directory is deleted, and returns further members.
+    After `timeout` seconds, kills the run and raises subprocess.TimeoutExpired.
     """
-    with tempfile.TemporaryDirectory(dir="/var/tmp") as directory:
+    with tempfile.TemporaryDirectory(dir="/var/tmp", ignore_cleanup_errors=True) as directory:
         report_path = Path(directory, "report.json")
         command = [binary, "run", scenario, "--data", f"{directory}/data"]
         command += ["--report", str(report_path), "--set", f"seed={random.randrange(2**31)}"]
         for setting in settings:
             command += ["--set", setting]
-        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        result = subprocess.run(command, capture_output=True, text=True, check=False,
+                                timeout=timeout)
         if not report_path.exists():
             sys.exit(result.stderr[-1000:])
         report: dict[str, Any] = json.loads(report_path.read_text())
@@ -42,7 +45,7 @@ def format_report(report: dict[str, Any]) -> str:
     latency = report["latency_ms"]
     cores = " ".join(
         f"{role[0]}{seconds / report['duration_s']:.1f}"
-        for role, seconds in report["running_cpu_seconds_by_role"].items()
+        for role, seconds in report.get("running_cpu_seconds_by_role", {}).items()
     )
     return (
         f"{report['built_gb_per_s']:.2f}GB/s dead={report['dead_time_fraction']:.2%}"
