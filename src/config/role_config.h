@@ -8,7 +8,9 @@
 namespace talvik {
 
 struct ReadoutConfig {
-  Duration buffer_time = 2s;
+  /// Credit reserves the maximum fragment size, by default 4 times the mean, so a readout can be
+  /// silent for about 2/9 of this time without dead time (journal/failure-costs.md).
+  Duration buffer_time = 3s;
   std::optional<uint64_t> buffer_size;  ///< Replaces `buffer_time`. See NodeConfig::buffer_size.
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;

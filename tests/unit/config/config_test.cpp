@@ -129,7 +129,7 @@ TEST(Config, derive_buffer_sizes) {
   )";
   const Config config = parse_config(text);
   EXPECT_NEAR(config.nodes.at(kFirstReadout).max_payload_size, 8000, 100);
-  EXPECT_EQ(config.nodes.at(kFirstReadout).buffer_size, round_up(20'000 * 2032, 4096));
+  EXPECT_EQ(config.nodes.at(kFirstReadout).buffer_size, round_up(30'000 * 2032, 4096));
   EXPECT_EQ(config.nodes.at({Role::kReadout, 1}).max_payload_size, 1'000'000);
   EXPECT_EQ(config.nodes.at({Role::kReadout, 2}).buffer_size, 1'000'000);
 
