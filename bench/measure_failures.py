@@ -65,6 +65,7 @@ GROUPS = {
         Case("cluster", "restart rack:0", 1),
     ],
     "partition": [
+        Case("none"),  # Across a network, blocks and pull windows start small.
         Case("filter", "partition filter:busiest for='1s'"),
         Case("manager", "partition manager:leader for='1s'"),
         Case("etcd", "partition etcd:leader for='1s'"),
