@@ -45,8 +45,8 @@ passed on three loopback hosts under `talvik up`, with TLS and a token, and one 
 |---|---|---|---|
 | 1 | Blocks after a readout's `up` record were still committed without it, as `down`. In seed 13 the readout held those 66 fragments | Yes | Fixed; the simulator had found it too. `regressions/down_after_up.toml` fails on 51e0a7b |
 | 2 | With `manager.commit_interval = "50ms"`, nothing was committed for about 20 s | No | Fixed in ef6cc3c, and covered by the simulator |
-| 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Open: `restarted_leader_has_no_clock.toml` |
-| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Open: `commit_time_after_old_trigger_disk.toml` |
+| 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Fixed: the readouts relay the run clock ([failure-costs.md](failure-costs.md)) |
+| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed: once the run clock is lost, no commit time is written |
 | 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Fixed. The new manager listed the source as masked, and the trigger made a masked readout without credit skip triggers. Now only a down readout skips undecided ones. Before the fix, two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it, nor did four runs of that schedule |
 
 Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was

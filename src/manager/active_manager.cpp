@@ -237,7 +237,7 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
              committed.luminosity_block >= trigger.luminosity_block_count &&
              committed.end_event >=
                  std::max(ledger_.get_decided_end(), scheduler_.get_end_event()) &&
-             clock_.get_upper_bound(commit_time_)) {
+             (clock_.get_upper_bound(commit_time_) || !trigger.run_time)) {
     records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
   }
 }

@@ -103,7 +103,9 @@ struct TriggerCredit {
   RunNumber run = 0;
   EventNumber next_event = 0;
   EventNumber limit = 0;
-  TALVIK_FIELDS(run, next_event, limit)
+  /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
+  std::optional<Duration> run_time;
+  TALVIK_FIELDS(run, next_event, limit, run_time)
 };
 
 /// Trigger to the active manager, on each tick and in answer to each ManagerStatus.
@@ -111,7 +113,7 @@ struct TriggerStatus {
   static constexpr MessageType kType = MessageType::kTriggerStatus;
   RunNumber run = 0;
   uint64_t incarnation = 0;
-  std::optional<Duration> run_time;
+  std::optional<Duration> run_time;  ///< Unset with `finished` if the run clock is lost.
   std::optional<Duration> echoed_send_time;
   TriggerInterval totals;  ///< Synced so far, from the first uncommitted luminosity block.
   std::optional<NodeId> busy_cause;

@@ -36,6 +36,7 @@ class Readout final : public Node {
 
   RunNumber run_ = 0;
   EventNumber released_below_ = 0;
+  std::optional<Time> clock_origin_;
   std::optional<FragmentBuffer> buffer_;  // Set once the trigger has given a position in run_.
   bool has_query_ = false;                // The trigger has asked for credit on this connection.
   EventNumber granted_limit_ = 0;

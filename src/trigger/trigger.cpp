@@ -40,6 +40,10 @@ bool Trigger::handle_message(const Frame& frame, Time now) {
   }
   return dispatch_message<TriggerCredit>(frame, [&](const TriggerCredit& credit) {
     if (credit.run == run_.number) {
+      if (credit.run_time && !run_.generator) {
+        run_.relayed_origin =
+            std::min(run_.relayed_origin.value_or(kNever), now - *credit.run_time);
+      }
       broadcaster_.handle_credit(frame.peer.index, credit, now);
     } else {
       ++counters_.other_run_messages;
@@ -51,7 +55,7 @@ Time Trigger::advance(Time now) {
   if (now >= tick_time_) {
     tick_time_ = std::max(tick_time_ + config_.trigger.tick, now + config_.trigger.tick / 2);
     const std::optional<Broadcaster::Limit> limit = broadcaster_.get_limit();
-    if (run_.is_read && !run_.clock_origin && (limit || run_.finished)) start_clock(now);
+    if (run_.is_read && !run_.generator && (limit || run_.finished)) start_clock(now);
     if (run_.generator) recover_events();
     if (run_.generator && !run_.generator->is_finished()) {
       offer_triggers(limit.value_or(Broadcaster::Limit{}), now);
@@ -110,28 +114,37 @@ void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
   run_.finished |= chunk.ends_run;
 }
 
+// A manager that has just restarted has no clock, but the readouts have that of its predecessor.
+std::optional<Duration> Trigger::find_kept_run_time(Time now) const {
+  if (const std::optional<Duration>& run_time = manager_.get_status().run_time) {
+    return *run_time + (now - manager_.get_status_time());
+  }
+  return run_.relayed_origin ? std::optional(now - *run_.relayed_origin) : std::nullopt;
+}
+
 // Runs once every required readout has reported its position, so that no event number is reused
 // even if the record on disk is old or empty.
 void Trigger::start_clock(Time now) {
   const ManagerStatus& status = manager_.get_status();
   const TriggerInterval& recorded = run_.open_block;
-  Duration run_time = recorded.end_time;
-  if (status.run_time) {
-    run_time = std::max(run_time, *status.run_time + (now - manager_.get_status_time()));
-  }
-  run_.clock_origin = now - run_time;
-
+  const std::optional<Duration> kept_time = find_kept_run_time(now);
+  const Duration run_time = std::max(recorded.end_time, kept_time.value_or(0ns));
   Generator& generator =
       run_.generator.emplace(config_, run_.number, status.run_duration, recorded,
                              [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); });
-  if (run_.finished) return generator.set_finished();
-  recover_events();
+  if (run_.finished) {
+    generator.set_finished();
+  } else {
+    recover_events();
+  }
   const bool has_started =
       recorded.end_time > 0ns || generator.get_next_event() > recorded.end_event;
-  if (has_started && !status.run_time) {
-    spdlog::warn("run={} was interrupted: no manager kept its clock; closing it", run_.number);
-    generator.finish();
+  // A clock that resumed at the end of the record would understate every later commit time.
+  if (has_started && !kept_time) {
+    if (!run_.finished) spdlog::warn("run={} was interrupted: no node kept its clock", run_.number);
+    return generator.finish();
   }
+  run_.clock_origin = now - run_time;
   generator.offer_until(run_time, {status.state == RunState::kPaused, 0, kTriggerId});
 }
 
@@ -178,7 +191,7 @@ void Trigger::send_status(Time now) {
       .echoed_send_time = manager_status.send_time + (now - manager_.get_status_time()),
       .totals = run_.closed_blocks.empty() ? run_.open_block : run_.closed_blocks.front(),
       .busy_cause = run_.busy_cause,
-      .finished = run_.finished && run_.is_read,
+      .finished = run_.finished && run_.generator,
       .seen_state = manager_status.state,
       .luminosity_block_count = run_.open_block.luminosity_block,
       .silent_sources = broadcaster_.get_silent_sources(now),

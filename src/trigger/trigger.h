@@ -24,8 +24,9 @@ class Trigger final : public Node {
     RunNumber number = 0;
     bool is_read = false;  // The record on disk has been read.
     bool finished = false;
-    EventNumber triggered_end = 0;  // The highest that any manager has stated.
-    std::optional<Time> clock_origin;
+    EventNumber triggered_end = 0;       // The highest that any manager has stated.
+    std::optional<Time> relayed_origin;  // The earliest clock origin that a readout has stated.
+    std::optional<Time> clock_origin;    // Unset with `generator` if no node kept the clock.
     std::optional<Generator> generator;
     std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
     TriggerInterval open_block;                 // Synced.
@@ -37,6 +38,7 @@ class Trigger final : public Node {
   void open_run(const ManagerStatus& status);
   void restore_run(const std::vector<TriggerChunk>& chunks, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
+  std::optional<Duration> find_kept_run_time(Time now) const;
   void start_clock(Time now);
   void recover_events();
   void offer_triggers(Broadcaster::Limit limit, Time now);
