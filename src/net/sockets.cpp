@@ -15,7 +15,7 @@ constexpr int kListenBacklog = 8192;
 
 FileDescriptor open_socket(const TcpConfig& config) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  check_system_call(static_cast<bool>(descriptor), "socket");
+  if (!descriptor) return descriptor;
   set_common_options(descriptor.get(), config);
   return descriptor;
 }
@@ -41,6 +41,7 @@ sockaddr_in resolve_endpoint(const Endpoint& endpoint) {
 FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) {
   const sockaddr_in address = resolve_endpoint(endpoint);
   FileDescriptor listener = open_socket(config);
+  check_system_call(static_cast<bool>(listener), "socket");
   setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
   if (bind(listener.get(), as_generic(address), sizeof address) != 0 ||
       listen(listener.get(), kListenBacklog) != 0) {
@@ -53,6 +54,7 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) 
 FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
                                 const TcpConfig& config) {
   FileDescriptor connection = open_socket(config);
+  if (!connection) return connection;
   // Lets connect() choose the port, so that connections to different peers can share one.
   setsockopt(connection.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &kEnabled, sizeof kEnabled);
   local.sin_port = 0;

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 
+#include <cstring>
+
 #include "net/frame_reader.h"
 #include "net/frame_writer.h"
 #include "net/handshake.h"
@@ -17,6 +19,9 @@ constexpr Duration kHandshakeCheckInterval = 50ms;
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 100ms;
 constexpr Duration kRedialDelayPerPeer = 2ms;  // Bounds the dial rate when many peers are down.
+constexpr Duration kAcceptRetryDelay = 50ms;
+// Accepted connections in their handshake are limited to this many plus one per node.
+constexpr size_t kSpareHandshakeCount = 256;
 constexpr size_t kScratchSize = 64 << 10;
 // A short first read keeps the copy of payload bytes out of the scratch buffer small.
 constexpr size_t kResponseHeadSize = 256;
@@ -43,6 +48,7 @@ class TcpTransport::Connection final : public FrameHandler {
         now_(now),
         start_time_(now) {
     ++owner_.handshake_count_;
+    if (!dialed_) owner_.unauthenticated_.push_back(this);
     owner_.loop_.watch(socket_.get(), watched_events_,
                        [this](uint32_t events, Time time) { handle_events(events, time); });
   }
@@ -101,7 +107,7 @@ class TcpTransport::Connection final : public FrameHandler {
   /// Tells the node of the disconnection, and returns the key of this connection.
   int detach(Time now) {
     if (handshake_) {
-      --owner_.handshake_count_;
+      finish_handshake();
     } else if (Peer& peer = *owner_.find_peer(peer_); peer.connection == this) {
       peer.connection = nullptr;
       owner_.node_->handle_disconnect(peer_, now);
@@ -158,10 +164,15 @@ class TcpTransport::Connection final : public FrameHandler {
     }
   }
 
-  void establish() {
-    peer_ = handshake_->get_peer();
+  void finish_handshake() {
     handshake_.reset();
     --owner_.handshake_count_;
+    if (!dialed_) std::erase(owner_.unauthenticated_, this);
+  }
+
+  void establish() {
+    peer_ = handshake_->get_peer();
+    finish_handshake();
     set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
     Peer& peer = *owner_.find_peer(peer_);
     if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
@@ -251,11 +262,15 @@ Time TcpTransport::poll(Time now) {
   while (!dial_times_.empty() && dial_times_.begin()->first <= now) {
     dial(dial_times_.extract(dial_times_.begin()).mapped(), now);
   }
+  if (now >= accept_retry_time_) {
+    accept_retry_time_ = kNever;
+    loop_.modify(listener_.get(), EPOLLIN);
+  }
   if (handshake_count_ > 0 && now >= handshake_check_time_) expire_handshakes(now);
   for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
   remove_closed_connections(now);
 
-  Time deadline = node_->advance(now);
+  Time deadline = std::min(node_->advance(now), accept_retry_time_);
   flush_connections();
   if (!closing_.empty() || !resumed_.empty()) return now;
   if (!dial_times_.empty()) deadline = std::min(deadline, dial_times_.begin()->first);
@@ -266,6 +281,18 @@ void TcpTransport::accept_connections(Time now) {
   while (FileDescriptor socket{
       accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
     add_connection(std::move(socket), std::nullopt, now);
+    if (unauthenticated_.size() > config_.nodes.size() + kSpareHandshakeCount) {
+      unauthenticated_.front()->close();
+      return;  // The next poll releases its descriptor.
+    }
+  }
+  const int error = errno;
+  if (error != EMFILE && error != ENFILE && error != ENOBUFS && error != ENOMEM) return;
+  // The connection stays in the backlog, so the level-triggered listener would stay ready.
+  loop_.modify(listener_.get(), 0);
+  accept_retry_time_ = now + kAcceptRetryDelay;
+  if (std::has_single_bit(++accept_failure_count_)) {
+    spdlog::warn("accept failed: {} (count={})", std::strerror(error), accept_failure_count_);
   }
 }
 

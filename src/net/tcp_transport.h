@@ -61,6 +61,9 @@ class TcpTransport final : public Transport {
   std::multimap<Time, NodeId> dial_times_;
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
+  Time accept_retry_time_ = kNever;
+  uint64_t accept_failure_count_ = 0;
+  std::vector<Connection*> unauthenticated_;  // Accepted and in their handshake; oldest first.
   std::vector<Connection*> unflushed_;
   std::vector<Connection*> resumed_;
   std::vector<Connection*> closing_;

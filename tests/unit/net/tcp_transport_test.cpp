@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 #include <netinet/tcp.h>
+#include <sys/resource.h>
 
 #include "common/random.h"
 #include "net/handshake.h"
@@ -31,6 +32,20 @@ Bytes encode_frame(MessageType type, ByteView body, ByteView payload = {}) {
   for (const ByteView part : {view_object(header), body, payload}) Encoder(frame).write_bytes(part);
   return frame;
 }
+
+/// Makes the creation of any descriptor fail with EMFILE during its lifetime.
+class DescriptorExhaustion {
+ public:
+  DescriptorExhaustion() {
+    getrlimit(RLIMIT_NOFILE, &original_limit_);
+    const rlimit limit{0, original_limit_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  ~DescriptorExhaustion() { setrlimit(RLIMIT_NOFILE, &original_limit_); }
+
+ private:
+  rlimit original_limit_{};
+};
 
 /// Records every call of its transport.
 struct RecordingNode final : Node {
@@ -249,6 +264,40 @@ TEST_F(TcpTransportTest, replace_older_connection_of_the_same_peer) {
   write_bytes(newer, encode_frame(kType, Bytes{1}));
   wait_until([&] { return listener->bodies.size() == 1; });
   EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect", "connect"));
+}
+
+TEST_F(TcpTransportTest, back_off_and_recover_without_descriptors) {
+  start_listener();
+  const FileDescriptor client = open_socket();
+  start_dialer();
+  {
+    const DescriptorExhaustion exhaustion;
+    const Time end_time = get_monotonic_time() + 100ms;
+    size_t iteration_count = 0;
+    wait_until([&] {
+      ++iteration_count;
+      return get_monotonic_time() > end_time;
+    });
+    // The fixture's poller wakes the loop every millisecond. Load only lowers the count.
+    EXPECT_LT(iteration_count, 200);
+    EXPECT_THAT(dialer->calls, ElementsAre());
+  }
+  wait_for_calls(1);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, close_oldest_unauthenticated_connection_above_the_limit) {
+  connect_nodes();
+  std::vector<FileDescriptor> clients(300);
+  for (FileDescriptor& client : clients) client = open_socket();
+  // 256 spare handshakes and 2 nodes leave the last 258 open.
+  wait_for_close(clients[41]);
+  uint8_t byte = 0;
+  EXPECT_EQ(recv(clients[42].get(), &byte, 1, MSG_DONTWAIT), -1);
+  EXPECT_THAT(listener->calls, ElementsAre("connect"));
+  dialer->transport.disconnect(kListenerId);
+  wait_for_calls(3);
+  expect_delivery({});
 }
 
 TEST_F(TcpTransportTest, deliver_split_and_coalesced_frames) {
