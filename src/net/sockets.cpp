@@ -16,12 +16,23 @@ constexpr int kListenBacklog = 8192;
 FileDescriptor open_socket(const TcpConfig& config) {
   FileDescriptor descriptor(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!descriptor) return descriptor;
+  // A restarted node can bind its port only if every socket on that port has this option, which
+  // includes outgoing connections that drew it as their source port.
+  setsockopt(descriptor.get(), SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
   set_common_options(descriptor.get(), config);
   return descriptor;
 }
 
 const sockaddr* as_generic(const sockaddr_in& address) {
   return reinterpret_cast<const sockaddr*>(&address);
+}
+
+/// True if connect() drew the destination as the source, which TCP treats as a simultaneous open.
+bool is_self_connection(int socket, const sockaddr_in& remote) {
+  sockaddr_in local{};
+  socklen_t size = sizeof local;
+  getsockname(socket, reinterpret_cast<sockaddr*>(&local), &size);
+  return local.sin_port == remote.sin_port && local.sin_addr.s_addr == remote.sin_addr.s_addr;
 }
 
 }  // namespace
@@ -42,7 +53,6 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) 
   const sockaddr_in address = resolve_endpoint(endpoint);
   FileDescriptor listener = open_socket(config);
   check_system_call(static_cast<bool>(listener), "socket");
-  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &kEnabled, sizeof kEnabled);
   if (bind(listener.get(), as_generic(address), sizeof address) != 0 ||
       listen(listener.get(), kListenBacklog) != 0) {
     throw InputError(fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
@@ -59,7 +69,8 @@ FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
   setsockopt(connection.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &kEnabled, sizeof kEnabled);
   local.sin_port = 0;
   if (bind(connection.get(), as_generic(local), sizeof local) != 0 ||
-      (connect(connection.get(), as_generic(remote), sizeof remote) != 0 && errno != EINPROGRESS)) {
+      (connect(connection.get(), as_generic(remote), sizeof remote) != 0 && errno != EINPROGRESS) ||
+      is_self_connection(connection.get(), remote)) {
     return FileDescriptor();
   }
   return connection;

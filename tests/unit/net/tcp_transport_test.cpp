@@ -300,6 +300,18 @@ TEST_F(TcpTransportTest, close_oldest_unauthenticated_connection_above_the_limit
   expect_delivery({});
 }
 
+TEST_F(TcpTransportTest, listen_on_the_source_port_of_an_outgoing_connection) {
+  start_listener();
+  const std::string host = "127.0.0.77";  // No other socket shares a source port on this address.
+  const FileDescriptor client =
+      start_connection(resolve_endpoint({host, 0}),
+                       resolve_endpoint(config.nodes.at(kListenerId).endpoint), config.tcp);
+  sockaddr_in source{};
+  socklen_t size = sizeof source;
+  ASSERT_EQ(getsockname(client.get(), reinterpret_cast<sockaddr*>(&source), &size), 0);
+  EXPECT_NO_THROW(open_listener({host, ntohs(source.sin_port)}, config.tcp));
+}
+
 TEST_F(TcpTransportTest, deliver_split_and_coalesced_frames) {
   start_listener();
   const FileDescriptor client = open_connection();
