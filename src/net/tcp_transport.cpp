@@ -206,16 +206,19 @@ TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
       loop_(loop),
       local_address_(resolve_endpoint(config.nodes.at(self).endpoint)),
       scratch_(kScratchSize) {
+  // Debian's installer maps a machine's own name to 127.0.1.1 in /etc/hosts.
+  const std::string& host = config.nodes.at(self).endpoint.host;
+  if (ntohl(local_address_.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET &&
+      !host.starts_with("127.") && host != "localhost") {
+    spdlog::warn("host={} resolves to a loopback address, which other machines cannot reach", host);
+  }
   if (local_address_.sin_port != 0) {
     listener_ = open_listener(config.nodes.at(self).endpoint, config.tcp);
   }
   for (const auto& [id, node] : config.nodes) {
     std::vector<Peer>& peers = peers_.at(static_cast<size_t>(id.role));
     peers.resize(id.index + 1);
-    if (should_dial(self, id)) {
-      peers.back().address = resolve_endpoint(node.endpoint);
-      dial_times_.emplace(Time{}, id);
-    }
+    if (should_dial(self, id)) dial_times_.emplace(Time{}, id);
   }
 }
 
@@ -297,7 +300,9 @@ void TcpTransport::accept_connections(Time now) {
 }
 
 void TcpTransport::dial(NodeId peer, Time now) {
-  if (auto socket = start_connection(local_address_, find_peer(peer)->address, config_.tcp)) {
+  const auto address = resolver_.find_address(config_.nodes.at(peer).endpoint, now);
+  if (auto socket =
+          address ? start_connection(local_address_, *address, config_.tcp) : FileDescriptor()) {
     add_connection(std::move(socket), peer, get_monotonic_time());
   } else {
     schedule_dial(peer, now);

@@ -5,6 +5,7 @@
 
 #include "common/shared_memory.h"
 #include "net/event_loop.h"
+#include "net/host_resolver.h"
 #include "net/sockets.h"
 #include "protocol/node.h"
 
@@ -35,7 +36,6 @@ class TcpTransport final : public Transport {
   class Connection;
   struct Peer {
     Connection* connection = nullptr;  // Set from the end of the handshake.
-    sockaddr_in address{};
     Duration redial_delay{};
   };
 
@@ -55,6 +55,7 @@ class TcpTransport final : public Transport {
   EventLoop& loop_;
   Node* node_ = nullptr;
   sockaddr_in local_address_;
+  HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
   std::array<std::vector<Peer>, kRoleCount> peers_;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.

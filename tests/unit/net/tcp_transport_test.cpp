@@ -312,6 +312,13 @@ TEST_F(TcpTransportTest, listen_on_the_source_port_of_an_outgoing_connection) {
   EXPECT_NO_THROW(open_listener({host, ntohs(source.sin_port)}, config.tcp));
 }
 
+TEST_F(TcpTransportTest, connect_by_name_although_another_host_has_no_address) {
+  config.nodes[kListenerId].endpoint.host = "localhost";
+  config.nodes[{Role::kReadout, 1}].endpoint = {"::1", 1};  // Fails without a DNS query.
+  connect_nodes();
+  expect_delivery({});
+}
+
 TEST_F(TcpTransportTest, deliver_split_and_coalesced_frames) {
   start_listener();
   const FileDescriptor client = open_connection();
