@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstring>
 
 #include "audit/data_server.h"
 #include "common/shared_memory.h"
@@ -30,14 +31,19 @@ namespace {
 
 constexpr Duration kControlCoalescingInterval = 1ms;
 
+/// For settings that a node can run without, and that a container or service manager may refuse.
+void warn_on_failure(bool succeeded, std::string_view operation) {
+  if (!succeeded) spdlog::warn("{} failed: {}", operation, std::strerror(errno));
+}
+
 /// Lowers the priority of a readout or filter, and of its children. On one host, batch scheduling
 /// also keeps a message from making its receiver preempt its sender.
 void lower_priority(const Config& config, int increment) {
   errno = 0;
-  check_system_call(nice(increment) != -1 || errno == 0, "nice");
+  warn_on_failure(nice(increment) != -1 || errno == 0, "nice");
   if (!shares_one_address(config)) return;
   const sched_param parameters{};
-  check_system_call(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "sched_setscheduler");
+  warn_on_failure(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "setting SCHED_BATCH");
 }
 
 /// The resources that every role needs. Construct it before any thread starts.
@@ -115,7 +121,7 @@ void raise_file_limit() {
   rlimit limit{};
   check_system_call(getrlimit(RLIMIT_NOFILE, &limit) == 0, "getrlimit");
   limit.rlim_cur = limit.rlim_max;
-  check_system_call(setrlimit(RLIMIT_NOFILE, &limit) == 0, "setrlimit");
+  warn_on_failure(setrlimit(RLIMIT_NOFILE, &limit) == 0, "raising RLIMIT_NOFILE");
 }
 
 }  // namespace
