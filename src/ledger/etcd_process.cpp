@@ -3,7 +3,6 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <netdb.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -14,6 +13,7 @@
 #include "common/paths.h"
 #include "common/system.h"
 #include "ledger/credentials.h"
+#include "net/sockets.h"
 
 namespace talvik {
 namespace {
@@ -48,15 +48,9 @@ std::string find_program(const std::string& program) {
 
 /// etcd binds only to literal addresses.
 std::string resolve_host(const std::string& host) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* result = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &result); error != 0) {
-    throw InputError(fmt::format("cannot resolve host \"{}\": {}", host, gai_strerror(error)));
-  }
+  const sockaddr_in address = resolve_endpoint({host, 0});
   std::array<char, INET_ADDRSTRLEN> text{};
-  inet_ntop(AF_INET, &reinterpret_cast<sockaddr_in*>(result->ai_addr)->sin_addr, text.data(),
-            text.size());
-  freeaddrinfo(result);
+  inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
   return text.data();
 }
 

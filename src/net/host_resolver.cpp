@@ -44,7 +44,7 @@ void HostResolver::start_lookups() {
     for (const std::string& name : names) {
       try {
         results[name].address = lookup({name, 0}).sin_addr;
-      } catch (const InputError& error) {
+      } catch (const std::runtime_error& error) {
         results[name].error = error.what();
       }
     }

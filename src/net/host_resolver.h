@@ -14,7 +14,7 @@ namespace talvik {
 /// Resolves the hosts of peers without blocking its caller. It is not thread-safe.
 class HostResolver {
  public:
-  /// Runs on another thread, and throws InputError if the host has no address.
+  /// Runs on another thread, and throws std::runtime_error if it finds no address.
   using Lookup = std::function<sockaddr_in(const Endpoint&)>;
 
   explicit HostResolver(Lookup lookup) : lookup_(std::move(lookup)) {}

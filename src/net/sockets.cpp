@@ -41,7 +41,11 @@ sockaddr_in resolve_endpoint(const Endpoint& endpoint) {
   const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
   addrinfo* results = nullptr;
   if (const int error = getaddrinfo(endpoint.host.c_str(), nullptr, &hints, &results)) {
-    throw InputError(fmt::format("cannot resolve host={}: {}", endpoint.host, gai_strerror(error)));
+    const auto message =
+        fmt::format("cannot resolve host={}: {}", endpoint.host, gai_strerror(error));
+    // The systemd units do not restart a node that exits with the status of an InputError.
+    if (error == EAI_AGAIN) throw std::runtime_error(message);
+    throw InputError(message);
   }
   sockaddr_in address = *reinterpret_cast<sockaddr_in*>(results->ai_addr);
   freeaddrinfo(results);

@@ -8,7 +8,8 @@
 
 namespace talvik {
 
-/// Throws InputError if `endpoint.host` has no IPv4 address.
+/// Blocks. Throws InputError if `endpoint.host` has no IPv4 address, and std::runtime_error if the
+/// name server is unavailable.
 sockaddr_in resolve_endpoint(const Endpoint& endpoint);
 
 /// Throws InputError if the address cannot be bound.
