@@ -133,6 +133,8 @@ int run_node(const Config& config, NodeId id) {
   spdlog::set_default_logger(spdlog::stderr_logger_mt(format_node_id(id)));
   raise_file_limit();
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
+  // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.
+  check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");
   if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
 
   if (id.role == Role::kReadout) lower_priority(config, config.readout.nice);
