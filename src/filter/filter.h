@@ -49,7 +49,7 @@ class Filter final : public Node {
   std::vector<OutcomeReport> reports_;  // Sent, and not known to be decided.
   RunNumber run_ = 0;
   Time status_time_;
-  Time check_time_;  // Of the puller's next search for overdue readouts.
+  Time check_time_;                   // Of the puller's next search for overdue readouts.
   std::optional<NodeId> blocked_on_;  // As last reported.
   bool needs_status_ = false;         // The next status may differ although the filter is idle.
 };
