@@ -106,6 +106,7 @@ void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
   broadcaster_.add_chunk(chunk);
   TriggerInterval& block = run_.open_block;
   block.extend(chunk.interval);
+  run_.was_paused = chunk.interval.paused_time > 0ns;
   if (chunk.ends_luminosity_block) {
     run_.closed_blocks.push_back(block);
     block = {block.luminosity_block + 1, block.end_time, block.end_time, block.end_event,
@@ -145,7 +146,9 @@ void Trigger::start_clock(Time now) {
     return generator.finish();
   }
   run_.clock_origin = now - run_time;
-  generator.offer_until(run_time, {status.state == RunState::kPaused, 0, kTriggerId});
+  // The time of a pause or resume during the outage is unknown, so all of it is dead time then.
+  const bool was_paused = run_.was_paused && status.state == RunState::kPaused;
+  generator.offer_until(run_time, {was_paused, 0, kTriggerId});
 }
 
 // After the loss of the record, a peer may reveal an issued event at any time: a readout that was

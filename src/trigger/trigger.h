@@ -24,6 +24,7 @@ class Trigger final : public Node {
     RunNumber number = 0;
     bool is_read = false;  // The record on disk has been read.
     bool finished = false;
+    bool was_paused = false;             // In the last synced chunk.
     EventNumber triggered_end = 0;       // The highest that any manager has stated.
     std::optional<Time> relayed_origin;  // The earliest clock origin that a readout has stated.
     std::optional<Time> clock_origin;    // Unset with `generator` if no node kept the clock.
