@@ -31,6 +31,7 @@ class Case:
     name: str
     fault: str = ""  # "ACTION TARGET KEY=VALUE...", with TOML values.
     window_seconds: int = 3
+    event_list_key: str = ""  # This key is set to one event of the window.
 
 
 GROUPS = {
@@ -55,6 +56,7 @@ GROUPS = {
         Case("slow", "slow_sync storage:1 delay='500ms' for='1500ms'"),
         Case("full", "full_disk storage:2 for='1s'"),
         Case("empty", "restart storage:3 disk='empty'"),
+        Case("old", "restart storage:0 disk='old'"),
         Case("one_left", "pause storage:0-2 for='2500ms'", 4),
     ],
     "source": [
@@ -63,6 +65,11 @@ GROUPS = {
         Case("pause", "pause readout:21 for='500ms'", 4),
         Case("restart", "restart readout:22"),
         Case("cluster", "restart rack:0", 1),
+    ],
+    "selection": [
+        Case("throw", window_seconds=2, event_list_key="selection.throw_events"),
+        Case("crash", window_seconds=2, event_list_key="selection.crash_events"),
+        Case("hang", event_list_key="selection.hang_events"),
     ],
     "partition": [
         Case("none"),  # Across a network, blocks and pull windows start small.
@@ -123,7 +130,7 @@ def format_window(report: dict[str, Any], start_second: int, end_second: int) ->
     return text
 
 
-def measure_group(binary: str, scenario: str, group: str, settings: list[str]) -> bool:
+def measure_group(binary: str, scenario: str, group: str, rate: int, settings: list[str]) -> bool:
     """Prints the lines of `group`. Returns true if the audit is clean."""
     text = Path(scenario).read_text()
     windows = []
@@ -131,6 +138,9 @@ def measure_group(binary: str, scenario: str, group: str, settings: list[str]) -
     for case in GROUPS[group]:
         if case.fault:
             text += format_fault(case.fault, second + FAULT_OFFSET_SECONDS)
+        if case.event_list_key:
+            event = int(rate * (second + FAULT_OFFSET_SECONDS))
+            settings = [*settings, f"{case.event_list_key}=[{event}]"]
         windows.append((case.name, second, second + case.window_seconds))
         second += case.window_seconds
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
@@ -159,6 +169,11 @@ def print_windows(label: str, report: dict[str, Any], windows: list[tuple[str, i
     return is_clean
 
 
+def parse_rate(text: str) -> int:
+    number = text.removesuffix("Hz")
+    return round(float(number[:-1]) * 1e3 if number.endswith("k") else float(number))
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(
         description=__doc__,
@@ -169,7 +184,7 @@ def main() -> int:
     )
     parser.add_argument("groups", nargs="*", default=list(GROUPS),
                         help=f"{', '.join(GROUPS)} (default: all), or a scenario file with faults")
-    parser.add_argument("--rate", required=True)
+    parser.add_argument("--rate", required=True, type=parse_rate, help="such as 8kHz")
     parser.add_argument("--scenario", default="scenarios/reference.toml", help="for the groups")
     parser.add_argument("--set", action="append", default=[], help="applies to every run")
     parser.add_argument("--binary", default="build/bin/talvik")
@@ -179,8 +194,8 @@ def main() -> int:
             parser.error(f"{group} is neither a group nor a scenario file")
     settings = [f"trigger.rate={arguments.rate}", *arguments.set]
     results = [
-        measure_group(arguments.binary, arguments.scenario, group, settings) if group in GROUPS
-        else measure_scenario(arguments.binary, group, settings)
+        measure_group(arguments.binary, arguments.scenario, group, arguments.rate, settings)
+        if group in GROUPS else measure_scenario(arguments.binary, group, settings)
         for group in arguments.groups
     ]
     return 0 if all(results) else 1
