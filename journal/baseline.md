@@ -1,0 +1,26 @@
+# The baseline
+
+The tag `baseline` is commit d1d7080a7b30385add89f34f1e6c9755840d17c3, the first with all four roles
+on TCP. Its rated rate for `scenarios/reference.toml` is **5.9 kHz**: 5.9, 6.2 and 5.7 kHz in three
+series, which is 0.36, 0.43 and 0.36 of the socket roofline. The machine had 32 vCPUs of an EPYC
+(family 25). [docs/performance.md](../docs/performance.md) has the commands and the runs.
+
+In series that alternated with those, 22a30b9 held 10.8, 9.5 and 11.5 kHz. `memory.md`, `wake-ups.md`
+and `blocks.md` give each change's share.
+
+## What limits it
+
+At about 8 kHz, two 5 s runs had a median latency of 234 and 317 ms and grew to 12 and 13 GB, from
+5 GB at 7 kHz. That fits the page-fault feedback in `memory.md`. `talvik bench` has no time limit and
+such a backlog drains slowly, so `bench/step_rates.py` measures both builds in bounded steps.
+
+## Wrong guess: a short run predicts a 60 s run
+
+| build | rate | p99.9 of a short run, ms | p99.9 of 60 s, ms |
+|---|---|---|---|
+| Baseline | The highest step that passed 5 s | 216, 200, 231 | 263, 265, 452 |
+| Optimized | 0.75 of the roofline | 410, 113, 180 (4 s, `wake-ups.md`) | 633, 1,047, 750 |
+
+All six long runs failed, and five of the six short ones had passed. The tuning in the other entries
+used 4 s runs, and suggested a rated rate of 0.75; it is 0.68. In two of the long runs at 0.75 the
+median stayed under 100 ms, so the backlog comes in episodes. Their cause was not profiled.
