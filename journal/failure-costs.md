@@ -27,7 +27,8 @@ and a grant is up to an eighth out of date: 415 to 475 ms, which matches.
 | Renew credit at 1/32 of the room instead of 1/8 | Gains about 20 ms for 4 times the credit messages | Too little |
 | A default `buffer_time` of 3 s | 680 ms of credit, for half as much readout memory again | Chosen |
 
-With 3 s, one run at 5 kHz on a loaded machine had no dead time. Three runs at 10 kHz, on a machine
+With 3 s, one run at 16 kHz on an idle machine (roofline 31 GB/s) had no dead time and no incomplete
+event. Before that, one run at 5 kHz on a loaded machine had no dead time. Three runs at 10 kHz, on a machine
 whose other work took the load average to 105 to 180, had 42%, 20% and 0%. The first two were
 overloaded from long before the pause, so they say nothing about it. All three had a clean audit and
 no incomplete event. The measurement on an idle machine remains to be repeated.
