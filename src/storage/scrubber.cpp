@@ -14,7 +14,6 @@ constexpr uint64_t kStepBytes = 4 << 20;
 
 struct StepResult {
   uint64_t read_bytes = 0;
-  bool found_damage = false;
   bool pass_finished = false;
 };
 
@@ -23,6 +22,10 @@ struct StepResult {
 /// The position in the list of all published segments.
 class Scrubber::Pass {
  public:
+  /// True once after a step found damage, also if its rewrite then failed: a partial rewrite may
+  /// already have removed batches.
+  bool take_damage_flag() { return std::exchange(found_damage_, false); }
+
   StepResult run_step(FileSystem& disk) {
     if (segments_.empty()) return list_next_run(disk);
     // The position moves on first, so that a file that always fails does not end the scrub.
@@ -34,13 +37,13 @@ class Scrubber::Pass {
     StepResult result;
     try {
       file->drop_cache();
-      result.found_damage = !verify_range(*file, path.run, offset, result.read_bytes);
+      found_damage_ = !verify_range(*file, path.run, offset, result.read_bytes);
       file->drop_cache();
     } catch (const std::system_error& error) {
       if (error.code() != std::errc::io_error) throw;
-      result.found_damage = true;
+      found_damage_ = true;
     }
-    if (result.found_damage) {
+    if (found_damage_) {
       rewrite_segment(disk, path, {});
     } else if (offset != 0) {
       segments_.push_back(path);
@@ -94,6 +97,7 @@ class Scrubber::Pass {
   RunNumber run_ = 0;
   std::vector<SegmentPath> segments_;  // The rest of `run_`; the last one is being verified.
   uint64_t offset_ = 0;
+  bool found_damage_ = false;
 };
 
 Scrubber::Scrubber(const StorageConfig& config, DiskQueue& maintenance_queue,
@@ -111,7 +115,7 @@ Time Scrubber::advance(Time now) {
       queue_, [pass = pass_](FileSystem& disk) { return pass->run_step(disk); },
       [this](std::optional<StepResult>& step, Time time) {
         job_running_ = false;
-        if (step && step->found_damage) report_loss_();
+        if (pass_->take_damage_flag()) report_loss_();
         next_step_time_ = time + (!step ? kRetryInterval
                                   : step->pass_finished
                                       ? config_.scrub_interval

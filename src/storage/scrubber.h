@@ -18,7 +18,7 @@ class Scrubber {
   const StorageConfig& config_;
   DiskQueue& queue_;
   std::function<void()> report_loss_;
-  std::shared_ptr<Pass> pass_;  // Only disk jobs use it.
+  std::shared_ptr<Pass> pass_;  // A running disk job has sole use of it.
   bool job_running_ = false;
   Time next_step_time_;
 };
