@@ -36,6 +36,7 @@ showed the bug.
 | 10 | 14152, 25103 | 2 of 30,000 | Recovered events fell into a luminosity block that an earlier manager had committed, and the run never stopped | The manager adds a closing block |
 | 11 | 14922, 19665 | 1 of 30,000 | With the trigger's disk, the readouts and the manager lost together, a filter's old report decided a new event with the same number | A report carries the trigger's incarnation, and is refused if that has changed |
 | 12 | 10333 | 1 of 20,000 | A transient read error made a storage node quarantine the only intact copy of a batch | Missing batches are also restored from quarantined files |
+| 13 | 20738 | 1 of 100,000, in a second sweep after other changes | A scrub removed a damaged batch, then its directory sync failed. The failed job dropped its result, so the node reported no missing copy until its next periodic check | The scrubber reports the loss whether or not its rewrite finished |
 
 The fix of bug 11 leaves a window: a report that commits before the manager has heard from the new
 trigger. It needs the same triple loss.
