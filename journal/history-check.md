@@ -39,18 +39,37 @@ statuses, 15,993 told outcomes and 786 commands. No event had no outcome or two,
 stored on other than two nodes, and nothing that the client was told changed. The same commands
 passed on three loopback hosts under `talvik up`, with TLS and a token, and one host down for 7 s.
 
+After the fixes of findings 1 to 5, new seeds ran once each at c9b10b2, five clusters at a time, with
+a load average of 10 to 20:
+
+| Seeds | Runs | Faults | Failovers | Triggers | Verified copies | Seeds with a violation |
+|---|---|--:|--:|--:|--:|---|
+| 2000-2029 | 2 x 6 s | 1,051 | 184 | 427,784 | 199,876 | None |
+| 2030-2035 | 2 x 6 s, whole cluster killed in the first | 138 | 21 | 59,263 | 31,364 | None |
+
+Finding 3 had appeared in 6 of the 63 seeds from 400 on, so this supports its fix. Findings 4 and 5
+had each appeared in one seed of 105, so 36 seeds say little about theirs.
+
 ## Findings
 
 | | Finding | Seen by the audit | State |
 |---|---|---|---|
 | 1 | Blocks after a readout's `up` record were still committed without it, as `down`. In seed 13 the readout held those 66 fragments | Yes | Fixed; the simulator had found it too. `regressions/down_after_up.toml` fails on 51e0a7b |
 | 2 | With `manager.commit_interval = "50ms"`, nothing was committed for about 20 s | No | Fixed in ef6cc3c, and covered by the simulator |
-| 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Fixed: the readouts relay the run clock ([failure-costs.md](failure-costs.md)) |
-| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed: once the run clock is lost, no commit time is written |
-| 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Fixed. The new manager listed the source as masked, and the trigger made a masked readout without credit skip triggers. Now only a down readout skips undecided ones. Before the fix, two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it, nor did four runs of that schedule |
+| 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Fixed in 0ccbe0b: the readouts relay the run clock ([failure-costs.md](failure-costs.md)). Covered by `regressions/restarted_leader_has_no_clock.toml` |
+| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed in 0ccbe0b: once the run clock is lost, no commit time is written. `regressions/commit_time_after_old_trigger_disk.toml` passes but no longer reaches that code: its readouts now keep the clock, so the run is not interrupted |
+| 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Fixed in f0340b4 and 7b3dba8, and covered by a `Broadcaster` unit test and the race test `KeepTriggeringUnmaskedReadoutAfterFailover`. The new manager listed the source as masked, and the trigger made a masked readout without credit skip triggers. Now only a down readout skips undecided ones. Before the fix, two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it, nor did four runs of that schedule |
+| 6 | Finding 4's schedule, with all readouts restarted 1.3 s before the trigger returns on an old disk: 832 of 3,186 triggered events get no outcome, and the status's `triggered` falls to 2,354. Written to reach the fix of finding 4, and run once at c9b10b2 | No | Open, as a [documented limit](../docs/failures.md#limits): `open_findings/uncounted_events_after_old_trigger_disk.toml`. Storage was down, so no manager was active and the readouts did not get the triggers again before the disk was replaced. Both filters survived; whether they still held blocks of those events was not established |
 
 Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was
 rejected under a mask, and `trigger_time_s` is null after the trigger lost its record.
+
+## Review of the exemptions
+
+| Exemption | Needed | Wider than needed |
+|---|---|---|
+| dfd207a: a status may show more vetoes than the ledger if the trigger's disk was replaced | Yes: until their luminosity block commits, vetoes are durable only on that disk. A planted excess of 1,000,000 is still reported in a final status, and in a history without a replaced disk | It has no bound, and `has_lost_record` is set for every run of the history. The same excess passed in a running status of run 2, after a replacement in run 1. The trigger record and dead time checks skip those runs too. Setting the flag by run needs the fault's run number |
+| `run_length` skips a run in which the trigger and all managers were killed | Yes, for an interrupted run | Since 0ccbe0b the readouts must lose the clock too, which the condition does not require |
 
 ## Mistakes of the checker
 
