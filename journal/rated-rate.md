@@ -47,8 +47,16 @@ One 6 s run each at 24.5 kHz, in this order:
 The two runs with the defaults differ by as much as any setting does, so the series shows only that
 none of them is a large gain.
 
+## A large farm may sustain its own backlog
+
+`thousand.toml` passed 8 s runs at 0.6 of its roofline, but its one 60 s run fell to 4.7 of 6.6 GB/s,
+and its memory grew from 35 to 56 GB. The host took CPU time from that run, which would start a
+backlog. The memory suggests why it lasted: a backlog spreads over all 580 filters, most of which
+have no resident memory, and that is the page-fault loop of `memory.md` again. This is unverified.
+
 ## Not tried
 
+- Limiting the blocks in flight over the whole farm, so that a backlog stays in the readouts.
 - Pinning each filter and its worker to one core, so that no two filters share a run queue.
 - Giving a filter its second block only when the first is nearly built, so that a delayed filter holds
   up one block and not two.
