@@ -25,6 +25,11 @@ void TriggerInterval::extend(const TriggerInterval& next) {
   }
 }
 
+TriggerInterval TriggerInterval::start_next(bool starts_luminosity_block) const {
+  return {luminosity_block + (starts_luminosity_block ? 1 : 0), end_time, end_time, end_event,
+          end_event};
+}
+
 std::string get_run_directory_name(RunNumber run) { return fmt::format("run-{:06}", run); }
 
 std::string get_trigger_record_path(RunNumber run, uint32_t luminosity_block) {

@@ -34,6 +34,8 @@ struct TriggerInterval {
 
   /// Extends this interval by `next`, which starts where this one ends.
   void extend(const TriggerInterval& next);
+  /// Returns the empty interval that starts where this one ends.
+  TriggerInterval start_next(bool starts_luminosity_block) const;
 };
 
 /// The chunks of a run are contiguous in time and in event number.

@@ -9,11 +9,6 @@ namespace {
 constexpr Duration kMaxChunkLength = 1s;  // Time offsets are 32 bits of nanoseconds.
 constexpr Duration kEmptyChunkLength = 100ms;
 
-TriggerInterval start_interval(const TriggerInterval& previous) {
-  return {previous.luminosity_block, previous.end_time, previous.end_time, previous.end_event,
-          previous.end_event};
-}
-
 }  // namespace
 
 Generator::Generator(const Config& config, RunNumber run, Duration duration,
@@ -22,7 +17,7 @@ Generator::Generator(const Config& config, RunNumber run, Duration duration,
       duration_(duration > 0ns ? duration : Duration::max()),
       schedule_(config, run),
       on_chunk_(std::move(on_chunk)),
-      chunk_{run, start_interval(previous)} {
+      chunk_{run, previous.start_next(false)} {
   if (previous.end_time > 0ns) schedule_.skip_to(previous.end_time);
   next_time_ = schedule_.draw_next_time();
 }
@@ -78,8 +73,7 @@ void Generator::offer_segment(Duration end_time, const Conditions& conditions) {
 
 void Generator::close_chunk(bool ends_luminosity_block) {
   chunk_.ends_luminosity_block = ends_luminosity_block;
-  TriggerChunk next{chunk_.run, start_interval(chunk_.interval)};
-  if (ends_luminosity_block) ++next.interval.luminosity_block;
+  TriggerChunk next{chunk_.run, chunk_.interval.start_next(ends_luminosity_block)};
   on_chunk_(std::exchange(chunk_, std::move(next)));
 }
 

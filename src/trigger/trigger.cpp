@@ -109,8 +109,7 @@ void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
   run_.was_paused = chunk.interval.paused_time > 0ns;
   if (chunk.ends_luminosity_block) {
     run_.closed_blocks.push_back(block);
-    block = {block.luminosity_block + 1, block.end_time, block.end_time, block.end_event,
-             block.end_event};
+    block = block.start_next(true);
   }
   run_.finished |= chunk.ends_run;
 }
