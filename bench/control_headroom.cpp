@@ -9,11 +9,14 @@ int main(int argc, char** argv) {
   double event_time_ms = 1.2;
   parser.add_option("--event-time-ms", event_time_ms, "A filter's time for each event")
       ->check(CLI::Range(0.0, 1000.0));
+  bool kills_manager = false;
+  parser.add_flag("--kill-manager", kills_manager, "Kill the active manager after the warm-up");
   return run_cluster_benchmark(parser, argc, argv, [&](ClusterBenchmark& benchmark) {
     benchmark.scenario = R"(
         cluster = {readouts = 400, filters = 1500, storage_nodes = 4}
         trigger = {rate = "1MHz"})";
     benchmark.emulated_roles = {Role::kTrigger, Role::kReadout, Role::kFilter, Role::kStorage};
+    benchmark.kills_manager = kills_manager;
     benchmark.emulation.event_time = from_seconds(event_time_ms / 1000);
   });
 }

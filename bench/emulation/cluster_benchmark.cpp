@@ -124,15 +124,18 @@ void print_usage(const Sample& first, const Sample& last) {
   fmt::print("\n");
 }
 
-void measure_run(const Config& config, const ProcessTable& processes, int seconds) {
+void measure_run(const Config& config, LocalCluster& cluster, int seconds, bool kills_manager) {
+  const ProcessTable& processes = cluster.get_processes();
   ControlClient client(config);
   start_run(client);
   std::this_thread::sleep_for(kWarmUpTime);
   const Sample first = take_sample(client, processes);
+  if (kills_manager) cluster.kill_node({Role::kManager, first.status.active_manager});
   Duration mean_latency{};
   Duration max_latency{};
   for (int second = 1; second <= seconds; ++second) {
     std::this_thread::sleep_until(first.time + second * 1s);
+    cluster.supervise(get_monotonic_time());
     const ClusterStatus status = fetch_status(client);
     mean_latency += status.mean_latency / seconds;
     max_latency = std::max(max_latency, status.max_latency);
@@ -165,7 +168,7 @@ void run_cluster(ClusterBenchmark& benchmark, const std::filesystem::path& direc
   for (const NodeId node : nodes) cluster.request_start(node);
   cluster.supervise(get_monotonic_time());
   const EmulatedPeers peers(config, benchmark);
-  measure_run(config, cluster.get_processes(), seconds);
+  measure_run(config, cluster, seconds, benchmark.kills_manager);
   cluster.stop_all();
 }
 

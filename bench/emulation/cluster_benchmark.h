@@ -13,6 +13,7 @@ struct ClusterBenchmark {
   std::vector<std::string> overrides;
   std::set<Role> emulated_roles;
   Emulation emulation;
+  bool kills_manager = false;  ///< Kills the active manager at the start of the measured time.
 };
 
 /// The body of `main`. Adds the common options to `parser`, parses the arguments, and calls

@@ -164,7 +164,15 @@ class EmulatedFilter final : public EmulatedNode {
   };
 
   void handle_status(bool is_new_manager, Time now) override {
-    if (is_new_manager) send_status(now);
+    release_reports(manager_.get_status().decided_below);
+    if (!is_new_manager) return;
+    send_status(now);
+    for (const OutcomeReport& report : reports_) manager_.send(report);
+  }
+
+  void release_reports(EventNumber decided_below) {
+    std::erase_if(reports_,
+                  [&](const auto& report) { return report.outcome.first_event < decided_below; });
   }
 
   Time get_status_time() const {
@@ -175,6 +183,7 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   void add_block(const Assignment& assignment, Time now) {
+    release_reports(assignment.decided_below);
     const EventRange events = assignment.events;
     const Duration work_time = from_seconds(to_seconds(emulation_.event_time) * events.count *
                                             (0.8 + 0.4 * random_.draw_uniform()));
@@ -204,7 +213,7 @@ class EmulatedFilter final : public EmulatedNode {
       outcome.batch_id = random_.draw_bits();
       outcome.storage_nodes = {0, 1};
     }
-    manager_.send(report);
+    manager_.send(reports_.emplace_back(std::move(report)));
   }
 
   void send_status(Time now) {
@@ -220,6 +229,7 @@ class EmulatedFilter final : public EmulatedNode {
 
   Random random_{combine_seeds(config_.seed, id_.index)};
   std::deque<Block> blocks_;
+  std::vector<OutcomeReport> reports_;  // Not known to be committed.
   Time credit_time_;
   bool has_credit_ = true;
   Bytes response_;
