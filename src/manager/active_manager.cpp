@@ -292,6 +292,7 @@ void ActiveManager::broadcast_status(Time now) {
 
   const Bytes body = encode(status);
   for (const auto& [id, node] : config_.nodes) {
+    if (id.role == Role::kManager) continue;
     if (id.role != Role::kFilter || has_changed ||
         id.index % kStatusIntervalsPerFilterStatus == filter_cursor_) {
       transport_.send_frame(id, ManagerStatus::kType, body, {});

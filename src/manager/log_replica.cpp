@@ -35,6 +35,12 @@ void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) 
   set_active(false, now);
 }
 
+// A connection also closes when only the path between two managers fails. That costs at most one
+// needless takeover, because the claim is a compare-and-swap like any other write.
+void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
+  if (manager == head_.manager) suspicion_end_ = now + config_.manager.failover_timeout;
+}
+
 Time LogReplica::follow(bool is_well_connected, Time now) {
   if (!start_time_) start_time_ = now;
   if (!refusal_.empty() || has_operation_) return kNever;
@@ -43,7 +49,8 @@ Time LogReplica::follow(bool is_well_connected, Time now) {
   const uint16_t manager_count = config_.cluster.managers;
   const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
   const bool is_unfit = !is_well_connected || (head_.resigned && head_.manager == manager_);
-  const Duration timeout = (head_.resigned ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
+  const bool is_vacant = head_.resigned || now < suspicion_end_;
+  const Duration timeout = (is_vacant ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
                            (is_unfit ? kUnfitDelay : 0ns);
   if (is_current_ && idle_time_ >= timeout && new_witnesses_.empty() &&
       (has_seen_writer_ || has_storage_witnesses(now))) {
@@ -79,7 +86,10 @@ Duration LogReplica::get_failover_timeout(Time now) const {
 }
 
 void LogReplica::set_head(const LogHead& head, Time now) {
-  if (head.epoch != head_.epoch) epoch_times_.push_back(now);
+  if (head.epoch != head_.epoch) {
+    epoch_times_.push_back(now);
+    suspicion_end_ = {};
+  }
   if (epoch_times_.size() > kMaxRecentEpochs) epoch_times_.pop_front();
   head_ = head;
 }

@@ -33,6 +33,8 @@ class LogReplica {
   Time get_write_time() const { return write_time_; }
 
   void handle_witness(NodeId peer, LedgerPosition position, Time now);
+  /// Standby: if `manager` is the active one, it has probably exited, so no timeout is awaited.
+  void handle_manager_disconnect(uint16_t manager, Time now);
   /// Standby: polls the log. `is_well_connected` replicas take over sooner.
   Time follow(bool is_well_connected, Time now);
 
@@ -79,6 +81,7 @@ class LogReplica {
   bool needs_checkpoint_ = true;
   Duration idle_time_{};          // Observed time without a change of the head.
   bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.
+  Time suspicion_end_;            // Until then, the manager of `head_` is presumed to have exited.
   std::optional<Time> start_time_;
   std::deque<Time> epoch_times_;  // When the last few epochs were first seen.
 

@@ -12,16 +12,19 @@ Manager::Manager(const Config& config, uint16_t index, std::string plugins, Tran
       replica_(config, index, log, *this) {}
 
 void Manager::handle_connect(NodeId peer, Time now) {
+  if (peer.role == Role::kManager) return;
   ++connection_count_;
   if (active_) active_->handle_connect(peer, now);
 }
 
 void Manager::handle_disconnect(NodeId peer, Time now) {
+  if (peer.role == Role::kManager) return replica_.handle_manager_disconnect(peer.index, now);
   --connection_count_;
   if (active_) active_->handle_disconnect(peer, now);
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {
+  if (frame.peer.role == Role::kManager) return false;  // That connection carries no messages.
   if (frame.type == Witness::kType) {
     return dispatch_message<Witness>(frame, [&](const Witness& witness) {
       replica_.handle_witness(frame.peer, witness.position, now);

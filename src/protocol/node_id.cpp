@@ -29,7 +29,8 @@ std::string format_node_id(NodeId node) {
 bool should_dial(NodeId dialer, NodeId listener) {
   switch (listener.role) {
     case Role::kManager:
-      return dialer.role != Role::kManager && dialer.role != Role::kEtcd;
+      return dialer.role == Role::kManager ? dialer.index > listener.index
+                                           : dialer.role != Role::kEtcd;
     case Role::kTrigger:
       return dialer.role == Role::kReadout;
     case Role::kReadout:

@@ -1,0 +1,59 @@
+#include "manager/log_replica.h"
+
+#include <gtest/gtest.h>
+
+#include "config/load.h"
+
+namespace talvik {
+namespace {
+
+/// Manager 1 follows a log that manager 0 writes to until `is_writer_alive_` is cleared.
+class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
+ protected:
+  LogReplicaTest() { run_for(200ms); }
+
+  void run_for(Duration duration) {
+    for (const Time end = now_ + duration; now_ < end && claims_.empty(); now_ += 1ms) {
+      head_.write_count += is_writer_alive_ ? 1 : 0;
+      if (read_callback_) std::exchange(read_callback_, {})(LogSnapshot{head_}, now_);
+      replica_.follow(true, now_);
+    }
+  }
+
+  void write(const LogWrite& write, WriteCallback /*callback*/) override {
+    claims_.push_back(write.next);
+  }
+  void read(uint64_t /*from_sequence*/, bool /*with_checkpoint*/, ReadCallback callback) override {
+    read_callback_ = std::move(callback);
+  }
+  void handle_role_change(Time /*now*/) override {}
+  void handle_entry(const LedgerEntry& /*entry*/, bool /*is_recent*/, Time /*now*/) override {}
+
+  Config config_ = parse_config("cluster.managers = 3");
+  Time now_{1h};
+  LogHead head_{.epoch = 1};
+  bool is_writer_alive_ = true;
+  ReadCallback read_callback_;
+  std::vector<LogHead> claims_;
+  LogReplica replica_{config_, 1, *this, *this};
+};
+
+TEST_F(LogReplicaTest, claim_next_epoch_at_once_when_active_manager_disconnects) {
+  is_writer_alive_ = false;
+  replica_.handle_manager_disconnect(0, now_);
+  run_for(1ms);
+  ASSERT_EQ(claims_.size(), 1);
+  EXPECT_EQ(claims_[0].epoch, 2);
+}
+
+TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnects) {
+  is_writer_alive_ = false;
+  replica_.handle_manager_disconnect(2, now_);
+  run_for(config_.manager.failover_timeout - 1ms);
+  EXPECT_TRUE(claims_.empty());
+  run_for(50ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
+}  // namespace
+}  // namespace talvik
