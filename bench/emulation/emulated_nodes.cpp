@@ -8,6 +8,7 @@
 
 #include "common/random.h"
 #include "manager/ledger_state.h"
+#include "protocol/filter_heartbeat.h"
 #include "protocol/manager_follower.h"
 
 namespace talvik {
@@ -147,6 +148,7 @@ class EmulatedFilter final : public EmulatedNode {
     while (!blocks_.empty() && blocks_.front().size && blocks_.front().end_time <= now) {
       report_block(blocks_.front());
       blocks_.pop_front();
+      heartbeat_.record_contact(now);
     }
     if (now >= get_status_time() || has_credit_ != (now >= credit_time_)) send_status(now);
     const bool is_built = !blocks_.empty() && blocks_.front().size;
@@ -175,14 +177,10 @@ class EmulatedFilter final : public EmulatedNode {
                   [&](const auto& report) { return report.outcome.first_event < decided_below; });
   }
 
-  Time get_status_time() const {
-    return status_time_ +
-           (blocks_.empty()
-                ? kFilterIdleStatusInterval
-                : get_busy_status_interval(config_.cluster.filters, config_.manager.hedge_timeout));
-  }
+  Time get_status_time() const { return heartbeat_.get_due_time(!blocks_.empty(), false); }
 
   void add_block(const Assignment& assignment, Time now) {
+    if (blocks_.empty()) heartbeat_.record_contact(now);
     release_reports(assignment.decided_below);
     const EventRange events = assignment.events;
     const Duration work_time = from_seconds(to_seconds(emulation_.event_time) * events.count *
@@ -217,7 +215,7 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   void send_status(Time now) {
-    status_time_ = now;
+    heartbeat_.record_status(now);
     has_credit_ = now >= credit_time_;
     const uint32_t credits = emulation_.block_interval > 0ns ? 1 : config_.filter.blocks;
     FilterStatus status{.run = manager_.get_status().run,
@@ -228,6 +226,7 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   Random random_{combine_seeds(config_.seed, id_.index)};
+  FilterHeartbeat heartbeat_{config_};
   std::deque<Block> blocks_;
   std::vector<OutcomeReport> reports_;  // Not known to be committed.
   Time credit_time_;

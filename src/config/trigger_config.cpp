@@ -7,6 +7,10 @@ namespace {
 
 constexpr double kMinRate = 0.001;
 constexpr double kMaxRate = 100e6;
+// Every readout reports to the manager after each tick. With this many filters, the manager needs
+// the time that a longer tick saves (journal/control-headroom.md).
+constexpr uint16_t kLargeFarmFilterCount = 1000;
+constexpr Duration kLargeFarmTick = 20ms;
 
 void read_step(TableReader& table, TriggerConfig& trigger) {
   RateStep step;
@@ -48,6 +52,7 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_integer("max_count", trigger.max_count);
   table.read_integer("first_event", trigger.first_event, 0, 1ULL << 62);
   table.read_duration("luminosity_block", trigger.luminosity_block, 10ms);
+  if (config.cluster.filters >= kLargeFarmFilterCount) trigger.tick = kLargeFarmTick;
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
   table.read_fraction("modulation_depth", trigger.modulation_depth);

@@ -10,6 +10,7 @@ Filter::Filter(const Config& config, uint64_t seed, Transport& transport, Select
       transport_(transport),
       selection_(selection),
       manager_(transport),
+      heartbeat_(config),
       memory_(selection.get_event_memory()),
       puller_(config, transport, memory_, attempts_, counters_, combine_seeds(seed, 0)),
       writer_(config, transport, combine_seeds(seed, 1)) {}
@@ -41,7 +42,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
   return dispatch_message<Assignment>(frame,
                                       [&](const Assignment& assignment) {
                                         if (!assignment.events.is_valid()) return false;
-                                        handle_assignment(assignment);
+                                        handle_assignment(assignment, now);
                                         return true;
                                       }) ||
          dispatch_message<ManagerStatus>(
@@ -67,7 +68,7 @@ Time Filter::advance(Time now) {
   deadline = std::min(deadline, writer_.advance(stored, now));
   for (const std::shared_ptr<Attempt>& attempt : stored) {
     attempt->report.storage_time = now - attempt->phase_time;
-    report_outcome(*attempt);
+    report_outcome(*attempt, now);
   }
   stored.clear();
   const size_t attempt_count = attempts_.size();
@@ -79,11 +80,9 @@ Time Filter::advance(Time now) {
   });
   if (attempts_.size() < attempt_count && !attempts_.empty()) deadline = now;  // Memory is free.
 
-  const Duration busy_interval =
-      get_busy_status_interval(config_.cluster.filters, config_.manager.hedge_timeout);
   const auto get_status_time = [&] {
-    return status_time_ +
-           (needs_status_ || !attempts_.empty() ? busy_interval : kFilterIdleStatusInterval);
+    return heartbeat_.get_due_time(!attempts_.empty(),
+                                   needs_status_ || puller_.count_waiting_attempts() > 0);
   };
   if (now >= get_status_time()) send_status(now);
   return std::min(deadline, get_status_time());
@@ -109,10 +108,11 @@ bool Filter::is_current(uint64_t epoch, RunNumber run) {
   return run == run_ && epoch == manager_.get_status().epoch;
 }
 
-void Filter::handle_assignment(const Assignment& assignment) {
+void Filter::handle_assignment(const Assignment& assignment, Time now) {
   if (!is_current(assignment.epoch, assignment.run) || manager_.get_status().source_count == 0) {
     return;
   }
+  if (attempts_.empty()) heartbeat_.record_contact(now);
   release_below(assignment.decided_below);
   const EventRange events = assignment.events;
   const auto overlaps = [&](EventNumber first, uint32_t count) {
@@ -184,13 +184,14 @@ void Filter::finish_selection(const std::shared_ptr<Attempt>& attempt,
   if (estimate_encoded_size(outcome) > kMaxOutcomeSize) {
     attempt->failure = BlockReturn::kOversized;
   } else if (outcome.kept.empty()) {
-    report_outcome(*attempt);
+    report_outcome(*attempt, now);
   } else {
     writer_.add_batch(attempt);
   }
 }
 
-void Filter::report_outcome(Attempt& attempt) {
+void Filter::report_outcome(Attempt& attempt, Time now) {
+  heartbeat_.record_contact(now);
   attempt.phase = Attempt::kEnded;
   attempt.report.trigger_incarnation = attempt.assignment.trigger_incarnation;
   manager_.send(reports_.emplace_back(std::move(attempt.report)));
@@ -203,7 +204,7 @@ std::optional<NodeId> Filter::find_blocking_node() const {
 }
 
 void Filter::send_status(Time now) {
-  status_time_ = now;
+  heartbeat_.record_status(now);
   blocked_on_ = find_blocking_node();
   needs_status_ = blocked_on_.has_value() || puller_.has_requests();
   counters_.malformed_frames = transport_.get_malformed_frame_count();

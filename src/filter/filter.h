@@ -2,6 +2,7 @@
 
 #include "filter/batch_writer.h"
 #include "filter/fragment_puller.h"
+#include "protocol/filter_heartbeat.h"
 #include "protocol/manager_follower.h"
 
 namespace talvik {
@@ -23,7 +24,7 @@ class Filter final : public Node {
  private:
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   bool is_current(uint64_t epoch, RunNumber run);
-  void handle_assignment(const Assignment& assignment);
+  void handle_assignment(const Assignment& assignment, Time now);
   void release_below(EventNumber event);
   template <class Predicate>
   void end_attempts(Predicate&& predicate);
@@ -32,7 +33,7 @@ class Filter final : public Node {
   void finish_selection(const std::shared_ptr<Attempt>& attempt,
                         const std::vector<uint32_t>& indices, const SelectionResult& result,
                         Time now);
-  void report_outcome(Attempt& attempt);
+  void report_outcome(Attempt& attempt, Time now);
   std::optional<NodeId> find_blocking_node() const;
   void send_status(Time now);
 
@@ -40,6 +41,7 @@ class Filter final : public Node {
   Transport& transport_;
   SelectionPool& selection_;
   ManagerFollower manager_;
+  FilterHeartbeat heartbeat_;
   NodeCounters counters_;
   EventMemory memory_;
   AttemptList attempts_;   // Ordered by first event.
@@ -48,7 +50,6 @@ class Filter final : public Node {
   BatchWriter writer_;
   std::vector<OutcomeReport> reports_;  // Sent, and not known to be decided.
   RunNumber run_ = 0;
-  Time status_time_;
   Time check_time_;                   // Of the puller's next search for overdue readouts.
   std::optional<NodeId> blocked_on_;  // As last reported.
   bool needs_status_ = false;         // The next status may differ although the filter is idle.

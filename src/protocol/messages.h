@@ -167,15 +167,6 @@ struct FragmentResponse {
   TALVIK_FIELDS(run, events, status, gap_end, lost_packet_count)
 };
 
-/// The time between two FilterStatus messages of a filter that holds no block.
-inline constexpr Duration kFilterIdleStatusInterval = 1s;
-
-/// Likewise for one that holds a block. In a large farm it grows to half of `hedge_timeout`,
-/// because these messages would be most of the manager's load (journal/control-headroom.md).
-constexpr Duration get_busy_status_interval(uint16_t filter_count, Duration hedge_timeout) {
-  return std::max<Duration>(25ms, std::min<Duration>(filter_count * 30us, hedge_timeout / 2));
-}
-
 /// Filter to the active manager: its credits, and a heartbeat. Followed by its unconfirmed
 /// outcome reports when the manager or the connection is new.
 struct FilterStatus {

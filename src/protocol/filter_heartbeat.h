@@ -1,0 +1,38 @@
+#pragma once
+
+#include <algorithm>
+
+#include "config/config.h"
+
+namespace talvik {
+
+/// Schedules a filter's FilterStatus messages. In a large farm they would be most of the manager's
+/// load, so each is sent as late as the manager allows (journal/control-headroom.md).
+class FilterHeartbeat {
+ public:
+  explicit FilterHeartbeat(const Config& config)
+      : busy_interval_(std::max<Duration>(
+            25ms,
+            std::min<Duration>(config.cluster.filters * 30us, config.manager.hedge_timeout / 2))) {}
+
+  void record_status(Time now) { status_time_ = contact_time_ = now; }
+  /// The manager also restarts `hedge_timeout` with an OutcomeReport, and with the Assignment of
+  /// a filter that holds no block.
+  void record_contact(Time now) { contact_time_ = now; }
+
+  /// `has_change` means that the next status may tell the manager more than that the filter lives.
+  Time get_due_time(bool holds_block, bool has_change) const {
+    if (has_change) return status_time_ + busy_interval_;
+    return std::min(status_time_ + kIdleInterval,
+                    holds_block ? contact_time_ + busy_interval_ : kNever);
+  }
+
+ private:
+  static constexpr Duration kIdleInterval = 1s;
+
+  Duration busy_interval_;
+  Time status_time_;
+  Time contact_time_;
+};
+
+}  // namespace talvik
