@@ -14,6 +14,8 @@ namespace {
 constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, Linux 6.15 and later.
 // Closing and redialling recovers from a partition sooner than TCP's exponential backoff does.
 constexpr int kUserTimeoutMs = 1500;
+// Triggers stop soon after one readout falls silent, and its control messages are few and small.
+constexpr int kReadoutControlUserTimeoutMs = 150;
 // A storage node applies back-pressure with a zero window, which the user timeout also limits.
 constexpr int kStorageUserTimeoutMs = 10'000;
 
@@ -41,8 +43,11 @@ void set_common_options(int socket, const TcpConfig& config) {
 void set_peer_options(int socket, Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   const bool carries_batches = involves(Role::kStorage) && !involves(Role::kManager);
+  const bool controls_readout = involves(Role::kReadout) && !involves(Role::kFilter);
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
-             carries_batches ? kStorageUserTimeoutMs : kUserTimeoutMs);
+             carries_batches    ? kStorageUserTimeoutMs
+             : controls_readout ? kReadoutControlUserTimeoutMs
+                                : kUserTimeoutMs);
   // The filter times out its own requests; probes on readouts x filters connections would be
   // costly.
   if (involves(Role::kReadout) && involves(Role::kFilter)) return;

@@ -14,6 +14,10 @@ namespace talvik {
 namespace {
 
 constexpr Duration kConnectTimeout = 250ms;
+// TCP repeats a lost SYN only after 1 s. A readout that has lost a connection makes this many dials
+// with a short timeout and no backoff, so that it finds the end of a brief partition at once.
+constexpr int kQuickDialCount = 15;
+constexpr Duration kQuickConnectTimeout = 20ms;
 constexpr Duration kHandshakeTimeout = 20s;
 constexpr Duration kHandshakeCheckInterval = 50ms;
 constexpr Duration kMinRedialDelay = 10ms;
@@ -99,9 +103,10 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
   void expire_handshake(Time now) {
-    if (handshake_ && now - start_time_ > (connecting_ ? kConnectTimeout : kHandshakeTimeout)) {
-      close();
-    }
+    if (!handshake_) return;
+    const bool is_quick = connecting_ && owner_.find_peer(peer_)->quick_dial_count > 0;
+    const Duration connect_timeout = is_quick ? kQuickConnectTimeout : kConnectTimeout;
+    if (now - start_time_ > (connecting_ ? connect_timeout : kHandshakeTimeout)) close();
   }
 
   /// Tells the node of the disconnection, and returns the key of this connection.
@@ -181,6 +186,7 @@ class TcpTransport::Connection final : public FrameHandler {
     }
     peer.connection = this;
     peer.redial_delay = {};
+    peer.quick_dial_count = owner_.self_.role == Role::kReadout ? kQuickDialCount : 0;
     owner_.node_->handle_connect(peer_, now_);
   }
 
@@ -310,7 +316,9 @@ void TcpTransport::dial(NodeId peer, Time now) {
 }
 
 void TcpTransport::schedule_dial(NodeId peer, Time now) {
-  Duration& delay = find_peer(peer)->redial_delay;
+  Peer& state = *find_peer(peer);
+  Duration& delay = state.redial_delay;
+  if (state.quick_dial_count > 0 && --state.quick_dial_count > 0) delay = {};
   const Duration max_delay = kMaxRedialDelay + kRedialDelayPerPeer * std::ssize(dial_times_);
   delay = std::clamp(2 * delay, kMinRedialDelay, max_delay);
   dial_times_.emplace(now + delay, peer);

@@ -37,6 +37,7 @@ class TcpTransport final : public Transport {
   struct Peer {
     Connection* connection = nullptr;  // Set from the end of the handshake.
     Duration redial_delay{};
+    int quick_dial_count = 0;  // That remain.
   };
 
   Peer* find_peer(NodeId peer);
