@@ -43,6 +43,11 @@ GROUPS = {
         Case("drain", "drain filter:3-5 for='1s'", 2),
         Case("clock", "clock_step rack:0 step='-60s' for='1s'", 2),
     ],
+    "large_blocks": [
+        Case("none", window_seconds=2),
+        Case("kill", "kill filter:busiest for='1s'"),
+        Case("pause", "pause filter:busiest for='1s'"),
+    ],
     "control": [
         Case("manager_kill", "kill manager:leader for='1s'"),
         Case("etcd_kill", "kill etcd:leader for='1s'"),
@@ -85,6 +90,11 @@ GROUPS = {
         Case("storage", "kill storage:0 for='2s'"),
         Case("manager", "kill manager:leader for='2s'"),
     ],
+}
+GROUP_SETTINGS = {
+    # Every block has 200 events, so a filter that holds any holds at least that many.
+    "large_blocks": ["manager.block_events=200", "manager.flush_timeout=1s", "filter.memory=640MB",
+                     "filter.resident_memory=480MB"],
 }
 
 
@@ -133,6 +143,7 @@ def format_window(report: dict[str, Any], start_second: int, end_second: int) ->
 def measure_group(binary: str, scenario: str, group: str, rate: int, settings: list[str]) -> bool:
     """Prints the lines of `group`. Returns true if the audit is clean."""
     text = Path(scenario).read_text()
+    settings = [*GROUP_SETTINGS.get(group, []), *settings]
     windows = []
     second = WARM_UP_SECONDS
     for case in GROUPS[group]:
@@ -163,7 +174,8 @@ def measure_scenario(binary: str, scenario: str, settings: list[str]) -> bool:
 def print_windows(label: str, report: dict[str, Any], windows: list[tuple[str, int, int]]) -> bool:
     is_clean: bool = report["audit"]["ok"]
     print(f"{label}: dead={report['dead_time_fraction']:.3%} incomplete={report['incomplete']}"
-          f" late={report['late']}/{report['triggered']} {'clean' if is_clean else 'AUDIT FAILED'}")
+          f" late={report['late']}/{report['triggered']} again={report['reassigned']}"
+          f" {'clean' if is_clean else 'AUDIT FAILED'}")
     for name, start_second, end_second in windows:
         print(f" {name} {format_window(report, start_second, end_second)}", flush=True)
     return is_clean
