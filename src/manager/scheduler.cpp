@@ -21,6 +21,10 @@ constexpr size_t kMinHedgeLimit = 4;
 // After a stall, thousands of blocks are due. Sending them in one call would delay the next write
 // to the log, and could cost the manager its epoch.
 constexpr int kMaxAssignmentsPerCall = 64;
+// All events of a gap are stored. Assigned at once, they would fill the storage queues and hold
+// every filter, so they go out in small blocks, a few at a time (journal/failure-costs.md).
+constexpr uint64_t kGapBlockBytes = 8'000'000;
+constexpr uint64_t kGapBytesPerStorageNode = 3 * kGapBlockBytes;
 
 }  // namespace
 
@@ -115,6 +119,7 @@ void Scheduler::handle_commit(const LedgerEntry& entry) {
 }
 
 Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_backlog, Time now) {
+  cut_gap_blocks(progress);
   assign_waiting_blocks(progress.mean_event_bytes, now);
   if (available_times_.empty() || progress.available_below > available_times_.back().first) {
     available_times_.emplace_back(progress.available_below, now);
@@ -208,13 +213,40 @@ EventInterval Scheduler::find_unassigned(EventNumber event) const {
   }
 }
 
+void Scheduler::cut_gap_blocks(const SourceMonitor::Progress& progress) {
+  const EventNumber gap_end = std::min(progress.gap_end, progress.available_below);
+  if (next_event_ >= gap_end || progress.mean_event_bytes == 0) return;
+  const uint64_t size =
+      std::clamp<uint64_t>(kGapBlockBytes / progress.mean_event_bytes, 1, kMaxBlockEvents);
+  for (EventInterval events = find_unassigned(next_event_); events.first < gap_end;
+       events = find_unassigned(next_event_)) {
+    next_event_ = std::min({events.end, gap_end, events.first + size});
+    const auto count = static_cast<uint32_t>(next_event_ - events.first);
+    blocks_.emplace(events.first, Block{.event_count = count, .is_in_gap = true});
+    waiting_blocks_.insert(events.first);
+  }
+}
+
+uint64_t Scheduler::count_assigned_gap_events() const {
+  uint64_t count = 0;
+  for (const auto& [first_event, block] : blocks_) {
+    if (block.is_in_gap && !block.holders.empty()) count += block.event_count;
+  }
+  return count;
+}
+
 void Scheduler::assign_waiting_blocks(uint64_t event_bytes, Time now) {
+  if (waiting_blocks_.empty()) return;
+  const uint64_t gap_byte_limit = kGapBytesPerStorageNode * config_.cluster.storage_nodes;
+  uint64_t gap_bytes = count_assigned_gap_events() * event_bytes;
   const size_t hedge_limit = std::max(kMinHedgeLimit, blocks_.size() / kHedgeShareDivisor);
   for (auto waiting = waiting_blocks_.begin(); waiting != waiting_blocks_.end();) {
     auto& block = *blocks_.find(*waiting++);
     const bool is_oldest = block.first == blocks_.begin()->first;
     const bool is_hedge = !block.second.holders.empty();
     if (is_hedge && !is_oldest && hedged_block_count_ >= hedge_limit) continue;
+    const bool is_paced = block.second.is_in_gap && !is_hedge;
+    if (is_paced && !is_oldest && gap_bytes >= gap_byte_limit) continue;
 
     // A holder that is alive may only be as slow as the rest of an overloaded farm.
     const bool has_live_holder = std::ranges::any_of(
@@ -229,6 +261,7 @@ void Scheduler::assign_waiting_blocks(uint64_t event_bytes, Time now) {
     if (!filter) continue;
     hedged_block_count_ += is_hedge ? 1 : 0;
     hedge_count_ += is_hedge ? 1 : 0;
+    gap_bytes += is_paced ? block.second.event_count * event_bytes : 0;
     waiting_blocks_.erase(block.first);
     assign_block(block, *filter, event_bytes, now);
   }

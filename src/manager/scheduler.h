@@ -47,6 +47,7 @@ class Scheduler {
     uint32_t event_count = 0;
     uint16_t assignment_count = 0;
     bool reported = false;
+    bool is_in_gap = false;  // A source has missed its events, so all of them will be stored.
     std::vector<uint16_t> holders;
     std::vector<uint16_t> failed_filters;
     std::optional<Time> failure_time;  // When a holder disconnected or went silent; for the log.
@@ -55,6 +56,8 @@ class Scheduler {
 
   BlockMap::iterator find_or_adopt_block(EventRange events);
   EventInterval find_unassigned(EventNumber event) const;
+  void cut_gap_blocks(const SourceMonitor::Progress& progress);
+  uint64_t count_assigned_gap_events() const;
   void assign_waiting_blocks(uint64_t event_bytes, Time now);
   void assign_block(BlockMap::value_type& block, uint16_t filter, uint64_t event_bytes, Time now);
   void remove_holder(BlockMap::value_type& block, uint16_t filter, bool has_failed);

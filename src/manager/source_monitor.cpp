@@ -45,6 +45,9 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
     if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
     progress.mean_event_bytes += sources_[source].status.mean_fragment_bytes;
+    if (sources_[source].status.run == ledger_.run) {
+      progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
+    }
     if (get_resolved_below(source) < progress.available_below) {
       progress.available_below = get_resolved_below(source);
       progress.slowest_source = source;

@@ -13,6 +13,7 @@ class SourceMonitor {
     EventNumber available_below = 0;  ///< Every required source has resolved the lower events.
     SourceId slowest_source = 0;
     uint64_t mean_event_bytes = 0;
+    EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
   };
 
   SourceMonitor(const Config& config, const LedgerState& ledger, Time now);
