@@ -1,7 +1,6 @@
 #include "storage/placement.h"
 
 #include "storage/file_io.h"
-#include "storage/segment_io.h"
 
 namespace talvik::storage {
 namespace {
@@ -73,7 +72,7 @@ void add_placements(const LedgerEntry& entry, uint16_t node, Placements& placeme
 }
 
 Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
-                         uint16_t node) {
+                         uint16_t node, SegmentFinder& finder) {
   Inventory inventory;
   const uint64_t end_sequence = ledger.position.sequence;
   Placements& placements = inventory.placements;
@@ -88,7 +87,7 @@ Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t
 
   std::set<BatchKey> keys;
   for (const auto& [key, placement] : placements) keys.insert(keys.end(), key);
-  SegmentSearch search = find_published_batches(disk, keys);
+  SegmentSearch search = finder.find_batches(disk, keys);
   if (!search.damaged.empty()) {
     for (const SegmentPath& path : search.damaged) rewrite_segment(disk, path, {});
     inventory.found_damaged_segment = true;

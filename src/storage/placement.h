@@ -6,6 +6,7 @@
 
 #include "protocol/disk.h"
 #include "protocol/ledger_file.h"
+#include "storage/segment_io.h"
 
 namespace talvik::storage {
 
@@ -32,6 +33,6 @@ struct Inventory {
 /// Blocking. Compares ledger file `file_index`, as of `ledger`, with the published segments.
 /// Rewrites the segments whose index is damaged, and restores what it can from quarantined files.
 Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
-                         uint16_t node);
+                         uint16_t node, SegmentFinder& finder);
 
 }  // namespace talvik::storage

@@ -77,9 +77,8 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
   check_ = Check{.file_index = file_index, .limits_sequence = limits_sequence};
   submit_job(
       parts_.maintenance_queue,
-      [ledger = context_.ledger, file_index, node = context_.index](FileSystem& disk) {
-        return take_inventory(disk, ledger, file_index, node);
-      },
+      [ledger = context_.ledger, file_index, node = context_.index, finder = finder_](
+          FileSystem& disk) { return take_inventory(disk, ledger, file_index, node, *finder); },
       [this](std::optional<Inventory>& inventory, Time now) {
         check_->job_running = false;
         if (inventory && inventory->damaged_ledger_file) {

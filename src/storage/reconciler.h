@@ -59,6 +59,8 @@ class Reconciler {
 
   const Context& context_;
   Parts parts_;
+  // Used only on the maintenance queue.
+  std::shared_ptr<SegmentFinder> finder_ = std::make_shared<SegmentFinder>();
   std::map<uint64_t, Backlog> backlogs_;  // By file index.
   Time backlog_time_ = kNever;            // At most the earliest `due_time`.
   std::optional<Check> check_;

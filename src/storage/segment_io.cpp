@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <charconv>
-#include <map>
 
 #include "protocol/node.h"
 #include "storage/file_io.h"
@@ -26,6 +25,29 @@ std::set<RunNumber> get_runs(const std::set<BatchKey>& keys) {
   std::set<RunNumber> runs;
   for (const BatchKey& key : keys) runs.insert(key.run);
   return runs;
+}
+
+SegmentSearch search_listings(FileSystem& disk,
+                              const std::map<RunNumber, std::vector<SegmentPath>>& listings,
+                              const std::set<BatchKey>& keys) {
+  SegmentSearch search;
+  for (const auto& [run, paths] : listings) {
+    for (const SegmentPath& path : paths) {
+      if (!covers_any_key(path, keys)) continue;
+      const std::unique_ptr<File> file = open_existing_file(disk, path.to_string());
+      if (!file) continue;
+      const std::optional<SegmentIndex> index = read_segment_index(*file, run);
+      if (!index) {
+        search.damaged.push_back(path);
+        continue;
+      }
+      for (const SegmentEntry& entry : index->entries) {
+        const BatchKey key{run, entry.first_event, entry.batch_id};
+        if (keys.contains(key)) search.batches.push_back({key, path, entry});
+      }
+    }
+  }
+  return search;
 }
 
 /// Renames `source_path` to `path`, or to the next segment id that is unused.
@@ -179,23 +201,20 @@ std::vector<ScannedBatch> scan_batches(File& file) {
 }
 
 SegmentSearch find_published_batches(FileSystem& disk, const std::set<BatchKey>& keys) {
-  SegmentSearch search;
-  for (const RunNumber run : get_runs(keys)) {
-    for (const SegmentPath& path : list_segments(disk, run)) {
-      if (!covers_any_key(path, keys)) continue;
-      const auto file = disk.open_file(path.to_string(), OpenMode::kExisting);
-      const std::optional<SegmentIndex> index = read_segment_index(*file, run);
-      if (!index) {
-        search.damaged.push_back(path);
-        continue;
-      }
-      for (const SegmentEntry& entry : index->entries) {
-        const BatchKey key{run, entry.first_event, entry.batch_id};
-        if (keys.contains(key)) search.batches.push_back({key, path, entry});
-      }
-    }
-  }
-  return search;
+  return SegmentFinder().find_batches(disk, keys);
+}
+
+// An outdated listing can only hide batches, so it suffices whenever it leads to all of `keys`.
+SegmentSearch SegmentFinder::find_batches(FileSystem& disk, const std::set<BatchKey>& keys) {
+  if (keys.empty()) return {};
+  const std::set<RunNumber> runs = get_runs(keys);
+  std::erase_if(listings_, [&](const auto& listing) { return !runs.contains(listing.first); });
+  SegmentSearch search = search_listings(disk, listings_, keys);
+  std::set<BatchKey> found_keys;
+  for (const PublishedBatch& batch : search.batches) found_keys.insert(batch.key);
+  if (found_keys == keys) return search;
+  for (const RunNumber run : runs) listings_[run] = list_segments(disk, run);
+  return search_listings(disk, listings_, keys);
 }
 
 bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<BatchKey>& removed) {

@@ -2,6 +2,7 @@
 // All of them run on one queue, so none sees a half-done change of another.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "protocol/disk.h"
@@ -47,6 +48,15 @@ struct SegmentSearch {
 };
 /// Looks `keys` up in the indexes of the published segments.
 SegmentSearch find_published_batches(FileSystem& disk, const std::set<BatchKey>& keys);
+
+/// Repeats find_published_batches without listing a directory of many segments each time.
+class SegmentFinder {
+ public:
+  SegmentSearch find_batches(FileSystem& disk, const std::set<BatchKey>& keys);
+
+ private:
+  std::map<RunNumber, std::vector<SegmentPath>> listings_;  // Possibly outdated.
+};
 
 /// Replaces a published segment by one without `removed` and without damaged batches, or removes it
 /// if nothing remains. A damaged original is kept under another name. Returns true if it was
