@@ -76,13 +76,19 @@ class EmulatedTrigger final : public EmulatedNode {
  private:
   void handle_status(bool /*is_new_manager*/, Time now) override {
     const ManagerStatus& manager = manager_.get_status();
-    if (manager.run > 0 && emulation_.run_start.load() == kNever) emulation_.run_start = now;
+    const bool has_reservation = manager.trigger_incarnation == kIncarnation;
+    if (has_reservation && emulation_.run_start.load() == kNever) emulation_.run_start = now;
     TriggerStatus status{.run = manager.run,
                          .incarnation = kIncarnation,
                          .echoed_send_time = manager.send_time + (now - manager_.get_status_time()),
                          .totals = {.end_time = get_tick_time(now), .end_event = count_events(now)},
                          .seen_state = manager.state};
-    if (manager.run > 0) status.run_time = now - emulation_.run_start.load();
+    if (has_reservation) {
+      status.run_time = now - emulation_.run_start.load();
+      status.sendable_end = std::min(status.totals.end_event, manager.reserved_end);
+    } else {
+      status.claim.emplace();
+    }
     status_time_ = now;
     manager_.send(status);
   }

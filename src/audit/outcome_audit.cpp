@@ -177,7 +177,27 @@ void OutcomeAudit::check_luminosity_blocks() {
   }
 }
 
+void OutcomeAudit::check_trigger_restarts() {
+  for (const TriggerRestart& restart : run_.trigger_restarts) {
+    if (restart.is_record_lost) {
+      findings_.warnings.add_error(
+          "run={}: the trigger lost its record from event={} on, with its times, vetoes and dead "
+          "time",
+          restart.run, restart.recorded_end);
+    }
+    if (restart.possible_end == restart.known_end) continue;
+    findings_.warnings.add_error(
+        "run={}: no node could confirm whether events {} to {} were triggered before the trigger "
+        "restarted; {}",
+        restart.run, restart.known_end, restart.possible_end - 1,
+        restart.is_record_lost
+            ? "they count as triggered, so that count is an upper bound"
+            : "its record says no, which is right unless its disk was restored from a copy");
+  }
+}
+
 void OutcomeAudit::finish_audit(EventNumber end_event) {
+  check_trigger_restarts();
   check_rejections();
   check_luminosity_blocks();
   if (!trigger_record_ended_) {

@@ -29,6 +29,7 @@ class OutcomeAudit {
   void check_missing_sources(const DecidedBlock& block, std::span<const TriggerTime> times);
   bool is_justified(const MissingRange& range, EventNumber event, const TriggerTime& time) const;
   void check_luminosity_blocks();
+  void check_trigger_restarts();
   void check_rejections();
 
   const RunIndex& run_;

@@ -36,6 +36,14 @@ json format_quantiles(const std::array<Duration, 4>& quantiles) {
           {"max", get_milliseconds(3)}};
 }
 
+uint64_t count_unconfirmed_events(const RunIndex& run) {
+  uint64_t count = 0;
+  for (const TriggerRestart& restart : run.trigger_restarts) {
+    if (restart.is_record_lost) count += restart.possible_end - restart.known_end;
+  }
+  return count;
+}
+
 }  // namespace
 
 void Totals::add_interval(const TriggerInterval& interval) {
@@ -102,6 +110,14 @@ json format_run_index(const RunIndex& run) {
   const json plugins = json::parse(run.start.plugins, nullptr, /*allow_exceptions=*/false);
   result["plugins"] = plugins.is_discarded() ? json() : plugins;
   result["luminosity_blocks"] = std::move(blocks);
+  result["unconfirmed_triggers"] = count_unconfirmed_events(run);
+  json& restarts = result["trigger_restarts"] = json::array();
+  for (const TriggerRestart& restart : run.trigger_restarts) {
+    restarts.push_back({{"record_lost", restart.is_record_lost},
+                        {"recorded_end", restart.recorded_end},
+                        {"known_end", restart.known_end},
+                        {"possible_end", restart.possible_end}});
+  }
   json& actions = result["operator_actions"] = json::array();
   for (const OperatorAction& action : run.actions) {
     actions.push_back({{"unix_time_s", to_seconds(Duration(action.unix_time_ns))},
@@ -118,6 +134,7 @@ void Statistics::add_statistics(const Statistics& other) {
   late_count += other.late_count;
   unknown_latency_count += other.unknown_latency_count;
   selection_error_count += other.selection_error_count;
+  unconfirmed_count += other.unconfirmed_count;
   latency.add_samples(other.latency);
   accepted_latency.add_samples(other.accepted_latency);
   for (const auto& [source, count] : other.missing_sources) missing_sources[source] += count;
@@ -133,6 +150,7 @@ json Statistics::format_json() const {
   result["unknown_latency"] = unknown_latency_count;
   result["reassigned"] = totals.counts.reassigned;
   result["selection_errors"] = selection_error_count;
+  result["unconfirmed_triggers"] = unconfirmed_count;
   json& missing = result["missing_sources"] = json::object();
   for (const auto& [source, count] : missing_sources) missing[std::to_string(source)] = count;
   return result;
@@ -140,6 +158,7 @@ json Statistics::format_json() const {
 
 RunStatistics::RunStatistics(const RunIndex& run) : run_(run) {
   statistics_.totals.counts = run.counts;
+  statistics_.unconfirmed_count = count_unconfirmed_events(run);
 }
 
 void RunStatistics::add_chunk(const TriggerChunk& chunk) {

@@ -32,6 +32,7 @@ struct Statistics {
   uint64_t late_count = 0;
   uint64_t unknown_latency_count = 0;
   uint64_t selection_error_count = 0;
+  uint64_t unconfirmed_count = 0;  ///< Counted as triggered, which they may not have been.
   LatencyHistogram latency;
   LatencyHistogram accepted_latency;
   std::map<SourceId, uint64_t> missing_sources;

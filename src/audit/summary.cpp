@@ -44,6 +44,13 @@ std::string format_totals(const json& report) {
       "Triggers", fmt::format("{} offered = {} triggered + {} vetoed, in {:.2f} s",
                               get_count(report, "offered"), get_count(report, "triggered"),
                               get_count(report, "vetoed"), duration));
+  if (const uint64_t count = report.value("unconfirmed_triggers", uint64_t{0}); count > 0) {
+    text += format_line(
+        "  unconfirmed",
+        fmt::format(
+            "{} of the triggered events were only reserved when the trigger lost its record",
+            count));
+  }
   text += format_line("Outcomes",
                       fmt::format("{} accepted ({:.2f}%), {} rejected, {} incomplete",
                                   get_count(report, "accepted"),

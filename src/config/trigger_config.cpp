@@ -55,6 +55,7 @@ void read_trigger(TableReader& table, Config& config) {
   if (config.cluster.filters >= kLargeFarmFilterCount) trigger.tick = kLargeFarmTick;
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
+  table.read_duration("reservation_time", trigger.reservation_time);
   table.read_fraction("modulation_depth", trigger.modulation_depth);
   table.read_duration("modulation_period", trigger.modulation_period, 1ms);
   table.read_tables("step", [&](TableReader& step) { read_step(step, trigger); });

@@ -34,6 +34,10 @@ struct TriggerConfig {
   Duration luminosity_block = 10s;
   Duration tick = 10ms;
   Duration busy_delay{};  ///< The propagation delay of credits.
+  /// The ledger reserves event numbers for this time ahead; `readout.buffer_time` if unset.
+  /// With 0, each trigger waits for a commit, so the count survives any loss of the trigger's disk
+  /// exactly. That adds latency, and dead time in a log outage: journal/trigger-reservation.md.
+  std::optional<Duration> reservation_time;
   /// Multiplies the rate by 1 + modulation_depth * sin(2 pi time / modulation_period).
   double modulation_depth = 0;
   Duration modulation_period = 1s;

@@ -32,6 +32,7 @@ ActiveManager::ActiveManager(const Config& config, const std::string& plugins, T
       storage_(config, transport, replica.get_tail(), now),
       scheduler_(config, transport, ledger_, sources_, replica.get_head().epoch),
       commands_(config, plugins, ledger_),
+      reservations_(config, ledger_),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}
@@ -101,7 +102,6 @@ bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
 }
 
 void ActiveManager::handle_trigger_status(TriggerStatus status, Time now) {
-  scheduler_.set_trigger_incarnation(status.incarnation);
   if (!is_current_run(status.run)) return;
   clock_.handle_status(status, now);
   trigger_.update(std::move(status), now);
@@ -131,6 +131,12 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   commands_.handle_commit();
   progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status);
   broadcast_status(now);
+  // The trigger waits for this commit, and not for the next periodic status.
+  const TriggerStatus& trigger = trigger_.status;
+  if (trigger.incarnation == ledger_.reservation.incarnation &&
+      (trigger.claim || trigger.sendable_end < trigger.totals.end_event)) {
+    transport_.send(kTriggerId, create_status(now));
+  }
 }
 
 Time ActiveManager::advance(Time now) {
@@ -199,11 +205,13 @@ void ActiveManager::write_entry(Time now) {
   entry_check_time_ = now;
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
-  if (!commands_.collect_records(trigger_.status.totals.end_event, records)) {
+  if (!commands_.collect_records(trigger_.status.totals.end_event, records) &&
+      !reservations_.collect_claim(trigger_.status, get_triggered_end(), records)) {
     sources_.collect_records(trigger_.status, records, now);
     if (records.empty()) scheduler_.collect_outcomes(records);
     collect_run_records(records);
     storage_.collect_records(records, now);
+    reservations_.collect_extension(trigger_.status, records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
   if (records.empty() && !(has_untimed_outcomes_ && entry.previous_commit_time)) return;
@@ -212,7 +220,10 @@ void ActiveManager::write_entry(Time now) {
 
 void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) const {
   const TriggerStatus& trigger = trigger_.status;
-  if (!ledger_.is_run_open() || trigger.run != ledger_.run) return;
+  if (!ledger_.is_run_open() || trigger.run != ledger_.run ||
+      trigger.incarnation != ledger_.reservation.incarnation) {
+    return;
+  }
   const TriggerInterval& committed = ledger_.luminosity;
   uint32_t next_block = committed.luminosity_block;
   EventNumber next_event = committed.end_event;
@@ -235,11 +246,17 @@ void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) cons
                                           next_event, trigger.totals.end_event}});
   } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
              committed.luminosity_block >= trigger.luminosity_block_count &&
-             committed.end_event >=
-                 std::max(ledger_.get_decided_end(), scheduler_.get_end_event()) &&
+             committed.end_event >= std::max({ledger_.get_decided_end(), scheduler_.get_end_event(),
+                                              ledger_.reservation.issued_end}) &&
              (clock_.get_upper_bound(commit_time_) || !trigger.run_time)) {
     records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
   }
+}
+
+EventNumber ActiveManager::get_triggered_end() const {
+  return std::max({trigger_.status.totals.end_event, ledger_.reservation.issued_end,
+                   ledger_.get_decided_end(), scheduler_.get_end_event(),
+                   sources_.get_highest_resolved()});
 }
 
 ManagerStatus ActiveManager::create_status(Time now) const {
@@ -263,8 +280,9 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .run_duration = ledger_.run_duration,
           .run_time = clock_.get_estimate(now),
           .decided_below = ledger_.decided_below,
-          .triggered_end = std::max({next_trigger, ledger_.get_decided_end(),
-                                     scheduler_.get_end_event(), sources_.get_highest_resolved()}),
+          .triggered_end = get_triggered_end(),
+          .trigger_incarnation = ledger_.reservation.incarnation,
+          .reserved_end = ledger_.reservation.reserved_end,
           .luminosity_block_count = ledger_.luminosity.luminosity_block,
           .luminosity_end_event = ledger_.luminosity.end_event,
           .luminosity_end_time = ledger_.luminosity.end_time,

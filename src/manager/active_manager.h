@@ -5,6 +5,7 @@
 #include "manager/run_clock.h"
 #include "manager/scheduler.h"
 #include "manager/storage_monitor.h"
+#include "manager/trigger_reservations.h"
 
 namespace talvik {
 
@@ -40,6 +41,7 @@ class ActiveManager {
   void run_periodic_checks(Time now);
   void write_entry(Time now);
   void collect_run_records(std::vector<LedgerRecord>& records) const;
+  EventNumber get_triggered_end() const;
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
 
@@ -57,6 +59,7 @@ class ActiveManager {
   StorageMonitor storage_;
   Scheduler scheduler_;
   CommandQueue commands_;
+  TriggerReservations reservations_;
   uint64_t other_run_messages_ = 0;
 
   Time start_time_;

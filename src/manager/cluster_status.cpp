@@ -55,9 +55,9 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
       uncommitted.luminosity_block == totals.luminosity_block) {
     totals.extend(uncommitted);
   }
-  status.triggered =
-      std::max({uncommitted.end_event, scheduler_.get_next_event(), ledger_.get_decided_end()}) -
-      ledger_.first_event;
+  status.triggered = std::max({uncommitted.end_event, scheduler_.get_next_event(),
+                               ledger_.get_decided_end(), ledger_.reservation.issued_end}) -
+                     ledger_.first_event;
   status.vetoed = totals.vetoed_count;
   status.run_time = std::max(totals.end_time, uncommitted.end_time);
   status.dead_times = totals.dead_times;

@@ -9,6 +9,16 @@ constexpr size_t kRecentRequestCount = 64;
 
 }  // namespace
 
+std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
+  uint16_t version = 0;
+  if (!Decoder(checkpoint).read(version) || !is_known_ledger_version(version)) return std::nullopt;
+  Bytes upgraded(checkpoint.begin(), checkpoint.end());
+  if (version == 1) Encoder(upgraded).write(TriggerReservation{});
+  std::optional<LedgerState> state = decode<LedgerState>(upgraded);
+  if (state) state->version = kLedgerVersion;
+  return state;
+}
+
 void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_position) {
   position = next_position;
   for (const LedgerRecord& record : entry.records) {
@@ -100,6 +110,7 @@ void LedgerState::apply(const RunStart& start) {
   decided_above.clear();
   counts = {};
   luminosity = {.first_event = first_event, .end_event = first_event};
+  reservation = {run, 0, first_event, first_event};
   gap_ends.assign(source_count, first_event);
   std::erase_if(down_sources, [this](SourceId source) { return source >= source_count; });
   std::erase_if(masks, [this](const SourceMask& mask) {

@@ -50,10 +50,11 @@ struct LedgerState {
   uint64_t storage_change_sequence = 0;
   std::vector<uint16_t> draining_filters;
   std::vector<CommittedRequest> recent_requests;
+  TriggerReservation reservation;  ///< Since version 2.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
-                recent_requests)
+                recent_requests, reservation)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -81,6 +82,11 @@ struct LedgerState {
   void apply(const RunPrune& /*prune*/) {}
   void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
+  void apply(const TriggerReservation& next) { reservation = next; }
+  void apply(const TriggerRestart& /*restart*/) {}
 };
+
+/// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.
+std::optional<LedgerState> decode_checkpoint(ByteView checkpoint);
 
 }  // namespace talvik

@@ -9,10 +9,8 @@ bool LedgerTail::may_contain(LedgerPosition position) const {
 }
 
 bool LedgerTail::load_checkpoint(ByteView checkpoint, uint64_t first_sequence) {
-  std::optional<LedgerState> state = decode<LedgerState>(checkpoint);
-  if (!state || state->version != kLedgerVersion || state->position.sequence + 1 < first_sequence) {
-    return false;
-  }
+  std::optional<LedgerState> state = decode_checkpoint(checkpoint);
+  if (!state || state->position.sequence + 1 < first_sequence) return false;
   state_ = std::move(*state);
   first_sequence_ = first_sequence;
   entries_.clear();
@@ -21,7 +19,7 @@ bool LedgerTail::load_checkpoint(ByteView checkpoint, uint64_t first_sequence) {
 
 std::optional<LedgerEntry> LedgerTail::add_entry(Bytes encoded) {
   std::optional<LedgerEntry> entry = decode<LedgerEntry>(encoded);
-  if (!entry || entry->version != kLedgerVersion) return std::nullopt;
+  if (!entry || !is_known_ledger_version(entry->version)) return std::nullopt;
   if (get_next_sequence() > state_.position.sequence) {
     if (entry->previous != state_.position) return std::nullopt;
     state_.apply_entry(*entry, advance_position(entry->previous, encoded));

@@ -280,7 +280,7 @@ void Scheduler::assign_block(BlockMap::value_type& block, uint16_t filter, uint6
   transport_.send({Role::kFilter, filter},
                   Assignment{epoch_, ledger_.run, events, event_bytes * events.count,
                              ledger_.get_masked_sources(events.first), ledger_.decided_below,
-                             trigger_incarnation_});
+                             ledger_.reservation.incarnation});
 }
 
 void Scheduler::remove_holder(BlockMap::value_type& block, uint16_t filter, bool has_failed) {
@@ -359,7 +359,7 @@ bool Scheduler::collect_gaps(const OutcomeReport& report,
 
 bool Scheduler::is_committable(const OutcomeReport& report) const {
   // A trigger that has lost its record may have given these numbers to other events.
-  if (trigger_incarnation_ != 0 && report.trigger_incarnation != trigger_incarnation_) return false;
+  if (report.trigger_incarnation != ledger_.reservation.incarnation) return false;
   const BlockOutcome& outcome = report.outcome;
   for (size_t copy = 0; !outcome.kept.empty() && copy < outcome.storage_nodes.size(); ++copy) {
     const StorageState node = ledger_.get_storage(outcome.storage_nodes[copy]);

@@ -21,7 +21,6 @@ class Scheduler {
   void handle_report(uint16_t filter, OutcomeReport report, Time now);
   void handle_return(uint16_t filter, const BlockReturn& block_return);
   void handle_disconnect(uint16_t filter, Time now);
-  void set_trigger_incarnation(uint64_t incarnation) { trigger_incarnation_ = incarnation; }
   /// Call after `entry` has been applied to the ledger state.
   void handle_commit(const LedgerEntry& entry);
 
@@ -73,7 +72,6 @@ class Scheduler {
   const LedgerState& ledger_;
   const SourceMonitor& sources_;
   uint64_t epoch_;
-  uint64_t trigger_incarnation_ = 0;
   FilterPool filters_;
   BlockMap blocks_;
   std::set<EventNumber> waiting_blocks_;  // They need a first or a further attempt.

@@ -53,7 +53,7 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
       progress.slowest_source = source;
     }
   }
-  if (progress.available_below == UINT64_MAX) progress.available_below = trigger.totals.end_event;
+  if (progress.available_below == UINT64_MAX) progress.available_below = trigger.sendable_end;
   progress.available_below =
       std::min(progress.available_below, ledger_.find_mask_boundary(next_event));
   return progress;
@@ -70,7 +70,7 @@ void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time n
       source.reachable_time = std::max(source.reachable_time, *source.status_time);
     }
     if (!has_trigger || source.status.run != ledger_.run ||
-        get_resolved_below(id) >= trigger.status.totals.end_event) {
+        get_resolved_below(id) >= trigger.status.sendable_end) {
       source.progress_time = now;
     }
   }

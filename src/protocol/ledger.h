@@ -7,7 +7,12 @@
 
 namespace talvik {
 
-inline constexpr uint16_t kLedgerVersion = 1;
+/// Of entries and checkpoints. Version 2 added TriggerReservation and TriggerRestart.
+inline constexpr uint16_t kLedgerVersion = 2;
+
+constexpr bool is_known_ledger_version(uint16_t version) {
+  return version >= 1 && version <= kLedgerVersion;
+}
 
 enum class RunState : uint8_t { kReady, kRunning, kPaused, kDraining, kStopped };
 std::string_view get_run_state_name(RunState state);
@@ -151,10 +156,33 @@ struct OperatorAction {
   TALVIK_FIELDS(run, unix_time_ns, request_id, command, user, comment)
 };
 
+/// Only the trigger process `incarnation` may send triggers, and only those below `reserved_end`.
+/// Only outcomes of blocks that were assigned under it may be committed.
+struct TriggerReservation {
+  RunNumber run = 0;
+  uint64_t incarnation = 0;
+  EventNumber issued_end = 0;  ///< Every lower event belongs to the run.
+  EventNumber reserved_end = 0;
+  TALVIK_FIELDS(run, incarnation, issued_end, reserved_end)
+};
+
+/// A restarted trigger has lost its record, or no node could confirm the end of it. No surviving
+/// node knows whether the events from `known_end` to `possible_end` were triggered.
+struct TriggerRestart {
+  RunNumber run = 0;
+  /// If set, those events count as triggered, and get outcomes. Otherwise nothing contradicts the
+  /// record, by which they were not triggered, and the run continues from `known_end`.
+  bool is_record_lost = false;
+  EventNumber recorded_end = 0;
+  EventNumber known_end = 0;
+  EventNumber possible_end = 0;
+  TALVIK_FIELDS(run, is_record_lost, recorded_end, known_end, possible_end)
+};
+
 /// The index of an alternative is its stored tag: add new ones at the end.
-using LedgerRecord =
-    std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
-                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange>;
+using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
+                                  SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
+                                  FilterChange, TriggerReservation, TriggerRestart>;
 
 /// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
 struct LedgerPosition {

@@ -148,7 +148,7 @@ bool is_successor(LedgerPosition position, ByteView entry) {
   Decoder decoder(entry);
   uint16_t version = 0;
   LedgerPosition previous;
-  return decoder.read(version) && version == kLedgerVersion && decoder.read(previous) &&
+  return decoder.read(version) && is_known_ledger_version(version) && decoder.read(previous) &&
          previous == position;
 }
 

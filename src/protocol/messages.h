@@ -65,6 +65,8 @@ struct ManagerStatus {
   std::optional<Duration> run_time;  ///< The manager's estimate of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
   EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
+  uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation, or 0.
+  EventNumber reserved_end = 0;      ///< Likewise.
   uint32_t luminosity_block_count = 0;
   EventNumber luminosity_end_event = 0;
   Duration luminosity_end_time{};
@@ -73,8 +75,9 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
-                decided_below, triggered_end, luminosity_block_count, luminosity_end_event,
-                luminosity_end_time, down_sources, masked_sources, writable_storage, bottleneck)
+                decided_below, triggered_end, trigger_incarnation, reserved_end,
+                luminosity_block_count, luminosity_end_event, luminosity_end_time, down_sources,
+                masked_sources, writable_storage, bottleneck)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.
@@ -105,7 +108,18 @@ struct TriggerCredit {
   EventNumber limit = 0;
   /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
   std::optional<Duration> run_time;
-  TALVIK_FIELDS(run, next_event, limit, run_time)
+  EventNumber gap_end = 0;  ///< See ReadoutStatus.
+  TALVIK_FIELDS(run, next_event, limit, run_time, gap_end)
+};
+
+/// A trigger process's request for its first TriggerReservation of a run.
+struct TriggerClaim {
+  uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
+  EventNumber highest_position = 0;   ///< Of any readout.
+  /// Every readout has reported a position that follows all triggers that it has ever received.
+  bool has_all_positions = false;
+  bool is_record_missing = false;  ///< It lacks the last committed luminosity block.
+  TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing)
 };
 
 /// Trigger to the active manager, on each tick and in answer to each ManagerStatus.
@@ -123,8 +137,11 @@ struct TriggerStatus {
   std::vector<TriggerInterval> uncommitted_blocks;
   std::vector<SourceId> silent_sources;
   NodeCounters counters;
+  EventNumber sendable_end = 0;  ///< The lower events are both synced and reserved.
+  std::optional<TriggerClaim> claim;
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
-                seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters)
+                seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
+                sendable_end, claim)
 };
 
 /// A readout answers a ManagerStatus unless it has reported within this time.
@@ -198,7 +215,7 @@ struct Assignment {
   uint64_t estimated_bytes = 0;
   std::vector<SourceId> masked_sources;
   EventNumber decided_below = 0;
-  uint64_t trigger_incarnation = 0;  ///< The last that the manager has heard of, or 0.
+  uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
                 trigger_incarnation)
 };

@@ -173,6 +173,10 @@ void LedgerIndexBuilder::add_record(const OperatorAction& action) {
   if (run != index_.runs.end()) run->actions.push_back(action);
 }
 
+void LedgerIndexBuilder::add_record(const TriggerRestart& restart) {
+  if (RunIndex* run = update_current_run(restart.run)) run->trigger_restarts.push_back(restart);
+}
+
 BatchLocator::BatchLocator(const RunIndex& run) : moves_(run.moves) {
   std::ranges::stable_sort(moves_, {}, &BatchMove::first_event);
 }

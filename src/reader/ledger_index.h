@@ -51,8 +51,9 @@ struct RunIndex {
   std::vector<SourceOutage> outages;
   std::vector<BatchMove> moves;  ///< In ledger order.
   std::vector<OperatorAction> actions;
+  std::vector<TriggerRestart> trigger_restarts;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
-                luminosity_blocks, outages, moves, actions)
+                luminosity_blocks, outages, moves, actions, trigger_restarts)
 };
 
 struct LedgerIndex {
@@ -88,6 +89,8 @@ class LedgerIndexBuilder {
   void add_record(const RunPrune& prune);
   void add_record(const FilterChange& /*change*/) {}
   void add_record(const OperatorAction& action);
+  void add_record(const TriggerReservation& /*reservation*/) {}
+  void add_record(const TriggerRestart& restart);
 
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.
   RunIndex* update_run(RunNumber run);

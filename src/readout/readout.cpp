@@ -161,7 +161,7 @@ uint32_t Readout::collect_fragments(const FragmentRequest& request) {
 void Readout::send_credit(Time now) {
   credit_time_ = now;
   granted_limit_ = buffer_->get_credit_limit();
-  TriggerCredit credit{run_, buffer_->get_next_event(), granted_limit_};
+  TriggerCredit credit{run_, buffer_->get_next_event(), granted_limit_, {}, buffer_->get_gap_end()};
   if (clock_origin_) credit.run_time = now - *clock_origin_;
   transport_.send(kTriggerId, credit);
 }

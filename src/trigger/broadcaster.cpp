@@ -16,6 +16,7 @@ Broadcaster::Broadcaster(Transport& transport, size_t source_count)
 void Broadcaster::reset(EventNumber first_event) {
   run_ = 0;
   highest_position_ = 0;
+  reserved_end_.reset();
   first_event_ = first_event;
   times_.clear();
   encoded_range_.reset();
@@ -54,6 +55,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   Link& link = links_[source];
   link.credit_time = now;
   link.limit = credit.limit;
+  link.has_received_triggers = credit.next_event > credit.gap_end;
   link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
   highest_position_ = std::max(highest_position_, credit.next_event);
   send_triggers_to(source);
@@ -93,6 +95,11 @@ std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
   return lowest.value_or(Limit{});
 }
 
+bool Broadcaster::has_all_positions() const {
+  return std::ranges::all_of(
+      links_, [](const Link& link) { return link.limit && link.has_received_triggers; });
+}
+
 bool Broadcaster::is_silent(SourceId source, Time now) const {
   const Link& link = links_[source];
   return !link.connected || now - link.credit_time > kSilenceTimeout;
@@ -113,15 +120,15 @@ void Broadcaster::send_query(SourceId source) {
 
 void Broadcaster::send_triggers_to(SourceId source) {
   const Link& link = links_[source];
-  if (!link.next_event || !link.limit) return;
+  if (!link.next_event || !link.limit || !reserved_end_) return;
   if (*link.next_event < first_event_) send_range(source, first_event_, first_event_);
-  const EventNumber end = std::min(*link.limit, get_end_event());
+  const EventNumber end = std::min(*link.limit, get_sendable_end());
   while (*link.next_event < end) {
     send_range(source, *link.next_event, std::min(end, *link.next_event + kMaxBatchEvents));
   }
   // A masked readout catches up instead: an unmask may already cover these events.
-  if (link.down && *link.next_event < get_end_event()) {
-    send_range(source, get_end_event(), get_end_event());
+  if (link.down && *link.next_event < get_sendable_end()) {
+    send_range(source, get_sendable_end(), get_sendable_end());
   }
 }
 

@@ -6,7 +6,7 @@
 
 namespace talvik {
 
-/// Delivers durable triggers to every readout, within that readout's credit.
+/// Delivers durable, reserved triggers to every readout, within that readout's credit.
 class Broadcaster {
  public:
   struct Limit {
@@ -16,7 +16,8 @@ class Broadcaster {
 
   Broadcaster(Transport& transport, size_t source_count);
 
-  /// Forgets all triggers and credits. Sends nothing until `query_readouts`.
+  /// Forgets all triggers and credits. Sends nothing until `query_readouts`, and no trigger until
+  /// `set_reserved_end`.
   void reset(EventNumber first_event);
   /// Asks every readout for its position in `run` and its credit.
   void query_readouts(RunNumber run, Time now);
@@ -29,6 +30,7 @@ class Broadcaster {
   void handle_credit(SourceId source, const TriggerCredit& credit, Time now);
 
   void add_chunk(const TriggerChunk& chunk);
+  void set_reserved_end(EventNumber event) { reserved_end_ = event; }
   void send_triggers();
   void release_below(EventNumber event);
 
@@ -36,6 +38,12 @@ class Broadcaster {
   std::optional<Limit> get_limit() const;
   /// The highest position that a readout has reported.
   EventNumber get_highest_position() const { return highest_position_; }
+  /// True if no readout can have received a trigger beyond its reported position. That is unknown
+  /// for one that has not answered, or has received no trigger since its start.
+  bool has_all_positions() const;
+  EventNumber get_sendable_end() const {
+    return std::min(get_end_event(), reserved_end_.value_or(0));
+  }
   bool is_silent(SourceId source, Time now) const;
   std::vector<SourceId> get_silent_sources(Time now) const;
 
@@ -44,6 +52,7 @@ class Broadcaster {
     bool connected = false;
     bool down = false;
     bool masked = false;
+    bool has_received_triggers = false;
     std::optional<EventNumber> next_event;  // Unset until this connection has granted credit.
     std::optional<EventNumber> limit;
     Time credit_time;
@@ -58,6 +67,7 @@ class Broadcaster {
   std::vector<Link> links_;
   RunNumber run_ = 0;  // 0 until the query.
   EventNumber highest_position_ = 0;
+  std::optional<EventNumber> reserved_end_;
   EventNumber first_event_ = 0;
   std::deque<Duration> times_;  // Of the undecided events, from first_event_ on.
   // Most readouts get the same range, which is encoded once.

@@ -55,7 +55,12 @@ Time Trigger::advance(Time now) {
   if (now >= tick_time_) {
     tick_time_ = std::max(tick_time_ + config_.trigger.tick, now + config_.trigger.tick / 2);
     const std::optional<Broadcaster::Limit> limit = broadcaster_.get_limit();
-    if (run_.is_read && !run_.generator && (limit || run_.finished)) start_clock(now);
+    if (run_.is_read && !run_.generator &&
+        (run_.has_reservation || manager_.get_status().state == RunState::kStopped)) {
+      start_clock(now);
+    } else if (create_claim()) {
+      send_status(now);
+    }
     if (run_.generator) recover_events();
     if (run_.generator && !run_.generator->is_finished()) {
       offer_triggers(limit.value_or(Broadcaster::Limit{}), now);
@@ -69,6 +74,10 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (manager_.handle_status(peer, status, now) == ManagerFollower::kStale) return;
   if (status.run > run_.number) open_run(status);
   run_.triggered_end = std::max(run_.triggered_end, status.triggered_end);
+  if (status.trigger_incarnation == incarnation_) {
+    run_.has_reservation = true;
+    broadcaster_.set_reserved_end(status.reserved_end);
+  }
   broadcaster_.exclude_sources(status);
   broadcaster_.release_below(status.decided_below);
   broadcaster_.send_triggers();
@@ -91,6 +100,7 @@ void Trigger::open_run(const ManagerStatus& status) {
 }
 
 void Trigger::restore_run(const std::vector<TriggerChunk>& chunks, Time now) {
+  run_.is_record_missing = chunks.empty() && run_.open_block.luminosity_block > 0;
   for (const TriggerChunk& chunk : chunks) {
     if (chunk.interval.luminosity_block == run_.open_block.luminosity_block &&
         chunk.interval.first_event == run_.open_block.end_event) {
@@ -122,8 +132,18 @@ std::optional<Duration> Trigger::find_kept_run_time(Time now) const {
   return run_.relayed_origin ? std::optional(now - *run_.relayed_origin) : std::nullopt;
 }
 
-// Runs once every required readout has reported its position, so that no event number is reused
-// even if the record on disk is old or empty.
+// The record on disk may be old or empty, so the claim waits for the positions of the readouts.
+std::optional<TriggerClaim> Trigger::create_claim() const {
+  if (!run_.is_read || run_.has_reservation || run_.generator ||
+      !(broadcaster_.get_limit() || run_.finished)) {
+    return std::nullopt;
+  }
+  return TriggerClaim{manager_.get_status().trigger_incarnation,
+                      broadcaster_.get_highest_position(), broadcaster_.has_all_positions(),
+                      run_.is_record_missing};
+}
+
+// Runs once the claim is committed: `triggered_end` then follows every event that is to be counted.
 void Trigger::start_clock(Time now) {
   const ManagerStatus& status = manager_.get_status();
   const TriggerInterval& recorded = run_.open_block;
@@ -197,7 +217,9 @@ void Trigger::send_status(Time now) {
       .seen_state = manager_status.state,
       .luminosity_block_count = run_.open_block.luminosity_block,
       .silent_sources = broadcaster_.get_silent_sources(now),
-      .counters = counters_};
+      .counters = counters_,
+      .sendable_end = broadcaster_.get_sendable_end(),
+      .claim = create_claim()};
   if (run_.clock_origin) status.run_time = now - *run_.clock_origin;
   for (size_t index = 0; index < run_.closed_blocks.size(); ++index) {
     const bool is_last = index + 1 == run_.closed_blocks.size();

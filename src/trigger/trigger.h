@@ -23,6 +23,8 @@ class Trigger final : public Node {
   struct Run {
     RunNumber number = 0;
     bool is_read = false;  // The record on disk has been read.
+    bool is_record_missing = false;
+    bool has_reservation = false;  // The ledger names this process.
     bool finished = false;
     bool was_paused = false;             // In the last synced chunk.
     EventNumber triggered_end = 0;       // The highest that any manager has stated.
@@ -40,6 +42,7 @@ class Trigger final : public Node {
   void restore_run(const std::vector<TriggerChunk>& chunks, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
   std::optional<Duration> find_kept_run_time(Time now) const;
+  std::optional<TriggerClaim> create_claim() const;
   void start_clock(Time now);
   void recover_events();
   void offer_triggers(Broadcaster::Limit limit, Time now);

@@ -5,6 +5,7 @@ import math
 
 from check_losses import KILLING_ACTIONS, list_fault_intervals
 from fault_schedule import parse_quantity
+from history_model import SOURCE_DOWN, SOURCE_MASK
 from plugin_records import MASK, hash_trigger
 
 LATENCY_LIMIT_NS = 250_000_000
@@ -12,6 +13,15 @@ LATENCY_LIMIT_NS = 250_000_000
 
 def sum_dead_time(intervals):
     return sum(row["duration"] for interval in intervals for row in interval["dead_times"])
+
+
+def get_constant_rate(run):
+    return parse_quantity(run.configuration.get("trigger", {}).get("rate", 1000))
+
+
+def get_tolerance(expected_count):
+    """Returns 6 standard deviations of a Poisson count, and 10 for small counts."""
+    return 6 * math.sqrt(abs(expected_count)) + 10
 
 
 def check_archives(history):
@@ -108,7 +118,7 @@ def check_dead_time(history, run):
     if not run.chunks or trigger.keys() & {"step", "burst", "modulation_depth", "max_count"}:
         history.statistics["runs_without_dead_time_check"] += 1
         return
-    rate = parse_quantity(trigger.get("rate", 1000))
+    rate = get_constant_rate(run)
     dead_time = sum_dead_time(run.chunks) / 1e9
     total_time = (run.chunks[-1]["end_time"] - sum(row["paused_time"] for row in run.chunks)) / 1e9
     vetoed = sum(chunk["vetoed"] for chunk in run.chunks)
@@ -117,7 +127,7 @@ def check_dead_time(history, run):
     for name, count, time in (("triggered", len(run.trigger_times), total_time - dead_time),
                               ("vetoed", vetoed, dead_time)):
         expected = rate * time
-        if abs(count - expected) > 6 * math.sqrt(abs(expected)) + 10:
+        if abs(count - expected) > get_tolerance(expected):
             history.report("dead_time", f"run={run.number} has {name}={count}, but dead_time="
                                         f"{dead_time:.3f} of {total_time:.3f} s predicts "
                                         f"{expected:.0f}")
@@ -127,14 +137,35 @@ def check_run_length(history, run):
     """A run that nobody stopped lasts its duration, so that no outage escapes the dead time."""
     is_stopped_early = any(action["run"] == run.number and action["command"] == "stop"
                            for action in history.records["operator_action"])
-    # The run clock is lost, and the run closed, once the trigger and all managers have restarted.
+    # The run clock is lost, and the run closed, once the trigger, all managers and all readouts
+    # that the trigger waits for have restarted.
+    excluded_sources = {change["source"] for change in history.records["source_change"]
+                        if change["kind"] in (SOURCE_DOWN, SOURCE_MASK)
+                        and change["run"] <= run.number}
+    readouts = [f"readout:{index}" for index in range(run.start["source_count"])
+                if index not in excluded_sources]
     manager_count = run.configuration.get("cluster", {}).get("managers", 3)
     is_interrupted = all(
         list_fault_intervals(history, run, node, KILLING_ACTIONS)
-        for node in ["trigger:0", *(f"manager:{index}" for index in range(manager_count))])
-    if run.chunks and run.start["duration"] and not is_stopped_early and not is_interrupted:
+        for node in ["trigger:0", *readouts,
+                     *(f"manager:{index}" for index in range(manager_count))])
+    intervals = run.luminosity_blocks if run.has_lost_record else run.chunks
+    if intervals and run.start["duration"] and not is_stopped_early and not is_interrupted:
         history.expect_equal("run_length", f"run={run.number} end_time",
-                             run.chunks[-1]["end_time"], run.start["duration"])
+                             intervals[-1]["end_time"], run.start["duration"])
+
+
+def check_trigger_restarts(history, run):
+    """The ledger declares each loss of events from the open record, and only a real one."""
+    losses = [restart for restart in history.records["trigger_restart"]
+              if restart["run"] == run.number and restart["is_record_lost"]]
+    if losses and not run.recovery_sequence:
+        history.report("trigger_restarts", f"run={run.number} kept its disk, but has {losses}")
+    for chunk in run.chunks:
+        is_recovered = not chunk["time_offsets"] and chunk["end_event"] > chunk["first_event"]
+        if is_recovered and not any(chunk["end_event"] <= loss["possible_end"] for loss in losses):
+            history.report("trigger_restarts", f"run={run.number} counts the events below "
+                                               f"{chunk['end_event']} without a declared loss")
 
 
 def check_accounting(history):
@@ -144,7 +175,8 @@ def check_accounting(history):
     check_seen_triggers(history)
     for run in history.runs.values():
         check_one_outcome(history, run)
+        check_run_length(history, run)
+        check_trigger_restarts(history, run)
         if not run.has_lost_record:
-            for check in (check_trigger_record, check_luminosity_blocks, check_dead_time,
-                          check_run_length):
+            for check in (check_trigger_record, check_luminosity_blocks, check_dead_time):
                 check(history, run)

@@ -3,6 +3,7 @@
 import bisect
 import collections
 
+from check_accounting import get_constant_rate, get_tolerance
 from history_model import REASON_NAMES, SOURCE_MASK, SOURCE_UNMASK, get_batch_key
 
 OUTCOME_NAMES = ("accepted", "rejected", "incomplete")
@@ -25,6 +26,20 @@ def index_progress(run):
     return rows
 
 
+def get_max_lost_vetoes(run, status):
+    """Returns the most vetoes that `status` may show if the trigger's disk is replaced after it.
+
+    Until their luminosity block commits, vetoes are durable only in the trigger record.
+    """
+    if status["sequence"] >= run.recovery_sequence:
+        return 0
+    committed = [block for block in run.luminosity_blocks
+                 if block["sequence"] <= status["sequence"]]
+    open_time = status["run_time_s"] - (committed[-1]["end_time"] / 1e9 if committed else 0)
+    offered = get_constant_rate(run) * max(open_time, 0)
+    return sum(block["vetoed"] for block in committed) + offered + get_tolerance(offered)
+
+
 def check_status(history, status, progress):
     subject = f"status={status}"
     sequence = status["sequence"]
@@ -42,9 +57,8 @@ def check_status(history, status, progress):
     history.expect_equal("told_counts", subject, (counts, status["decided_below"]),
                          (expected, decided_below))
     vetoed = sum(block["vetoed"] for block in run.luminosity_blocks)
-    # Until their luminosity block commits, vetoes are durable only in the trigger record.
-    has_lost_vetoes = status["vetoed"] > vetoed and not run.has_lost_record
-    if status["triggered"] > len(run.trigger_times) or has_lost_vetoes:
+    if (status["triggered"] > len(run.trigger_times)
+            or status["vetoed"] > max(vetoed, get_max_lost_vetoes(run, status))):
         history.report("told_counts", f"{subject} exceeds the final counts")
     if status["state"] == "stopped" or status["settled"]:
         history.expect_equal("told_counts", f"final {subject}",

@@ -37,6 +37,10 @@ LEDGER_RECORDS = [
     ("operator_action", {"run": "I", "unix_time_ns": "q", "request_id": "Q", "command": "string",
                          "user": "string", "comment": "string"}),
     ("filter_change", {"filter": "H", "draining": "?"}),
+    ("trigger_reservation", {"run": "I", "incarnation": "Q", "issued_end": "Q",
+                             "reserved_end": "Q"}),
+    ("trigger_restart", {"run": "I", "is_record_lost": "?", "recorded_end": "Q", "known_end": "Q",
+                         "possible_end": "Q"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q"}]

@@ -36,7 +36,9 @@ class Run:
     chunks: list = dataclasses.field(default_factory=list)
     trigger_times: dict = dataclasses.field(default_factory=dict)
     unrecorded_events: set = dataclasses.field(default_factory=set)
-    has_lost_record: bool = False  # The trigger's disk was replaced.
+    has_lost_record: bool = False  # A replacement of the trigger's disk took part of it.
+    # If the disk was replaced during the run: when the ledger last admitted a new trigger process.
+    recovery_sequence: int = 0
     outcomes: dict = dataclasses.field(default_factory=dict)
 
     def count_outcomes(self, events):
@@ -69,9 +71,7 @@ class History:
         self.read_ledger()
         for chunk in chunks:
             self.add_chunk(chunk)
-        if any(fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]
-               for fault in faults):
-            self.restore_trigger_times(row for item in summaries for row in item["trigger_times"])
+        self.apply_trigger_disk_faults(summaries)
         self.incarnations = collections.defaultdict(list)  # By source, oldest first.
         for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
             self.add_incarnation(incarnation)
@@ -148,19 +148,40 @@ class History:
         for event, offset in enumerate(chunk["time_offsets"], chunk["first_event"]):
             run.trigger_times[event] = chunk["start_time"] + offset
 
-    def restore_trigger_times(self, rows):
-        """Completes a lost trigger record from the sources' records and the luminosity blocks."""
+    def apply_trigger_disk_faults(self, summaries):
+        """A replaced disk can lose the record of its run and of earlier ones, but no later one."""
+        fault_runs = {number for fault in self.faults
+                      if fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]
+                      for number in ([fault["run"]] if fault.get("run") else self.runs)}
         seen_times = collections.defaultdict(dict)
-        for run_number, event, time in rows:
-            seen_times[run_number][event] = time
+        for summary in summaries if fault_runs else ():
+            for run_number, event, time in summary["trigger_times"]:
+                seen_times[run_number][event] = time
         for run in self.runs.values():
-            times = {**seen_times[run.number], **run.trigger_times}
-            for block in run.luminosity_blocks:
-                for event in range(block["first_event"], block["end_event"]):
-                    times.setdefault(event, block["start_time"])
-            run.has_lost_record = True
-            run.unrecorded_events = times.keys() - run.trigger_times.keys()
-            run.trigger_times = dict(sorted(times.items()))
+            if run.number in fault_runs:
+                run.recovery_sequence = self.find_last_claim(run)
+            if run.number <= max(fault_runs, default=0):
+                self.restore_trigger_times(run, seen_times[run.number])
+
+    def find_last_claim(self, run):
+        """Returns the sequence of the first reservation of the run's last trigger process."""
+        first_sequences = {}
+        for record in self.records["trigger_reservation"]:
+            if record["run"] == run.number:
+                first_sequences.setdefault(record["incarnation"], record["sequence"])
+        return max(first_sequences.values(), default=0)
+
+    def restore_trigger_times(self, run, seen_times):
+        """Completes a lost trigger record from the sources' records and the luminosity blocks."""
+        times = {**seen_times, **run.trigger_times}
+        for block in run.luminosity_blocks:
+            for event in range(block["first_event"], block["end_event"]):
+                times.setdefault(event, block["start_time"])
+        run.unrecorded_events = times.keys() - run.trigger_times.keys()
+        closed_count = sum(chunk["ends_block"] for chunk in run.chunks)
+        run.has_lost_record = (bool(run.unrecorded_events)
+                               or closed_count < len(run.luminosity_blocks))
+        run.trigger_times = dict(sorted(times.items()))
 
     def add_incarnation(self, incarnation):
         self.incarnations[incarnation["source"]].append(incarnation)

@@ -16,7 +16,7 @@ from pathlib import Path
 REQUEST_TIMEOUT_S = 3
 STATUS_MEMBERS = ("epoch", "sequence", "run", "state", "triggered", "accepted", "rejected",
                   "incomplete", "in_flight", "vetoed", "first_event", "decided_below", "settled",
-                  "dead_time_fraction", "busy_cause")
+                  "dead_time_fraction", "busy_cause", "run_time_s")
 INVERSE_COMMANDS = {"mask": "unmask", "pause": "resume", "drain": "undrain"}
 
 

@@ -109,7 +109,7 @@ def load_history(directory):
               for fault in read_report(directory / name).get("faults", [])]
     # The report does not say which restarts replaced a disk.
     scenario = tomllib.loads((directory / "scenario.toml").read_text())
-    faults += [{"action": "replace_disk", "nodes": [fault["target"]]}
+    faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run")}
                for fault in scenario.get("fault", []) if "disk" in fault]
     return ([summarize_host(directory / "data", directory / "records", with_trigger_times=True)],
             read_client_records(directory / "client.jsonl"), faults)

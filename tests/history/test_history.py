@@ -116,6 +116,10 @@ class Tamperer:
     def tamper_short_run(self):
         self.summary["trigger_chunks"][-1]["end_time"] -= 1
 
+    def tamper_invented_record_loss(self):
+        self.entry["records"].append({"type": "trigger_restart", "run": 1, "is_record_lost": True,
+                                      "recorded_end": 0, "known_end": 0, "possible_end": 0})
+
     def tamper_veto_count(self):
         self.summary["trigger_chunks"][0]["vetoed"] += 1
 
@@ -192,7 +196,7 @@ EXPECTED_CHECKS = {
     "verdict": "verdicts", "payload_bytes": "payload_bytes", "shed_load": "real_loss",
     "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
-    "ignored_mask": "masks"}
+    "ignored_mask": "masks", "invented_record_loss": "trigger_restarts"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
@@ -200,6 +204,20 @@ def test_checker_rejects_tampered_history(overloaded_run, defect):
     summaries, client_records, faults = load_history(overloaded_run[0])
     getattr(Tamperer(summaries[0], client_records), f"tamper_{defect}")()
     assert EXPECTED_CHECKS[defect] in check_history(summaries, client_records, faults).violations
+
+
+@pytest.mark.parametrize("is_before_claim", [False, True])
+def test_replaced_trigger_disk_excuses_no_impossible_veto_count(overloaded_run, is_before_claim):
+    summaries, client_records, faults = load_history(overloaded_run[0])
+    tamperer = Tamperer(summaries[0], client_records)
+    if is_before_claim:
+        tamperer.ledger[-1]["records"].append(
+            {"type": "trigger_reservation", "run": 1, "incarnation": 0})
+    faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
+    assert not check_history(summaries, client_records, faults).violations
+    next(row["body"] for row in client_records
+         if row["type"] == "status" and row["body"]["state"] == "running")["vetoed"] += 1_000_000
+    assert "told_counts" in check_history(summaries, client_records, faults).violations
 
 
 @pytest.mark.parametrize("pattern, offset", [

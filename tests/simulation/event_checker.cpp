@@ -10,6 +10,16 @@ constexpr EventNumber kMaxRunEvents = 1'000'000;
 SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
 bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
 
+// Only a replaced disk that no node could tell from an intact one may hide a trigger, and only one
+// that the ledger has declared as unverified.
+bool may_be_forgotten(const RunHistory& run, EventNumber event) {
+  return run.has_lost_record &&
+         std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& restart) {
+           return !restart.is_record_lost && restart.known_end <= event &&
+                  event < restart.possible_end;
+         });
+}
+
 }  // namespace
 
 EventChecker::EventChecker(Simulator& simulator, const Config& config, const Workload& workload)
@@ -62,19 +72,23 @@ bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) con
 void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
   EventHistory& event = get_event(trigger.run, trigger.event);
   const RunHistory& run = runs_.at(trigger.run);
+  simulator_.require(trigger.event < run.reserved_end, "unreserved trigger: run={} event={}",
+                     trigger.run, trigger.event);
   if (event.trigger_time_ns.value_or(trigger.time_ns) != trigger.time_ns) {
     // Without its record, the trigger can learn of an event only from the ledger or a live source.
     const bool was_untraceable =
         !event.is_decided && (event.triggered_sources & ~run.excluded_sources) == 0;
-    simulator_.require(
-        run.has_lost_record && (was_untraceable || contains(run.excluded_sources, source)),
-        "reused number: run={} event={} has two trigger times", trigger.run, trigger.event);
+    simulator_.require(may_be_forgotten(run, trigger.event) &&
+                           (was_untraceable || contains(run.excluded_sources, source)),
+                       "reused number: run={} event={} has two trigger times", trigger.run,
+                       trigger.event);
     if (!was_untraceable) return;
   }
-  simulator_.require(run.state != RunState::kStopped || event.is_decided ||
-                         (run.has_lost_record && contains(run.excluded_sources, source)),
-                     "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
-                     trigger.event);
+  simulator_.require(
+      run.state != RunState::kStopped || event.is_decided ||
+          (may_be_forgotten(run, trigger.event) && contains(run.excluded_sources, source)),
+      "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
+      trigger.event);
   event.trigger_time_ns = trigger.time_ns;
   event.triggered_sources |= get_bit(source);
 }
@@ -140,8 +154,22 @@ void EventChecker::check_record(const LedgerRecord& record) {
                         [this](const RunStateChange& change) { change_state(change); },
                         [this](const LuminosityBlock& block) { check_luminosity_block(block); },
                         [this](const SourceChange& change) { change_source(change); },
+                        [this](const TriggerReservation& reservation) {
+                          runs_.back().reserved_end = reservation.reserved_end;
+                        },
+                        [this](const TriggerRestart& restart) { check_restart(restart); },
                         [](const auto& /*other*/) {}},
              record);
+}
+
+void EventChecker::check_restart(const TriggerRestart& restart) {
+  RunHistory& run = runs_.back();
+  simulator_.require(run.has_lost_record || !restart.is_record_lost,
+                     "wrong restart: run={} declares an intact record lost", restart.run);
+  simulator_.require(
+      config_.trigger.reservation_time != 0ns || restart.possible_end == restart.known_end,
+      "wrong restart: run={} has unconfirmed events with reservation_time=0", restart.run);
+  run.trigger_restarts.push_back(restart);
 }
 
 void EventChecker::check_outcome(const BlockOutcome& outcome) {
@@ -198,7 +226,8 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kDown:
       return is_covered(down_outages_, source, event);
     case MissingReason::kCorrupt:
-      return fault == FragmentFault::kCorrupt || (run.has_lost_record && run.excluded_sources != 0);
+      return fault == FragmentFault::kCorrupt ||
+             (may_be_forgotten(run, event) && run.excluded_sources != 0);
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
       if (fault != FragmentFault::kDelay) unexplained_losses_.emplace_back(source, event);
@@ -243,7 +272,7 @@ void EventChecker::change_state(const RunStateChange& change) {
                      end_event, run.decided_below);
   for (size_t index = end_event - run.first_event; index < run.events.size(); ++index) {
     const EventHistory& event = run.events[index];
-    const bool is_traceable = run.has_lost_record
+    const bool is_traceable = may_be_forgotten(run, run.first_event + index)
                                   ? (event.triggered_sources & ~run.excluded_sources) != 0
                                   : event.trigger_time_ns.has_value();
     simulator_.require(!event.is_decided && !is_traceable,

@@ -35,6 +35,8 @@ struct RunHistory {
   SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
   SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
   bool has_lost_record = false;     ///< The trigger's disk was replaced.
+  EventNumber reserved_end = 0;
+  std::vector<TriggerRestart> trigger_restarts;
 };
 
 class EventChecker final : public WorkloadObserver {
@@ -73,6 +75,7 @@ class EventChecker final : public WorkloadObserver {
   static void end_outages(std::vector<Outage>& outages, const SourceChange& change);
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
+  void check_restart(const TriggerRestart& restart);
   void check_outcome(const BlockOutcome& outcome);
   void check_verdict(const BlockOutcome& outcome, uint32_t index);
   bool is_justified(SourceId source, EventNumber event, MissingReason reason);

@@ -8,20 +8,22 @@ FaultInjector::FaultInjector(Cluster& cluster)
       network_(cluster.get_network()),
       lossy_node_(cluster_.draw_node(Role::kStorage)),
       log_fault_probabilities_(cluster.get_config().cluster.managers) {
-  const std::vector<std::pair<Fault, size_t>> weights = {{&FaultInjector::crash_node, 6},
-                                                         {&FaultInjector::crash_many_nodes, 1},
-                                                         {&FaultInjector::crash_during_disk_job, 3},
-                                                         {&FaultInjector::replace_disk, 2},
-                                                         {&FaultInjector::pause_node, 4},
-                                                         {&FaultInjector::partition_network, 3},
-                                                         {&FaultInjector::block_link, 3},
-                                                         {&FaultInjector::break_connections, 4},
-                                                         {&FaultInjector::delay_node, 2},
-                                                         {&FaultInjector::impair_disk, 3},
-                                                         {&FaultInjector::corrupt_disk, 1},
-                                                         {&FaultInjector::corrupt_payloads, 1},
-                                                         {&FaultInjector::impair_log, 3},
-                                                         {&FaultInjector::issue_command, 8}};
+  const std::vector<std::pair<Fault, size_t>> weights = {
+      {&FaultInjector::crash_node, 6},
+      {&FaultInjector::crash_many_nodes, 1},
+      {&FaultInjector::crash_during_disk_job, 3},
+      {&FaultInjector::replace_disk, 2},
+      {&FaultInjector::replace_trigger_disk_and_crash_peers, 1},
+      {&FaultInjector::pause_node, 4},
+      {&FaultInjector::partition_network, 3},
+      {&FaultInjector::block_link, 3},
+      {&FaultInjector::break_connections, 4},
+      {&FaultInjector::delay_node, 2},
+      {&FaultInjector::impair_disk, 3},
+      {&FaultInjector::corrupt_disk, 1},
+      {&FaultInjector::corrupt_payloads, 1},
+      {&FaultInjector::impair_log, 3},
+      {&FaultInjector::issue_command, 8}};
   while (faults_.empty()) {
     for (const auto& [fault, weight] : weights) {
       if (simulator_.draw_chance(0.5)) faults_.insert(faults_.end(), weight, fault);
@@ -81,6 +83,19 @@ void FaultInjector::crash_during_disk_job(Duration duration) {
 void FaultInjector::replace_disk(Duration duration) {
   const NodeId node = simulator_.draw_chance(0.25) ? kTriggerId : lossy_node_;
   restart_node(node, simulator_.draw_choice({StopMode::kOldDisk, StopMode::kEmptyDisk}), duration);
+}
+
+// Every node that knows the latest triggers loses them at once.
+void FaultInjector::replace_trigger_disk_and_crash_peers(Duration duration) {
+  restart_node(kTriggerId, simulator_.draw_choice({StopMode::kOldDisk, StopMode::kEmptyDisk}),
+               simulator_.draw_duration(0ns, duration));
+  const double share = simulator_.draw_choice({0.7, 1.0, 1.0});
+  for (const NodeId node : cluster_.get_nodes()) {
+    if ((node.role == Role::kReadout || node.role == Role::kManager) &&
+        simulator_.draw_chance(share)) {
+      restart_node(node, StopMode::kKill, simulator_.draw_duration(0ns, duration));
+    }
+  }
 }
 
 void FaultInjector::pause_node(Duration duration) {

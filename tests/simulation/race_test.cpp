@@ -54,6 +54,21 @@ class Race : public testing::TestWithParam<uint64_t> {
     cluster->start_node(node);
   }
 
+  /// Power fails on every host. The trigger's disk comes back as `trigger_mode` says.
+  void restart_cluster(StopMode trigger_mode) {
+    for (const NodeId node : cluster->get_nodes()) {
+      cluster->stop_node(node, node == kTriggerId ? trigger_mode : StopMode::kPowerLoss);
+    }
+    for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+  }
+
+  void set_log_fault(LogFault fault) {
+    cluster->get_log().choose_fault = [fault](uint16_t, const LogWrite*) { return fault; };
+  }
+
+  /// Follows the highest event that a readout has received.
+  EventNumber get_seen_end() { return cluster->get_run().events.size(); }
+
   /// Ends the injected delays, checks progress, and returns the history of the first run.
   const RunHistory& finish_test() {
     cluster->on_send = nullptr;
@@ -200,6 +215,68 @@ TEST_P(Race, ReplayRecordAfterTriggerCrashInBroadcast) {
   cluster->get_network().should_delay = nullptr;
   wait_for_events(50);
   EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(Race, DecideEventsSentDuringLogOutageAfterTriggerDiskLoss) {
+  start_cluster();
+  cluster->get_disk(kTriggerId).save_backup();
+  wait_for_events(20);
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(500ms);
+  const EventNumber seen_end = get_seen_end();
+  restart_cluster(StopMode::kOldDisk);
+  set_log_fault(LogFault::kNone);
+  const RunHistory& run = finish_test();
+  ASSERT_EQ(run.trigger_restarts.size(), 1);
+  EXPECT_TRUE(run.trigger_restarts[0].is_record_lost);
+  EXPECT_LT(run.trigger_restarts[0].known_end, seen_end);
+  EXPECT_GE(run.decided_below, seen_end);
+  EXPECT_EQ(run.decided_below, run.trigger_restarts[0].possible_end);
+}
+
+TEST_P(Race, CountOnlyRecordedEventsAfterPowerLoss) {
+  start_cluster({"trigger.arrivals=periodic"});
+  const EventNumber seen_end = get_seen_end();
+  restart_cluster(StopMode::kPowerLoss);
+  const RunHistory& run = finish_test();
+  ASSERT_EQ(run.trigger_restarts.size(), 1);
+  EXPECT_FALSE(run.trigger_restarts[0].is_record_lost);
+  EXPECT_LE(run.decided_below, seen_end + 8);  // Two ticks may be recorded and not yet received.
+}
+
+TEST_P(Race, SkipNoNumberIfAllReadoutsOutliveTriggerDisk) {
+  start_cluster({"manager.source_timeout=5s"});
+  restart_node(kTriggerId, StopMode::kEmptyDisk);
+  wait_for_events(50);
+  const RunHistory& run = finish_test();
+  ASSERT_EQ(run.trigger_restarts.size(), 1);
+  EXPECT_EQ(run.trigger_restarts[0].possible_end, run.trigger_restarts[0].known_end);
+}
+
+TEST_P(Race, SendOnlyCommittedCountWithoutReservationTime) {
+  start_cluster({"trigger.reservation_time=0ms"});
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(100ms);
+  cluster->get_disk(kTriggerId).save_backup();
+  simulator.run_for(400ms);
+  const EventNumber seen_end = get_seen_end();
+  EXPECT_LE(seen_end, get_records<TriggerReservation>().back().issued_end);
+  restart_cluster(StopMode::kOldDisk);
+  set_log_fault(LogFault::kNone);
+  EXPECT_GE(finish_test().decided_below, seen_end);
+}
+
+TEST_P(Race, KeepTriggeringThroughLogOutage) {
+  start_cluster({"readout.buffer_size=1MB"});
+  set_log_fault(LogFault::kLoseRequest);
+  const EventNumber first_event = get_seen_end();
+  simulator.run_for(2500ms);
+  EXPECT_GT(get_seen_end() - first_event, 600);  // 750 are expected at 300 Hz.
+  set_log_fault(LogFault::kNone);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
+    EXPECT_EQ(block.interval.vetoed_count, 0);
+  }
 }
 
 TEST_P(Race, RefuseLogThatGrewAfterRollback) {

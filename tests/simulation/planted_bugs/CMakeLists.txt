@@ -49,3 +49,7 @@ talvik_plant_bug(no_incarnation_check manager/scheduler.cpp
 talvik_plant_bug(unsynced_trigger trigger/recorder.cpp
   "file->sync()" "void()"
   "reused number|unbalanced")
+# A trigger that has lost its record continues after the highest event that a survivor knows.
+talvik_plant_bug(ignored_reservation manager/trigger_reservations.cpp
+  "restart.is_record_lost ? restart.possible_end : restart.known_end" "restart.known_end"
+  "reused number|unbalanced")

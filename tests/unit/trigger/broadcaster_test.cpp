@@ -24,10 +24,12 @@ class TriggerCounter final : public Transport {
 };
 
 /// Issues 10 triggers while the readout has room for 4, then grants room for all.
-void send_beyond_credit(TriggerCounter& counter, const ManagerStatus& status) {
+void send_beyond_credit(TriggerCounter& counter, const ManagerStatus& status,
+                        EventNumber reserved_end = 100) {
   Broadcaster broadcaster(counter, 1);
   broadcaster.query_readouts(1, {});
   broadcaster.exclude_sources(status);
+  broadcaster.set_reserved_end(reserved_end);
   broadcaster.handle_credit(0, {1, 0, 4}, {});
   broadcaster.add_chunk({1, {.end_event = 10}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}});
   broadcaster.send_triggers();
@@ -46,6 +48,13 @@ TEST(Broadcaster, skip_triggers_beyond_the_credit_of_a_down_readout) {
   send_beyond_credit(counter, {.source_count = 1, .down_sources = {0}});
   EXPECT_EQ(counter.delivered_count, 4);
   EXPECT_EQ(counter.skipped_count, 6);
+}
+
+TEST(Broadcaster, hold_triggers_beyond_the_reservation) {
+  TriggerCounter counter;
+  send_beyond_credit(counter, {.source_count = 1}, 7);
+  EXPECT_EQ(counter.delivered_count, 7);
+  EXPECT_EQ(counter.skipped_count, 0);
 }
 
 }  // namespace

@@ -1,0 +1,33 @@
+#pragma once
+
+#include "config/config.h"
+#include "manager/ledger_state.h"
+#include "protocol/messages.h"
+
+namespace talvik {
+
+/// Makes the ledger a second durable bound on the event numbers that the trigger has sent, so that
+/// the loss of its record is detected and accounted for. See journal/trigger-reservation.md.
+class TriggerReservations {
+ public:
+  /// `ledger` must outlive it.
+  TriggerReservations(const Config& config, const LedgerState& ledger);
+
+  /// If `trigger` has a valid claim, adds the records that grant it and returns true. They need an
+  /// entry without outcomes. `triggered_end` follows the highest event that the manager knows of.
+  bool collect_claim(const TriggerStatus& trigger, EventNumber triggered_end,
+                     std::vector<LedgerRecord>& records) const;
+  /// Adds a record that advances the reservation, if `records` is to be committed anyway or the
+  /// record is due.
+  void collect_extension(const TriggerStatus& trigger, std::vector<LedgerRecord>& records,
+                         Time now);
+
+ private:
+  TriggerReservation create_reservation(uint64_t incarnation, EventNumber issued_end) const;
+
+  const LedgerState& ledger_;
+  uint64_t reserved_count_;
+  Time extension_time_;
+};
+
+}  // namespace talvik
