@@ -102,6 +102,10 @@ Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t
   for (const PublishedBatch& batch : find_published_batches(disk, keys).batches) {
     inventory.published.insert(batch.key);
   }
+  // A restored or rewritten file whose directory sync failed is not yet a durable copy.
+  std::set<RunNumber> runs;
+  for (const BatchKey& key : inventory.published) runs.insert(key.run);
+  for (const RunNumber run : runs) disk.sync_directory(get_event_directory(run));
   return inventory;
 }
 

@@ -325,6 +325,25 @@ TEST_F(StorageNodeTest, restore_last_copy_after_transient_read_errors) {
   expect_convergence();
 }
 
+TEST_F(StorageNodeTest, sync_restored_copy_after_its_directory_sync_failed) {
+  store_batch(kKey);
+  expect_convergence();
+  MemoryFileSystem& disk = cluster.get_disk(0);
+  const std::string path = cluster.list_files(0, ".tve").at(0);
+  disk.rename_file(path, path + ".damaged-1");
+  disk.sync_directory(get_event_directory(kKey.run));
+  bool has_failed = false;
+  disk.inject_fault = [&](std::string_view operation, const std::string& target) {
+    const bool fails = operation == "sync_directory" && target == get_event_directory(kKey.run) &&
+                       !std::exchange(has_failed, true);
+    return fails ? std::optional(std::errc::io_error) : std::nullopt;
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return has_failed; }));
+  cluster.run_for(1s);
+  disk.inject_fault = nullptr;
+  EXPECT_TRUE(disk.get_durable_files().contains(path));
+}
+
 TEST_F(StorageNodeTest, relocate_copies_and_drop_them_on_return) {
   store_history();
   declare_down(1);
