@@ -181,9 +181,9 @@ void OutcomeAudit::check_trigger_restarts() {
   for (const TriggerRestart& restart : run_.trigger_restarts) {
     if (restart.is_record_lost) {
       findings_.warnings.add_error(
-          "run={}: the trigger lost its record from event={} on, with its times, vetoes and dead "
-          "time",
-          restart.run, restart.recorded_end);
+          "run={}: the trigger lost its record from event={} to end_event={}, with its times, "
+          "vetoes and dead time",
+          restart.run, restart.recorded_end, restart.known_end);
     }
     if (restart.possible_end == restart.known_end) continue;
     findings_.warnings.add_error(

@@ -30,6 +30,10 @@ bool TriggerReservations::collect_claim(const TriggerStatus& trigger, EventNumbe
   if (!ledger_.is_run_open() || !claim || claim->previous_incarnation != previous.incarnation) {
     return false;
   }
+  if (const std::optional<EventInterval>& damaged = claim->damaged_events) {
+    records.emplace_back(
+        TriggerRestart{ledger_.run, true, damaged->first, damaged->end, damaged->end});
+  }
   TriggerRestart restart{.run = ledger_.run, .recorded_end = trigger.totals.end_event};
   restart.known_end = std::max({restart.recorded_end, claim->highest_position, triggered_end});
   restart.possible_end = claim->has_all_positions

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "protocol/ledger.h"
+#include "protocol/ledger_file.h"
 #include "protocol/node.h"
 
 namespace talvik {
@@ -118,8 +118,10 @@ struct TriggerClaim {
   EventNumber highest_position = 0;   ///< Of any readout.
   /// Every readout has reported a position that follows all triggers that it has ever received.
   bool has_all_positions = false;
-  bool is_record_missing = false;  ///< It lacks the last committed luminosity block.
-  TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing)
+  bool is_record_missing = false;               ///< It lacks the last committed luminosity block.
+  std::optional<EventInterval> damaged_events;  ///< Inside the record; their times are lost.
+  TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing,
+                damaged_events)
 };
 
 /// Trigger to the active manager, on each tick and in answer to each ManagerStatus.

@@ -1,21 +1,24 @@
 #pragma once
 
-#include "protocol/disk.h"
-#include "protocol/trigger_record.h"
+#include <deque>
+
+#include "trigger/record_recovery.h"
 
 namespace talvik {
 
-/// Writes the trigger record with group sync, and reads it back after a restart.
+/// Writes the trigger record, and reads it back after a restart. The chunks that wait for the disk
+/// are merged, so that each sync covers one record: then only the last record can be torn.
 class Recorder {
  public:
-  using ChunkCallback = std::function<void(const std::vector<TriggerChunk>&, Time now)>;
+  using ChunkCallback = std::function<void(const TriggerChunk&, Time now)>;
+  using ReadCallback = std::function<void(const RecoveredRecord&, Time now)>;
 
   /// `on_synced` receives the appended chunks, in order, once they are durable.
   Recorder(DiskQueue& disk, ChunkCallback on_synced);
 
-  /// Switches to `run` and drops the chunks that are not yet written. `on_read` receives the run's
-  /// durable chunks from `first_block` on. No chunk may be appended before then.
-  void open_run(RunNumber run, uint32_t first_block, ChunkCallback on_read);
+  /// Switches to `run` and drops the chunks that are not yet written. `on_read` receives the result
+  /// of `recover_record`. No chunk may be appended before then.
+  void open_run(RunNumber run, const TriggerInterval& origin, ReadCallback on_read);
   void append(TriggerChunk chunk);
   /// Starts the next disk job, if any is due. A failed job is repeated.
   void advance(Time now);
@@ -30,11 +33,11 @@ class Recorder {
 
   DiskQueue& disk_;
   ChunkCallback on_synced_;
-  ChunkCallback on_read_;  // Set until the run has been read.
+  ReadCallback on_read_;  // Set until the run has been read.
   RunNumber run_ = 0;
-  uint32_t first_block_ = 0;
+  TriggerInterval origin_;
   std::shared_ptr<Files> files_;  // Used only by disk jobs.
-  std::vector<TriggerChunk> unwritten_;
+  std::deque<TriggerChunk> unwritten_;
   bool has_job_ = false;
   std::optional<Time> wait_start_;
   Time retry_time_;

@@ -17,8 +17,8 @@ Trigger::Trigger(const Config& config, uint64_t incarnation, Transport& transpor
       transport_(transport),
       manager_(transport),
       broadcaster_(transport, config.cluster.readouts),
-      recorder_(disk, [this](const std::vector<TriggerChunk>& chunks, Time now) {
-        for (const TriggerChunk& chunk : chunks) add_synced_chunk(chunk);
+      recorder_(disk, [this](const TriggerChunk& chunk, Time now) {
+        add_synced_chunk(chunk);
         send_status(now);
         broadcaster_.send_triggers();
       }) {}
@@ -95,13 +95,14 @@ void Trigger::open_run(const ManagerStatus& status) {
                      status.luminosity_end_event};
   run_.finished = status.state == RunState::kStopped;
   broadcaster_.reset(status.luminosity_end_event);
-  recorder_.open_run(status.run, status.luminosity_block_count,
-                     [this](const auto& chunks, Time now) { restore_run(chunks, now); });
+  recorder_.open_run(status.run, run_.open_block,
+                     [this](const auto& record, Time now) { restore_run(record, now); });
 }
 
-void Trigger::restore_run(const std::vector<TriggerChunk>& chunks, Time now) {
-  run_.is_record_missing = chunks.empty() && run_.open_block.luminosity_block > 0;
-  for (const TriggerChunk& chunk : chunks) {
+void Trigger::restore_run(const RecoveredRecord& record, Time now) {
+  run_.damaged_events = record.damaged_events;
+  run_.is_record_missing = record.chunks.empty() && run_.open_block.luminosity_block > 0;
+  for (const TriggerChunk& chunk : record.chunks) {
     if (chunk.interval.luminosity_block == run_.open_block.luminosity_block &&
         chunk.interval.first_event == run_.open_block.end_event) {
       add_synced_chunk(chunk);
@@ -140,7 +141,7 @@ std::optional<TriggerClaim> Trigger::create_claim() const {
   }
   return TriggerClaim{manager_.get_status().trigger_incarnation,
                       broadcaster_.get_highest_position(), broadcaster_.has_all_positions(),
-                      run_.is_record_missing};
+                      run_.is_record_missing, run_.damaged_events};
 }
 
 // Runs once the claim is committed: `triggered_end` then follows every event that is to be counted.

@@ -24,6 +24,7 @@ class Trigger final : public Node {
     RunNumber number = 0;
     bool is_read = false;  // The record on disk has been read.
     bool is_record_missing = false;
+    std::optional<EventInterval> damaged_events;
     bool has_reservation = false;  // The ledger names this process.
     bool finished = false;
     bool was_paused = false;             // In the last synced chunk.
@@ -39,7 +40,7 @@ class Trigger final : public Node {
 
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void open_run(const ManagerStatus& status);
-  void restore_run(const std::vector<TriggerChunk>& chunks, Time now);
+  void restore_run(const RecoveredRecord& record, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
   std::optional<Duration> find_kept_run_time(Time now) const;
   std::optional<TriggerClaim> create_claim() const;

@@ -9,9 +9,9 @@ namespace {
 std::vector<TriggerChunk> continue_record(MemoryFileSystem& disk) {
   ManualDiskQueue queue(disk);
   std::vector<TriggerChunk> chunks;
-  Recorder recorder(queue, [](const std::vector<TriggerChunk>&, Time) {});
-  recorder.open_run(1, 0, [&](const std::vector<TriggerChunk>& read_chunks, Time) {
-    chunks = read_chunks;
+  Recorder recorder(queue, [](const TriggerChunk&, Time) {});
+  recorder.open_run(1, {}, [&](const RecoveredRecord& record, Time) {
+    chunks = record.chunks;
     recorder.append({1});
   });
   for (recorder.advance({}); queue.run_job(); recorder.advance({})) queue.run_completion({});

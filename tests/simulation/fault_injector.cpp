@@ -167,7 +167,12 @@ void FaultInjector::corrupt_payloads(Duration duration) {
   schedule_end(duration, [this] { network_.corruption_probability = 0; });
 }
 
-void FaultInjector::corrupt_disk(Duration /*duration*/) { cluster_.corrupt_disk(lossy_node_); }
+void FaultInjector::corrupt_disk(Duration duration) {
+  if (simulator_.draw_chance(0.7)) return cluster_.corrupt_disk(lossy_node_);
+  restart_node(kTriggerId, StopMode::kPowerLoss, duration);
+  cluster_.get_disk(kTriggerId).corrupt_file();
+  cluster_.get_checker().get_events().observe_record_loss();
+}
 
 void FaultInjector::impair_log(Duration duration) {
   const double probability = simulator_.draw_choice({0.1, 0.5, 1.0});

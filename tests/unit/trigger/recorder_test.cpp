@@ -1,0 +1,111 @@
+#include "trigger/recorder.h"
+
+#include <gtest/gtest.h>
+
+#include "support/memory_disk.h"
+
+namespace talvik {
+namespace {
+
+constexpr uint32_t kChunksPerBlock = 4;
+
+/// Chunk `index` lasts 10 ms and has two events.
+TriggerChunk create_chunk(uint32_t index) {
+  return {
+      1,
+      {index / kChunksPerBlock, index * 10ms, (index + 1) * 10ms, 2ULL * index, 2ULL * index + 2},
+      {index, 1000 + index},
+      (index + 1) % kChunksPerBlock == 0};
+}
+
+class RecorderTest : public testing::Test {
+ protected:
+  /// Restarts the recorder after a power loss.
+  RecoveredRecord open_run(const TriggerInterval& origin = {}) {
+    disk.lose_power();
+    RecoveredRecord record;
+    recorder.emplace(queue, [](const TriggerChunk&, Time) {});
+    recorder->open_run(1, origin, [&](const RecoveredRecord& read, Time) { record = read; });
+    run_jobs();
+    return record;
+  }
+
+  void run_jobs() {
+    for (recorder->advance({}); queue.run_job(); recorder->advance({})) queue.run_completion({});
+  }
+
+  void write_chunks(uint32_t first, uint32_t end) {
+    for (uint32_t index = first; index < end; ++index) {
+      recorder->append(create_chunk(index));
+      run_jobs();
+    }
+  }
+
+  void damage_chunk(uint32_t index, size_t offset = 20) {
+    Bytes record;
+    append_record(record, kTriggerRecordFormat, encode(create_chunk(0)));
+    disk.corrupt_byte(get_trigger_record_path(1, index / kChunksPerBlock),
+                      index % kChunksPerBlock * record.size() + offset);
+  }
+
+  MemoryFileSystem disk;
+  ManualDiskQueue queue{disk};
+  std::optional<Recorder> recorder;
+};
+
+TEST_F(RecorderTest, keep_every_chunk_after_a_damaged_one) {
+  constexpr uint32_t kCount = 7;
+  for (uint32_t damaged = 0; damaged + 1 < kCount; ++damaged) {
+    for (const size_t offset : {0, 5, 11, 20}) {  // The checksum, magic, size and body.
+      disk = {};
+      open_run();
+      write_chunks(0, kCount);
+      damage_chunk(damaged, offset);
+      std::vector<TriggerChunk> expected;
+      for (uint32_t index = 0; index <= kCount; ++index) expected.push_back(create_chunk(index));
+      expected[damaged].time_offsets.clear();
+      expected[damaged].interval.dead_times = {{kTriggerId, 10ms}};
+
+      EXPECT_EQ(encode(open_run().damaged_events),
+                encode(std::optional(EventInterval{2ULL * damaged, 2ULL * damaged + 2})));
+      write_chunks(kCount, kCount + 1);
+      EXPECT_EQ(encode(open_run().chunks), encode(expected)) << damaged << " " << offset;
+    }
+  }
+}
+
+TEST_F(RecorderTest, cut_off_a_torn_last_chunk) {
+  open_run();
+  write_chunks(0, 3);
+  damage_chunk(2);
+  const RecoveredRecord record = open_run();
+  EXPECT_EQ(record.chunks.size(), 2);
+  EXPECT_FALSE(record.damaged_events);
+  write_chunks(2, 3);
+  EXPECT_EQ(open_run().chunks.size(), 3);
+}
+
+TEST_F(RecorderTest, leave_a_committed_block_unchanged) {
+  open_run();
+  write_chunks(0, 6);
+  damage_chunk(1);
+  const Bytes contents = disk.get_files().at(get_trigger_record_path(1, 0))->contents;
+  const RecoveredRecord record = open_run(create_chunk(3).interval.start_next(true));
+  EXPECT_EQ(record.chunks.size(), 5);
+  EXPECT_FALSE(record.damaged_events);
+  EXPECT_EQ(disk.get_files().at(get_trigger_record_path(1, 0))->contents, contents);
+}
+
+// Otherwise a power loss could tear the first record of a write and spare the second.
+TEST_F(RecorderTest, merge_waiting_chunks_into_one_record) {
+  open_run();
+  for (uint32_t index = 0; index < 6; ++index) recorder->append(create_chunk(index));
+  run_jobs();
+  const std::vector<TriggerChunk> chunks = open_run().chunks;
+  ASSERT_EQ(chunks.size(), 2);
+  EXPECT_TRUE(chunks[0].ends_luminosity_block);
+  EXPECT_EQ(chunks[1].time_offsets, (std::vector<uint32_t>{4, 1004, 10'000'005, 10'001'005}));
+}
+
+}  // namespace
+}  // namespace talvik
