@@ -15,6 +15,8 @@ constexpr int kTimeoutFactor = 4;
 constexpr Duration kMinTimeout = 50ms;
 constexpr Duration kTimeoutPerByte = 10ns;
 constexpr int kMeanWindow = 8;
+// A node that a batch waits for is reported as blocking once it has answered nothing for this time.
+constexpr Duration kSilenceTimeout = 1s;
 
 }  // namespace
 
@@ -91,15 +93,26 @@ Time BatchWriter::advance(AttemptList& stored, Time now) {
     if (!is_abandoned) stored.push_back(batch->attempt);
     batch = batches_.erase(batch);
   }
+  silent_node_ = find_silent_node(now);
   return batches_.empty() ? kNever : now + kCheckInterval;
 }
 
 std::optional<uint16_t> BatchWriter::find_blocking_node() const {
   const auto is_usable = [](const StorageNode& node) { return node.connected && node.writable; };
   if (std::cmp_greater_equal(std::ranges::count_if(nodes_, is_usable), kCopyCount)) {
-    return std::nullopt;
+    return silent_node_;
   }
   return std::ranges::find_if_not(nodes_, is_usable) - nodes_.begin();
+}
+
+std::optional<uint16_t> BatchWriter::find_silent_node(Time now) const {
+  for (const Batch& batch : batches_) {
+    for (const Write& write : batch.writes) {
+      const Time wait_start = std::max(write.time, nodes_[write.node].wait_start);
+      if (write.state == Write::kSent && now - wait_start > kSilenceTimeout) return write.node;
+    }
+  }
+  return std::nullopt;
 }
 
 bool BatchWriter::finish_batch(Batch& batch) {

@@ -25,7 +25,7 @@ class BatchWriter {
   /// each attempt that has two copies, with the nodes filled into its report.
   Time advance(AttemptList& stored, Time now);
 
-  /// An unusable storage node, if fewer than two are usable.
+  /// An unusable storage node, if fewer than two are usable; or a silent one that a batch needs.
   std::optional<uint16_t> find_blocking_node() const;
 
  private:
@@ -51,6 +51,7 @@ class BatchWriter {
   };
 
   bool finish_batch(Batch& batch);
+  std::optional<uint16_t> find_silent_node(Time now) const;
   void send_writes(Batch& batch, Time now);
   std::optional<uint16_t> choose_node(const Batch& batch, bool is_hedge, Time now);
   Duration get_write_timeout(const Batch& batch) const;
@@ -59,6 +60,7 @@ class BatchWriter {
   Random random_;
   std::vector<StorageNode> nodes_;
   std::list<Batch> batches_;
+  std::optional<uint16_t> silent_node_;
   Duration mean_write_time_{};
 };
 

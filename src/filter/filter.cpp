@@ -152,6 +152,7 @@ void Filter::start_selection(const std::shared_ptr<Attempt>& attempt, Time now) 
   attempt->phase = Attempt::kSelecting;
   attempt->phase_time = now;
   if (job.event_indices.empty()) return finish_selection(attempt, {}, {}, now);
+  job.is_speculative = attempt->assignment.is_speculative;
   selecting_.push_back(attempt);
   const auto callback = [this, owner = std::weak_ptr(attempt), indices = job.event_indices](
                             const SelectionResult& result, Time time) {
@@ -181,7 +182,9 @@ void Filter::finish_selection(const std::shared_ptr<Attempt>& attempt,
   }
   attempt->phase = Attempt::kStoring;
   attempt->phase_time = now;
-  if (estimate_encoded_size(outcome) > kMaxOutcomeSize) {
+  if (result.is_abandoned) {
+    attempt->failure = BlockReturn::kFailed;
+  } else if (estimate_encoded_size(outcome) > kMaxOutcomeSize) {
     attempt->failure = BlockReturn::kOversized;
   } else if (outcome.kept.empty()) {
     report_outcome(*attempt, now);

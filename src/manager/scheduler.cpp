@@ -55,6 +55,7 @@ void Scheduler::handle_status(uint16_t filter, FilterStatus status, Time now) {
       transport_.send({Role::kFilter, filter}, Cancellation{epoch_, ledger_.run, events});
     } else if (std::ranges::count(block->second.holders, filter) == 0) {
       block->second.holders.push_back(filter);
+      block->second.may_speculate = false;  // The previous manager may have done so.
       filters_.add_attempt(filter, {events.first, events.count, now});
       waiting_blocks_.erase(events.first);
     }
@@ -274,13 +275,18 @@ void Scheduler::assign_block(BlockMap::value_type& block, uint16_t filter, uint6
     spdlog::info("reassigned first_event={} event_count={} delay_ms={:.1f}", events.first,
                  events.count, 1e3 * to_seconds(now - *failure_time));
   }
+  // A holder that is only slow will retry an event on which the selection fails.
+  const bool is_speculative = std::ranges::any_of(block.second.holders, [this](uint16_t id) {
+    return !filters_.get_filter(id).suspect && !filters_.get_filter(id).status.blocked_on;
+  });
+  if (is_speculative || block.second.holders.empty()) block.second.may_speculate = !is_speculative;
   block.second.holders.push_back(filter);
   if (block.second.assignment_count < UINT16_MAX) ++block.second.assignment_count;
   filters_.add_attempt(filter, {events.first, events.count, now});
   transport_.send({Role::kFilter, filter},
                   Assignment{epoch_, ledger_.run, events, event_bytes * events.count,
                              ledger_.get_masked_sources(events.first), ledger_.decided_below,
-                             ledger_.reservation.incarnation});
+                             ledger_.reservation.incarnation, is_speculative});
 }
 
 void Scheduler::remove_holder(BlockMap::value_type& block, uint16_t filter, bool has_failed) {
@@ -339,6 +345,7 @@ bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, T
     return age > timeout && (peer->role != Role::kReadout ||
                              sources_.get_peer(peer->index).has_reported_within(timeout, now));
   }
+  if (!block.second.may_speculate) return false;
   const Duration deadline =
       std::max(kMinDeadline, kDeadlineFactor * filters_.get_mean_attempt_time());
   const int64_t holder_count = std::ssize(block.second.holders);

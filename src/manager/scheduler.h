@@ -46,7 +46,8 @@ class Scheduler {
     uint32_t event_count = 0;
     uint16_t assignment_count = 0;
     bool reported = false;
-    bool is_in_gap = false;  // A source has missed its events, so all of them will be stored.
+    bool may_speculate = true;  // Cleared by a speculative attempt, until no holder is left.
+    bool is_in_gap = false;     // A source has missed its events, so all of them will be stored.
     std::vector<uint16_t> holders;
     std::vector<uint16_t> failed_filters;
     std::optional<Time> failure_time;  // When a holder disconnected or went silent; for the log.

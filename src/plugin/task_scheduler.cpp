@@ -135,9 +135,17 @@ void TaskScheduler::recover_tasks(bool killed_externally) {
     recover_event(std::move(event), task, suspect, isolated);
   });
   std::ranges::move(later_events, std::back_inserter(waiting_events_));
+  drop_abandoned_events();
   groups_.clear();
   ring_.withdraw_tasks();
   draining_ = false;
+}
+
+void TaskScheduler::drop_abandoned_events() {
+  std::erase_if(waiting_events_, [this](const PendingEvent& event) {
+    if (event.job->result.is_abandoned) record_verdict(event, {}, {});
+    return event.job->result.is_abandoned;
+  });
 }
 
 void TaskScheduler::recover_event(PendingEvent event, const Task& task, bool suspect,
@@ -151,6 +159,9 @@ void TaskScheduler::recover_event(PendingEvent event, const Task& task, bool sus
   event.attempt_count += started ? 1 : 0;
   if (std::exchange(event.running_time, {}) > timeout_ && draining_) {
     fail_event(event, "it exceeded selection.timeout");
+  } else if (started && event.job->request.is_speculative) {
+    event.job->result.is_abandoned = true;
+    record_verdict(event, {}, {});
   } else if (started && isolated && (suspect || event.attempt_count >= kMaxAttemptCount)) {
     fail_event(event, "the worker died while it ran this event alone");
   } else if (isolated || (started && (suspect || event.attempt_count + 1 >= kMaxAttemptCount))) {

@@ -51,6 +51,7 @@ class TaskScheduler {
   void record_task_result(const PendingEvent& event, const Task& task);
   void fail_event(const PendingEvent& event, std::string_view reason);
   void recover_event(PendingEvent event, const Task& task, bool suspect, bool isolated);
+  void drop_abandoned_events();
   /// Calls `visitor(event, task)` for each event in the ring.
   template <class Visitor>
   void visit_tasks(Visitor visitor);

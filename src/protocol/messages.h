@@ -218,8 +218,9 @@ struct Assignment {
   std::vector<SourceId> masked_sources;
   EventNumber decided_below = 0;
   uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation.
+  bool is_speculative = false;       ///< See SelectionJob.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation)
+                trigger_incarnation, is_speculative)
 };
 
 /// Manager to filter: another attempt has won or replaced this one.

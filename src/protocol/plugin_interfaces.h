@@ -31,6 +31,8 @@ struct SelectionJob {
   /// `source * event_count + event_index`.
   size_t table_offset = 0;
   std::vector<uint32_t> event_indices;  ///< The events to select; not empty.
+  /// Another filter selects the same events and does the retries, so none is started twice here.
+  bool is_speculative = false;
 };
 
 struct Verdict {
@@ -41,6 +43,7 @@ struct Verdict {
 struct SelectionResult {
   std::vector<Verdict> verdicts;  ///< One for each of SelectionJob::event_indices.
   Duration busy_time{};           ///< The sum over the events, divided by the slot count.
+  bool is_abandoned = false;      ///< A speculative job needed a retry; `verdicts` are invalid.
 };
 
 /// Runs the selection on events in memory that it shares with the filter.

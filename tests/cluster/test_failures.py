@@ -229,6 +229,30 @@ def test_ignore_messages_of_previous_run(cluster):
     assert all(row["outcome"] != "incomplete" for row in outcomes)
 
 
+def test_count_messages_of_previous_run(cluster):
+    # The paused readout has messages of both runs waiting from the trigger and from the manager.
+    # Whichever connection it reads first takes it to run 2, before the other's messages of run 1.
+    cluster.up({"selection.accept_fraction": 1})
+    cluster.control("start")
+    cluster.control("mask", "readout:3")
+    cluster.wait_for_events()
+    assert cluster.get_status()["readouts"][3]["other_run_messages"] == 0
+    cluster.signal_node("readout:3", signal.SIGSTOP)
+    cluster.wait_for_events()
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["state"] == "stopped")
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:3", signal.SIGCONT)
+    cluster.wait_for_status(lambda status: status["readouts"][3]["other_run_messages"] > 0)
+    cluster.control("unmask", "readout:3")
+    unmasked_from = cluster.wait_for_events()["triggered"]
+    cluster.wait_for_status(lambda status: status["decided_below"] > unmasked_from + 100)
+    cluster.down()
+    cluster.audit()
+    assert {row["outcome"] for row in cluster.read_outcomes(2)[unmasked_from:]} == {"accepted"}
+
+
 def test_survive_faults_drawn_from_seed(cluster):
     run_without_loss(cluster, [
         create_fault(action, target, at="0s", length="200ms", every="600ms", random=True)

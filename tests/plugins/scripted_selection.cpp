@@ -1,5 +1,6 @@
 // A selection that does what each event's payload says. Its parameters are "directory", where it
-// appends "EVENT PID" to the file "attempts" at each call, and "create" ("throw" or "abort").
+// appends "EVENT PID" to the file "attempts" at each call, "create" ("throw" or "abort"), and
+// "scripts", which replaces the payloads by pairs of event number and Script.
 #include "scripted_selection.h"
 
 #include <unistd.h>
@@ -8,7 +9,9 @@
 #include <csignal>
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 
 #include "talvik/plugin.hpp"
 
@@ -20,6 +23,7 @@ class ScriptedSelection {
   explicit ScriptedSelection(const talvik_plugin_context& context) {
     const auto parameters = nlohmann::json::parse(context.parameters);
     directory_ = parameters.value("directory", "");
+    if (parameters.contains("scripts")) scripts_ = parameters["scripts"].get<ScriptMap>();
     if (parameters.value("create", "") == "throw") throw std::runtime_error("no calibration file");
     if (parameters.value("create", "") == "abort") std::abort();
   }
@@ -27,7 +31,7 @@ class ScriptedSelection {
   uint64_t select_event(const talvik_event& event) const {
     std::ofstream(directory_ / "attempts", std::ios::app) << event.event << ' ' << getpid() << '\n';
     auto* payload = static_cast<volatile uint8_t*>(const_cast<void*>(event.fragments[0].payload));
-    const auto script = static_cast<Script>(payload[0]);
+    const auto script = scripts_ ? find_script(event.event) : static_cast<Script>(payload[0]);
     if (script == Script::kThrow) throw std::runtime_error("scripted exception");
     if (script == Script::kAbort) std::abort();
     if (script == Script::kWriteToPayload) payload[1] = 0;
@@ -35,11 +39,19 @@ class ScriptedSelection {
     if (script == Script::kKillWorker) raise(SIGKILL);
     while (script == Script::kHang) pause();
     while (script == Script::kWaitForGate && !exists(directory_ / "gate")) usleep(1000);
-    return payload[1];
+    return scripts_ ? 0 : payload[1];
   }
 
  private:
+  using ScriptMap = std::map<uint64_t, Script>;
+
+  Script find_script(uint64_t event) const {
+    const auto script = scripts_->find(event);
+    return script == scripts_->end() ? Script::kReturn : script->second;
+  }
+
   std::filesystem::path directory_;
+  std::optional<ScriptMap> scripts_;
 };
 
 constexpr std::array<const char*, 4> kPathNames{"bit0", "bit1", "bit2", "bit3"};

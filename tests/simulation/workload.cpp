@@ -72,10 +72,11 @@ class Selection final : public SelectionPool {
     const bool is_slow = simulator_.draw_chance(workload_.slow_fraction);
     const Duration time =
         simulator_.draw_duration(10us, is_slow ? 400ms : workload_.max_selection_time);
-    process_.post(time,
-                  [this, time, job = std::move(job), callback = std::move(callback)](Time now) {
-                    callback({select_events(job), time}, now);
-                  });
+    const bool is_abandoned = job.is_speculative && simulator_.draw_chance(0.3);
+    process_.post(time, [this, time, is_abandoned, job = std::move(job),
+                         callback = std::move(callback)](Time now) {
+      callback({select_events(job), time, is_abandoned}, now);
+    });
   }
 
  private:

@@ -48,7 +48,9 @@ class WorkerPoolTest : public testing::Test {
       used_size_ += get_fragment_size(2);
       job.event_indices.push_back(index);
     }
+    job.is_speculative = is_speculative_;
     pool_->submit(job, [this, event = job.first_event](SelectionResult result, Time) mutable {
+      abandoned_count_ += result.is_abandoned ? 1 : 0;
       for (const Verdict& verdict : result.verdicts) {
         EXPECT_TRUE(verdicts_.emplace(event++, verdict).second);
       }
@@ -93,6 +95,8 @@ class WorkerPoolTest : public testing::Test {
   std::unique_ptr<SelectionPool> pool_;
   size_t used_size_ = 0;
   EventNumber submitted_count_ = 0;
+  bool is_speculative_ = false;
+  size_t abandoned_count_ = 0;
   std::map<EventNumber, Verdict> verdicts_;
 };
 
@@ -188,6 +192,17 @@ TEST_F(WorkerPoolTest, report_failure_in_create_at_start) {
   EXPECT_THAT(create_pool, ThrowsMessage<InputError>(HasSubstr("no calibration file")));
   config_.selection.parameters = R"({"create": "abort"})";
   EXPECT_THAT(create_pool, ThrowsMessage<InputError>(HasSubstr("signal 6")));
+}
+
+TEST_F(WorkerPoolTest, abandon_speculative_job_instead_of_retrying) {
+  is_speculative_ = true;
+  submit_job({Script::kReturn, Script::kAbort, Script::kReturn});
+  wait_for_verdicts();
+  EXPECT_EQ(abandoned_count_, 1);
+  std::ifstream attempts(directory_ / "attempts");
+  std::multiset<EventNumber> events;
+  for (EventNumber event = 0, process = 0; attempts >> event >> process;) events.insert(event);
+  EXPECT_EQ(events.count(1), 1);
 }
 
 }  // namespace
