@@ -113,7 +113,7 @@ No fault lost or changed an outcome. What they showed:
   seconds. I did not find the cause.
 - I once started a new cluster with the old one's credentials and ports while the old etcd members
   still ran. A new manager had read the old log's last entry, and all managers then refused the empty
-  log. That is safe, but a manager does not check the cluster name of the log that it reads. Stop
+  log. A manager now ignores a log of another `cluster.name`. With the same name, stop
   every host before reusing addresses.
 - The first history check on these machines reported violations, all from my own setup.
   `record_client.py` appends, and its file began with 310 records of a cluster that I had then wiped.

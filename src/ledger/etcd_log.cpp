@@ -3,11 +3,13 @@
 // duplicate proposals. See journal/etcd-client-failover.md.
 #include "ledger/etcd_log.h"
 
+#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "ledger/log_transactions.h"
 #include "ledger/rpc.h"
@@ -22,6 +24,7 @@ class EtcdLog final : public OutcomeLog {
  public:
   EtcdLog(const Config& config, EventLoop& loop)
       : settings_(config.etcd),
+        cluster_name_(config.cluster.name),
         loop_(loop),
         timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
         client_(list_member_addresses(config, EtcdPort::kClient),
@@ -44,8 +47,8 @@ class EtcdLog final : public OutcomeLog {
 
   void read(uint64_t from_sequence, bool with_checkpoint, ReadCallback callback) override {
     start_request(build_read_transaction(from_sequence, with_checkpoint),
-                  [callback = std::move(callback)](const auto& result, Time now) {
-                    callback(parse_read_result(result), now);
+                  [this, callback = std::move(callback)](const auto& result, Time now) {
+                    callback(is_foreign(result) ? std::nullopt : parse_read_result(result), now);
                   });
   }
 
@@ -70,6 +73,18 @@ class EtcdLog final : public OutcomeLog {
     Time leader_time;               // When a leader last answered a probe, or `start_time`.
     std::vector<Attempt> attempts;  // By member.
   };
+
+  /// The log of another cluster counts as unavailable, so a manager goes on once it is replaced. A
+  /// write needs no check: it compares the head that a read has returned.
+  bool is_foreign(const etcd::TransactionResult& result) {
+    const std::string name = find_cluster_name(result).value_or(cluster_name_);
+    if (name == cluster_name_) return false;
+    if (std::exchange(reported_name_, name) != name) {
+      spdlog::error("etcd holds the outcome log of cluster.name={}, not of cluster.name={}", name,
+                    cluster_name_);
+    }
+    return true;
+  }
 
   /// Returns a callback for any thread that runs `handler` on the loop, unless the log is gone.
   RpcClient::Callback bind_to_loop(std::function<void(const RpcResult&, Time)> handler) {
@@ -188,6 +203,8 @@ class EtcdLog final : public OutcomeLog {
   }
 
   EtcdConfig settings_;
+  std::string cluster_name_;
+  std::string reported_name_;  // Of the last foreign log.
   EventLoop& loop_;
   FileDescriptor timer_;
   Time timer_time_ = kNever;

@@ -57,6 +57,7 @@ class Supervisor {
  public:
   Supervisor(const Config& config, size_t index)
       : settings_(config.etcd),
+        cluster_name_(config.cluster.name),
         index_(index),
         command_(config, index),
         store_(get_member_config(config, index).data_directory),
@@ -148,6 +149,7 @@ class Supervisor {
     }
     launch.own_peer_url = launch.peer_urls[index_];
     std::vector<etcd::Transaction> seed;
+    stored_keys_[kClusterKey] = cluster_name_;
     if (plan.founder == index_) seed = build_seed_transactions(stored_keys_);
     start_etcd(plan, launch);
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
@@ -286,6 +288,7 @@ class Supervisor {
   }
 
   EtcdConfig settings_;
+  std::string cluster_name_;
   size_t index_;
   EtcdCommand command_;
   MemberStore store_;

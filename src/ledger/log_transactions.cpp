@@ -76,6 +76,7 @@ etcd::Transaction build_read_transaction(uint64_t from_sequence, bool with_check
   entries.set_key(format_entry_key(from_sequence));
   entries.set_end(kEntryKeyEnd);
   entries.set_limit(kMaxEntriesPerRead);
+  transaction.add_on_success()->mutable_get()->set_key(kClusterKey);
   if (with_checkpoint) transaction.add_on_success()->mutable_get()->set_key(kCheckpointKey);
   return transaction;
 }
@@ -86,13 +87,22 @@ std::optional<LogSnapshot> parse_read_result(const etcd::TransactionResult& resu
   LogSnapshot snapshot{.head = *head};
   for (const etcd::OperationResult& operation : result.results()) {
     for (const etcd::KeyValue& pair : operation.get().pairs()) {
-      if (pair.key() == kHeadKey) continue;
+      if (pair.key() == kHeadKey || pair.key() == kClusterKey) continue;
       Bytes& value =
           pair.key() == kCheckpointKey ? snapshot.checkpoint : snapshot.entries.emplace_back();
       value.assign(pair.value().begin(), pair.value().end());
     }
   }
   return snapshot;
+}
+
+std::optional<std::string> find_cluster_name(const etcd::TransactionResult& result) {
+  for (const etcd::OperationResult& operation : result.results()) {
+    for (const etcd::KeyValue& pair : operation.get().pairs()) {
+      if (pair.key() == kClusterKey) return pair.value();
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<etcd::Transaction> build_seed_transactions(const KeyValueMap& contents) {

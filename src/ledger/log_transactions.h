@@ -11,6 +11,8 @@ namespace talvik {
 /// Holds the encoded LogHead. Supervisors write it last when they form a cluster, so clients treat
 /// a cluster without it as unavailable, never as empty.
 inline constexpr const char* kHeadKey = "head";
+/// Holds the `cluster.name` of the supervisors that formed the etcd cluster. Absent in version 1.
+inline constexpr const char* kClusterKey = "cluster";
 
 using KeyValueMap = std::map<std::string, std::string>;
 
@@ -24,6 +26,9 @@ std::optional<LogHead> parse_write_result(const etcd::TransactionResult& result,
 etcd::Transaction build_read_transaction(uint64_t from_sequence, bool with_checkpoint);
 /// Returns `std::nullopt` if the head is absent.
 std::optional<LogSnapshot> parse_read_result(const etcd::TransactionResult& result);
+
+/// Returns the value of kClusterKey in the result of a read transaction, if it is present.
+std::optional<std::string> find_cluster_name(const etcd::TransactionResult& result);
 
 /// Returns transactions that copy `contents` into a new cluster. The last one writes the head, the
 /// default one if `contents` has none; from then on, a delayed duplicate of any has no effect.

@@ -6,10 +6,12 @@
 #include <unistd.h>
 
 #include <charconv>
+#include <fstream>
 #include <thread>
 
 #include "common/paths.h"
 #include "ledger/etcd_files.h"
+#include "protocol/record_file.h"
 
 namespace talvik {
 namespace {
@@ -20,6 +22,27 @@ constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
 constexpr Duration kLockTimeout = 5s;
+/// Stands for etcd's files in a member directory that `replace_log` made. It is one record.
+constexpr const char* kRestoredKeysFile = "restored-keys";
+constexpr RecordFormat kRestoredKeysFormat{0x4b564c54, 1};  // "TLVK"
+
+struct StoredKey {
+  std::string key;
+  std::string value;
+  TALVIK_FIELDS(key, value)
+};
+
+MemberContents read_restored_keys(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  const std::string text(std::istreambuf_iterator<char>(file), {});
+  ByteView input = view_text(text);
+  const std::optional<ByteView> body = read_record(input, kRestoredKeysFormat);
+  const auto pairs = body ? decode<std::vector<StoredKey>>(*body) : std::nullopt;
+  if (!pairs) throw std::runtime_error(path.string() + " is damaged");
+  MemberContents contents{.term = 1, .index = 1};
+  for (const StoredKey& pair : *pairs) contents.keys[pair.key] = pair.value;
+  return contents;
+}
 
 FileDescriptor open_or_create(const fs::path& path) {
   FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -30,7 +53,9 @@ FileDescriptor open_or_create(const fs::path& path) {
 /// Returns `std::nullopt` if `directory` is unreadable or has not received the head.
 std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
   try {
-    MemberContents contents = read_member_contents(directory);
+    const fs::path restored = directory / kRestoredKeysFile;
+    MemberContents contents =
+        fs::exists(restored) ? read_restored_keys(restored) : read_member_contents(directory);
     if (contents.keys.contains(kHeadKey)) return contents;
   } catch (const std::runtime_error& error) {
     spdlog::warn("cannot read {}: {}", directory.string(), error.what());
@@ -103,6 +128,22 @@ void MemberStore::retire_old_directories(const fs::path& current) const {
     fs::remove(directory / kCaughtUpMarker);  // A partly removed directory is not a damaged one.
     fs::remove_all(directory);
   }
+}
+
+void MemberStore::replace_log(const KeyValueMap& keys) const {
+  for (const auto& [directory, generation] : list_member_directories()) {
+    fs::rename(directory, directory_ / ("replaced-" + directory.filename().string()));
+  }
+  std::vector<StoredKey> pairs;
+  for (const auto& [key, value] : keys) pairs.push_back({key, value});
+  Bytes record;
+  append_record(record, kRestoredKeysFormat, encode(pairs));
+  const fs::path path = create_member_directory(1) / kRestoredKeysFile;
+  std::ofstream file(path, std::ios::binary);
+  file << to_text(record) << std::flush;
+  check_system_call(file.good(), "write " + path.string());
+  sync_path(path);
+  sync_path(path.parent_path());
 }
 
 std::map<fs::path, uint64_t> MemberStore::list_member_directories() const {

@@ -32,6 +32,9 @@ class MemberStore {
   std::filesystem::path create_member_directory(uint64_t generation) const;
   /// Records that `current` has caught up, and removes all other member directories.
   void retire_old_directories(const std::filesystem::path& current) const;
+  /// Sets the member directories aside, and stores `keys` as a log of the lowest generation. A cold
+  /// start then uses it only if no member has another log.
+  void replace_log(const KeyValueMap& keys) const;
 
  private:
   /// Returns the generation of each member directory.

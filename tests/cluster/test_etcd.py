@@ -47,6 +47,19 @@ def use_wrapper_program(cluster, command, settings=""):
     cluster.write_config(f'[etcd]\nprogram = "{program}"\n{settings}')
 
 
+def test_ignore_log_of_another_cluster(members):
+    members.start_all()
+    members.append_entries(5)
+    own_config = members.config_path.read_text()
+    members.config_path.write_text(own_config.replace("[cluster]", '[cluster]\nname = "other"'))
+    result = members.run_client("read")
+    assert "the log is unavailable" in result.stderr
+    assert "cluster.name=talvik, not of cluster.name=other" in result.stdout + result.stderr
+    # The operator renames the cluster by restarting its supervisors.
+    restart_members(members, dict.fromkeys(members.members, "intact"))
+    assert len(members.check_log()) == 5
+
+
 def test_competing_writers_build_one_chain(members):
     members.start_all()
     writers = [members.start_writer(100, interval_us=0) for _ in range(3)]

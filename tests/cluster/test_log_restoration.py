@@ -1,0 +1,60 @@
+"""`talvik restore-log`, after the loss of every etcd disk."""
+
+import json
+import shutil
+
+from harness import wait_until
+
+
+def list_etcd_directories(cluster):
+    return [cluster.data_directory / f"etcd-{index}" for index in range(3)]
+
+
+def restore_log(cluster, check=True):
+    return cluster.call("restore-log", cluster.data_directory, "--to",
+                        *list_etcd_directories(cluster), check=check)
+
+
+def read_manager_logs(cluster):
+    return "".join(path.read_text() for path in cluster.data_directory.glob("logs/manager-*.log"))
+
+
+def test_continue_after_managers_refused_the_empty_log(cluster):
+    cluster.run()
+    outcomes = cluster.read_outcomes(1)
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    launcher = cluster.start_run()
+    wait_until(lambda: "the outcome log is refused" in read_manager_logs(cluster))
+    launcher.kill()
+    wait_until(lambda: not cluster.find_processes())
+
+    assert "was open" not in restore_log(cluster).stdout
+    report = cluster.run()
+    assert report["incomplete"] == 0 and len(cluster.read_outcomes(2)) == report["triggered"] > 0
+    assert cluster.read_outcomes(1) == outcomes
+    audit = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    assert audit["runs"][0]["operator_actions"][-1]["command"] == "restore-log"
+
+
+def test_close_run_that_was_open_when_the_log_was_lost(cluster):
+    launcher = cluster.start_run({"trigger.duration": "1h"})
+    triggered_count = cluster.wait_for_events(300)["triggered"]
+    launcher.kill()
+    wait_until(lambda: not cluster.find_processes())
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+
+    assert "Run 1 was open" in restore_log(cluster).stdout
+    cluster.run()
+    cluster.audit()
+    assert len(cluster.read_outcomes(1)) >= triggered_count
+
+
+def test_refuse_to_replace_a_current_log(cluster):
+    cluster.run()
+    shutil.rmtree(list_etcd_directories(cluster)[0])
+    result = restore_log(cluster, check=False)
+    assert result.returncode == 2 and "nothing to restore" in result.stderr
+    assert not list(cluster.data_directory.glob("etcd-0/member-*"))
+    cluster.run()
