@@ -169,6 +169,11 @@ void run_cluster(ClusterBenchmark& benchmark, const std::filesystem::path& direc
   cluster.supervise(get_monotonic_time());
   const EmulatedPeers peers(config, benchmark);
   measure_run(config, cluster, seconds, benchmark.kills_manager);
+  if (const uint64_t block_count = benchmark.emulation.assigned_block_count) {
+    fmt::print("events_per_block={:.1f}\n",
+               static_cast<double>(benchmark.emulation.assigned_event_count) /
+                   static_cast<double>(block_count));
+  }
   cluster.stop_all();
 }
 

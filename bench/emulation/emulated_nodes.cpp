@@ -189,6 +189,8 @@ class EmulatedFilter final : public EmulatedNode {
     if (blocks_.empty()) heartbeat_.record_contact(now);
     release_reports(assignment.decided_below);
     const EventRange events = assignment.events;
+    ++emulation_.assigned_block_count;
+    emulation_.assigned_event_count += events.count;
     const Duration work_time = from_seconds(to_seconds(emulation_.event_time) * events.count *
                                             (0.8 + 0.4 * random_.draw_uniform()));
     const Time start_time = blocks_.empty() ? now : std::max(now, blocks_.back().end_time);

@@ -17,6 +17,8 @@ struct Emulation {
   Duration block_interval{};
   bool pulls_fragments = false;          ///< Filters fetch each block from readout 0.
   std::atomic<Time> run_start = kNever;  ///< Set by the trigger; replaces its batches to readouts.
+  std::atomic<uint64_t> assigned_block_count = 0;
+  std::atomic<uint64_t> assigned_event_count = 0;
 };
 
 /// `id` is the trigger, a readout, a filter or a storage node. A storage node throws if the ledger
