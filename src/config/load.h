@@ -27,6 +27,7 @@ struct LocalDeployment {
   /// If set, returns the IPv4 address of a node in the launcher's private network, which needs no
   /// credentials. Equal or consecutive addresses for consecutive nodes keep Config::text small.
   std::function<std::string(NodeId)> get_address;
+  std::optional<uint64_t> initial_pull_window;  ///< Used unless the scenario sets one.
 };
 
 /// The number of ports that all nodes together listen on.

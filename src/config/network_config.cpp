@@ -60,6 +60,7 @@ void read_pull(TableReader& table, Config& config) {
   pull.rotation = config.filter.shaping;
   pull.pacing = pull.split_requests = config.filter.shaping && !shares_one_address(config);
   table.read_size("window", pull.window, 1000, 1'000'000'000'000);
+  table.read_size("initial_window", pull.initial_window, 32'000, 32 << 20);
   table.read_boolean("rotation", pull.rotation);
   table.read_boolean("pacing", pull.pacing);
   table.read_boolean("split_requests", pull.split_requests);

@@ -40,9 +40,10 @@ struct PullConfig {
   /// A fixed window in bytes. It avoids the adaptive window's probing losses, but no one size suits
   /// both a shallow port and a long path; set it only for a known network (journal/incast.md).
   std::optional<uint64_t> window;
-  bool rotation = true;        ///< Each block starts at a random source.
-  bool pacing = true;          ///< Spreads a window of requests over a round trip.
-  bool split_requests = true;  ///< Limits a response to a part of the window.
+  std::optional<uint64_t> initial_window;  ///< Of the adaptive window; the default suits any port.
+  bool rotation = true;                    ///< Each block starts at a random source.
+  bool pacing = true;                      ///< Spreads a window of requests over a round trip.
+  bool split_requests = true;              ///< Limits a response to a part of the window.
 };
 
 }  // namespace talvik

@@ -45,8 +45,9 @@ constexpr int kBurstsPerWindow = 8;
 
 size_t get_initial_size(const Config& config) {
   if (!config.filter.shaping) return SIZE_MAX;
-  return config.pull.window.value_or(shares_one_address(config) ? kLoopbackWindowBytes
-                                                                : kInitialWindowBytes);
+  return config.pull.window.value_or(
+      shares_one_address(config) ? kLoopbackWindowBytes
+                                 : config.pull.initial_window.value_or(kInitialWindowBytes));
 }
 
 }  // namespace

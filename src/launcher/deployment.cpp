@@ -11,6 +11,10 @@
 namespace talvik {
 namespace {
 
+/// The default window protects a switch port. Without one, its small requests only saturate the
+/// host for the first second (journal/failure-costs.md).
+constexpr uint64_t kLoopbackInitialWindow = 4'000'000;
+
 void check_ports(const Deployment& deployment) {
   for (const NodeId node : deployment.nodes) {
     check_node_ports(node, deployment.config.nodes.at(node));
@@ -42,6 +46,7 @@ Deployment deploy_scenario(const Config& scenario, const std::filesystem::path& 
   if (needs_private_network(scenario)) {
     enter_private_network();
     placement.get_address = get_private_address;
+    if (!has_link_on_data_path(scenario)) placement.initial_pull_window = kLoopbackInitialWindow;
   }
   check_node_requirements(scenario, deployment.nodes);
 
