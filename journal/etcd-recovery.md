@@ -63,3 +63,13 @@ disks leaves failovers slow until the supervisors are restarted. The level is lo
 restarts of one or all members, old and empty disks, one-way and two-way partitions) lost none of
 31,546 acknowledged writes, and all members voted again afterwards. These tests kill processes, so
 they do not drop unsynced writes.
+
+## Rebuilding the log from the archives
+
+A manager could rebuild an empty log by itself, but an empty log is also what a wrong address or an
+unmounted disk looks like, and the archives may lack the last commits. So it is an operator's
+command. It leaves the log as a member directory of the lowest generation, and the ordinary cold start
+copies it in: any real log wins over it, and no new path writes to a running etcd.
+
+The `cluster` key is overwritten at each cold start instead of being checked there, so that a cluster
+can still be renamed. It therefore detects another cluster's running members, not its disks.

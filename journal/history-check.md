@@ -57,19 +57,22 @@ had each appeared in one seed of 105, so 36 seeds say little about theirs.
 | 1 | Blocks after a readout's `up` record were still committed without it, as `down`. In seed 13 the readout held those 66 fragments | Yes | Fixed; the simulator had found it too. `regressions/down_after_up.toml` fails on 51e0a7b |
 | 2 | With `manager.commit_interval = "50ms"`, nothing was committed for about 20 s | No | Fixed in ef6cc3c, and covered by the simulator |
 | 3 | A run is closed as interrupted if the trigger returns while the active manager is one that has just restarted, although other managers kept running. Nothing is lost, but the run ends early | No | Fixed in 0ccbe0b: the readouts relay the run clock ([failure-costs.md](failure-costs.md)). Covered by `regressions/restarted_leader_has_no_clock.toml` |
-| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed in 0ccbe0b: once the run clock is lost, no commit time is written. `regressions/commit_time_after_old_trigger_disk.toml` passes but no longer reaches that code: its readouts now keep the clock, so the run is not interrupted |
+| 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed in 0ccbe0b: once the run clock is lost, no commit time is written. `regressions/commit_time_after_old_trigger_disk.toml` now restarts the readouts too, and fails if the clock is made to resume. Two schedules with the disk fault later in the drain passed even then: the launcher injects no fault once it sees a run draining |
 | 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Fixed in f0340b4 and 7b3dba8, and covered by a `Broadcaster` unit test and the race test `KeepTriggeringUnmaskedReadoutAfterFailover`. The new manager listed the source as masked, and the trigger made a masked readout without credit skip triggers. Now only a down readout skips undecided ones. Before the fix, two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it, nor did four runs of that schedule |
-| 6 | Finding 4's schedule, with all readouts restarted 1.3 s before the trigger returns on an old disk: 832 of 3,186 triggered events get no outcome, and the status's `triggered` falls to 2,354. Written to reach the fix of finding 4, and run once at c9b10b2 | No | Open, as a [documented limit](../docs/failures.md#limits): `open_findings/uncounted_events_after_old_trigger_disk.toml`. Storage was down, so no manager was active and the readouts did not get the triggers again before the disk was replaced. Both filters survived; whether they still held blocks of those events was not established |
+| 6 | Finding 4's first schedule, with all readouts restarted 1.3 s before the trigger returns on an old disk: 832 of 3,186 triggered events get no outcome, and the status's `triggered` falls to 2,354. Written to reach the fix of finding 4, and run once at c9b10b2 | No | Fixed by the [trigger reservation](trigger-reservation.md), and covered by `regressions/uncounted_events_after_old_trigger_disk.toml` |
 
 Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was
 rejected under a mask, and `trigger_time_s` is null after the trigger lost its record.
 
 ## Review of the exemptions
 
-| Exemption | Needed | Wider than needed |
+A second reviewer, also a model, found both exemptions justified but wider than needed.
+
+| Exemption | Was | Is |
 |---|---|---|
-| dfd207a: a status may show more vetoes than the ledger if the trigger's disk was replaced | Yes: until their luminosity block commits, vetoes are durable only on that disk. A planted excess of 1,000,000 is still reported in a final status, and in a history without a replaced disk | It has no bound, and `has_lost_record` is set for every run of the history. The same excess passed in a running status of run 2, after a replacement in run 1. The trigger record and dead time checks skip those runs too. Setting the flag by run needs the fault's run number |
-| `run_length` skips a run in which the trigger and all managers were killed | Yes, for an interrupted run | Since 0ccbe0b the readouts must lose the clock too, which the condition does not require |
+| A status may show more vetoes than the ledger if the trigger's disk was replaced (dfd207a) | Without a bound, in every run of the history. A planted excess of 1,000,000 passed | Only in the run of the fault, before the new trigger's claim, and up to the offered rate x the uncommitted time. A test plants that excess |
+| The trigger record, luminosity block and dead time checks skip a lost record | Every run of such a history | Only a run, up to that of the fault, whose record really lacks events or blocks. `run_length` uses the ledger there |
+| `run_length` skips an interrupted run | If the trigger and all managers were killed | Only if every readout was too, except those that have been down or masked |
 
 ## Mistakes of the checker
 

@@ -44,3 +44,18 @@ stopped worker, which is replaced without blame.
 Killing the worker at the timeout would restart its other running events, and a second hung event
 would then start its timeout again. So the filter first withdraws the queued tasks, and kills the
 worker when only timed-out tasks remain. Queued events wait for the longest running neighbour.
+
+## Three attempts in the whole farm
+
+The limit held for one filter. A block whose selection hangs is late, so it was hedged repeatedly:
+with 8 filters and a 5 s timeout, the plug-in was called 4 and 5 times for one event in two runs.
+
+| Option | Result |
+|---|---|
+| Never hedge a live filter's block | Blocks that queue behind the hung event would wait for the whole timeout. Not built |
+| Allow two attempts on a filter, by running every interrupted event alone | One crash would serialize all running events, for 19 s with 64 slots of 300 ms. Not built |
+| One hedge, which starts each event once and returns the block if one needs a retry | Chosen: 2 + 1 calls for a crash, 1 + 1 for a hang. A new manager does not hedge adopted blocks for lateness |
+
+With a single hedge, 14 of 10,000 simulator seeds stalled. Repeated hedges had been covering for a
+filter that waits for a storage node that it alone cannot reach. The filter now reports a node that
+has been silent for 1 s, and such hedges are not limited.

@@ -37,9 +37,10 @@ showed the bug.
 | 11 | 14922, 19665 | 1 of 30,000 | With the trigger's disk, the readouts and the manager lost together, a filter's old report decided a new event with the same number | A report carries the trigger's incarnation, and is refused if that has changed |
 | 12 | 10333 | 1 of 20,000 | A transient read error made a storage node quarantine the only intact copy of a batch | Missing batches are also restored from quarantined files |
 | 13 | 20738 | 1 of 100,000, in a second sweep after other changes | A scrub removed a damaged batch, then its directory sync failed. The failed job dropped its result, so the node reported no missing copy until its next periodic check | The scrubber reports the loss whether or not its rewrite finished |
+| 14 | 6952 | 1 of 20,000, in a third sweep | A batch was restored from quarantine, and the directory sync failed. The error was only logged, so the node counted a copy whose name a power loss would drop | Each inventory syncs the directories of the copies that it counts |
 
-The fix of bug 11 leaves a window: a report that commits before the manager has heard from the new
-trigger. It needs the same triple loss.
+The fix of bug 11 left a window: a report that commits before the manager has heard from the new
+trigger. The [trigger reservation](trigger-reservation.md) closed it.
 
 Bugs 5 and 8 were invisible until a check was added for them: the audit's rule that a ledger record
 covers each loss, and progress *during* a lasting fault. Progress after healing alone passed both.

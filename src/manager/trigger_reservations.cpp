@@ -39,7 +39,8 @@ bool TriggerReservations::collect_claim(const TriggerStatus& trigger, EventNumbe
   restart.possible_end = claim->has_all_positions
                              ? restart.known_end
                              : std::max(restart.known_end, previous.reserved_end);
-  restart.is_record_lost = claim->is_record_missing || restart.known_end > restart.recorded_end;
+  restart.is_record_lost = (claim->is_record_missing && previous.incarnation != 0) ||
+                           restart.known_end > restart.recorded_end;
   if (restart.is_record_lost || restart.possible_end > restart.known_end) {
     records.emplace_back(restart);
   }

@@ -118,7 +118,7 @@ struct TriggerClaim {
   EventNumber highest_position = 0;   ///< Of any readout.
   /// Every readout has reported a position that follows all triggers that it has ever received.
   bool has_all_positions = false;
-  bool is_record_missing = false;               ///< It lacks the last committed luminosity block.
+  bool is_record_missing = false;  ///< The disk lacks the run, or its last committed block.
   std::optional<EventInterval> damaged_events;  ///< Inside the record; their times are lost.
   TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing,
                 damaged_events)

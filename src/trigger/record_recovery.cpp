@@ -93,10 +93,11 @@ uint64_t write_file(FileSystem& file_system, const std::string& path, const Reco
 RecoveredRecord recover_record(FileSystem& file_system, RunNumber run,
                                const TriggerInterval& origin) {
   const std::string directory = get_run_directory_name(run);
+  RecoveredRecord record;
+  record.is_new = !std::ranges::binary_search(file_system.list_directory(""), directory);
   file_system.create_directories(directory);
   const std::vector<std::string> names = file_system.list_directory(directory);
   const uint32_t first_block = origin.luminosity_block;
-  RecoveredRecord record;
   std::map<uint32_t, RecordFile> files;
   for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
     const std::string path = get_trigger_record_path(run, block);

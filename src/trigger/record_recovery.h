@@ -13,6 +13,7 @@ struct RecoveredRecord {
   std::vector<TriggerChunk> chunks;
   /// Spans the damaged chunks that intact ones follow. Chunks without times have replaced them.
   std::optional<EventInterval> damaged_events;
+  bool is_new = false;                      ///< No earlier process has opened the run on this disk.
   std::map<uint32_t, uint64_t> file_sizes;  ///< By uncommitted luminosity block.
 };
 

@@ -101,7 +101,8 @@ void Trigger::open_run(const ManagerStatus& status) {
 
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
   run_.damaged_events = record.damaged_events;
-  run_.is_record_missing = record.chunks.empty() && run_.open_block.luminosity_block > 0;
+  run_.is_record_missing =
+      record.is_new || (record.chunks.empty() && run_.open_block.luminosity_block > 0);
   for (const TriggerChunk& chunk : record.chunks) {
     if (chunk.interval.luminosity_block == run_.open_block.luminosity_block &&
         chunk.interval.first_event == run_.open_block.end_event) {

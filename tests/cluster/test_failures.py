@@ -1,10 +1,12 @@
 """Each kind of failure, under load. Every run must pass the audit."""
 
+import json
+import shutil
 import signal
 
 import pytest
 
-from harness import create_fault, wait_until
+from harness import count_decided, create_fault, wait_until
 
 FAULT_RUN = {"trigger.duration": "2s"}
 LONG_RUN = {"trigger.duration": "1h"}
@@ -200,6 +202,24 @@ def test_count_trigger_outage_as_dead_time(cluster):
     assert sum(report["dead_time_by_cause"].values()) >= 0.45
     events = [int(row["event"]) for row in cluster.read_outcomes()]
     assert events == list(range(report["triggered"]))
+
+
+@pytest.mark.parametrize("reservation_time", ["1s", "0s"])
+def test_report_unconfirmed_triggers_after_loss_of_trigger_disk(cluster, reservation_time):
+    cluster.up({"trigger.reservation_time": reservation_time})
+    cluster.control("start")
+    decided_count = count_decided(cluster.wait_for_events(300))
+    assert not cluster.close()  # Kills every node.
+    shutil.rmtree(cluster.data_directory / "trigger-0")
+    cluster.run()
+    report = json.loads(cluster.call("audit", cluster.data_directory, "--run", 1, "--json",
+                                     "--allow-lost-trigger-record").stdout)
+    [restart] = report["runs"][0]["trigger_restarts"]
+    assert restart["record_lost"] and restart["known_end"] >= decided_count
+    assert report["triggered"] == count_decided(report) == restart["possible_end"]
+    assert report["unconfirmed_triggers"] == restart["possible_end"] - restart["known_end"]
+    has_warning = any("upper bound" in warning for warning in report["audit"]["warnings"])
+    assert has_warning == (report["unconfirmed_triggers"] > 0) == (reservation_time != "0s")
 
 
 def test_ignore_clock_steps(cluster):
