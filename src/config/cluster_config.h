@@ -64,6 +64,10 @@ struct NodeConfig {
   std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
   uint32_t max_payload_size = 0;         ///< Readout.
   uint64_t buffer_size = 0;              ///< Readout.
+  /// Readout: the end of the buffer, which backs credit. Only oversize fragments allocate it.
+  uint64_t reserve_size = 0;
+  uint64_t max_held_events =
+      UINT32_MAX;  ///< Readout: keeps mean-size fragments out of the reserve.
   uint16_t rack = 0;
   double speed = 1;      ///< 0.5 means half as fast.
   double link_rate = 0;  ///< Bits per second, from [network] and [[node]]; 0 means unlimited.

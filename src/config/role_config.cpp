@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <thread>
 
 #include "config/sections.h"
 #include "protocol/fragment.h"
@@ -18,7 +19,11 @@ constexpr double kMaxDerivedBufferSize = 0x1p40;
 constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 /// Covers the location tables and the alignment of a filter's blocks.
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
-constexpr Duration kReadoutCoalescingInterval = 8ms;
+/// A buffer that is derived from `buffer_time` is this much larger than the time needs.
+constexpr double kReserveFactor = 1.5;
+/// On one address, each processor works on about this many fragment requests at a time.
+constexpr uint32_t kRequestsPerProcessor = 400;
+constexpr Duration kReadoutCoalescingInterval = 16ms;
 constexpr Duration kFilterCoalescingInterval = 2ms;
 constexpr Duration kResidentTime = 750ms;
 constexpr double kMaxResidentSize = 12e9;
@@ -37,15 +42,19 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
     const double payload_size = get_mean_payload_size(config.fragments, node.index);
     const auto fragment_size = get_fragment_size(static_cast<size_t>(payload_size));
     demands.emplace_back(&settings, event_count * static_cast<double>(fragment_size));
-    total_size += demands.back().second;
+    total_size += kReserveFactor * demands.back().second;
   }
   const auto limit = static_cast<double>(config.readout.total_buffer_limit.value_or(UINT64_MAX));
   const double scale = total_size > limit ? limit / total_size : 1;
   for (const auto& [settings, demand] : demands) {
-    const auto size = static_cast<uint64_t>(std::min(demand * scale, kMaxDerivedBufferSize));
+    const auto size =
+        static_cast<uint64_t>(std::min(kReserveFactor * demand * scale, kMaxDerivedBufferSize));
     const uint64_t fragments_size =
         kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
     settings->buffer_size = round_up(std::max({size, min_size, fragments_size}), kPageSize);
+    if (size < std::max(min_size, fragments_size) || static_cast<double>(size) <= demand) continue;
+    settings->reserve_size = size - static_cast<uint64_t>(demand);
+    settings->max_held_events = static_cast<uint64_t>(event_count);
   }
 }
 
@@ -107,6 +116,9 @@ void read_manager(TableReader& table, Config& config) {
   table.read_duration("flush_timeout", manager.flush_timeout);
   table.read_duration("block_time", manager.block_time, 1ms);
   table.read_size("max_block_size", manager.max_block_size, 1, kMaxFilterMemory);
+  manager.max_building_blocks = std::max<uint32_t>(
+      std::thread::hardware_concurrency() * kRequestsPerProcessor / config.cluster.readouts, 2);
+  table.read_integer("max_building_blocks", manager.max_building_blocks, 1, UINT32_MAX);
   table.read_integer("block_events", manager.block_events, 0, UINT16_MAX);
 }
 

@@ -9,8 +9,8 @@ namespace talvik {
 
 struct ReadoutConfig {
   /// Credit reserves the maximum fragment size, by default 4 times the mean, so a readout can be
-  /// silent for about 2/9 of this time without dead time (journal/failure-costs.md).
-  Duration buffer_time = 3s;
+  /// silent for about a third of this time without dead time (journal/failure-costs.md).
+  Duration buffer_time = 2s;
   std::optional<uint64_t> buffer_size;  ///< Replaces `buffer_time`. See NodeConfig::buffer_size.
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;
@@ -31,12 +31,14 @@ struct ManagerConfig {
   Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
   Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
   Duration block_time = 80ms;         ///< The time that a filter should need for one block.
-  uint64_t max_block_size = 64'000'000;
+  uint64_t max_block_size = 136'000'000;
+  /// On one address, a backlog waits in the readouts while this many blocks are being built.
+  uint32_t max_building_blocks = 0;
   uint32_t block_events = 0;  ///< A fixed block size; 0 means adaptive.
 };
 
 struct FilterConfig {
-  uint64_t memory = 256 << 20;  ///< The default grows to hold two events of maximum size.
+  uint64_t memory = 384 << 20;  ///< The default grows to hold two events of maximum size.
   /// The part of `memory` that is allocated at start. Default: the filter's share of 0.75 s of
   /// data.
   uint64_t resident_memory = 0;

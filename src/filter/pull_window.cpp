@@ -9,7 +9,7 @@ namespace {
 constexpr size_t kMinWindowBytes = 32'000;
 constexpr size_t kInitialWindowBytes = 48'000;
 /// The window of a filter that shares its address with all readouts, and so has no switch port.
-constexpr size_t kLoopbackWindowBytes = 24 << 20;
+constexpr size_t kLoopbackWindowBytes = 64 << 20;
 constexpr size_t kMaxWindowBytes = 32 << 20;
 constexpr size_t kResponsesPerSmallWindow = 4;
 constexpr size_t kResponsesPerLargeWindow = 16;

@@ -8,23 +8,21 @@ namespace talvik {
 namespace {
 
 constexpr Duration kIdleSilenceTimeout = 2500ms;
-// Until the first report. No link limits the filters of a cluster on one host.
-constexpr uint32_t kInitialBlockEvents = 8;
-constexpr uint32_t kInitialLocalBlockEvents = 48;
+constexpr uint32_t kInitialBlockEvents = 8;  // Until the first report.
 // Contention makes single reports slow. Blocks sized by those would be less efficient and add to
 // the contention, so the size follows a maximum that decays by this factor per report.
 constexpr double kSpeedDecay = 0.95;
 constexpr double kBacklogFactor = 4;
 constexpr int kMeanWindow = 16;
+constexpr int kFilterMeanWindow = 4;
 // The share of a filter's memory per credit that a block of the estimated size may fill.
 constexpr double kMemoryFill = 0.75;
 
 }  // namespace
 
-FilterPool::FilterPool(const Config& config)
-    : config_(config),
-      filters_(config.cluster.filters),
-      initial_size_(shares_one_address(config) ? kInitialLocalBlockEvents : kInitialBlockEvents) {}
+FilterPool::FilterPool(const Config& config) : config_(config), filters_(config.cluster.filters) {
+  if (shares_one_address(config)) host_.emplace(config);
+}
 
 FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
   const Filter& filter = filters_[index];
@@ -65,6 +63,11 @@ void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time
   filter.events_per_second = std::max(speed, filter.events_per_second * kSpeedDecay);
   if (mean_events_per_second_ == 0) mean_events_per_second_ = speed;
   mean_events_per_second_ += (filter.events_per_second - mean_events_per_second_) / kMeanWindow;
+  const Duration event_time = report.selection_time / report.outcome.event_count;
+  const Duration previous_time = filter.event_time.value_or(event_time);
+  filter.event_time = previous_time + (event_time - previous_time) / kFilterMeanWindow;
+  mean_event_time_ += (event_time - mean_event_time_) / kMeanWindow;
+  if (host_) host_->handle_report(report, now);
 
   const auto attempt =
       std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
@@ -92,6 +95,8 @@ void FilterPool::add_decided_events(uint16_t index, uint32_t count) {
 }
 
 void FilterPool::add_attempt(uint16_t index, const Attempt& attempt) {
+  ++attempt_count_;
+  if (host_) host_->add_attempt(attempt.time);
   modify_filter(index, [&](Filter& filter) {
     if (filter.attempts.empty()) filter.heard_time = attempt.time;
     filter.attempts.push_back(attempt);
@@ -101,8 +106,9 @@ void FilterPool::add_attempt(uint16_t index, const Attempt& attempt) {
 
 void FilterPool::remove_attempt(uint16_t index, EventNumber first_event) {
   modify_filter(index, [&](Filter& filter) {
-    std::erase_if(filter.attempts,
-                  [&](const Attempt& attempt) { return attempt.first_event == first_event; });
+    attempt_count_ -= std::erase_if(filter.attempts, [&](const Attempt& attempt) {
+      return attempt.first_event == first_event;
+    });
   });
 }
 
@@ -120,6 +126,11 @@ std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoi
   return std::nullopt;
 }
 
+Time FilterPool::get_assignment_time() const {
+  const bool is_limited = host_ && attempt_count_ >= config_.manager.max_building_blocks;
+  return is_limited ? host_->get_assignment_time() : Time{};
+}
+
 uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const {
   const Filter& filter = filters_[index];
   const ManagerConfig& config = config_.manager;
@@ -134,7 +145,8 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
   // A smaller block does not shorten the longest selection, so that takes only part of the budget.
   const Duration block_time = std::max(budget - mean_selection_tail_, budget / 3);
   const double timely_size =
-      std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : initial_size_);
+      host_ ? host_->get_block_size(block_time, filter.event_time.value_or(mean_event_time_))
+            : std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : kInitialBlockEvents);
   double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,
                          has_backlog ? kBacklogFactor * timely_size : timely_size);
   if (config.block_events > 0) size = config.block_events;

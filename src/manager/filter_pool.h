@@ -4,6 +4,7 @@
 
 #include "config/config.h"
 #include "manager/peer_state.h"
+#include "manager/shared_host.h"
 
 namespace talvik {
 
@@ -21,7 +22,8 @@ class FilterPool {
     Time heard_time;
     bool draining = false;
     bool suspect = false;  ///< Its work was hedged for silence, and it has not been heard since.
-    double events_per_second = 0;  ///< A slowly decaying maximum; 0 until its first report.
+    double events_per_second = 0;        ///< A slowly decaying maximum; 0 until its first report.
+    std::optional<Duration> event_time;  ///< Its mean selection time per event, over all slots.
     uint64_t decided_events = 0;
     uint64_t assignment_order = 0;
 
@@ -53,6 +55,8 @@ class FilterPool {
   /// most `max_load`.
   std::optional<uint16_t> choose_filter(std::span<const uint16_t> avoided, Load max_load,
                                         Time now) const;
+  /// The earliest time for the first attempt at a further block.
+  Time get_assignment_time() const;
   /// The number of events for the next block of filter `index`. With `has_backlog`, the latency
   /// budget is already lost, and a larger block is more efficient.
   uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
@@ -67,10 +71,12 @@ class FilterPool {
 
   const Config& config_;
   std::vector<Filter> filters_;
-  uint32_t initial_size_;
+  std::optional<SharedHost> host_;  // Set if the cluster has one address.
+  size_t attempt_count_ = 0;
   std::set<Rank> candidates_;  // The filters that may be given work.
   uint64_t assignment_count_ = 0;
   double mean_events_per_second_ = 0;
+  Duration mean_event_time_{};
   Duration mean_attempt_time_{};
   Duration mean_selection_tail_{};
   Duration mean_storage_time_{};

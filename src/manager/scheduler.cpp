@@ -132,6 +132,7 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
       available_times_.pop_front();
     }
     if (progress.available_below <= next_event_) return kNever;
+    if (now < filters_.get_assignment_time()) return filters_.get_assignment_time();
     const std::optional<uint16_t> filter =
         filters_.choose_filter({}, FilterPool::Load::kWithCredit, now);
     if (!filter) return kNever;

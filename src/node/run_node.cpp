@@ -72,7 +72,7 @@ class NodeProcess {
   void run_readout() {
     const auto source = load_fragment_source(config_, id_.index);
     const auto memory = SharedMemory::create_memory("talvik-fragments", node_.buffer_size);
-    memory.populate(node_.buffer_size);
+    memory.populate(node_.buffer_size - node_.reserve_size);
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
     loop_.set_coalescing_interval(config_.readout.coalescing_interval);

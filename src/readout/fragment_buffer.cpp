@@ -22,6 +22,8 @@ FragmentBuffer::FragmentBuffer(const Config& config, SourceId source, MutableByt
       max_payload_size_(config.nodes.at({Role::kReadout, source}).max_payload_size),
       pool_(memory, get_fragment_size(max_payload_size_)),
       index_(std::bit_ceil(pool_.get_free_slot_count() * kIndexEntriesPerSlot)),
+      max_held_events_(std::min<uint64_t>(config.nodes.at({Role::kReadout, source}).max_held_events,
+                                          index_.size())),
       oldest_event_(first_event),
       resolved_below_(first_event),
       held_end_(first_event),
@@ -30,7 +32,7 @@ FragmentBuffer::FragmentBuffer(const Config& config, SourceId source, MutableByt
 
 EventNumber FragmentBuffer::get_credit_limit() const {
   return std::min(next_event_ - pending_count_ + pool_.get_free_slot_count(),
-                  oldest_event_ + index_.size());
+                  oldest_event_ + max_held_events_);
 }
 
 void FragmentBuffer::skip_to(EventNumber event) {

@@ -65,6 +65,7 @@ class FragmentBuffer {
   ChunkPool pool_;
   std::vector<Entry> index_;  // A ring over event numbers; the size is a power of 2.
   std::vector<talvik_trigger> triggers_;
+  uint64_t max_held_events_;
   EventNumber oldest_event_;
   EventNumber resolved_below_;
   EventNumber held_end_;

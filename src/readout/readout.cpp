@@ -169,13 +169,16 @@ void Readout::send_credit(Time now) {
 void Readout::send_status(Time now) {
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
-  ReadoutStatus status{.capacity_bytes = memory_.size(), .counters = counters_};
+  ReadoutStatus status{
+      .capacity_bytes = memory_.size() - config_.nodes.at({Role::kReadout, source_}).reserve_size,
+      .counters = counters_};
   if (buffer_) {
     status.run = run_;
     status.resolved_below = reported_below_ = buffer_->get_resolved_below();
     status.gap_end = buffer_->get_gap_end();
     status.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();
     status.held_bytes = buffer_->get_held_bytes();
+    status.capacity_bytes = std::max(status.capacity_bytes, status.held_bytes);
   }
   manager_.send(status);
 }

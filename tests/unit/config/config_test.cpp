@@ -130,11 +130,15 @@ TEST(Config, derive_buffer_sizes) {
   const Config config = parse_config(text);
   EXPECT_NEAR(config.nodes.at(kFirstReadout).max_payload_size, 8000, 100);
   EXPECT_EQ(config.nodes.at(kFirstReadout).buffer_size, round_up(30'000 * 2032, 4096));
+  EXPECT_EQ(config.nodes.at(kFirstReadout).reserve_size, 10'000 * 2032);
+  EXPECT_EQ(config.nodes.at(kFirstReadout).max_held_events, 20'000);
+  EXPECT_EQ(config.nodes.at({Role::kReadout, 2}).reserve_size, 0);
   EXPECT_EQ(config.nodes.at({Role::kReadout, 1}).max_payload_size, 1'000'000);
   EXPECT_EQ(config.nodes.at({Role::kReadout, 2}).buffer_size, 1'000'000);
 
   const Config limited = parse_config(text, "a.toml", {"readout.total_buffer_limit=1MB"});
   EXPECT_EQ(limited.nodes.at(kFirstReadout).buffer_size, 4 << 20);
+  EXPECT_EQ(limited.nodes.at(kFirstReadout).reserve_size, 0);
   EXPECT_EQ(limited.nodes.at({Role::kReadout, 1}).buffer_size, round_up(64 * 1'000'032, 4096));
 }
 

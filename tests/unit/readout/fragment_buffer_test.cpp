@@ -61,6 +61,15 @@ TEST(ChunkPoolTest, lose_at_most_one_slot_per_commit_and_regain_all) {
   });
 }
 
+TEST(FragmentBufferTest, limit_credit_to_max_held_events) {
+  BufferFixture fixture(64 * kMaxFragment);
+  fixture.config.nodes[{Role::kReadout, 0}].max_held_events = 10;
+  FragmentBuffer buffer(fixture.config, 0, fixture.memory, kRun, 5);
+  EXPECT_EQ(buffer.get_credit_limit(), 15);
+  buffer.release_below(8);
+  EXPECT_EQ(buffer.get_credit_limit(), 18);
+}
+
 TEST(FragmentBufferTest, never_lower_credit_or_overwrite_held_fragment) {
   check_property([] {
     BufferFixture fixture(draw_between(4 * kMaxFragment, 64 * kMaxFragment));
