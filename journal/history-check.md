@@ -50,6 +50,10 @@ a load average of 10 to 20:
 Finding 3 had appeared in 6 of the 63 seeds from 400 on, so this supports its fix. Findings 4 and 5
 had each appeared in one seed of 105, so 36 seeds say little about theirs.
 
+At 00603d0, with the trigger reservation and the narrower exemptions, seeds 3000-3019 had no violation
+(2 x 6 s, the last four with the whole cluster killed; 585 faults, 313,831 triggers). The model that
+wrote that fix ran them, so they are not an independent check.
+
 ## Findings
 
 | | Finding | Seen by the audit | State |
