@@ -20,11 +20,11 @@ void read_root(TableReader& root, Config& config) {
   root.read_integer("seed", config.seed);
   root.read_table("cluster", bind_config(read_cluster));
   root.read_table("security", bind_config(read_security));
-  root.read_table("trigger", bind_config(read_trigger));
   root.read_table("fragments", bind_config(read_fragments));
   config.network.enabled = root.contains("network");
   root.read_table("network", bind_config(read_network));
   read_nodes(root, config);
+  root.read_table("trigger", bind_config(read_trigger));
   root.read_table("readout", bind_config(read_readout));
   root.read_table("manager", bind_config(read_manager));
   root.read_table("filter", bind_config(read_filter));

@@ -35,6 +35,10 @@ struct ManagerConfig {
   /// On one address, a backlog waits in the readouts while this many blocks are being built.
   uint32_t max_building_blocks = 0;
   uint32_t block_events = 0;  ///< A fixed block size; 0 means adaptive.
+  /// Assigns events when the trigger has issued them, unless a readout lags. It saves a message
+  /// from each readout on each tick, and a network hop. It is off on one address, where that hop is
+  /// short; turn it on there if the manager is the limit (journal/scale-out.md).
+  bool assign_ahead = false;
 };
 
 struct FilterConfig {

@@ -11,6 +11,10 @@ constexpr double kMaxRate = 100e6;
 // the time that a longer tick saves (journal/control-headroom.md).
 constexpr uint16_t kLargeFarmFilterCount = 1000;
 constexpr Duration kLargeFarmTick = 20ms;
+// Across a network, a tick to 400 readouts takes about 15 ms of processor time on the trigger's
+// machine, and wakes every readout (journal/scale-out.md).
+constexpr uint16_t kLargeReadoutCount = 200;
+constexpr Duration kNetworkTick = 25ms;
 
 void read_step(TableReader& table, TriggerConfig& trigger) {
   RateStep step;
@@ -53,6 +57,8 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_integer("first_event", trigger.first_event, 0, 1ULL << 62);
   table.read_duration("luminosity_block", trigger.luminosity_block, 10ms);
   if (config.cluster.filters >= kLargeFarmFilterCount) trigger.tick = kLargeFarmTick;
+  if (config.cluster.readouts >= kLargeReadoutCount && !shares_one_address(config))
+    trigger.tick = kNetworkTick;
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
   table.read_duration("reservation_time", trigger.reservation_time);

@@ -27,6 +27,7 @@ struct Attempt {
   std::vector<SourceId> probed_sources;      ///< The slow sources that have not answered.
   std::vector<SourceId> parked_sources;      ///< Disconnected, or not ready yet.
   Time phase_time;
+  Time transfer_time;  ///< Of its last request or response.
   OutcomeReport report;
 
   bool is_building() const { return (phase == kProbing || phase == kPulling) && !failure; }

@@ -9,8 +9,8 @@ namespace {
 constexpr size_t kCopyCount = 2;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kRetryDelay = 100ms;
-// A write is hedged to a further node after this multiple of the usual time, or after the minimum,
-// plus the time that its bytes take at a slow disk's rate.
+// A write is hedged to a further node after the minimum, plus this multiple of the usual time
+// beyond half of the minimum, plus the time that its bytes take at a slow disk's rate.
 constexpr int kTimeoutFactor = 4;
 constexpr Duration kMinTimeout = 50ms;
 constexpr Duration kTimeoutPerByte = 10ns;
@@ -170,7 +170,7 @@ std::optional<uint16_t> BatchWriter::choose_node(const Batch& batch, bool is_hed
 }
 
 Duration BatchWriter::get_write_timeout(const Batch& batch) const {
-  return std::max(kMinTimeout, kTimeoutFactor * mean_write_time_) +
+  return kMinTimeout + kTimeoutFactor * std::max(mean_write_time_ - kMinTimeout / 2, 0ns) +
          kTimeoutPerByte * static_cast<int64_t>(batch.header.size);
 }
 

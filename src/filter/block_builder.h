@@ -18,6 +18,7 @@ class BlockBuilder {
 
   bool has_table() const { return table_ != nullptr; }
   bool is_complete() const { return unresolved_source_count_ == 0; }
+  size_t get_unresolved_source_count() const { return unresolved_source_count_; }
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
@@ -25,8 +26,9 @@ class BlockBuilder {
 
   /// Returns room for a response, or null if event memory is exhausted.
   uint8_t* allocate_response(size_t size);
-  /// Verifies the fragments of `events`, which start at the first unresolved one. A bad fragment
-  /// stays unresolved the first time, and is missing the second. Returns the number of bad ones.
+  /// Verifies the fragments of `events`, which start at or before the first unresolved one. A bad
+  /// fragment stays unresolved the first time, and is missing the second. Returns the number of bad
+  /// ones.
   size_t add_response(SourceId source, EventRange events, MutableByteView response);
   /// Resolves the remaining events of `source` as missing.
   void abandon_source(SourceId source, MissingReason reason);

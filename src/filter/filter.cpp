@@ -18,6 +18,7 @@ Filter::Filter(const Config& config, uint64_t seed, Transport& transport, Select
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
   if (peer.role == Role::kReadout) puller_.handle_connect(peer.index);
+  if (peer.role == Role::kManager) puller_.get_relay().handle_connect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_connect(peer.index);
   needs_status_ = true;
 }
@@ -25,11 +26,14 @@ void Filter::handle_connect(NodeId peer, Time /*now*/) {
 void Filter::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer.role == Role::kReadout) puller_.handle_disconnect(peer.index);
+  if (peer.role == Role::kManager) puller_.get_relay().handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_disconnect(peer.index);
   needs_status_ = true;
 }
 
 PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
+  if (frame.peer.role == Role::kManager)
+    return puller_.get_relay().get_buffers().get_payload_target(frame);
   return frame.peer.role == Role::kReadout ? puller_.get_payload_target(frame) : PayloadTarget{};
 }
 
@@ -39,6 +43,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
     return dispatch_message<BatchWriteResult>(
         frame, [&](const auto& result) { writer_.handle_result(frame.peer.index, result, now); });
   }
+  if (frame.type == RelayResponse::kType) return puller_.handle_relay_response(frame);
   return dispatch_message<Assignment>(frame,
                                       [&](const Assignment& assignment) {
                                         if (!assignment.events.is_valid()) return false;
@@ -94,6 +99,7 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   if (std::exchange(run_, status.run) != status.run) release_below(UINT64_MAX);
   release_below(status.decided_below);
   puller_.handle_status(status);
+  puller_.get_relay().set_active_manager(peer.index);
   writer_.handle_status(status);
   if (result == ManagerFollower::kNewManager) {
     send_status(now);

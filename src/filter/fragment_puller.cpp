@@ -9,8 +9,12 @@ namespace {
 constexpr Duration kCheckInterval = 10ms;
 constexpr int kOverdueFactor = 8;
 // Across a network, one path can stall while another filter would get an answer at once. The last
-// responses of a block take about twice the typical time (journal/scale-out.md).
-constexpr int kNetworkOverdueFactor = 2;
+// responses of a block take about twice the typical time, and relayed ones three times.
+constexpr int kNetworkOverdueFactor = 4;
+// A block's requests are relayed after this silence, if at most this share of its sources is
+// missing (journal/scale-out.md).
+constexpr Duration kRelayTimeout = 25ms;
+constexpr unsigned kRelayedSourceDivisor = 8;
 constexpr uint32_t kMaxWaitingAttempts = 16;
 // An unanswered request stops counting against the window after this time.
 constexpr Duration kShareTimeout = 15ms;
@@ -19,6 +23,10 @@ constexpr Duration kReconnectTimeout = 1500ms;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
+}
+
+bool is_prefix(EventRange prefix, EventRange events) {
+  return prefix.is_valid() && prefix.first == events.first && prefix.count <= events.count;
 }
 
 }  // namespace
@@ -33,13 +41,18 @@ FragmentPuller::FragmentPuller(const Config& config, Transport& transport, Event
       random_(seed),
       window_(config),
       latency_(config),
+      relay_(config, transport, combine_seeds(seed, 0)),
       links_(config.cluster.readouts) {}
 
 void FragmentPuller::handle_connect(SourceId source) {
-  links_[source].connected = true;
+  Link& link = links_[source];
+  link.connected = true;
   // Packets that were lost in the burst of handshakes say nothing about the window.
   if (window_.is_adaptive()) {
-    links_[source].losses = {transport_.count_lost_packets({Role::kReadout, source}).suspected, 0};
+    const LossCounts losses = transport_.count_lost_packets({Role::kReadout, source});
+    link.suspected_losses = losses.suspected;
+    link.request_losses = {losses.confirmed, losses.confirmed};
+    link.response_losses = {};
   }
 }
 
@@ -75,8 +88,7 @@ std::optional<FragmentResponse> FragmentPuller::decode_response(const Frame& fra
   const std::vector<Request>& requests = links_[frame.peer.index].requests;
   std::optional<FragmentResponse> response = decode<FragmentResponse>(frame.body);
   if (frame.type != FragmentResponse::kType || !response || requests.empty() ||
-      !response->events.is_valid() || response->events.first != requests.front().events.first ||
-      response->events.count > requests.front().events.count ||
+      !is_prefix(response->events, requests.front().events) ||
       (response->status == FragmentResponse::kData) != (frame.payload_size > 0)) {
     return std::nullopt;
   }
@@ -109,20 +121,15 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   --request_count_;
   adapt_window(source, request, *response, now);
   window_.release_share(request.share);
-  latency_.add_sample(source, now - request.time);
+  if (!request.is_superseded) latency_.add_sample(source, now - request.time);
 
   const std::shared_ptr<Attempt> attempt = request.attempt.lock();
   if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, source)) return true;
+  attempt->transfer_time = now;
   if (response->status == FragmentResponse::kNotYet) {
     attempt->parked_sources.push_back(source);
   } else if (response->status == FragmentResponse::kData) {
-    link.mean_fragment_bytes = static_cast<double>(frame.payload_size) / response->events.count;
-    if (response->gap_end > response->events.first) {
-      attempt->report.gaps.push_back(
-          {response->run, source, SourceChange::kGap, response->gap_end});
-    }
-    counters_.discarded_fragments +=
-        attempt->builder->add_response(source, response->events, {link.buffer, frame.payload_size});
+    add_response(*attempt, source, *response, {link.buffer, frame.payload_size});
     if (is_unresolved(*attempt, source)) continue_source(*attempt, source);
   } else {
     attempt->failure = BlockReturn::kStale;
@@ -130,18 +137,54 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   return true;
 }
 
+bool FragmentPuller::handle_relay_response(const Frame& frame) {
+  const Bytes payload = relay_.get_buffers().take_payload(frame.peer);
+  const std::optional<RelayResponse> message = decode<RelayResponse>(frame.body);
+  if (!message || message->node >= links_.size()) return false;
+  Link& link = links_[message->node];
+  const auto request = std::ranges::find(link.requests, message->tag, &Request::relay_tag);
+  if (request == link.requests.end() || payload.empty()) return true;
+  const FragmentResponse& response = message->response;
+  if (response.status != FragmentResponse::kData || !is_prefix(response.events, request->events))
+    return false;
+  const std::shared_ptr<Attempt> attempt = request->attempt.lock();
+  if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, message->node)) return true;
+  uint8_t* buffer = attempt->builder->allocate_response(payload.size());
+  if (buffer == nullptr) return true;
+  std::ranges::copy(payload, buffer);
+  add_response(*attempt, message->node, response, {buffer, payload.size()});
+  request->is_superseded = !is_unresolved(*attempt, message->node);
+  link.overdue &= !request->is_superseded;
+  return true;
+}
+
+void FragmentPuller::add_response(Attempt& attempt, SourceId source,
+                                  const FragmentResponse& response, MutableByteView payload) {
+  links_[source].mean_fragment_bytes = static_cast<double>(payload.size()) / response.events.count;
+  if (response.gap_end > response.events.first) {
+    attempt.report.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
+  }
+  counters_.discarded_fragments += attempt.builder->add_response(source, response.events, payload);
+}
+
+// A retransmission that proves to be a duplicate is in one report, but not in the next.
+bool FragmentPuller::LossCounter::add_report(uint32_t count) {
+  const uint32_t stable_count = std::min(std::exchange(reported_count, count), count);
+  return stable_count > std::exchange(confirmed_count, stable_count);
+}
+
 void FragmentPuller::adapt_window(SourceId source, const Request& request,
                                   const FragmentResponse& response, Time now) {
   if (window_.is_adaptive()) {
     Link& link = links_[source];
-    // A retransmission that proves to be a duplicate is in one report, but not in the next.
-    const uint32_t previous_report =
-        std::exchange(link.reported_losses, response.lost_packet_count);
-    const LossCounts losses{transport_.count_lost_packets({Role::kReadout, source}).suspected,
-                            std::min(previous_report, link.reported_losses)};
-    const LossCounts previous = std::exchange(link.losses, losses);
-    if (losses.confirmed > previous.confirmed) window_.confirm_loss();
-    if (losses.suspected > previous.suspected) window_.handle_loss(request.time, now);
+    const LossCounts losses = transport_.count_lost_packets({Role::kReadout, source});
+    if (link.response_losses.add_report(response.lost_packet_count)) window_.confirm_loss();
+    if (link.request_losses.add_report(losses.confirmed)) {
+      window_.confirm_request_loss(losses.received_per_sent);
+    }
+    if (losses.suspected > std::exchange(link.suspected_losses, losses.suspected)) {
+      window_.handle_loss(request.time, now);
+    }
   }
   window_.handle_response(request.share, now - request.time, now);
 }
@@ -236,10 +279,7 @@ bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, Sou
     attempt->parked_sources.push_back(source);
     return true;
   }
-  const Assignment& assignment = attempt->assignment;
-  const size_t expected_bytes = link.mean_fragment_bytes > 0
-                                    ? static_cast<size_t>(link.mean_fragment_bytes * events.count)
-                                    : assignment.estimated_bytes / source_count_;
+  const size_t expected_bytes = estimate_response_bytes(*attempt, source, events);
   const uint32_t max_bytes = is_probe ? UINT32_MAX : window_.get_max_response_bytes();
   // A response holds at least one fragment, whatever its size.
   const size_t window_bytes =
@@ -248,10 +288,40 @@ bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, Sou
       is_probe ? PullWindow::Share{} : window_.acquire_share(window_bytes, now);
   if (!share) return false;
   ++request_count_;
+  attempt->transfer_time = now;
   link.requests.push_back({attempt, events, *share, now});
-  transport_.send({Role::kReadout, source},
-                  FragmentRequest{assignment.run, events, max_bytes, window_.is_adaptive()});
+  transport_.send({Role::kReadout, source}, FragmentRequest{attempt->assignment.run, events,
+                                                            max_bytes, window_.is_adaptive()});
   return true;
+}
+
+size_t FragmentPuller::estimate_response_bytes(const Attempt& attempt, SourceId source,
+                                               EventRange events) const {
+  const double fragment_bytes = links_[source].mean_fragment_bytes;
+  return fragment_bytes > 0 ? static_cast<size_t>(fragment_bytes * events.count)
+                            : attempt.assignment.estimated_bytes / source_count_;
+}
+
+// A few sources that fall silent after the others have answered have probably lost a packet, and
+// wait for a retransmission timer. Another path is faster than that, and cheaper than a hedge.
+void FragmentPuller::relay_stalled_requests(const Attempt& attempt, Time now) {
+  if (attempt.phase != Attempt::kPulling || now - attempt.transfer_time < kRelayTimeout ||
+      attempt.builder->get_unresolved_source_count() >
+          std::max(source_count_ / kRelayedSourceDivisor, 1U)) {
+    return;
+  }
+  for (SourceId source = 0; source < attempt.builder->get_source_count(); ++source) {
+    if (!is_unresolved(attempt, source) || latency_.is_slow(source)) continue;
+    for (Request& request : links_[source].requests) {
+      if (request.relay_tag || request.attempt.lock().get() != &attempt) continue;
+      const RelayRequest message{
+          source, random_.draw_bits(), {attempt.assignment.run, request.events, kMaxRelayedBytes}};
+      if (relay_.send_request(message, estimate_response_bytes(attempt, source, request.events),
+                              now)) {
+        request.relay_tag = message.tag;
+      }
+    }
+  }
 }
 
 Time FragmentPuller::check_timeouts(Time now) {
@@ -263,6 +333,7 @@ Time FragmentPuller::check_timeouts(Time now) {
   for (size_t source = 0; is_on_time && source < links_.size(); ++source) check_link(source, now);
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (!attempt->is_building()) continue;
+    if (is_on_time && config_.pull.relay) relay_stalled_requests(*attempt, now);
     for (const SourceId source : std::exchange(attempt->parked_sources, {})) {
       if (!request_source(attempt, source, attempt->phase == Attempt::kProbing, now)) {
         attempt->unrequested_sources.push_front(source);
@@ -279,7 +350,9 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
   const Duration overdue_time =
       window_.is_adaptive() ? kNetworkOverdueFactor * latency_.get_typical_time() : typical_time;
-  if (wait_time >= std::max(config_.manager.hedge_timeout, overdue_time)) link.overdue = true;
+  const auto needed = std::ranges::find(link.requests, false, &Request::is_superseded);
+  link.overdue |= needed != link.requests.end() &&
+                  now - needed->time >= std::max(config_.manager.hedge_timeout, overdue_time);
   if (wait_time < std::max(kShareTimeout, typical_time)) return;
   for (Request& request : link.requests) window_.release_share(request.share);
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {

@@ -3,6 +3,7 @@
 #include "common/random.h"
 #include "filter/attempt.h"
 #include "filter/pull_window.h"
+#include "filter/relay_client.h"
 #include "filter/source_latency.h"
 
 namespace talvik {
@@ -20,6 +21,7 @@ class FragmentPuller {
   void handle_status(const ManagerStatus& status);
   PayloadTarget get_payload_target(const Frame& frame);
   [[nodiscard]] bool handle_response(const Frame& frame, Time now);
+  [[nodiscard]] bool handle_relay_response(const Frame& frame);
 
   /// Starts the attempts for which there is memory, and sends the requests that the window allows.
   void send_requests(Time now);
@@ -32,6 +34,7 @@ class FragmentPuller {
   uint32_t count_waiting_attempts() const;
   bool has_requests() const { return request_count_ > 0; }
   const PullWindow& get_window() const { return window_; }
+  RelayClient& get_relay() { return relay_; }
   const SourceLatency& get_latency() const { return latency_; }
 
  private:
@@ -40,6 +43,14 @@ class FragmentPuller {
     EventRange events;
     PullWindow::Share share;
     Time time;
+    std::optional<uint64_t> relay_tag;  // Set once it has been repeated through the relay.
+    bool is_superseded = false;         // The relayed response has arrived.
+  };
+  struct LossCounter {
+    uint32_t reported_count = 0;
+    uint32_t confirmed_count = 0;
+    /// Takes a LossCounts::confirmed. Returns true if it proves a new loss.
+    bool add_report(uint32_t count);
   };
   struct Link {
     bool connected = false;
@@ -47,8 +58,9 @@ class FragmentPuller {
     bool masked = false;
     bool overdue = false;
     double mean_fragment_bytes = 0;
-    LossCounts losses;  // Suspected by this filter, and confirmed by the readout.
-    uint32_t reported_losses = 0;
+    uint32_t suspected_losses = 0;
+    LossCounter request_losses;
+    LossCounter response_losses;
     std::vector<Request> requests;
     std::shared_ptr<Attempt> receiver;  // Owns `buffer` while a payload arrives.
     uint8_t* buffer = nullptr;
@@ -60,6 +72,10 @@ class FragmentPuller {
   bool reserve_memory(const Attempt& attempt) const;
   bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
                       Time now);
+  size_t estimate_response_bytes(const Attempt& attempt, SourceId source, EventRange events) const;
+  void add_response(Attempt& attempt, SourceId source, const FragmentResponse& response,
+                    MutableByteView payload);
+  void relay_stalled_requests(const Attempt& attempt, Time now);
   void continue_source(Attempt& attempt, SourceId source);
   void adapt_window(SourceId source, const Request& request, const FragmentResponse& response,
                     Time now);
@@ -73,6 +89,7 @@ class FragmentPuller {
   Random random_;
   PullWindow window_;
   SourceLatency latency_;
+  RelayClient relay_;
   std::vector<Link> links_;
   uint16_t source_count_ = 0;  // Of the current run.
   size_t request_count_ = 0;

@@ -27,8 +27,12 @@ constexpr double kMinReduction = 0.1;
 /// Each suspected loss takes 1 from the credibility, and each confirmed one adds this weight. Under
 /// jitter, false confirmations come in bursts, which the minimum absorbs (journal/scale-out.md).
 constexpr int kConfirmationWeight = 3;
+/// A lost request takes this much for each packet of a response, which outweighs the responses that
+/// the same rate of random loss destroys.
+constexpr int kRequestLossWeight = 4;
 constexpr int kMinCredibility = -256;
 constexpr int kMaxCredibility = 32;
+constexpr int kInitialCredibility = 2;
 constexpr int kMeanWindow = 32;
 /// After this long without a loss, the window grows again whatever the response times are.
 constexpr Duration kProbeInterval = 1s;
@@ -56,7 +60,7 @@ PullWindow::PullWindow(const Config& config)
     : config_(config.pull),
       is_adaptive_(config.filter.shaping && !config.pull.window && !shares_one_address(config)),
       size_(get_initial_size(config)),
-      loss_credibility_(kMaxCredibility) {}
+      loss_credibility_(kInitialCredibility) {}
 
 bool PullWindow::is_port_limited(Time now) const {
   return reduction_time_ && now - *reduction_time_ < kPortLimitLifetime;
@@ -121,6 +125,12 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
 
 void PullWindow::confirm_loss() {
   loss_credibility_ = std::min(loss_credibility_ + kConfirmationWeight, kMaxCredibility);
+}
+
+void PullWindow::confirm_request_loss(uint32_t packets_per_response) {
+  const int64_t debit = int64_t{kRequestLossWeight} * packets_per_response;
+  loss_credibility_ =
+      static_cast<int>(std::max<int64_t>(loss_credibility_ - debit, kMinCredibility));
 }
 
 void PullWindow::handle_loss(Time request_time, Time now) {

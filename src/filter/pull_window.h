@@ -43,6 +43,9 @@ class PullWindow {
   /// A readout has found that it really lost a packet. That is known too late to steer the window,
   /// but it tells whether the calls of handle_loss come from losses or from jitter.
   void confirm_loss();
+  /// A request was really lost. Responses cannot congest that direction, so the path also drops
+  /// packets at random, and more often those of a response of `packets_per_response` packets.
+  void confirm_request_loss(uint32_t packets_per_response);
 
  private:
   bool consume_pacing_budget(size_t bytes, Time now);

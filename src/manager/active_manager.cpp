@@ -129,7 +129,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   scheduler_.handle_commit(entry);
   storage_.stream_entries();
   commands_.handle_commit();
-  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status);
+  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
   broadcast_status(now);
   // The trigger waits for this commit, and not for the next periodic status.
   const TriggerStatus& trigger = trigger_.status;
@@ -145,7 +145,7 @@ Time ActiveManager::advance(Time now) {
   if (ledger_.is_run_open() && now >= start_time_ + kAdoptionTime) {
     const EventNumber next_event = scheduler_.get_next_event();
     if (is_progress_stale_ && now >= progress_time_ + kProgressInterval) {
-      progress_ = sources_.get_progress(next_event, trigger_.status);
+      progress_ = sources_.get_progress(next_event, trigger_.status, now);
       progress_time_ = now;
       is_progress_stale_ = false;
     }
@@ -292,7 +292,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .bottleneck = find_bottleneck(now)};
 }
 
-// Filters get the status when their part of it changes, and otherwise in turn.
+// Every node gets the status when the state changes, and otherwise in turn.
 void ActiveManager::broadcast_status(Time now) {
   const ManagerStatus status = create_status(now);
   Bytes state;
@@ -306,16 +306,21 @@ void ActiveManager::broadcast_status(Time now) {
   if (!has_changed && now < broadcast_time_ + kStatusInterval) return;
   broadcast_state_ = std::move(state);
   broadcast_time_ = now;
-  filter_cursor_ = (filter_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
+  status_cursor_ = (status_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
 
   const Bytes body = encode(status);
   for (const auto& [id, node] : config_.nodes) {
     if (id.role == Role::kManager) continue;
-    if (id.role != Role::kFilter || has_changed ||
-        id.index % kStatusIntervalsPerFilterStatus == filter_cursor_) {
-      transport_.send_frame(id, ManagerStatus::kType, body, {});
-    }
+    if (has_changed || is_status_due(id)) transport_.send_frame(id, ManagerStatus::kType, body, {});
   }
+}
+
+bool ActiveManager::is_status_due(NodeId node) const {
+  if (node.role == Role::kFilter)
+    return node.index % kStatusIntervalsPerFilterStatus == status_cursor_;
+  if (node.role != Role::kReadout || !config_.manager.assign_ahead) return true;
+  // Consecutive readouts usually share a host, which then wakes once for all of them.
+  return 2U * node.index / config_.cluster.readouts == status_cursor_ % 2;
 }
 
 }  // namespace talvik

@@ -44,6 +44,7 @@ class ActiveManager {
   EventNumber get_triggered_end() const;
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
+  bool is_status_due(NodeId node) const;
 
   // In cluster_status.cpp.
   NodeId find_bottleneck(Time now) const;
@@ -74,7 +75,7 @@ class ActiveManager {
 
   Bytes broadcast_state_;  // The encoded part of the last status that filters depend on.
   Time broadcast_time_;
-  size_t filter_cursor_ = 0;
+  size_t status_cursor_ = 0;
   LatencyWindow latency_;
   LatencyWindow previous_latency_;
   Time latency_time_;

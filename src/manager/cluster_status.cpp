@@ -93,7 +93,8 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
 void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   status.trigger = trigger_.get_report(now);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-    const Duration lag = clock_.get_event_age(sources_.get_resolved_below(source), now);
+    const Duration lag =
+        clock_.get_event_age(sources_.estimate_resolved_below(source, trigger_.status, now), now);
     status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns});

@@ -9,10 +9,10 @@ namespace {
 
 constexpr Duration kIdleSilenceTimeout = 2500ms;
 constexpr uint32_t kInitialBlockEvents = 8;  // Until the first report.
-// Contention makes single reports slow. Blocks sized by those would be less efficient and add to
-// the contention, so the size follows a maximum that decays by this factor per report.
-constexpr double kSpeedDecay = 0.95;
 constexpr double kBacklogFactor = 4;
+constexpr double kNetworkBacklogFactor = 1.5;
+// Across a network, the slowest of many paths sets the build time, which therefore varies more.
+constexpr int kBuildMarginDivisor = 3;
 constexpr int kMeanWindow = 16;
 constexpr int kFilterMeanWindow = 4;
 // The share of a filter's memory per credit that a block of the estimated size may fill.
@@ -20,14 +20,16 @@ constexpr double kMemoryFill = 0.75;
 
 }  // namespace
 
-FilterPool::FilterPool(const Config& config) : config_(config), filters_(config.cluster.filters) {
+FilterPool::FilterPool(const Config& config)
+    : config_(config), filters_(config.cluster.filters), speeds_(config.cluster.filters) {
   if (shares_one_address(config)) host_.emplace(config);
 }
 
 FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
   const Filter& filter = filters_[index];
   const size_t attempt_count = filter.attempts.size();
-  const uint64_t order = attempt_count == 0 ? ~filter.assignment_order : filter.assignment_order;
+  const uint64_t order =
+      attempt_count == 0 && host_ ? ~filter.assignment_order : filter.assignment_order;
   return {attempt_count >= filter.get_credit_count(), attempt_count, order, index};
 }
 
@@ -58,11 +60,11 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
 void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time now) {
   Filter& filter = filters_[index];
   filter.heard_time = now;
-  const Duration work_time = std::max<Duration>(report.build_time + report.selection_time, 1us);
-  const double speed = report.outcome.event_count / to_seconds(work_time);
-  filter.events_per_second = std::max(speed, filter.events_per_second * kSpeedDecay);
-  if (mean_events_per_second_ == 0) mean_events_per_second_ = speed;
-  mean_events_per_second_ += (filter.events_per_second - mean_events_per_second_) / kMeanWindow;
+  const Duration margin =
+      filter.status.is_port_limited ? 0ns : report.build_time / kBuildMarginDivisor;
+  const Duration work_time =
+      std::max<Duration>(report.build_time + margin + report.selection_time, 1us);
+  speeds_.add_sample(index, report.outcome.event_count / to_seconds(work_time));
   const Duration event_time = report.selection_time / report.outcome.event_count;
   const Duration previous_time = filter.event_time.value_or(event_time);
   filter.event_time = previous_time + (event_time - previous_time) / kFilterMeanWindow;
@@ -138,8 +140,8 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
       kMemoryFill * static_cast<double>(filter.status.byte_credits) / filter.status.block_credits;
   const auto bytes_per_event =
       static_cast<double>(event_bytes + config_.cluster.readouts * sizeof(FragmentLocation));
-  const double speed =
-      filter.events_per_second > 0 ? filter.events_per_second : mean_events_per_second_;
+  const double speed = speeds_.get_speed(index);
+  const double backlog_factor = host_ ? kBacklogFactor : kNetworkBacklogFactor;
   // Large blocks save processor time, which gains nothing where the port is the limit.
   const Duration budget = config.block_time / (filter.status.is_port_limited ? 2 : 1);
   // A smaller block does not shorten the longest selection, so that takes only part of the budget.
@@ -148,7 +150,7 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
       host_ ? host_->get_block_size(block_time, filter.event_time.value_or(mean_event_time_))
             : std::max<double>(speed * to_seconds(block_time), speed > 0 ? 0 : kInitialBlockEvents);
   double size = std::min(static_cast<double>(config.max_block_size) / bytes_per_event,
-                         has_backlog ? kBacklogFactor * timely_size : timely_size);
+                         has_backlog ? backlog_factor * timely_size : timely_size);
   if (config.block_events > 0) size = config.block_events;
   return static_cast<uint32_t>(
       std::clamp<double>(std::min(size, memory_bytes / bytes_per_event), 1, kMaxBlockEvents));

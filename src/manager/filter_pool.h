@@ -3,6 +3,7 @@
 #include <set>
 
 #include "config/config.h"
+#include "manager/filter_speeds.h"
 #include "manager/peer_state.h"
 #include "manager/shared_host.h"
 
@@ -22,7 +23,6 @@ class FilterPool {
     Time heard_time;
     bool draining = false;
     bool suspect = false;  ///< Its work was hedged for silence, and it has not been heard since.
-    double events_per_second = 0;        ///< A slowly decaying maximum; 0 until its first report.
     std::optional<Duration> event_time;  ///< Its mean selection time per event, over all slots.
     uint64_t decided_events = 0;
     uint64_t assignment_order = 0;
@@ -62,8 +62,9 @@ class FilterPool {
   uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
 
  private:
-  // A free credit first; then the fewest attempts; then the most recently used idle filter, whose
-  // memory and connections are warm, or the least recently used busy one, which finishes first.
+  // A free credit first; then the fewest attempts; then the least recently used, which finishes
+  // first, and across a network keeps every window open. Of idle filters on one host it is the
+  // most recently used, whose memory is warm.
   using Rank = std::tuple<bool, size_t, uint64_t, uint16_t>;
   Rank get_rank(uint16_t index) const;
   template <class Function>
@@ -72,10 +73,10 @@ class FilterPool {
   const Config& config_;
   std::vector<Filter> filters_;
   std::optional<SharedHost> host_;  // Set if the cluster has one address.
+  FilterSpeeds speeds_;             // Used otherwise.
   size_t attempt_count_ = 0;
   std::set<Rank> candidates_;  // The filters that may be given work.
   uint64_t assignment_count_ = 0;
-  double mean_events_per_second_ = 0;
   Duration mean_event_time_{};
   Duration mean_attempt_time_{};
   Duration mean_selection_tail_{};

@@ -9,6 +9,7 @@ Manager::Manager(const Config& config, uint16_t index, std::string plugins, Tran
     : config_(config),
       plugins_(std::move(plugins)),
       transport_(transport),
+      relay_(config, transport),
       replica_(config, index, log, *this) {}
 
 void Manager::handle_connect(NodeId peer, Time now) {
@@ -20,7 +21,12 @@ void Manager::handle_connect(NodeId peer, Time now) {
 void Manager::handle_disconnect(NodeId peer, Time now) {
   if (peer.role == Role::kManager) return replica_.handle_manager_disconnect(peer.index, now);
   --connection_count_;
+  relay_.handle_disconnect(peer);
   if (active_) active_->handle_disconnect(peer, now);
+}
+
+PayloadTarget Manager::get_payload_target(const Frame& frame, Time /*now*/) {
+  return relay_.get_payload_target(frame);
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {
@@ -29,6 +35,9 @@ bool Manager::handle_message(const Frame& frame, Time now) {
     return dispatch_message<Witness>(frame, [&](const Witness& witness) {
       replica_.handle_witness(frame.peer, witness.position, now);
     });
+  }
+  if (frame.type == RelayRequest::kType || frame.type == RelayResponse::kType) {
+    return relay_.forward_message(frame);
   }
   return !active_ || active_->handle_message(frame, now);
 }

@@ -26,6 +26,12 @@ constexpr int kMaxAssignmentsPerCall = 64;
 constexpr uint64_t kGapBlockBytes = 8'000'000;
 constexpr uint64_t kGapBytesPerStorageNode = 3 * kGapBlockBytes;
 
+// The size that cuts `event_count` events into the fewest equal blocks of at most `max_size`.
+uint32_t get_even_size(uint64_t event_count, uint32_t max_size) {
+  const uint64_t block_count = round_up(event_count, max_size) / max_size;
+  return static_cast<uint32_t>(round_up(event_count, block_count) / block_count);
+}
+
 }  // namespace
 
 Scheduler::Scheduler(const Config& config, Transport& transport, const LedgerState& ledger,
@@ -137,7 +143,10 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
         filters_.choose_filter({}, FilterPool::Load::kWithCredit, now);
     if (!filter) return kNever;
 
-    const uint32_t size = filters_.get_block_size(*filter, progress.mean_event_bytes, has_backlog);
+    uint32_t size = filters_.get_block_size(*filter, progress.mean_event_bytes, has_backlog);
+    if (config_.manager.flush_timeout == 0s) {
+      size = get_even_size(progress.available_below - next_event_, size);
+    }
     const EventNumber end = std::min(unassigned.end, next_event_ + size);
     const Time flush_time = available_times_.front().second + config_.manager.flush_timeout;
     if (progress.available_below < end && now < flush_time) return flush_time;
@@ -343,8 +352,7 @@ bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, T
       now - std::ranges::find(state.attempts, block.first, &FilterPool::Attempt::first_event)->time;
   if (const std::optional<NodeId> peer = state.status.blocked_on) {
     // No other filter would do better with a readout that the manager cannot hear either.
-    return age > timeout && (peer->role != Role::kReadout ||
-                             sources_.get_peer(peer->index).has_reported_within(timeout, now));
+    return age > timeout && (peer->role != Role::kReadout || sources_.is_audible(peer->index, now));
   }
   if (!block.second.may_speculate) return false;
   const Duration deadline =

@@ -6,6 +6,8 @@ namespace talvik {
 namespace {
 
 constexpr Duration kRecentTime = 300ms;
+// A prompt readout gets, and answers, only every second ManagerStatus.
+constexpr Duration kPromptStatusSlack = 50ms;
 
 }  // namespace
 
@@ -26,9 +28,25 @@ void SourceMonitor::restart_timeouts(Time now) {
   for (Source& source : sources_) source.reachable_time = source.progress_time = now;
 }
 
+bool SourceMonitor::is_audible(SourceId source, Time now) const {
+  const Source& state = sources_[source];
+  const Duration slack = state.status.prompt_below > 0 ? kPromptStatusSlack : 0ms;
+  return state.has_reported_within(config_.manager.hedge_timeout + slack, now);
+}
+
 EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
   const ReadoutStatus& status = sources_[source].status;
   return status.run == ledger_.run ? status.resolved_below : ledger_.first_event;
+}
+
+EventNumber SourceMonitor::estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
+                                                   Time now) const {
+  const Source& state = sources_[source];
+  const bool is_in_contact = state.status.run == ledger_.run && trigger.run == ledger_.run &&
+                             state.has_reported_within(kRecentTime, now) &&
+                             !std::ranges::binary_search(trigger.silent_sources, source);
+  return std::max(get_resolved_below(source),
+                  is_in_contact ? std::min(trigger.sendable_end, state.status.prompt_below) : 0);
 }
 
 EventNumber SourceMonitor::get_highest_resolved() const {
@@ -40,7 +58,7 @@ EventNumber SourceMonitor::get_highest_resolved() const {
 }
 
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
-                                                    const TriggerStatus& trigger) const {
+                                                    const TriggerStatus& trigger, Time now) const {
   Progress progress{.available_below = UINT64_MAX};
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
     if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
@@ -48,8 +66,9 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
     if (sources_[source].status.run == ledger_.run) {
       progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
     }
-    if (get_resolved_below(source) < progress.available_below) {
-      progress.available_below = get_resolved_below(source);
+    const EventNumber resolved_below = estimate_resolved_below(source, trigger, now);
+    if (resolved_below < progress.available_below) {
+      progress.available_below = resolved_below;
       progress.slowest_source = source;
     }
   }

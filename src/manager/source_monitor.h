@@ -26,11 +26,16 @@ class SourceMonitor {
   void update_times(const PeerState<TriggerStatus>& trigger, Time now);
 
   /// The progress from `next_event` on, up to the first mask boundary.
-  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger) const;
+  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now) const;
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
+  /// False once a report of `source` is later than `manager.hedge_timeout` allows.
+  bool is_audible(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
+  /// The same, or the trigger's count if the source is prompt and in contact.
+  EventNumber estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
+                                      Time now) const;
   EventNumber get_highest_resolved() const;
 
  private:

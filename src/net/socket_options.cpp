@@ -64,7 +64,8 @@ LossCounts read_loss_counts(int socket) {
   getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return {.suspected = info.tcpi_rcv_ooopack + info.tcpi_total_retrans,
           .confirmed =
-              info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans)};
+              info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans),
+          .received_per_sent = 1 + info.tcpi_data_segs_in / std::max(info.tcpi_data_segs_out, 1U)};
 }
 
 }  // namespace talvik

@@ -28,6 +28,8 @@ enum class MessageType : uint16_t {
   kStorageStatus,
   kLedgerEntries,
   kRelocationRequest,
+  kRelayRequest,
+  kRelayResponse,
   kFirstStoragePeerMessage = 100,
 };
 
@@ -159,8 +161,11 @@ struct ReadoutStatus {
   uint64_t held_bytes = 0;
   uint64_t capacity_bytes = 0;
   NodeCounters counters;
+  /// It has room for the lower events and resolves them as their triggers arrive, so it reports
+  /// no progress below this. 0 while it lags.
+  EventNumber prompt_below = 0;
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters)
+                counters, prompt_below)
 };
 
 /// Filter to readout. The response holds as many of `events` as fit in `max_bytes`, at least one.
@@ -184,6 +189,28 @@ struct FragmentResponse {
   EventNumber gap_end = 0;         ///< With kData: see ReadoutStatus.
   uint32_t lost_packet_count = 0;  ///< If requested: the readout's LossCounts::confirmed.
   TALVIK_FIELDS(run, events, status, gap_end, lost_packet_count)
+};
+
+/// The largest payload of a RelayResponse that is delivered.
+inline constexpr uint32_t kMaxRelayedBytes = 2 << 20;
+
+/// Filter to a standby manager, which forwards it to a readout: a second path for a request that
+/// is not answered. The response may be lost or reordered.
+struct RelayRequest {
+  static constexpr MessageType kType = MessageType::kRelayRequest;
+  uint16_t node = 0;  ///< The index of the readout; once forwarded, that of the filter.
+  uint64_t tag = 0;   ///< Random; the response repeats it.
+  FragmentRequest request;
+  TALVIK_FIELDS(node, tag, request)
+};
+
+/// Readout to that manager, at once. The manager forwards it only if it has a payload.
+struct RelayResponse {
+  static constexpr MessageType kType = MessageType::kRelayResponse;
+  uint16_t node = 0;  ///< The index of the filter; once forwarded, that of the readout.
+  uint64_t tag = 0;
+  FragmentResponse response;
+  TALVIK_FIELDS(node, tag, response)
 };
 
 /// Filter to the active manager: its credits, and a heartbeat. Followed by its unconfirmed

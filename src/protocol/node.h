@@ -18,6 +18,7 @@ struct LossCounts {
   /// Retransmissions of this side that the peer has not reported as duplicates. It is too high
   /// until the last one has been acknowledged.
   uint32_t confirmed = 0;
+  uint32_t received_per_sent = 1;  ///< The ratio of the data packets of the two directions.
 };
 
 /// Keeps one connection to each peer (see should_dial) and reopens it after a failure. Messages

@@ -7,6 +7,10 @@ constexpr Duration kSourcePollInterval = 2ms;
 constexpr Duration kHeartbeatInterval = 200ms;
 // Credit is sent when it has grown by this fraction of the remaining room.
 constexpr uint64_t kCreditStepDivisor = 8;
+// A request waits this long for its events, and is then answered with kNotYet.
+constexpr Duration kEarlyRequestTimeout = 80ms;
+// After a late fragment or trigger, the readout reports all progress for this long.
+constexpr Duration kLagLifetime = 1s;
 constexpr uint32_t kMaxResponseSize = 16 << 20;
 
 }  // namespace
@@ -25,31 +29,39 @@ void Readout::handle_connect(NodeId peer, Time /*now*/) { manager_.handle_connec
 void Readout::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer == kTriggerId) has_query_ = false;
+  early_requests_.remove_filter(peer);
 }
 
 bool Readout::handle_message(const Frame& frame, Time now) {
   switch (frame.peer.role) {
     case Role::kFilter:
       return dispatch_message<FragmentRequest>(
-          frame, [&](const auto& request) { return handle_request(frame.peer, request); });
+          frame, [&](const auto& request) { return handle_request(frame.peer, request, now); });
     case Role::kTrigger:
       return dispatch_message<TriggerBatch>(
           frame, [&](const auto& batch) { handle_triggers(batch, now); });
     default:
       return dispatch_message<ManagerStatus>(
-          frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
+                 frame,
+                 [&](const auto& status) { handle_manager_status(frame.peer, status, now); }) ||
+             dispatch_message<RelayRequest>(frame, [&](const auto& request) {
+               return handle_relay_request(frame.peer, request);
+             });
   }
 }
 
 Time Readout::advance(Time now) {
   if (buffer_ && buffer_->has_pending_events()) {
     counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
+    lag_end_time_ = now + kLagLifetime;
   }
-  if ((buffer_ && buffer_->get_resolved_below() != reported_below_) ||
-      now >= status_time_ + kHeartbeatInterval) {
+  answer_early_requests(now, now);
+  const bool has_progress = buffer_ && buffer_->get_resolved_below() != reported_below_;
+  if ((has_progress && buffer_->get_resolved_below() >= prompt_below_) ||
+      is_prompt(now) != (prompt_below_ > 0) || now >= status_time_ + kHeartbeatInterval) {
     send_status(now);
   }
-  Time deadline = status_time_ + kHeartbeatInterval;
+  Time deadline = std::min(status_time_ + kHeartbeatInterval, early_requests_.get_deadline());
   if (!buffer_) return deadline;
   if (has_query_) {
     const EventNumber limit = buffer_->get_credit_limit();
@@ -110,25 +122,64 @@ void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
   counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
 }
 
-bool Readout::handle_request(NodeId filter, const FragmentRequest& request) {
+bool Readout::handle_request(NodeId filter, const FragmentRequest& request, Time now) {
   if (!request.events.is_valid()) return false;
-  FragmentResponse response{request.run, request.events};
+  if (early_requests_.is_full()) answer_early_requests(kNever, now);
+  if (config_.manager.assign_ahead && (early_requests_.contains_filter(filter) ||
+                                       get_response_status(request) == FragmentResponse::kNotYet)) {
+    early_requests_.add_entry({filter, request, now + kEarlyRequestTimeout});
+  } else {
+    send_response(filter, request);
+  }
+  return true;
+}
+
+FragmentResponse::Status Readout::get_response_status(const FragmentRequest& request) const {
+  if (request.run < run_ || (request.run == run_ && request.events.first < released_below_)) {
+    return FragmentResponse::kReleased;
+  }
+  const bool is_resolved =
+      request.run == run_ && buffer_ && request.events.get_end() <= buffer_->get_resolved_below();
+  return is_resolved ? FragmentResponse::kData : FragmentResponse::kNotYet;
+}
+
+// Answers the requests whose events have arrived, and those with a deadline up to `expiry_time`.
+void Readout::answer_early_requests(Time expiry_time, Time now) {
+  early_requests_.answer_entries([&](const RequestQueue::Entry& entry) {
+    if (get_response_status(entry.request) == FragmentResponse::kNotYet) {
+      if (entry.deadline > expiry_time) return false;
+      lag_end_time_ = now + kLagLifetime;
+    }
+    send_response(entry.filter, entry.request);
+    return true;
+  });
+}
+
+void Readout::send_response(NodeId filter, const FragmentRequest& request) {
+  FragmentResponse response = create_response(request);
   if (request.needs_loss_count) {
     response.lost_packet_count = transport_.count_lost_packets(filter).confirmed;
   }
+  transport_.send(filter, response, response_parts_);
+}
+
+bool Readout::handle_relay_request(NodeId manager, const RelayRequest& message) {
+  if (!message.request.events.is_valid()) return false;
+  const RelayResponse response{message.node, message.tag, create_response(message.request)};
+  transport_.send(manager, response, response_parts_);
+  return true;
+}
+
+// The payload is in response_parts_.
+FragmentResponse Readout::create_response(const FragmentRequest& request) {
+  FragmentResponse response{request.run, request.events, get_response_status(request)};
   response_parts_.clear();
   if (request.run != run_) ++counters_.other_run_messages;
-  if (request.run < run_ || (request.run == run_ && request.events.first < released_below_)) {
-    response.status = FragmentResponse::kReleased;
-  } else if (request.run > run_ || !buffer_ ||
-             request.events.get_end() > buffer_->get_resolved_below()) {
-    response.status = FragmentResponse::kNotYet;
-  } else {
+  if (response.status == FragmentResponse::kData) {
     response.events.count = collect_fragments(request);
     response.gap_end = buffer_->get_gap_end();
   }
-  transport_.send(filter, response, response_parts_);
-  return true;
+  return response;
 }
 
 // Fills response_parts_ and returns the number of events that they cover.
@@ -158,6 +209,10 @@ uint32_t Readout::collect_fragments(const FragmentRequest& request) {
   return request.events.count;
 }
 
+bool Readout::is_prompt(Time now) const {
+  return config_.manager.assign_ahead && buffer_ && has_query_ && now >= lag_end_time_;
+}
+
 void Readout::send_credit(Time now) {
   credit_time_ = now;
   granted_limit_ = buffer_->get_credit_limit();
@@ -169,9 +224,11 @@ void Readout::send_credit(Time now) {
 void Readout::send_status(Time now) {
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
+  prompt_below_ = is_prompt(now) ? buffer_->get_credit_limit() : 0;
   ReadoutStatus status{
       .capacity_bytes = memory_.size() - config_.nodes.at({Role::kReadout, source_}).reserve_size,
-      .counters = counters_};
+      .counters = counters_,
+      .prompt_below = prompt_below_};
   if (buffer_) {
     status.run = run_;
     status.resolved_below = reported_below_ = buffer_->get_resolved_below();

@@ -2,6 +2,7 @@
 
 #include "protocol/manager_follower.h"
 #include "readout/fragment_buffer.h"
+#include "readout/request_queue.h"
 
 namespace talvik {
 
@@ -21,8 +22,14 @@ class Readout final : public Node {
   bool enter_run(RunNumber run);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void handle_triggers(const TriggerBatch& batch, Time now);
-  bool handle_request(NodeId filter, const FragmentRequest& request);
+  bool handle_request(NodeId filter, const FragmentRequest& request, Time now);
+  FragmentResponse::Status get_response_status(const FragmentRequest& request) const;
+  void answer_early_requests(Time expiry_time, Time now);
+  void send_response(NodeId filter, const FragmentRequest& request);
+  bool handle_relay_request(NodeId manager, const RelayRequest& message);
+  FragmentResponse create_response(const FragmentRequest& request);
   uint32_t collect_fragments(const FragmentRequest& request);
+  bool is_prompt(Time now) const;
   void send_credit(Time now);
   void send_status(Time now);
 
@@ -41,6 +48,9 @@ class Readout final : public Node {
   bool has_query_ = false;                // The trigger has asked for credit on this connection.
   EventNumber granted_limit_ = 0;
   EventNumber reported_below_ = 0;
+  EventNumber prompt_below_ = 0;  // In the last status.
+  Time lag_end_time_;
+  RequestQueue early_requests_;
   Time credit_time_;
   Time status_time_;
 

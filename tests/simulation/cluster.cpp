@@ -134,7 +134,11 @@ void Cluster::probe_readout(NodeId readout) {
   const RunHistory& run = get_run();
   if (run.state == RunState::kStopped) return;
   const FragmentRequest request{checker_.get_events().get_run(), {run.decided_below, 1}, 1};
-  network_.probe_node({{Role::kFilter, 0}, readout, FragmentRequest::kType, encode(request)});
+  // A relayed request is answered at once, whatever the filters have requested.
+  network_.probe_node({{Role::kManager, 0},
+                       readout,
+                       RelayRequest::kType,
+                       encode(RelayRequest{.request = request})});
 }
 
 void Cluster::sample_outages() {
