@@ -49,5 +49,7 @@ bool shares_one_address(const Config& config);
 
 /// The bytes of the largest possible event, fragment headers included.
 uint64_t get_max_event_size(const Config& config);
+/// The bytes per second of all sources together, at the sustained trigger rate.
+double get_mean_byte_rate(const Config& config);
 
 }  // namespace talvik

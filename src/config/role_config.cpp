@@ -61,13 +61,8 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
 /// The manager uses a filter only when those with a lower index are busy, so a large farm that
 /// shares one host allocates memory only for its first filters.
 void derive_resident_memory(Config& config) {
-  double event_size = 0;
-  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    event_size += get_mean_payload_size(config.fragments, source) + sizeof(FragmentHeader);
-  }
   const double total_size =
-      std::min(to_seconds(kResidentTime) * get_sustained_rate(config.trigger) * event_size,
-               kMaxResidentSize);
+      std::min(to_seconds(kResidentTime) * get_mean_byte_rate(config), kMaxResidentSize);
   FilterConfig& filter = config.filter;
   const double size = std::min({total_size, static_cast<double>(filter.memory),
                                 std::max(total_size / config.cluster.filters,

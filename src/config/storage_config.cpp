@@ -1,9 +1,13 @@
+#include <algorithm>
+
 #include "config/sections.h"
 
 namespace talvik {
 namespace {
 
 constexpr uint64_t kMaxSize = uint64_t{1} << 50;
+constexpr Duration kResidentTime = 500ms;
+constexpr int kCopyCount = 2;
 
 /// Parses a rate such as "200MB/s".
 double parse_byte_rate(std::string_view text) {
@@ -20,6 +24,10 @@ void read_storage(TableReader& table, Config& config) {
   StorageConfig& storage = config.storage;
   table.read_duration("timeout", storage.timeout, 10ms);
   table.read_size("memory", storage.memory, 4096);
+  const double write_rate = kCopyCount * config.selection.accept_fraction *
+                            get_mean_byte_rate(config) / config.cluster.storage_nodes;
+  storage.resident_memory =
+      std::min(static_cast<uint64_t>(write_rate * to_seconds(kResidentTime)), storage.memory / 2);
   table.read_size("reserved_space", storage.reserved_space, 0, kMaxSize);
   table.read_size("segment_size", storage.segment_size, 4096, kMaxSize);
   table.read_duration("segment_idle_time", storage.segment_idle_time);

@@ -8,6 +8,7 @@ namespace talvik {
 struct StorageConfig {
   Duration timeout = 10s;       ///< The silence after which a node's copies are restored elsewhere.
   uint64_t memory = 256 << 20;  ///< For batches in transit. One larger batch is admitted alone.
+  uint64_t resident_memory = 0;  ///< Not a key: the part of `memory` that is allocated at start.
   /// Writes stop below this much free space, which is left to the ledger and to rewrites.
   uint64_t reserved_space = 1'000'000'000;
 

@@ -30,6 +30,18 @@ ByteView BufferPool::Buffer::get_padded_view() const {
   return {data, round_up(size, kSegmentAlignment)};
 }
 
+BufferPool::BufferPool(uint64_t limit_bytes, uint64_t resident_bytes)
+    : state_(std::make_shared<State>(limit_bytes)) {
+  // Buffers of one and two huge pages serve batches of 0.5 to 4 MiB.
+  for (size_t index = 0; state_->idle_bytes + 2 * kHugePageSize <= resident_bytes; ++index) {
+    const size_t capacity = (1 + index % 2) * kHugePageSize;
+    Allocation allocation(allocate_pages(capacity), &std::free);
+    std::memset(allocation.get(), 0, capacity);
+    state_->idle.emplace(capacity, std::move(allocation));
+    state_->idle_bytes += capacity;
+  }
+}
+
 bool BufferPool::has_room(size_t size) const {
   return state_->used_bytes == 0 || state_->used_bytes + get_capacity(size) <= state_->limit_bytes;
 }

@@ -20,7 +20,8 @@ class BufferPool {
     ByteView get_padded_view() const;
   };
 
-  explicit BufferPool(uint64_t limit_bytes) : state_(std::make_shared<State>(limit_bytes)) {}
+  /// Allocates `resident_bytes` at once, so that the first batches of a run wait for no page fault.
+  explicit BufferPool(uint64_t limit_bytes, uint64_t resident_bytes = 0);
 
   /// Returns nullptr if the limit would be exceeded. A buffer larger than the limit is granted
   /// when no other is in use. The buffer may outlive the pool.

@@ -10,8 +10,8 @@ namespace talvik::storage {
 /// Grants memory to incoming payloads in order of arrival, and defers those that do not fit.
 class PayloadReceiver {
  public:
-  PayloadReceiver(Transport& transport, uint64_t memory_bytes)
-      : transport_(transport), pool_(memory_bytes) {}
+  PayloadReceiver(Transport& transport, uint64_t memory_bytes, uint64_t resident_bytes)
+      : transport_(transport), pool_(memory_bytes, resident_bytes) {}
 
   PayloadTarget get_target(const Frame& frame, Time now);
   /// Drops the payload that `peer` is about to send.

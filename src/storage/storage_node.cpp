@@ -215,7 +215,8 @@ class StorageNode final : public Node {
     reconciler_.start_sweep();
     space_.invalidate_stored_bytes();
   };
-  PayloadReceiver receiver_{context_.transport, context_.config.memory};
+  PayloadReceiver receiver_{context_.transport, context_.config.memory,
+                            context_.config.resident_memory};
   LedgerArchive archive_{context_, *ledger_queue_,
                          [this](const LedgerEntry& entry) { reconciler_.handle_entry(entry); }};
   SegmentWriter writer_{context_.config, *write_queue_};
