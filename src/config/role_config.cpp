@@ -108,10 +108,7 @@ void read_manager(TableReader& table, Config& config) {
   table.read_duration("failover_timeout", manager.failover_timeout, 30ms);
   table.read_duration("commit_interval", manager.commit_interval, 0s, 1s);
   table.read_duration("hedge_timeout", manager.hedge_timeout, 1ms);
-  if (!shares_one_address(config)) {
-    manager.flush_timeout = 0s;
-    manager.assign_ahead = true;
-  }
+  if (!shares_one_address(config)) manager.flush_timeout = 0s;
   table.read_boolean("assign_ahead", manager.assign_ahead);
   table.read_duration("flush_timeout", manager.flush_timeout);
   table.read_duration("block_time", manager.block_time, 1ms);

@@ -36,9 +36,9 @@ struct ManagerConfig {
   uint32_t max_building_blocks = 0;
   uint32_t block_events = 0;  ///< A fixed block size; 0 means adaptive.
   /// Assigns events when the trigger has issued them, unless a readout lags. It saves a message
-  /// from each readout on each tick, and a network hop. It is off on one address, where that hop is
-  /// short; turn it on there if the manager is the limit (journal/scale-out.md).
-  bool assign_ahead = false;
+  /// from each readout on each tick, and a network hop.
+  /// On one host it saves 22 ms (journal/scale-out.md, journal/rated-rate.md).
+  bool assign_ahead = true;
 };
 
 struct FilterConfig {
