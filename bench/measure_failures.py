@@ -61,8 +61,12 @@ GROUPS = {
         Case("slow", "slow_sync storage:1 delay='500ms' for='1500ms'"),
         Case("full", "full_disk storage:2 for='1s'"),
         Case("empty", "restart storage:3 disk='empty'"),
-        Case("old", "restart storage:0 disk='old'"),
         Case("one_left", "pause storage:0-2 for='2500ms'", 4),
+    ],
+    # Within seconds of an empty disk, an old one would destroy the last copy of some batches.
+    "old_disk": [
+        Case("none", window_seconds=2),
+        Case("old", "restart storage:0 disk='old'"),
     ],
     "source": [
         Case("corrupt", "corrupt_fragments readout:20 fraction=0.01 for='1s'", 2),
@@ -176,6 +180,8 @@ def print_windows(label: str, report: dict[str, Any], windows: list[tuple[str, i
     print(f"{label}: dead={report['dead_time_fraction']:.3%} incomplete={report['incomplete']}"
           f" late={report['late']}/{report['triggered']} again={report['reassigned']}"
           f" {'clean' if is_clean else 'AUDIT FAILED'}")
+    for error in report["audit"]["errors"][:3]:
+        print(f" error: {error}")
     for name, start_second, end_second in windows:
         print(f" {name} {format_window(report, start_second, end_second)}", flush=True)
     return is_clean
