@@ -22,7 +22,7 @@ constexpr uint64_t kFilterMemorySlack = 1 << 20;
 /// A buffer that is derived from `buffer_time` is this much larger than the time needs.
 constexpr double kReserveFactor = 1.5;
 /// On one address, each processor works on about this many fragment requests at a time.
-constexpr uint32_t kRequestsPerProcessor = 400;
+constexpr uint32_t kRequestsPerProcessor = 250;
 constexpr Duration kReadoutCoalescingInterval = 16ms;
 constexpr Duration kFilterCoalescingInterval = 2ms;
 constexpr Duration kResidentTime = 750ms;
@@ -92,6 +92,7 @@ void read_readout(TableReader& table, Config& config) {
   if (shares_one_address(config)) readout.coalescing_interval = kReadoutCoalescingInterval;
   table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
   table.read_integer("nice", readout.nice, 0, 19);
+  table.read_boolean("pin_to_core", readout.pin_to_core);
   table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
     if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
@@ -142,6 +143,7 @@ void read_filter(TableReader& table, Config& config) {
   if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
   table.read_integer("nice", filter.nice, 0, 19);
+  table.read_boolean("pin_to_core", filter.pin_to_core);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }

@@ -20,6 +20,10 @@ struct ReadoutConfig {
   Duration coalescing_interval{};
   /// Readouts and filters can use every core. The other roles are on the path of every commit.
   int nice = 5;
+  /// Runs the node on one core, chosen by its index. With the filters pinned too, a saturated host
+  /// had about 20% less latency after a burst. It is off because a pinned node cannot leave a core
+  /// that other work takes; turn it on if the host runs nothing else (journal/rated-rate.md).
+  bool pin_to_core = false;
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
@@ -50,6 +54,7 @@ struct FilterConfig {
   uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
   Duration coalescing_interval{};  ///< As for the readout.
   int nice = 5;                    ///< As for the readout; the selection inherits it.
+  bool pin_to_core = false;        ///< As for the readout; the selection inherits it.
   bool shaping = true;
   bool straggler_mitigation = true;
 };

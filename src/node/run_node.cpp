@@ -46,6 +46,17 @@ void lower_priority(const Config& config, int increment) {
   warn_on_failure(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "setting SCHED_BATCH");
 }
 
+/// Restricts this process and its children to one of its cores; consecutive indices take turns.
+void pin_to_core(uint16_t index) {
+  cpu_set_t cores;
+  check_system_call(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity");
+  const int kept_position = index % CPU_COUNT(&cores);
+  for (int core = 0, position = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &cores) && position++ != kept_position) CPU_CLR(core, &cores);
+  }
+  warn_on_failure(sched_setaffinity(0, sizeof cores, &cores) == 0, "sched_setaffinity");
+}
+
 /// The resources that every role needs. Construct it before any thread starts.
 class NodeProcess {
  public:
@@ -139,6 +150,10 @@ int run_node(const Config& config, NodeId id) {
 
   if (id.role == Role::kReadout) lower_priority(config, config.readout.nice);
   if (id.role == Role::kFilter) lower_priority(config, config.filter.nice);
+  if ((id.role == Role::kReadout && config.readout.pin_to_core) ||
+      (id.role == Role::kFilter && config.filter.pin_to_core)) {
+    pin_to_core(id.index);
+  }
   NodeProcess process(config, id);
   if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout();

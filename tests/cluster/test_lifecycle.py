@@ -1,6 +1,7 @@
 """Signals, process clean-up, restart supervision, and `talvik up`, `down` and `bench`."""
 
 import json
+import os
 import signal
 
 from harness import TIMEOUT_SECONDS, check_balance, wait_until
@@ -15,6 +16,15 @@ def test_drain_on_first_interrupt(cluster):
     report = cluster.finish_run(launcher)
     assert report["incomplete"] == 0
     assert len(cluster.read_outcomes(1)) == report["triggered"]
+
+
+def test_pin_only_configured_role_to_cores(cluster):
+    cluster.up({"readout.pin_to_core": True})
+    cores = sorted(os.sched_getaffinity(0))
+    for index in range(2):
+        assert os.sched_getaffinity(cluster.find_node(f"readout:{index}")) == {
+            cores[index % len(cores)]}
+    assert os.sched_getaffinity(cluster.find_node("filter:0")) == set(cores)
 
 
 def test_abort_on_second_interrupt(cluster):
