@@ -17,6 +17,7 @@ namespace {
 constexpr uint64_t kIncarnation = 1;
 constexpr uint32_t kFragmentBytes = 2500 + sizeof(FragmentHeader);
 constexpr Duration kSendTimePerReadout = 10us;  // The trigger writes to the readouts in turn.
+constexpr Duration kCommitPollInterval = 1ms;
 
 class EmulatedNode : public Node {
  public:
@@ -86,6 +87,7 @@ class EmulatedTrigger final : public EmulatedNode {
     if (has_reservation) {
       status.run_time = now - emulation_.run_start.load();
       status.sendable_end = std::min(status.totals.end_event, manager.reserved_end);
+      emulation_.sent_end = status.sendable_end;
     } else {
       status.claim.emplace();
     }
@@ -100,8 +102,10 @@ class EmulatedReadout final : public EmulatedNode {
 
   Time advance(Time now) override {
     const Duration delay = id_.index * kSendTimePerReadout;
-    const EventNumber resolved_below = count_events(now - delay);
+    const EventNumber triggered_end = count_events(now - delay);
+    const EventNumber resolved_below = std::min(triggered_end, emulation_.sent_end.load());
     if (std::exchange(resolved_below_, resolved_below) != resolved_below) send_status(now);
+    if (resolved_below < triggered_end) return now + kCommitPollInterval;
     return get_next_tick(now - delay) + delay;
   }
 

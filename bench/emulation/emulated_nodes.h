@@ -15,8 +15,9 @@ struct Emulation {
   Duration event_time{};  ///< The time that a filter takes for each event of a block.
   /// If not 0, a filter accepts one block at a time, and at most one in this interval.
   Duration block_interval{};
-  bool pulls_fragments = false;          ///< Filters fetch each block from readout 0.
-  std::atomic<Time> run_start = kNever;  ///< Set by the trigger; replaces its batches to readouts.
+  bool pulls_fragments = false;           ///< Filters fetch each block from readout 0.
+  std::atomic<Time> run_start = kNever;   ///< Set by the trigger; replaces its batches to readouts.
+  std::atomic<EventNumber> sent_end = 0;  ///< Likewise.
   std::atomic<uint64_t> assigned_block_count = 0;
   std::atomic<uint64_t> assigned_event_count = 0;
 };

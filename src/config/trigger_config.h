@@ -34,10 +34,11 @@ struct TriggerConfig {
   Duration luminosity_block = 10s;
   Duration tick = 10ms;
   Duration busy_delay{};  ///< The propagation delay of credits.
-  /// The ledger reserves event numbers for this time ahead; `readout.buffer_time` if unset.
-  /// With 0, each trigger waits for a commit, so the count survives any loss of the trigger's disk
-  /// exactly. That adds latency, and dead time in a log outage: journal/trigger-reservation.md.
-  std::optional<Duration> reservation_time;
+  /// The ledger reserves event numbers for this time ahead, which saves each trigger the wait for a
+  /// commit. Off, because the count is then only bounded after a loss of the trigger's disk, and
+  /// wrong after a restore from a recent copy. Set it to `readout.buffer_time` if a source cannot
+  /// take its triggers late in a log outage, or etcd is slow: journal/trigger-reservation.md.
+  Duration reservation_time{};
   /// Multiplies the rate by 1 + modulation_depth * sin(2 pi time / modulation_period).
   double modulation_depth = 0;
   Duration modulation_period = 1s;

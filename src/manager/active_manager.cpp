@@ -153,8 +153,18 @@ Time ActiveManager::advance(Time now) {
     const bool has_backlog = clock_.get_event_age(next_event, now) > kBacklogAge;
     deadline = std::min(deadline, scheduler_.assign_blocks(progress_, has_backlog, now));
   }
-  if (replica_.can_write(now) && now >= entry_check_time_ + kProgressInterval) write_entry(now);
-  return deadline;
+  return std::min(deadline, write_entry_if_due(now));
+}
+
+// Returns the time at which a deferred entry is due.
+Time ActiveManager::write_entry_if_due(Time now) {
+  if (!replica_.is_writable()) return kNever;
+  if (!reservations_.is_entry_urgent(trigger_.status)) {
+    if (!replica_.is_entry_due(now) || now < entry_check_time_ + kProgressInterval) return kNever;
+    if (const Time time = reservations_.get_entry_time(now); time > now) return time;
+  }
+  write_entry(now);
+  return kNever;
 }
 
 void ActiveManager::run_periodic_checks(Time now) {

@@ -39,6 +39,7 @@ class ActiveManager {
   void handle_trigger_status(TriggerStatus status, Time now);
   bool is_current_run(RunNumber run);
   void run_periodic_checks(Time now);
+  Time write_entry_if_due(Time now);
   void write_entry(Time now);
   void collect_run_records(std::vector<LedgerRecord>& records) const;
   EventNumber get_triggered_end() const;

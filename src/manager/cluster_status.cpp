@@ -55,8 +55,10 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
       uncommitted.luminosity_block == totals.luminosity_block) {
     totals.extend(uncommitted);
   }
-  status.triggered = std::max({uncommitted.end_event, scheduler_.get_next_event(),
-                               ledger_.get_decided_end(), ledger_.reservation.issued_end}) -
+  // Recorded triggers beyond the reservation have not been sent, and would vanish with the record.
+  const EventNumber sent_end = std::min(uncommitted.end_event, ledger_.reservation.reserved_end);
+  status.triggered = std::max({sent_end, scheduler_.get_next_event(), ledger_.get_decided_end(),
+                               ledger_.reservation.issued_end}) -
                      ledger_.first_event;
   status.vetoed = totals.vetoed_count;
   status.run_time = std::max(totals.end_time, uncommitted.end_time);

@@ -148,8 +148,8 @@ bool LogReplica::has_storage_witnesses(Time now) const {
          (now - start_time_.value_or(now) < kWitnessTimeout ? node_count : (node_count + 1) / 2);
 }
 
-bool LogReplica::can_write(Time now) const {
-  return active_ && !write_ && now >= entry_time_ + config_.manager.commit_interval;
+bool LogReplica::is_entry_due(Time now) const {
+  return now >= entry_time_ + config_.manager.commit_interval;
 }
 
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {

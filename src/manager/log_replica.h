@@ -38,11 +38,13 @@ class LogReplica {
   /// Standby: polls the log. `is_well_connected` replicas take over sooner.
   Time follow(bool is_well_connected, Time now);
 
-  /// Active: true if an entry may be written now.
-  bool can_write(Time now) const;
+  /// True if this manager is active and has no unresolved write.
+  bool is_writable() const { return active_ && !write_; }
+  /// True if `manager.commit_interval` has passed since the last entry.
+  bool is_entry_due(Time now) const;
   /// Writes an entry, and trims the log below `trim_sequence` as far as the checkpoint allows.
   void write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now);
-  /// Invites a standby to take over. Requires can_write.
+  /// Invites a standby to take over. Requires is_writable.
   void resign(Time now);
   /// Active: repeats an unresolved write, or writes a heartbeat if one is due.
   Time maintain(Time now);

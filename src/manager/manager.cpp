@@ -43,7 +43,7 @@ bool Manager::handle_message(const Frame& frame, Time now) {
 }
 
 Time Manager::advance(Time now) {
-  if (active_ && config_.cluster.managers > 1 && replica_.can_write(now) &&
+  if (active_ && config_.cluster.managers > 1 && replica_.is_writable() &&
       now >= isolation_check_time_) {
     isolation_check_time_ = now + 10ms;
     if (active_->is_isolated(now)) {

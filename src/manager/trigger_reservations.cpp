@@ -11,7 +11,7 @@ constexpr Duration kMaxExtensionDelay = 100ms;
 constexpr uint64_t kSpareEventCount = 16;
 
 uint64_t get_reserved_count(const Config& config) {
-  const Duration time = config.trigger.reservation_time.value_or(config.readout.buffer_time);
+  const Duration time = config.trigger.reservation_time;
   if (time == 0ns) return 0;
   return kSpareEventCount +
          static_cast<uint64_t>(to_seconds(time) * get_sustained_rate(config.trigger));
@@ -20,7 +20,7 @@ uint64_t get_reserved_count(const Config& config) {
 }  // namespace
 
 TriggerReservations::TriggerReservations(const Config& config, const LedgerState& ledger)
-    : ledger_(ledger), reserved_count_(get_reserved_count(config)) {}
+    : config_(config), ledger_(ledger), reserved_count_(get_reserved_count(config)) {}
 
 bool TriggerReservations::collect_claim(const TriggerStatus& trigger, EventNumber triggered_end,
                                         std::vector<LedgerRecord>& records) const {
@@ -51,16 +51,33 @@ bool TriggerReservations::collect_claim(const TriggerStatus& trigger, EventNumbe
 
 void TriggerReservations::collect_extension(const TriggerStatus& trigger,
                                             std::vector<LedgerRecord>& records, Time now) {
-  const TriggerReservation& current = ledger_.reservation;
+  if (!has_new_count(trigger)) return;
   const EventNumber issued_end = trigger.totals.end_event;
-  if (!ledger_.is_run_open() || trigger.incarnation != current.incarnation ||
-      issued_end <= current.issued_end) {
-    return;
-  }
-  const bool is_half_used = issued_end + reserved_count_ / 2 > current.reserved_end;
+  const bool is_half_used = issued_end + reserved_count_ / 2 > ledger_.reservation.reserved_end;
   if (records.empty() && !is_half_used && now < extension_time_ + kMaxExtensionDelay) return;
   extension_time_ = now;
   records.emplace_back(create_reservation(trigger.incarnation, issued_end));
+}
+
+bool TriggerReservations::is_entry_urgent(const TriggerStatus& trigger) const {
+  return follows_ticks() && has_new_count(trigger);
+}
+
+Time TriggerReservations::get_entry_time(Time now) const {
+  const Time count_time = extension_time_ + config_.trigger.tick;
+  const Duration margin = config_.manager.commit_interval / 2;
+  const bool is_count_imminent = now >= count_time - margin && now < count_time + margin;
+  return follows_ticks() && is_count_imminent ? count_time + margin : now;
+}
+
+// With a shorter tick, one entry per tick would exceed the rate that `commit_interval` allows.
+bool TriggerReservations::follows_ticks() const {
+  return reserved_count_ == 0 && config_.trigger.tick >= config_.manager.commit_interval;
+}
+
+bool TriggerReservations::has_new_count(const TriggerStatus& trigger) const {
+  return ledger_.is_run_open() && trigger.incarnation == ledger_.reservation.incarnation &&
+         trigger.totals.end_event > ledger_.reservation.issued_end;
 }
 
 TriggerReservation TriggerReservations::create_reservation(uint64_t incarnation,

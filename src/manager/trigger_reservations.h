@@ -10,7 +10,7 @@ namespace talvik {
 /// the loss of its record is detected and accounted for. See journal/trigger-reservation.md.
 class TriggerReservations {
  public:
-  /// `ledger` must outlive it.
+  /// Both arguments must outlive it.
   TriggerReservations(const Config& config, const LedgerState& ledger);
 
   /// If `trigger` has a valid claim, adds the records that grant it and returns true. They need an
@@ -22,9 +22,18 @@ class TriggerReservations {
   void collect_extension(const TriggerStatus& trigger, std::vector<LedgerRecord>& records,
                          Time now);
 
+  /// True if triggers wait for the next entry, which should then ignore `manager.commit_interval`.
+  bool is_entry_urgent(const TriggerStatus& trigger) const;
+  /// The earliest time for any other entry. It is after `now` while the next tick's count is
+  /// imminent, because that count would wait behind the entry, and brings an entry of its own.
+  Time get_entry_time(Time now) const;
+
  private:
+  bool follows_ticks() const;
+  bool has_new_count(const TriggerStatus& trigger) const;
   TriggerReservation create_reservation(uint64_t incarnation, EventNumber issued_end) const;
 
+  const Config& config_;
   const LedgerState& ledger_;
   uint64_t reserved_count_;
   Time extension_time_;

@@ -141,7 +141,7 @@ struct TriggerStatus {
   std::vector<TriggerInterval> uncommitted_blocks;
   std::vector<SourceId> silent_sources;
   NodeCounters counters;
-  EventNumber sendable_end = 0;  ///< The lower events are both synced and reserved.
+  EventNumber sendable_end = 0;  ///< The lower events are synced, reserved and have credit.
   std::optional<TriggerClaim> claim;
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,

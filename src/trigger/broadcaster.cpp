@@ -95,6 +95,14 @@ std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
   return lowest.value_or(Limit{});
 }
 
+EventNumber Broadcaster::get_deliverable_end() const {
+  EventNumber end = get_sendable_end();
+  for (const Link& link : links_) {
+    if (!link.down && !link.masked) end = std::min(end, link.limit.value_or(end));
+  }
+  return end;
+}
+
 bool Broadcaster::has_all_positions() const {
   return std::ranges::all_of(
       links_, [](const Link& link) { return link.limit && link.has_received_triggers; });
@@ -115,7 +123,10 @@ std::vector<SourceId> Broadcaster::get_silent_sources(Time now) const {
 
 void Broadcaster::send_query(SourceId source) {
   if (run_ == 0) return;
-  transport_.send({Role::kReadout, source}, TriggerBatch{run_, get_end_event(), true});
+  // A restarted readout need not miss the triggers that still wait for a commit.
+  const EventNumber position =
+      reserved_end_ ? std::max(first_event_, get_sendable_end()) : get_end_event();
+  transport_.send({Role::kReadout, source}, TriggerBatch{run_, position, true});
 }
 
 void Broadcaster::send_triggers_to(SourceId source) {

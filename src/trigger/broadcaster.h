@@ -41,9 +41,8 @@ class Broadcaster {
   /// True if no readout can have received a trigger beyond its reported position. That is unknown
   /// for one that has not answered, or has received no trigger since its start.
   bool has_all_positions() const;
-  EventNumber get_sendable_end() const {
-    return std::min(get_end_event(), reserved_end_.value_or(0));
-  }
+  /// The lower events are synced, reserved, and within the credit of every required readout.
+  EventNumber get_deliverable_end() const;
   bool is_silent(SourceId source, Time now) const;
   std::vector<SourceId> get_silent_sources(Time now) const;
 
@@ -59,6 +58,9 @@ class Broadcaster {
   };
 
   EventNumber get_end_event() const { return first_event_ + times_.size(); }
+  EventNumber get_sendable_end() const {
+    return std::min(get_end_event(), reserved_end_.value_or(0));
+  }
   void send_query(SourceId source);
   void send_triggers_to(SourceId source);
   void send_range(SourceId source, EventNumber first, EventNumber end);

@@ -9,6 +9,17 @@ constexpr Duration kManagerSilenceTimeout = 300ms;
 constexpr Duration kSlowDiskTime = 100ms;
 constexpr size_t kMaxReportedBlocks = 16;
 
+/// The number of events of the mean size that every readout's buffer holds.
+uint64_t get_buffer_event_count(const Config& config) {
+  uint64_t count = UINT32_MAX;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    const auto payload_size = static_cast<size_t>(get_mean_payload_size(config.fragments, source));
+    count = std::min(count, config.nodes.at({Role::kReadout, source}).buffer_size /
+                                get_fragment_size(payload_size));
+  }
+  return count;
+}
+
 }  // namespace
 
 Trigger::Trigger(const Config& config, uint64_t incarnation, Transport& transport, DiskQueue& disk)
@@ -17,11 +28,13 @@ Trigger::Trigger(const Config& config, uint64_t incarnation, Transport& transpor
       transport_(transport),
       manager_(transport),
       broadcaster_(transport, config.cluster.readouts),
-      recorder_(disk, [this](const TriggerChunk& chunk, Time now) {
-        add_synced_chunk(chunk);
-        send_status(now);
-        broadcaster_.send_triggers();
-      }) {}
+      recorder_(disk,
+                [this](const TriggerChunk& chunk, Time now) {
+                  add_synced_chunk(chunk);
+                  send_status(now);
+                  broadcaster_.send_triggers();
+                }),
+      buffer_event_count_(get_buffer_event_count(config)) {}
 
 void Trigger::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
@@ -80,12 +93,12 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   }
   broadcaster_.exclude_sources(status);
   broadcaster_.release_below(status.decided_below);
-  broadcaster_.send_triggers();
   while (!run_.closed_blocks.empty() &&
          run_.closed_blocks.front().luminosity_block < status.luminosity_block_count) {
     run_.closed_blocks.pop_front();
   }
-  send_status(now);
+  send_status(now);  // First, so that the manager can assign blocks during the broadcast.
+  broadcaster_.send_triggers();
 }
 
 void Trigger::open_run(const ManagerStatus& status) {
@@ -186,10 +199,11 @@ void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {
     delayed.pop_front();
   }
   if (delayed.front().second.end_event < limit.end_event) limit = delayed.front().second;
+  const NodeId cause = find_busy_cause(limit, now);
+  limit.end_event = extend_limit(limit.end_event);
 
   Generator& generator = *run_.generator;
   const RunState state = manager_.get_status().state;
-  const NodeId cause = find_busy_cause(limit.source, now);
   generator.offer_until(now - *run_.clock_origin,
                         {state == RunState::kPaused, limit.end_event, cause});
   if (state >= RunState::kDraining) generator.finish();
@@ -198,12 +212,34 @@ void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {
   run_.busy_cause = is_busy ? std::optional(cause) : std::nullopt;
 }
 
+// Credit assumes the maximum fragment size, and grows as smaller fragments arrive. Triggers that
+// wait for a commit bring none, so they are not charged to it, up to what the buffers would hold.
+// No buffer can overflow: the broadcaster still sends only within each readout's credit.
+EventNumber Trigger::extend_limit(EventNumber credit_limit) {
+  const ManagerStatus& status = manager_.get_status();
+  const EventNumber recorded_end = run_.open_block.end_event;
+  if (recorded_end > status.reserved_end) {
+    run_.extended_limit =
+        std::max(run_.extended_limit, std::min(credit_limit + (recorded_end - status.reserved_end),
+                                               status.decided_below + buffer_event_count_));
+  }
+  return std::max(credit_limit, run_.extended_limit);
+}
+
 // A full buffer is usually a symptom; the manager knows what keeps it from draining.
-NodeId Trigger::find_busy_cause(SourceId limiting_source, Time now) const {
+NodeId Trigger::find_busy_cause(Broadcaster::Limit limit, Time now) {
   if (recorder_.get_wait_time(now) > kSlowDiskTime) return kTriggerId;
-  if (broadcaster_.is_silent(limiting_source, now)) return {Role::kReadout, limiting_source};
-  if (now - manager_.get_status_time() > kManagerSilenceTimeout) return manager_.get_manager();
-  return manager_.get_status().bottleneck;
+  if (broadcaster_.is_silent(limit.source, now)) return {Role::kReadout, limit.source};
+  const NodeId cause = now - manager_.get_status_time() > kManagerSilenceTimeout
+                           ? manager_.get_manager()
+                           : manager_.get_status().bottleneck;
+  if (cause.role == Role::kManager || cause.role == Role::kEtcd) {
+    run_.stall_cause = cause;
+  } else if (limit.end_event > run_.extended_limit) {
+    run_.stall_cause.reset();
+  }
+  // After a stall of commits, every readout lags until it has taken the triggers that waited.
+  return cause.role == Role::kReadout ? run_.stall_cause.value_or(cause) : cause;
 }
 
 void Trigger::send_status(Time now) {
@@ -220,7 +256,7 @@ void Trigger::send_status(Time now) {
       .luminosity_block_count = run_.open_block.luminosity_block,
       .silent_sources = broadcaster_.get_silent_sources(now),
       .counters = counters_,
-      .sendable_end = broadcaster_.get_sendable_end(),
+      .sendable_end = broadcaster_.get_deliverable_end(),
       .claim = create_claim()};
   if (run_.clock_origin) status.run_time = now - *run_.clock_origin;
   for (size_t index = 0; index < run_.closed_blocks.size(); ++index) {

@@ -7,7 +7,8 @@
 
 namespace talvik {
 
-/// Stands in for the trigger hardware: offers triggers, records them durably, then sends them.
+/// Stands in for the trigger hardware: offers triggers, records them durably, and sends
+/// them once the ledger has their count.
 class Trigger final : public Node {
  public:
   /// `incarnation` must differ at each start. The other arguments must outlive the trigger.
@@ -35,6 +36,8 @@ class Trigger final : public Node {
     std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
     TriggerInterval open_block;                 // Synced.
     std::deque<std::pair<Time, Broadcaster::Limit>> delayed_limits;
+    EventNumber extended_limit = 0;     // Outlasts a stall, while the credit catches up.
+    std::optional<NodeId> stall_cause;  // Until the credit has caught up.
     std::optional<NodeId> busy_cause;
   };
 
@@ -47,7 +50,8 @@ class Trigger final : public Node {
   void start_clock(Time now);
   void recover_events();
   void offer_triggers(Broadcaster::Limit limit, Time now);
-  NodeId find_busy_cause(SourceId limiting_source, Time now) const;
+  EventNumber extend_limit(EventNumber credit_limit);
+  NodeId find_busy_cause(Broadcaster::Limit limit, Time now);
   void send_status(Time now);
 
   const Config& config_;
@@ -56,6 +60,7 @@ class Trigger final : public Node {
   ManagerFollower manager_;
   Broadcaster broadcaster_;
   Recorder recorder_;
+  uint64_t buffer_event_count_;
   NodeCounters counters_;
   Run run_;
   Time tick_time_;

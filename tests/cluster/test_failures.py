@@ -204,7 +204,7 @@ def test_count_trigger_outage_as_dead_time(cluster):
     assert events == list(range(report["triggered"]))
 
 
-@pytest.mark.parametrize("reservation_time", ["1s", "0s"])
+@pytest.mark.parametrize("reservation_time", ["1s", None])
 def test_report_unconfirmed_triggers_after_loss_of_trigger_disk(cluster, reservation_time):
     cluster.up({"trigger.reservation_time": reservation_time})
     cluster.control("start")
@@ -219,7 +219,18 @@ def test_report_unconfirmed_triggers_after_loss_of_trigger_disk(cluster, reserva
     assert report["triggered"] == count_decided(report) == restart["possible_end"]
     assert report["unconfirmed_triggers"] == restart["possible_end"] - restart["known_end"]
     has_warning = any("upper bound" in warning for warning in report["audit"]["warnings"])
-    assert has_warning == (report["unconfirmed_triggers"] > 0) == (reservation_time != "0s")
+    assert has_warning == (report["unconfirmed_triggers"] > 0) == (reservation_time is not None)
+
+
+def test_give_no_audit_warning_after_power_cut(cluster):
+    cluster.up()
+    cluster.control("start")
+    triggered_count = cluster.wait_for_events(300)["triggered"]
+    assert not cluster.close()  # Kills every node.
+    cluster.run()
+    report = json.loads(cluster.call("audit", cluster.data_directory, "--run", 1, "--json").stdout)
+    assert report["audit"]["warnings"] == report["runs"][0]["trigger_restarts"] == []
+    assert report["triggered"] == count_decided(report) >= triggered_count
 
 
 def test_ignore_clock_steps(cluster):

@@ -37,6 +37,28 @@ def test_continue_after_managers_refused_the_empty_log(cluster):
     assert audit["runs"][0]["operator_actions"][-1]["command"] == "restore-log"
 
 
+def test_restore_each_member_from_running_storage_nodes(cluster):
+    cluster.run()
+    outcomes = cluster.read_outcomes(1)
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    command = ["restore-log", "--config", cluster.config_path, "--to"]
+    first_directory, *other_directories = list_etcd_directories(cluster)
+    assert "no connection" in cluster.call(*command, first_directory, check=False).stderr
+    assert not list(first_directory.glob("*"))
+
+    for index in range(len(list(cluster.data_directory.glob("storage-*")))):
+        cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", index)
+    wait_until(lambda: cluster.call(*command, first_directory, check=False).returncode == 0)
+    for directory in other_directories:
+        assert "The log is restored" in cluster.call(*command, directory).stdout
+    assert not cluster.close()
+
+    report = cluster.run()
+    assert report["incomplete"] == 0 and len(cluster.read_outcomes(2)) == report["triggered"] > 0
+    assert cluster.read_outcomes(1) == outcomes
+
+
 def test_close_run_that_was_open_when_the_log_was_lost(cluster):
     launcher = cluster.start_run({"trigger.duration": "1h"})
     triggered_count = cluster.wait_for_events(300)["triggered"]

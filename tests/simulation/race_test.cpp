@@ -11,6 +11,9 @@ constexpr NodeId kReadout0{Role::kReadout, 0};
 constexpr NodeId kReadout1{Role::kReadout, 1};
 constexpr NodeId kFilter0{Role::kFilter, 0};
 constexpr NodeId kStorage0{Role::kStorage, 0};
+// These buffers hold 1 s of events of the mean size, and their credit covers 0.5 s.
+const std::vector<std::string> kOneSecondBuffers{"readout.buffer_size=14400B",
+                                                 "trigger.arrivals=periodic"};
 using LogFault = LogModel::Fault;
 
 /// The parameter is the seed of the timing.
@@ -217,8 +220,8 @@ TEST_P(Race, ReplayRecordAfterTriggerCrashInBroadcast) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
-TEST_P(Race, DecideEventsSentDuringLogOutageAfterTriggerDiskLoss) {
-  start_cluster();
+TEST_P(Race, DecideReservedEventsAfterTriggerDiskLoss) {
+  start_cluster({"trigger.reservation_time=2s"});
   cluster->get_disk(kTriggerId).save_backup();
   wait_for_events(20);
   set_log_fault(LogFault::kLoseRequest);
@@ -239,13 +242,13 @@ TEST_P(Race, CountOnlyRecordedEventsAfterPowerLoss) {
   const EventNumber seen_end = get_seen_end();
   restart_cluster(StopMode::kPowerLoss);
   const RunHistory& run = finish_test();
-  ASSERT_EQ(run.trigger_restarts.size(), 1);
-  EXPECT_FALSE(run.trigger_restarts[0].is_record_lost);
+  EXPECT_TRUE(run.trigger_restarts.empty());  // The audit warns of each.
+  EXPECT_GE(run.decided_below, seen_end);
   EXPECT_LE(run.decided_below, seen_end + 8);  // Two ticks may be recorded and not yet received.
 }
 
-TEST_P(Race, SkipNoNumberIfAllReadoutsOutliveTriggerDisk) {
-  start_cluster({"manager.source_timeout=5s"});
+TEST_P(Race, SkipNoReservedNumberIfAllReadoutsOutliveTriggerDisk) {
+  start_cluster({"manager.source_timeout=5s", "trigger.reservation_time=2s"});
   restart_node(kTriggerId, StopMode::kEmptyDisk);
   wait_for_events(50);
   const RunHistory& run = finish_test();
@@ -253,8 +256,8 @@ TEST_P(Race, SkipNoNumberIfAllReadoutsOutliveTriggerDisk) {
   EXPECT_EQ(run.trigger_restarts[0].possible_end, run.trigger_restarts[0].known_end);
 }
 
-TEST_P(Race, SendOnlyCommittedCountWithoutReservationTime) {
-  start_cluster({"trigger.reservation_time=0ms"});
+TEST_P(Race, SendOnlyCommittedCount) {
+  start_cluster();
   set_log_fault(LogFault::kLoseRequest);
   simulator.run_for(100ms);
   cluster->get_disk(kTriggerId).save_backup();
@@ -266,8 +269,52 @@ TEST_P(Race, SendOnlyCommittedCountWithoutReservationTime) {
   EXPECT_GE(finish_test().decided_below, seen_end);
 }
 
-TEST_P(Race, KeepTriggeringThroughLogOutage) {
-  start_cluster({"readout.buffer_size=1MB"});
+TEST_P(Race, RecordTriggersBeyondCreditInLogOutage) {
+  start_cluster(kOneSecondBuffers);
+  const EventNumber first_event = get_seen_end();
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(700ms);
+  set_log_fault(LogFault::kNone);
+  wait_for_events(400);
+  const RunHistory& run = finish_test();
+  EXPECT_EQ(run.incomplete_count, 0);
+  EXPECT_GE(run.decided_below, first_event + 400);
+  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
+    EXPECT_EQ(block.interval.vetoed_count, 0);
+  }
+}
+
+TEST_P(Race, ChargeLongLogOutageToEtcd) {
+  start_cluster(kOneSecondBuffers);
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(3s);
+  set_log_fault(LogFault::kNone);
+  wait_for_events(400);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+  TriggerInterval totals;
+  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) totals.extend(block.interval);
+  ASSERT_FALSE(totals.dead_times.empty());
+  const auto longest = std::ranges::max(totals.dead_times, {}, &DeadTime::duration);
+  EXPECT_EQ(longest.cause.role, Role::kEtcd);
+  // The buffers cover 1 s of the outage, and the credit alone 0.5 s. The catch-up is included.
+  EXPECT_GE(longest.duration, 2s);
+  EXPECT_LT(longest.duration, 2500ms);
+  for (const DeadTime& dead_time : totals.dead_times)
+    EXPECT_NE(dead_time.cause.role, Role::kReadout);
+}
+
+TEST_P(Race, WriteOneEntryPerTick) {
+  start_cluster({"trigger.arrivals=periodic"});
+  const size_t entry_count = entries.size();
+  const size_t reservation_count = get_records<TriggerReservation>().size();
+  simulator.run_for(1s);
+  EXPECT_GE(get_records<TriggerReservation>().size() - reservation_count, 95);
+  EXPECT_LE(entries.size() - entry_count, 102);
+  finish_test();
+}
+
+TEST_P(Race, SendReservedTriggersThroughLogOutage) {
+  start_cluster({"readout.buffer_size=1MB", "trigger.reservation_time=3s"});
   set_log_fault(LogFault::kLoseRequest);
   const EventNumber first_event = get_seen_end();
   simulator.run_for(2500ms);

@@ -44,9 +44,9 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("trigger.arrivals", {"poisson", "poisson", "periodic"});
   draw_value("trigger.first_event", {"0", "0", "4294967200"});
   draw_value("trigger.luminosity_block", {"50ms", "400ms", "10s"});
-  draw_value("trigger.tick", {"10ms", "25ms"});
+  draw_value("trigger.tick", {"10ms", "20ms", "25ms"});
   draw_value("trigger.busy_delay", {"0ms", "0ms", "30ms"});
-  draw_value("trigger.reservation_time", {"0ms", "100ms", "1s", "3s"});
+  draw_value("trigger.reservation_time", {"0ms", "0ms", "0ms", "0ms", "100ms", "3s"});
   set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});

@@ -11,7 +11,10 @@ class TriggerCounter final : public Transport {
   void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
                   std::span<const ByteView> /*payload*/) override {
     const TriggerBatch batch = decode<TriggerBatch>(body).value_or(TriggerBatch{});
-    if (batch.query) return;
+    if (batch.query) {
+      query_position = batch.first_event;
+      return;
+    }
     skipped_count = batch.first_event - delivered_count;
     delivered_count += batch.times.size();
   }
@@ -21,6 +24,7 @@ class TriggerCounter final : public Transport {
 
   uint64_t delivered_count = 0;
   uint64_t skipped_count = 0;
+  EventNumber query_position = 0;
 };
 
 /// Issues 10 triggers while the readout has room for 4, then grants room for all.
@@ -55,6 +59,32 @@ TEST(Broadcaster, hold_triggers_beyond_the_reservation) {
   send_beyond_credit(counter, {.source_count = 1}, 7);
   EXPECT_EQ(counter.delivered_count, 7);
   EXPECT_EQ(counter.skipped_count, 0);
+}
+
+class BroadcasterBacklog : public testing::Test {
+ protected:
+  /// Records 10 triggers, of which 7 are reserved and 4 have credit.
+  void SetUp() override {
+    broadcaster.query_readouts(1, {});
+    broadcaster.set_reserved_end(7);
+    broadcaster.handle_credit(0, {1, 0, 4}, {});
+    broadcaster.add_chunk({1, {.end_event = 10}, {0, 1, 2, 3, 4, 5, 6, 7, 8, 9}});
+  }
+
+  TriggerCounter counter;
+  Broadcaster broadcaster{counter, 1};
+};
+
+// The manager declares a readout down if it stays behind this event.
+TEST_F(BroadcasterBacklog, limit_deliverable_end_to_the_credit_of_required_readouts) {
+  EXPECT_EQ(broadcaster.get_deliverable_end(), 4);
+  broadcaster.exclude_sources({.source_count = 1, .down_sources = {0}});
+  EXPECT_EQ(broadcaster.get_deliverable_end(), 7);
+}
+
+TEST_F(BroadcasterBacklog, start_a_restarted_readout_at_the_first_unsent_trigger) {
+  broadcaster.handle_connect(0);
+  EXPECT_EQ(counter.query_position, 7);
 }
 
 }  // namespace
