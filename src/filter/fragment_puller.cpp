@@ -15,6 +15,10 @@ constexpr int kNetworkOverdueFactor = 4;
 // missing (journal/scale-out.md).
 constexpr Duration kRelayTimeout = 25ms;
 constexpr unsigned kRelayedSourceDivisor = 8;
+// If the direct response wins, the readout was slow, not the path, and a relay only adds to its
+// load.
+constexpr Duration kRelayBackoff = 2s;
+constexpr unsigned kOverlapDivisor = 4;
 constexpr uint32_t kMaxWaitingAttempts = 16;
 // An unanswered request stops counting against the window after this time.
 constexpr Duration kShareTimeout = 15ms;
@@ -23,6 +27,13 @@ constexpr Duration kReconnectTimeout = 1500ms;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
+}
+
+// True if at most one in `divisor` of the sources is unresolved, or only one.
+bool is_nearly_complete(const Attempt& attempt, unsigned divisor) {
+  const BlockBuilder& builder = *attempt.builder;
+  return builder.get_unresolved_source_count() <=
+         std::max(builder.get_source_count() / divisor, 1U);
 }
 
 bool is_prefix(EventRange prefix, EventRange events) {
@@ -116,6 +127,7 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   Link& link = links_[source];
   Request request = link.requests.front();
   link.requests.erase(link.requests.begin());
+  if (request.relay_tag && !request.is_superseded) link.relay_time = now + kRelayBackoff;
   link.overdue = false;
   link.receiver.reset();
   --request_count_;
@@ -244,11 +256,15 @@ void FragmentPuller::start_attempt(const std::shared_ptr<Attempt>& attempt, Time
 }
 
 // Waiting attempts let the manager assign more blocks than `filter.blocks`, but no more than that
-// many may hold their fragments.
+// many may hold their fragments. Across a network, the responses of a younger block would delay
+// those of an older one, so it starts only when that is nearly complete.
 bool FragmentPuller::has_credit(const Attempt& attempt) const {
   uint32_t older_count = 0;
   for (const std::shared_ptr<Attempt>& other : attempts_) {
     if (other.get() == &attempt) break;
+    if (window_.is_adaptive() && other->phase == Attempt::kPulling &&
+        !is_nearly_complete(*other, kOverlapDivisor))
+      return false;
     older_count += other->phase >= Attempt::kPulling && other->phase != Attempt::kEnded ? 1 : 0;
   }
   return older_count < config_.filter.blocks;
@@ -306,12 +322,13 @@ size_t FragmentPuller::estimate_response_bytes(const Attempt& attempt, SourceId 
 // wait for a retransmission timer. Another path is faster than that, and cheaper than a hedge.
 void FragmentPuller::relay_stalled_requests(const Attempt& attempt, Time now) {
   if (attempt.phase != Attempt::kPulling || now - attempt.transfer_time < kRelayTimeout ||
-      attempt.builder->get_unresolved_source_count() >
-          std::max(source_count_ / kRelayedSourceDivisor, 1U)) {
+      !is_nearly_complete(attempt, kRelayedSourceDivisor)) {
     return;
   }
   for (SourceId source = 0; source < attempt.builder->get_source_count(); ++source) {
-    if (!is_unresolved(attempt, source) || latency_.is_slow(source)) continue;
+    if (!is_unresolved(attempt, source) || latency_.is_slow(source) ||
+        now < links_[source].relay_time)
+      continue;
     for (Request& request : links_[source].requests) {
       if (request.relay_tag || request.attempt.lock().get() != &attempt) continue;
       const RelayRequest message{
@@ -350,9 +367,11 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
   const Duration overdue_time =
       window_.is_adaptive() ? kNetworkOverdueFactor * latency_.get_typical_time() : typical_time;
+  // A stalled path is left to the relay, and a hedge would only add to the load of a slow readout.
+  const Duration timeout = config_.manager.hedge_timeout * (config_.pull.relay ? 2 : 1);
   const auto needed = std::ranges::find(link.requests, false, &Request::is_superseded);
-  link.overdue |= needed != link.requests.end() &&
-                  now - needed->time >= std::max(config_.manager.hedge_timeout, overdue_time);
+  link.overdue |=
+      needed != link.requests.end() && now - needed->time >= std::max(timeout, overdue_time);
   if (wait_time < std::max(kShareTimeout, typical_time)) return;
   for (Request& request : link.requests) window_.release_share(request.share);
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {

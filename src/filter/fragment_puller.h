@@ -58,6 +58,7 @@ class FragmentPuller {
     bool masked = false;
     bool overdue = false;
     double mean_fragment_bytes = 0;
+    Time relay_time;  // No request is relayed before this.
     uint32_t suspected_losses = 0;
     LossCounter request_losses;
     LossCounter response_losses;

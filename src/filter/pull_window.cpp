@@ -32,7 +32,7 @@ constexpr int kConfirmationWeight = 3;
 constexpr int kRequestLossWeight = 4;
 constexpr int kMinCredibility = -256;
 constexpr int kMaxCredibility = 32;
-constexpr int kInitialCredibility = 2;
+constexpr int kInitialCredibility = 8;
 constexpr int kMeanWindow = 32;
 /// After this long without a loss, the window grows again whatever the response times are.
 constexpr Duration kProbeInterval = 1s;

@@ -10,9 +10,9 @@ namespace {
 constexpr Duration kIdleSilenceTimeout = 2500ms;
 constexpr uint32_t kInitialBlockEvents = 8;  // Until the first report.
 constexpr double kBacklogFactor = 4;
-constexpr double kNetworkBacklogFactor = 1.5;
-// Across a network, the slowest of many paths sets the build time, which therefore varies more.
-constexpr int kBuildMarginDivisor = 3;
+constexpr double kNetworkBacklogFactor = 2;
+// The slowest of many paths sets the time of a transfer, which therefore needs a margin.
+constexpr double kTransferBudgetShare = 0.8;
 constexpr int kMeanWindow = 16;
 constexpr int kFilterMeanWindow = 4;
 // The share of a filter's memory per credit that a block of the estimated size may fill.
@@ -60,11 +60,8 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
 void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time now) {
   Filter& filter = filters_[index];
   filter.heard_time = now;
-  const Duration margin =
-      filter.status.is_port_limited ? 0ns : report.build_time / kBuildMarginDivisor;
-  const Duration work_time =
-      std::max<Duration>(report.build_time + margin + report.selection_time, 1us);
-  speeds_.add_sample(index, report.outcome.event_count / to_seconds(work_time));
+  speeds_.add_sample(index, report.outcome.event_count, report.build_time + report.selection_time,
+                     now);
   const Duration event_time = report.selection_time / report.outcome.event_count;
   const Duration previous_time = filter.event_time.value_or(event_time);
   filter.event_time = previous_time + (event_time - previous_time) / kFilterMeanWindow;
@@ -75,6 +72,7 @@ void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time
       std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
   if (attempt == filter.attempts.end()) return;
   mean_attempt_time_ += (now - attempt->time - mean_attempt_time_) / kMeanWindow;
+  mean_build_time_ += (report.build_time - mean_build_time_) / kMeanWindow;
   mean_selection_tail_ += (report.selection_tail - mean_selection_tail_) / kMeanWindow;
   mean_storage_time_ += (report.storage_time - mean_storage_time_) / kMeanWindow;
 }
@@ -114,6 +112,12 @@ void FilterPool::remove_attempt(uint16_t index, EventNumber first_event) {
   });
 }
 
+// Where the transfer is most of an attempt, a second block gains little, and its responses queue
+// ahead of the storage acknowledgements of the first (journal/scale-out.md).
+FilterPool::Load FilterPool::get_max_load(bool has_backlog) const {
+  return is_transfer_bound() && !has_backlog ? Load::kIdle : Load::kWithCredit;
+}
+
 std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided, Load max_load,
                                                   Time now) const {
   for (const auto& [is_full, attempt_count, order, index] : candidates_) {
@@ -143,7 +147,9 @@ uint32_t FilterPool::get_block_size(uint16_t index, uint64_t event_bytes, bool h
   const double speed = speeds_.get_speed(index);
   const double backlog_factor = host_ ? kBacklogFactor : kNetworkBacklogFactor;
   // Large blocks save processor time, which gains nothing where the port is the limit.
-  const Duration budget = config.block_time / (filter.status.is_port_limited ? 2 : 1);
+  const double transfer_share = is_transfer_bound() ? kTransferBudgetShare : 1;
+  const Duration budget = from_seconds(to_seconds(config.block_time) *
+                                       (filter.status.is_port_limited ? 0.5 : transfer_share));
   // A smaller block does not shorten the longest selection, so that takes only part of the budget.
   const Duration block_time = std::max(budget - mean_selection_tail_, budget / 3);
   const double timely_size =

@@ -51,6 +51,8 @@ class FilterPool {
   void remove_attempt(uint16_t index, EventNumber first_event);
 
   enum class Load : uint8_t { kIdle, kWithCredit, kFull };
+  /// The highest load at which a filter should get a new block.
+  Load get_max_load(bool has_backlog) const;
   /// Returns the healthy filter with the fewest attempts, other than `avoided`, if its load is at
   /// most `max_load`.
   std::optional<uint16_t> choose_filter(std::span<const uint16_t> avoided, Load max_load,
@@ -66,6 +68,7 @@ class FilterPool {
   // first, and across a network keeps every window open. Of idle filters on one host it is the
   // most recently used, whose memory is warm.
   using Rank = std::tuple<bool, size_t, uint64_t, uint16_t>;
+  bool is_transfer_bound() const { return !host_ && 3 * mean_build_time_ > 2 * mean_attempt_time_; }
   Rank get_rank(uint16_t index) const;
   template <class Function>
   void modify_filter(uint16_t index, Function&& function);
@@ -79,6 +82,7 @@ class FilterPool {
   uint64_t assignment_count_ = 0;
   Duration mean_event_time_{};
   Duration mean_attempt_time_{};
+  Duration mean_build_time_{};
   Duration mean_selection_tail_{};
   Duration mean_storage_time_{};
 };

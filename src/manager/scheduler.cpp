@@ -140,7 +140,7 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
     if (progress.available_below <= next_event_) return kNever;
     if (now < filters_.get_assignment_time()) return filters_.get_assignment_time();
     const std::optional<uint16_t> filter =
-        filters_.choose_filter({}, FilterPool::Load::kWithCredit, now);
+        filters_.choose_filter({}, filters_.get_max_load(has_backlog), now);
     if (!filter) return kNever;
 
     uint32_t size = filters_.get_block_size(*filter, progress.mean_event_bytes, has_backlog);
