@@ -178,7 +178,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   if (interval > 3 * kCheckInterval) {
     listening_time_ = now;
   } else {
-    scheduler_.find_stalled_blocks(now);
+    scheduler_.find_stalled_blocks(storage_.is_congested(now), now);
   }
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;

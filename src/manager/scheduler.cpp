@@ -157,12 +157,14 @@ Time Scheduler::assign_blocks(const SourceMonitor::Progress& progress, bool has_
   return now;
 }
 
-void Scheduler::find_stalled_blocks(Time now) {
+void Scheduler::find_stalled_blocks(bool is_storage_congested, Time now) {
   hedged_block_count_ = 0;
   for (auto& block : blocks_) {
     const std::vector<uint16_t>& holders = block.second.holders;
     if (holders.empty()) continue;
-    if (std::ranges::all_of(holders, [&](uint16_t id) { return is_stalled(block, id, now); })) {
+    if (std::ranges::all_of(holders, [&](uint16_t id) {
+          return is_stalled(block, id, is_storage_congested, now);
+        })) {
       waiting_blocks_.insert(block.first);
       const FilterPool::Filter& holder = filters_.get_filter(holders.back());
       if (holder.suspect) block.second.failure_time = holder.heard_time;
@@ -341,7 +343,8 @@ void Scheduler::drop_blocks_after(EventNumber event) {
   }
 }
 
-bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, Time now) {
+bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter,
+                           bool is_storage_congested, Time now) {
   const FilterPool::Filter& state = filters_.get_filter(filter);
   const Duration timeout = config_.manager.hedge_timeout;
   if (now - state.heard_time > std::max(timeout, filters_.get_mean_attempt_time() / 2)) {
@@ -350,7 +353,10 @@ bool Scheduler::is_stalled(const BlockMap::value_type& block, uint16_t filter, T
   }
   const Duration age =
       now - std::ranges::find(state.attempts, block.first, &FilterPool::Attempt::first_event)->time;
-  if (const std::optional<NodeId> peer = state.status.blocked_on) {
+  const std::optional<NodeId> peer = state.status.blocked_on;
+  // A second attempt would only put two more copies into the same queues.
+  if (is_storage_congested && (!peer || peer->role == Role::kStorage)) return false;
+  if (peer) {
     // No other filter would do better with a readout that the manager cannot hear either.
     return age > timeout && (peer->role != Role::kReadout || sources_.is_audible(peer->index, now));
   }

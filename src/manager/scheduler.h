@@ -27,7 +27,7 @@ class Scheduler {
   /// Assigns what it can, and returns the time at which a partial block is due.
   Time assign_blocks(const SourceMonitor::Progress& progress, bool has_backlog, Time now);
   /// Marks for a further attempt each block whose attempts are all stalled.
-  void find_stalled_blocks(Time now);
+  void find_stalled_blocks(bool is_storage_congested, Time now);
   /// Moves to `records` the reported outcomes that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records);
 
@@ -64,7 +64,8 @@ class Scheduler {
   void cancel_attempts(BlockMap::value_type& block);
   void split_block(BlockMap::value_type& block);
   void drop_blocks_after(EventNumber event);
-  bool is_stalled(const BlockMap::value_type& block, uint16_t filter, Time now);
+  bool is_stalled(const BlockMap::value_type& block, uint16_t filter, bool is_storage_congested,
+                  Time now);
   bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
   bool is_committable(const OutcomeReport& report) const;
 

@@ -6,6 +6,7 @@ namespace talvik {
 namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
+constexpr Duration kCongestionLifetime = 500ms;
 constexpr size_t kMaxMessageSize = 1 << 20;
 constexpr uint64_t kMaxUnconfirmedEntries = 2000;
 // The log keeps this many entries for a connected node that is behind the two most advanced ones.
@@ -28,6 +29,8 @@ void StorageMonitor::handle_status(uint16_t node, const StorageStatus& status, T
   if (!state.connected) state.sent_sequence = status.received_sequence;
   state.update(status, now);
   state.timeout_start = now;
+  if (status.unsynced_bytes > config_.storage.max_unsynced_size)
+    state.congestion_end = now + kCongestionLifetime;
   stream_entries();
 }
 
@@ -39,6 +42,13 @@ void StorageMonitor::handle_disconnect(uint16_t node) { nodes_[node].connected =
 
 void StorageMonitor::restart_timeouts(Time now) {
   for (StorageNode& node : nodes_) node.timeout_start = now;
+}
+
+bool StorageMonitor::is_congested(Time now) const {
+  const auto is_node_congested = [now](const StorageNode& node) {
+    return now < node.congestion_end;
+  };
+  return 2 * std::ranges::count_if(nodes_, is_node_congested) >= std::ssize(nodes_);
 }
 
 void StorageMonitor::stream_entries() {

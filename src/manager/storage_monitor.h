@@ -20,6 +20,8 @@ class StorageMonitor {
   void collect_records(std::vector<LedgerRecord>& records, Time now);
 
   std::vector<uint16_t> get_writable_nodes(Time now) const;
+  /// True if at least half of the nodes have recently held more than they write between two syncs.
+  bool is_congested(Time now) const;
   /// The entries below this one are archived on two nodes, and no connected node is about to ask
   /// for them.
   uint64_t get_trim_sequence() const;
@@ -30,6 +32,7 @@ class StorageMonitor {
  private:
   struct StorageNode : PeerState<StorageStatus> {
     Time timeout_start;
+    Time congestion_end;
     uint64_t sent_sequence = 0;
     std::optional<RelocationRequest> request;
   };
