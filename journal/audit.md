@@ -76,3 +76,15 @@ error would raise SIGBUS inside a storage node.
 Preloading Debian's `libhdf5_serial` into `talvik --version` raised its CPU time from 23 to 33 ms
 (400 starts each), or about 19 s for 2,000 nodes. `talvik export` therefore executes
 `lib/talvik/talvik-export`, the only program that links it.
+
+## Ten times the size
+
+`bench/measure_data_size.py` gave the figures in [docs/audit.md](../docs/audit.md#speed). The audit is
+linear in bytes (2.7 and 3.6 GB/s from disk) and the other commands in events; start-up did not grow.
+
+The one worse than linear cost was found by reading: a storage node's check listed the run's directory
+once for each ledger file. It now reuses the listing while that leads to every batch. With 19 ledger
+files and 2,555 segments per node, the check took 0.97 s before and 0.86 s after, and `talvik up` 1.9 s
+and 1.6 s (one run each, near the noise). By extrapolation, the listings of a 10-hour run with 3,500
+ledger files and 70,000 segments per node would have taken about 10 minutes, against 20 s for reading
+the indexes. No run of that length was taken.

@@ -30,7 +30,7 @@ One run of 4 s each, in this order; each row includes those above it.
 | Posted tasks run after every batch of sockets | 1.01 | 95 | 111 | 223 |
 | Busy heartbeat of 45 ms instead of 25 ms | 0.94 | 96 | 96 | 134 |
 | At most 64 assignments per call; no re-ranking on a heartbeat | 0.89 | 97 | 96 | 188 |
-| `trigger.tick=20ms` (not the default) | 0.65 | 97 | 93 | 138 |
+| `trigger.tick=20ms` | 0.65 | 97 | 93 | 138 |
 
 Two later runs of the fourth row gave 0.97 and 0.99 core, so only the gains in commit rate and worst
 latency, and that of the tick, are clearly above the noise.
@@ -43,12 +43,30 @@ latency, and that of the tick, are clearly above the noise.
 - **Assignments per call** bound the time between two log writes after a stall. This and the ranking
   were not measured apart.
 - **The tick** is the largest single gain, because it halves the readouts' reports. It adds 5 ms on
-  average before the tick, which this benchmark's latency does not include. 100 kHz does not need it,
-  so the default stays at 10 ms.
+  average before the tick, which this benchmark's latency does not include. It is the default from 1,000
+  filters on.
 
 Not tried: io_uring in the manager, which could remove most of the 42% in `recv` and `epoll_wait`
 calls but not the TCP work inside them; and sending the readouts' progress through the trigger, which
 would move 40,000 messages per second to another process.
+
+## On an idle machine
+
+A second profile was flat: 33% in `sendto`, 21% in `recvfrom` (14% for the ACK that it sends), 8% in
+`epoll_wait`, and no function of Talvik above 2.6%. So only fewer messages help. A report, or the
+assignment of an idle filter, now counts as a heartbeat, which by calculation removes 11,000 of the
+27,000 `FilterStatus` per second. Alternating runs of 3 s at 1 MHz:
+
+| Variant | Manager, cores | Decided per s, and mean latency, in the first round |
+|---|---|---|
+| 10 ms tick | 0.88, 0.95 | 1.13 million, 322 ms |
+| 20 ms tick | 0.82, 0.81 | 0.60 million, 561 ms; one failover |
+| 20 ms tick, fewer heartbeats | 0.66, 0.82 | 0.93 million, 1,216 ms; 18,004 hedges |
+
+The first round, just after the build, was saturated in every variant, for no cause that I found. On
+another machine the three gave 0.71, 0.74 and 0.61. So both changes together gain 0.1 to 0.2 core, and
+neither is clearly above the noise by itself. I did not try to suppress the ACKs with `TCP_QUICKACK`:
+with a retransmission timeout of 10 ms, the delayed ACK would be due before the next message.
 
 ## What failed
 
@@ -60,10 +78,11 @@ to 0.3 core, and the result was 3 to 9 failovers per run and under 90 kHz, befor
 above. A manager that is starved for 100 ms loses its epoch, and its successor on the same host starts
 with more work.
 
-A failover at 1 MHz is still open. With the active manager killed, the 6 s around the kill had six
-failovers and 190 kHz before the changes (one run), and two failovers with 876 kHz or 177 kHz after
-them. The slow run had 8,400 hedges. The likely cause is that a manager at its limit reads heartbeats
-late and hedges healthy filters, which adds to its load; this was not confirmed.
+Killing the active manager at 1 MHz had caused two to six failovers. Those runs were on a loaded
+machine, and the emulated filters did not repeat their reports to the new manager as real ones do. With
+both corrected, four runs had one failover each before any change to the manager (worst latency 252 to
+288 ms), and five runs had one each with the [takeover on disconnect](failure-costs.md) (178 to 204 ms).
+A saturated manager still hedges thousands of blocks, which adds to its load; that is not fixed.
 
 The expectation had been that etcd or the scheduler's maps would limit the rate. With group commit,
 the busiest etcd member used 0.40 core at 100 kHz and 0.46 at 1 MHz.

@@ -25,7 +25,7 @@ and a grant is up to an eighth out of date: 415 to 475 ms, which matches.
 |---|---|---|
 | Grant credit by the mean size | Covers the pause, but a burst of large fragments overflows the buffer | Refused: it trades dead time for data |
 | Renew credit at 1/32 of the room instead of 1/8 | Gains about 20 ms for 4 times the credit messages | Too little |
-| A default `buffer_time` of 3 s | 680 ms of credit, for half as much readout memory again | Chosen |
+| A default `buffer_time` of 3 s | 680 ms of credit, for half as much readout memory again | Chosen; later replaced by a reserve of the same size |
 
 With 3 s, one run at 16 kHz on an idle machine (roofline 31 GB/s) had no dead time and no incomplete
 event. Before that, one run at 5 kHz on a loaded machine had no dead time. Three runs at 10 kHz, on a machine
@@ -42,16 +42,47 @@ Its window had 41, 159 and 106 ms of dead time and up to 4,751 late events, whil
 cost nothing. I first suspected a readout that blocks on the unreachable filter. But the run's
 totals had 6,000 to 7,300 more late events than its windows, so those were in the first second, before
 any fault. Partitions need network namespaces, where blocks and pull windows start small, and this
-failure had the first window. With 3 s more warm-up, three runs with 40 readouts had no dead time.
-That has not been repeated with 400, and the start-up backlog itself is not fixed.
+failure had the first window. After 3 s more warm-up, it had no dead time in five runs with 400 readouts.
 
-## Not fixed
+The backlog came from the pull window, which starts at 48 kB to protect a switch port, and so splits
+each response into parts of 12 kB. At 8 kHz, the worst latency of the first 250 ms was 285 ms; 185 ms
+with blocks fixed at 48 events; and 118 ms with the window fixed at 2 MB (one run each). The launcher
+now sets `pull.initial_window` to 4 MB if no link is emulated. In 3 s runs at 9.5 kHz, late events fell
+from 1,521 to 62 in the first pair; in two more pairs the host was overloaded either way (dead time 31
+and 27%, against 19%). A real network keeps the slow start.
 
-| Observation | Probable cause, not verified |
+## Three costs, driven down
+
+One run before (c0071b6) and one after (0eec2af), at 8.8 kHz on the same machine. Each change affects
+only its own row. Times are in ms.
+
+| Failure | Change | Dead time | Late | Gap |
+|---|---|---|---|---|
+| Manager killed | Standbys treat the closed connection as a resignation | 0, 0 | 618, 0 | 133, 50 |
+| Readout cut off for 500 ms | Its control connections close after 150 ms of retransmission, and it redials every 60 ms | 547, 212 | 7,380, 6,957 | 538, 557 |
+| Readout restarted | The gap goes out in blocks of 8 MB, three per storage node at a time | 447, 0 | 18,296, 4,651 | 258, 114 |
+
+- **Manager.** A shorter `failover_timeout` is too close to the 63 to 125 ms of an etcd election. The
+  disconnect needs no timeout, and a false one costs one takeover. My first version also sent
+  `ManagerStatus` to the standbys, which closed the connection as malformed: 11 to 16 failovers in 3 s.
+  A paused or cut-off manager still costs the timeout.
+- **Cut-off readout.** TCP's backoff can double a silence. `TCP_THIN_LINEAR_TIMEOUTS` covers only six
+  retries of a stream with under four packets in flight, so I did not try it. The remaining dead time
+  went with the credit reserve in the readout's buffer.
+- **Restarted readout.** The logs showed filters silent for 100 to 160 ms while they sent batches of
+  62 MB, so their blocks were hedged and written again: 799 reassigned events for 889 incomplete ones.
+  The pair above is not clean: the run after had 648 incomplete events, the one before 1,184. On a disk
+  of 1 GB/s, dead time stayed at 0.7 to 0.8 s, because the bytes alone outlast the buffers. **With
+  blocks of 136 MB and `manager.assign_ahead`, the cost is back at 265 to 491 ms and 13,000 to 19,000
+  late events.** The blocks that are assigned before the gap is known are not paced, and there are now
+  more and larger ones; this is the probable cause, not verified.
+
+## Two errors in the benchmark
+
+| Symptom | Cause |
 |---|---|
-| A readout cut off for 500 ms costs 380 to 445 ms of dead time; paused, 41 to 82 ms | TCP doubles its retransmission timeout, so the last connection resumes well after the link does. `TCP_THIN_LINEAR_TIMEOUTS` may help, but would change the incast results, and was not tried |
-| A readout restart makes 702 to 2,594 events incomplete, and 20,000 to 26,000 late | Every incomplete event is stored twice: 1.4 to 5.2 GB at once, on one disk. The restarted readout also allocates its buffer before it connects |
-| A manager failover stops commits for 128 to 161 ms, and makes up to 882 events late | `failover_timeout` (100 ms) and the adoption time (20 ms) add to the usual latency of up to 100 ms. A shorter timeout is too close to the 63 to 121 ms of an etcd election |
+| With blocks of 200, the paused filter's window had a latency of 1,050 ms, as if a block was not hedged | `flush_timeout = "1s"` held the run's last, partial block |
+| The `storage` group failed its audit in 3 of 3 runs at full size; 9 batches had no copy in a repetition | It gave one node an old disk 3 s after another got an empty one. At `repair_rate`, the first had not yet fetched those batches, all of which were on that pair. This is the documented loss of both disks, and the audit named it. The old disk now has a run of its own |
 
 ## Who keeps the run clock
 
