@@ -38,6 +38,7 @@ showed the bug.
 | 12 | 10333 | 1 of 20,000 | A transient read error made a storage node quarantine the only intact copy of a batch | Missing batches are also restored from quarantined files |
 | 13 | 20738 | 1 of 100,000, in a second sweep after other changes | A scrub removed a damaged batch, then its directory sync failed. The failed job dropped its result, so the node reported no missing copy until its next periodic check | The scrubber reports the loss whether or not its rewrite finished |
 | 14 | 6952 | 1 of 20,000, in a third sweep | A batch was restored from quarantine, and the directory sync failed. The error was only logged, so the node counted a copy whose name a power loss would drop | Each inventory syncs the directories of the copies that it counts |
+| 15 | 3032 | 1 of 20,000, with the exact trigger count as the default | A repeated command waited in the queue behind more than the 64 commands whose identifiers the ledger kept, and was committed again | The ledger keeps 2,048, twice the length of the queue |
 
 The fix of bug 11 left a window: a report that commits before the manager has heard from the new
 trigger. The [trigger reservation](trigger-reservation.md) closed it.

@@ -5,7 +5,8 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kRecentRequestCount = 64;
+// Exceeds the length of the command queue, in which a repetition may wait behind other commands.
+constexpr size_t kRecentRequestCount = 2048;
 
 }  // namespace
 

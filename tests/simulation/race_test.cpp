@@ -303,6 +303,20 @@ TEST_P(Race, ChargeLongLogOutageToEtcd) {
     EXPECT_NE(dead_time.cause.role, Role::kReadout);
 }
 
+TEST_P(Race, IgnoreRepeatedCommandBehindLongQueue) {
+  start_cluster();
+  // The client repeats each unanswered command, so repetitions queue up behind all the others.
+  set_log_fault(LogFault::kLoseRequest);
+  for (int index = 0; index < 100; ++index) {
+    cluster->submit_command({.kind = Command::kUndrain, .target = kFilter0});
+  }
+  simulator.run_for(1s);
+  set_log_fault(LogFault::kNone);
+  simulator.run_for(3s);
+  EXPECT_EQ(get_records<FilterChange>().size(), 100);
+  finish_test();
+}
+
 TEST_P(Race, WriteOneEntryPerTick) {
   start_cluster({"trigger.arrivals=periodic"});
   const size_t entry_count = entries.size();
