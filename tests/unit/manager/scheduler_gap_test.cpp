@@ -1,0 +1,44 @@
+#include <gtest/gtest.h>
+
+#include "config/load.h"
+#include "manager/scheduler.h"
+
+namespace talvik {
+namespace {
+
+struct AssignmentRecorder final : Transport {
+  void send_frame(NodeId /*peer*/, MessageType type, ByteView body,
+                  std::span<const ByteView> /*payload*/) override {
+    if (type == Assignment::kType) blocks.push_back(decode<Assignment>(body).value().events);
+  }
+  void disconnect(NodeId /*peer*/) override {}
+  void resume_receive(NodeId /*peer*/) override {}
+  uint64_t get_malformed_frame_count() const override { return 0; }
+  LossCounts count_lost_packets(NodeId /*peer*/) override { return {}; }
+
+  std::vector<EventRange> blocks;
+};
+
+TEST(SchedulerGapTest, pace_the_blocks_of_a_gap_and_assign_later_events_meanwhile) {
+  const Config config = parse_config(
+      "cluster = {readouts = 4, filters = 32, storage_nodes = 2}\nmanager.block_events = 50");
+  LedgerState ledger;
+  ledger.apply_entry({.records = {RunStart{.run = 1, .source_count = 4}}}, {1});
+  Time now{1h};
+  const SourceMonitor sources(config, ledger, now);
+  AssignmentRecorder transport;
+  Scheduler scheduler(config, transport, ledger, sources, 1);
+  for (uint16_t filter = 0; filter < config.cluster.filters; ++filter) {
+    scheduler.handle_status(filter, {.run = 1, .block_credits = 2, .byte_credits = 1 << 30}, now);
+  }
+  for (int step = 0; step < 50; ++step, now += 1ms) {
+    scheduler.assign_blocks(
+        {.available_below = 1050, .mean_event_bytes = 1'000'000, .gap_end = 1000}, false, now);
+  }
+  const std::vector<EventRange> expected = {{0, 8},  {8, 8},  {16, 8},   {24, 8},
+                                            {32, 8}, {40, 8}, {1000, 50}};
+  EXPECT_EQ(transport.blocks, expected);
+}
+
+}  // namespace
+}  // namespace talvik
