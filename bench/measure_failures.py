@@ -97,8 +97,8 @@ GROUPS = {
 }
 GROUP_SETTINGS = {
     # Every block has 200 events, so a filter that holds any holds at least that many.
-    "large_blocks": ["manager.block_events=200", "manager.flush_timeout=60ms", "filter.memory=640MB",
-                     "filter.resident_memory=480MB"],
+    "large_blocks": ["manager.block_events=200", "manager.flush_timeout=60ms",
+                     "filter.memory=640MB", "filter.resident_memory=480MB"],
 }
 
 

@@ -74,8 +74,19 @@ only its own row. Times are in ms.
   The pair above is not clean: the run after had 648 incomplete events, the one before 1,184. On a disk
   of 1 GB/s, dead time stayed at 0.7 to 0.8 s, because the bytes alone outlast the buffers. **With
   blocks of 136 MB and `manager.assign_ahead`, the cost is back at 265 to 491 ms and 13,000 to 19,000
-  late events.** The blocks that are assigned before the gap is known are not paced, and there are now
-  more and larger ones; this is the probable cause, not verified.
+  late events.** The single runs below, on a RAM disk at 8 to 10 kHz, did not remove it.
+
+| Variant, with storage nodes limited to 400 MB/s | Incomplete | Dead time | Late | Max latency |
+|---|---|---|---|---|
+| None; two runs | 786, 2,652 | 770, 990 | 13,966, 19,008 | 2,695, 5,176 |
+| Gap blocks do not count toward `max_building_blocks` | 1,137, 1,007 | 950, 980 | 15,396, 18,678 | 3,019, 3,013 |
+| `manager.assign_ahead = false` | 1,865 | 970 | 14,527 | 4,146 |
+| `manager.max_block_size = "32MB"` | 754, 510 | 640, 270 | 6,418, 10,022 | 2,563, 2,199 |
+| 2 GB/s per node | 1,696 | 0 | 6,323 | 1,909 |
+
+The last row stored only about 900 events per second, so on fast storage the pace itself is the limit,
+and a gap of more than about 1,800 events would outlast the buffers. A larger budget, or one that
+follows the storage time, is the next thing to try.
 
 ## Two errors in the benchmark
 
