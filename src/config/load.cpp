@@ -25,12 +25,12 @@ void read_root(TableReader& root, Config& config) {
   root.read_table("network", bind_config(read_network));
   read_nodes(root, config);
   root.read_table("trigger", bind_config(read_trigger));
+  root.read_table("selection", bind_config(read_selection));
   root.read_table("readout", bind_config(read_readout));
   root.read_table("manager", bind_config(read_manager));
   root.read_table("filter", bind_config(read_filter));
   root.read_table("tcp", bind_config(read_tcp));
   root.read_table("pull", bind_config(read_pull));
-  root.read_table("selection", bind_config(read_selection));
   root.read_table("storage", bind_config(read_storage));
   root.read_table("etcd", bind_config(read_etcd));
   root.read_table("restart", bind_config(read_restart));

@@ -23,6 +23,9 @@ constexpr uint64_t kFilterMemorySlack = 1 << 20;
 constexpr double kReserveFactor = 1.5;
 /// On one address, each processor works on about this many fragment requests at a time.
 constexpr uint32_t kRequestsPerProcessor = 250;
+constexpr uint16_t kMinPinnedReadoutCount = 128;
+/// A pinned filter shares its core with a dozen readouts, and has as much work as all of them.
+constexpr int kPinnedFilterNice = 1;
 constexpr Duration kReadoutCoalescingInterval = 16ms;
 constexpr Duration kFilterCoalescingInterval = 2ms;
 constexpr Duration kResidentTime = 750ms;
@@ -74,6 +77,13 @@ void derive_resident_memory(Config& config) {
                                 : config.cluster.filters;
 }
 
+/// True if the cluster needs its one host to itself, and each filter can have a core of its own.
+bool should_pin_to_cores(const Config& config) {
+  return shares_one_address(config) && config.cluster.readouts >= kMinPinnedReadoutCount &&
+         config.cluster.filters <= std::thread::hardware_concurrency() &&
+         config.selection.slots == 1;
+}
+
 }  // namespace
 
 void check_buffer_size(const TableReader& table, uint64_t size, const NodeConfig& readout) {
@@ -92,6 +102,7 @@ void read_readout(TableReader& table, Config& config) {
   if (shares_one_address(config)) readout.coalescing_interval = kReadoutCoalescingInterval;
   table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
   table.read_integer("nice", readout.nice, 0, 19);
+  readout.pin_to_core = should_pin_to_cores(config);
   table.read_boolean("pin_to_core", readout.pin_to_core);
   table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
@@ -142,8 +153,10 @@ void read_filter(TableReader& table, Config& config) {
   table.read_integer("blocks", filter.blocks, 1, 1024);
   if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
-  table.read_integer("nice", filter.nice, 0, 19);
+  filter.pin_to_core = should_pin_to_cores(config);
   table.read_boolean("pin_to_core", filter.pin_to_core);
+  if (filter.pin_to_core) filter.nice = kPinnedFilterNice;
+  table.read_integer("nice", filter.nice, 0, 19);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }

@@ -20,9 +20,9 @@ struct ReadoutConfig {
   Duration coalescing_interval{};
   /// Readouts and filters can use every core. The other roles are on the path of every commit.
   int nice = 5;
-  /// Runs the node on one core, chosen by its index. With the filters pinned too, a saturated host
-  /// had about 20% less latency after a burst. It is off because a pinned node cannot leave a core
-  /// that other work takes; turn it on if the host runs nothing else (journal/rated-rate.md).
+  /// Runs the node on one core, chosen by its index, which halves the latency tail of a nearly
+  /// saturated host. A pinned node cannot leave a core that other work takes, so it is on only for
+  /// a large cluster on one host; turn it on for others that fill a host (journal/rated-rate.md).
   bool pin_to_core = false;
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
