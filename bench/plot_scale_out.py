@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Draws the plot of docs/scale-out.md from scale_out.csv. Needs Debian's python3-matplotlib.
 
-Each row is a run of 60 s with a clean audit, no dead time and no incomplete event.
+Each row is a run of 60 s with a clean audit and no incomplete event, in the order of time.
 """
 
 import csv
@@ -21,14 +21,13 @@ def meets_latency_limit(row: Row) -> bool:
 def main() -> None:
     with (BENCH_DIRECTORY / "scale_out.csv").open(newline="") as file:
         rows = list(csv.DictReader(file))
-    # Where two sets of machines had the same size, the later row's roofline is drawn.
     rooflines = {int(row["machines"]): float(row["roofline_gb_per_s"]) for row in rows}
 
     figure = Figure(figsize=(7, 3.8), layout="constrained")
     axes = figure.subplots()
     axes.plot(list(rooflines), list(rooflines.values()), marker="o", label="socket roofline")
     for is_met, marker, label in ((True, "s", "p99.9 within 250 ms"),
-                                  (False, "x", "no dead time, but p99.9 over 250 ms")):
+                                  (False, "x", "p99.9 over 250 ms")):
         runs = [row for row in rows if meets_latency_limit(row) == is_met]
         axes.plot([int(row["machines"]) for row in runs],
                   [int(row["rate_hz"]) / 1000 for row in runs], marker, label=label)

@@ -49,7 +49,7 @@ Goodput as a share of the links after the first second, and drops. Single runs o
 | The slack for "met no queue" was a sixteenth of the round trip. At 10 ms that exceeds a 64 kB queue's delay, so the window never stopped growing. Found by the port model in the unit test | 2.3% of responses dropped | Under 1% |
 | `TCP_THIN_LINEAR_TIMEOUTS`, to cut exponential backoff. Removed | 64 kB queue: 0.447 GB/s; storage: 0.156 | 0.405; 0.126. It helped only without a window (0.092 to 0.135) |
 
-The first version of that confirmation also let each reordered response count against the credibility of losses. Real losses were then ignored: 0.445 GB/s and 23,394 drops on 64 kB queues, against 0.460 and 2,107 once only late responses counted. The 2 ms path gave 81% and 82% in the two runs after that change, against 94% in the table. Wake-up coalescing and the scheduler had changed too, and I did not find the cause.
+The first version of that confirmation also let each reordered response count against the credibility of losses. Real losses were then ignored: 0.445 GB/s and 23,394 drops on 64 kB queues, against 0.460 and 2,107 once only late responses counted. The 2 ms path gave 81% and 82% in the two runs after that change, against 94% in the table. Wake-up coalescing and the scheduler had changed too, and I did not find the cause. It is back at 92% to 93% since block sizes stopped counting overlapping time twice ([scale-out.md](scale-out.md#block-size)); other changes came with that, so this is the likely cause, not a proven one.
 
 The first unshaped run took over three minutes to drain, because a 4 MiB floor had turned the scenario's 500 ms buffers into 2.7 s. A `buffer_time` that the file sets now has no such floor.
 

@@ -1,6 +1,6 @@
 # Separate machines
 
-The first runs off loopback, on two-core virtual machines. Their traffic passes through a user-space
+Runs on two-core virtual machines. Their traffic passes through a user-space
 tunnel that uses the same cores: 2 to 3 ms round trip, tens of milliseconds of jitter under load, and
 almost no loss. [docs/scale-out.md](../docs/scale-out.md) has the method and the results. Every
 figure is one run. Runs that I compare were minutes apart, often on different machines, so
@@ -26,80 +26,103 @@ retransmitted, and `dsack_dups` equalled the retransmissions: nothing was lost. 
 The score first cost the incast scenario four points of link use, because reordering debited it.
 Now only a late response does ([incast.md](incast.md)).
 
-## Where the curve bends
+## Tracing the tail
 
-**The manager's machine.** With 55 filters and two-core control machines, the active manager's
-machine was 8% idle; the manager itself used 0.2 cores, and the tunnel 0.9. There were four
-unprovoked failovers, and the median latency was 188 ms at 4 kHz. With 8 cores and a tick of 25 ms
-instead of 20 ms there was none, and the median was 116 ms at 7 kHz. The load is about 45,000
-segments a second each way, mostly readout status messages and their acknowledgements, and hardly
-depends on the rate. I raised `trigger.tick` rather than change the protocol.
+The first measurement gave 1.7, 2.5 and 3.0 kHz on 30, 60 and 120 machines, or 0.53, 0.38 and 0.25 of
+the roofline, with a block size, tick and hedge timeout set for each size. Lowering the rate hardly
+shortened the tail. I guessed that pauses of single machines added up, and tuned timeouts for it. That
+was half right, and the tuning gained little.
 
-**The slowest readout machine.** Every block needs all readout machines, so each pause of one delays
-every block in progress, and no hedge helps. The median latency is the same at all sizes, and the tail
-grows with the machine count. The roofline shows the same: its slowest block of 16 events took 103 ms
-on 30 machines, and 419 ms or more on 60 and 120. Its throughput per receiver falls from 0.27 to
-0.21 GB/s. This is an inference, as I did not trace the pauses, and I found no fix.
+A temporary build then logged the stages of every block. Beside it ran an independent probe on each
+machine: a real-time thread on each core that logs late wake-ups, and UDP echoes to all machines.
 
-My wrong guess was an incast inside the tunnel, from 55 machines answering at once. A smaller window
-should have cured that. On 120 machines, with blocks of 10 events:
+| Finding | Evidence |
+|---|---|
+| Machines pause only when busy | At 20 Hz, 30 machines had one pause over 10 ms in 10 s, and echoes took at most 34 ms. At 1.9 kHz they had 808 in 20 s, none over 50 ms: both cores for 23 ms, every 100 ms, on the busiest machines. It looks like a CPU quota that includes the host's work for the machine |
+| The slowest readout machine sets the pace | One of 12 gave the last response of 75% of the blocks. The filter machines were half idle, so the split went from 12 + 12 to 14 + 10 |
+| Control packets were a third of a readout's | At 1.5 kHz, a tick of 25 ms and 11 events per block: 675 packets a second, of which 408 were requests, responses and their acknowledgements. With the tick of 10 ms, a run at 20 Hz alone kept the manager's machine 55% busy |
+| Single paths stall for 200 ms | On 120 machines, in 2% to 4% of the blocks, for all connections between two machines. The echoes stall too, so it is below our TCP: presumably a lost packet in the tunnel's own connection. On 30 machines it was under 0.3% |
+| Retransmissions were not the cause | Nearly all were spurious tail loss probes. Linux's 200 ms timeout changed p50 by -3 to +4 ms. `sendfile` made no difference either |
 
-| `pull.window` | Median / maximum latency at 5.2 kHz | Decided at 8 kHz offered |
-|---|---|---|
-| 1.5 MB | 121 / 326 ms | 5.2 kHz |
-| 3 MB | 95 / 295 ms | 6.0 kHz |
-| Adaptive | 118 / 474 ms, over 60 s instead of 5 s | 7.1 kHz |
+## Fewer control packets
 
-A small window only let the slowest readout machine hold it. On 60 machines at 3.3 kHz, a fixed 5 MB
-gave a p99.9 of 539 ms, and the adaptive window 264 ms.
+Each readout reported its progress on each tick, and the manager assigned what the slowest had
+reported. Now the manager assigns from the trigger's count (`manager.assign_ahead`), a readout holds
+an early request, and only a lagging readout reports progress. On 30 machines at 2.1 kHz:
 
-**Late hedges.** On 120 machines at 6.5 kHz, 1.7% of the events were late, about as many as were
-reassigned, and the maximum of every second was near 385 ms. A request was overdue only after 8 typical
-response times, and with a whole block in the window the typical time is 40 ms.
-
-| Overdue after | Rate | Reassigned | Maximum of each second |
+| | From tick to assignment, p50 / p99 | Latency, p50 | The manager's tunnel |
 |---|---|---|---|
-| 8 typical times, or 90 ms | 6.5 kHz | 1.7% | 364 to 434 ms |
-| 2 typical times, or 90 ms, reported at once. **Chosen** | 5.2 kHz | 6% | 241 to 474 ms; median 320 ms |
-| The same, or 60 ms | 5 to 8 kHz | 12% | 213 to 302 ms at 5 kHz; overloaded from 7 kHz |
+| Progress reports | 26 / 91 ms | 107 ms | 0.89 cores |
+| Assigning ahead | 8 / 25 ms | 79 ms | 0.64 cores |
 
-The rates differ, so this does not prove a gain. I kept the middle row because the first cannot meet
-250 ms by construction.
+The simulator found a deadlock in the first version. A readout can have less credit than the trigger
+has issued, so a block waited for events that needed the block's own release. The status now carries
+the credit limit. The default tick across a network is 25 ms, because at 10 ms the trigger's machine
+was 78% busy.
 
-**Meeting 250 ms.** On 120 machines the tail hardly depends on the rate, only on how soon a stalled
-block is hedged and how long the second attempt takes. `bench/scale_out.csv` has all 60 s runs.
+## A second path
 
-| Rate | Tick | Block | Hedge timeout | p99.9, all / accepted |
-|---|---|---|---|---|
-| 4.2 kHz | 25 ms | 9 events | 90 ms | 250 / 279 ms |
-| 3.4 kHz | 25 ms | 9 | 90 ms | 255 / 246 ms |
-| 4.0 kHz | 15 ms, commits every 5 ms | 8 | 70 ms | 261 / 284 ms |
-| 3.4 kHz | 20 ms | 7 | 60 ms | 216 / 272 ms |
-| 3.0 kHz | 20 ms | 6 | 50 ms | 200 / 242 ms |
+A hedge cannot save a stalled block: noticing the stall and building again take twice the build time.
 
-The accepted p99.9 is about the third worst of 2,000 events, so the last row may be luck. One set of 60
-machines gave 264 ms at 3.3 kHz and, minutes later, 386 ms at 2.4 kHz. Another gave 191 ms at 2.5 kHz.
-Two machines were also taken away by their host, which voided three runs.
+| 120 machines, blocks of 20 events | p50 / p99 / p99.9 (ms) |
+|---|---|
+| 8.5 kHz, hedge after 45 ms or twice the typical response time | 107 / 307 / 389 |
+| The same, window at most 6 MB | 150 / 538 / 628; a quarter of the events reassigned |
+| At most 3 MB | 134 / 301 / 367 |
+| At most 1.5 MB | 209 / 364 / 500 |
+| Other machines, 8 kHz, hedge after four times the typical time | 110 / 324 / 404 |
+| The same with `pull.relay`. **Chosen** | 105 / 185 / 310 |
+
+Stalls do follow the bursts: requests that took over 180 ms fell from 285 to 33 with the smallest
+window. But a small window sends requests one at a time, and the filter machines went from 0.89 idle
+cores to 0.48.
+
+So the filter repeats only the missing requests, on another path. A standby manager is that path,
+because it is idle and already connected to every filter and readout. Of 180 relayed blocks, 175 got the
+relayed response first. With a saturated readout machine it was 39 of 231, and the rest only added load;
+a source whose direct response wins is therefore not relayed for 2 s. Hedges of blocks that waited for a
+readout then won 0 of 62 times in three runs, so their timeout is doubled.
+
+Not built: a concentrator on each readout machine. It would cut packets the most, but it is a further
+process whose failure silences all of its sources.
 
 ## Block size
 
-A filter machine receives about 4 ms per event, so the latency budget allows blocks of 9 to 12 events.
-On 30 machines the roofline was 2.7 GB/s at 8 events, and 3.3 GB/s at 64.
+Blocks of 20 events instead of 12 lowered p99 from 248 to 155 ms at 2.1 kHz on 30 machines, because
+requests load the readout machines. The adaptive size must therefore not shrink under contention.
 
-`manager.block_time = 50ms` gives such blocks, but it is unstable on 21 machines. At 850 Hz, reached in
-steps, the median was 113 ms. Started at 880 Hz, it stayed at 240 ms for a minute: contention lowers the
-measured speed, blocks shrink to 3 to 7 events, and their requests add to the contention.
-`manager.block_events = 12` gave 117 ms at 900 Hz. The measurements therefore fix the block size. The
-default of 80 ms was not measured with the final window; a lower bound on the response size is untried.
-
-The manager gave a second block to the most recently assigned of the busy filters, which finishes last.
-It now takes the least recently assigned. I did not measure this alone.
-
-| Also tried, on 30 machines with blocks of 12 events | Median at 1.6 / 1.9 / 2.2 kHz |
+| Speed that sizes a block | Result on 30 machines |
 |---|---|
-| `manager.flush_timeout = 5ms` | 129 / 136 / 187 ms |
-| The same without `sendfile`, and with coalescing of 4 ms in readouts and 1 ms in filters | 123 / 134 / 174 ms |
-| Other machines: a fixed window of 3 MB, no pacing, the system's retransmission timeout | 143 / 200 / 774 ms |
+| A decaying maximum of each filter's speed | Unstable: blocks of 3 to 7 events at a rate that fixed blocks of 12 held |
+| The filter's mean, times the farm's best over the farm's mean | Still unstable: 13 events and p50 297 ms at 2.5 kHz. Two overlapping blocks each seem half as fast |
+| The same, with shared time counted once, and a younger block held until the older is 3/4 complete | 22 events and p50 105 ms at 2.5 kHz, on other machines; p99.9 304 ms. Without holding the younger block, 318 ms |
+| The same with `filter.blocks = 1` | p50 115 ms, p99.9 230 ms |
+
+A second block's 20 MB queue ahead of the first block's storage acknowledgements. So where the transfer
+is most of an attempt, only idle filters get blocks until there is a backlog. Also, no filter counts as
+faster than the farm, because the blocks of 38 to 46 events that fast ones got were among the latest.
+
+On 120 machines at 8.5 kHz, budgets of 80 and 60 ms gave a p99.9 of 228 and 203 ms. The default is 64 ms.
+With 50 ms, all three sizes were worse (`bench/scale_out.csv`). Not measured alone: equal blocks without
+a flush timeout, taking idle filters in turn, and an earlier hedge of storage writes.
+
+## Random loss
+
+At 1% loss the latency reached 8 s, with 9.4 s of dead time in 15 s: the losses were real, so the window
+shrank. Rejected on paper:
+
+| Signal | Why not |
+|---|---|
+| Tolerate a loss rate, or learn one at small windows | A lost response keeps its share of the window, so a far too large window also loses only a few percent |
+| A floor at the delivery rate times the round trip | The round trip under load is several times the base, and a shared uplink would overflow |
+
+Responses cannot congest the direction of the requests. A request that was really lost therefore shows
+random loss, and now debits the credibility of losses by four for each packet of a response. At 2 kHz
+on 30 machines, 15 s of 1% loss had no dead time, and the window stayed near 13 MB. Loss in the direction
+of the responses alone is still taken for congestion.
+
+The credibility also starts at 8 instead of 32, because jitter held some windows at 2 MB for seconds.
+With 2, the 64 kB queues of the incast scenario dropped 3,576 packets in 5 s; with 8, 1,036.
 
 ## Faults
 

@@ -137,6 +137,22 @@ TEST(PullWindowTest, stop_shrinking_for_unconfirmed_losses) {
   EXPECT_TRUE(window.is_port_limited(now));
 }
 
+TEST(PullWindowTest, stop_shrinking_if_requests_are_lost_too) {
+  const Config config = create_config();
+  for (const uint32_t packet_count : {1, 4, 22}) {
+    PullWindow window(config);
+    Time now{1s};
+    for (; now < Time{1min}; now += 100ms) {
+      window.confirm_request_loss(packet_count);
+      for (uint32_t packet = 0; packet < packet_count; ++packet) {
+        window.confirm_loss();
+        window.handle_loss(now - 50ms, now);
+      }
+    }
+    EXPECT_FALSE(window.is_port_limited(now)) << packet_count;
+  }
+}
+
 TEST(PullWindowTest, admit_one_oversized_response) {
   const Config config = create_config({"pull.window=10kB"});
   PullWindow window(config);
