@@ -41,7 +41,7 @@ machine: a real-time thread on each core that logs late wake-ups, and UDP echoes
 | Machines pause only when busy | At 20 Hz, 30 machines had one pause over 10 ms in 10 s, and echoes took at most 34 ms. At 1.9 kHz they had 808 in 20 s, none over 50 ms: both cores for 23 ms, every 100 ms, on the busiest machines. It looks like a CPU quota that includes the host's work for the machine |
 | The slowest readout machine sets the pace | One of 12 gave the last response of 75% of the blocks. The filter machines were half idle, so the split went from 12 + 12 to 14 + 10 |
 | Control packets were a third of a readout's | At 1.5 kHz, a tick of 25 ms and 11 events per block: 675 packets a second, of which 408 were requests, responses and their acknowledgements. With the tick of 10 ms, a run at 20 Hz alone kept the manager's machine 55% busy |
-| Single paths stall for 200 ms | On 120 machines, in 2% to 4% of the blocks, for all connections between two machines. The echoes stall too, so it is below our TCP: presumably a lost packet in the tunnel's own connection. On 30 machines it was under 0.3% |
+| Single paths stall for 200 ms | On 120 machines, in 2% to 4% of the blocks, for all connections between two machines. The echoes stall too, so it is below our TCP: presumably a lost packet in the tunnel's own connection. On 30 machines it was 0.2% |
 | Retransmissions were not the cause | Nearly all were spurious tail loss probes. Linux's 200 ms timeout changed p50 by -3 to +4 ms. `sendfile` made no difference either |
 
 ## Fewer control packets
@@ -73,7 +73,7 @@ A hedge cannot save a stalled block: noticing the stall and building again take 
 | Other machines, 8 kHz, hedge after four times the typical time | 110 / 324 / 404 |
 | The same with `pull.relay`. **Chosen** | 105 / 185 / 310 |
 
-Stalls do follow the bursts: requests that took over 180 ms fell from 285 to 33 with the smallest
+Stalls do follow the bursts: those over 180 ms fell from 285 to 33 with the smallest
 window. But a small window sends requests one at a time, and the filter machines went from 0.89 idle
 cores to 0.48.
 
@@ -81,7 +81,7 @@ So the filter repeats only the missing requests, on another path. A standby mana
 because it is idle and already connected to every filter and readout. Of 180 relayed blocks, 175 got the
 relayed response first. With a saturated readout machine it was 39 of 231, and the rest only added load;
 a source whose direct response wins is therefore not relayed for 2 s. Hedges of blocks that waited for a
-readout then won 0 of 62 times in three runs, so their timeout is doubled.
+readout then won 0 of 59 times in three runs, so their timeout is doubled.
 
 Not built: a concentrator on each readout machine. It would cut packets the most, but it is a further
 process whose failure silences all of its sources.
@@ -89,7 +89,7 @@ process whose failure silences all of its sources.
 ## Block size
 
 Blocks of 20 events instead of 12 lowered p99 from 248 to 155 ms at 2.1 kHz on 30 machines, because
-requests load the readout machines. The adaptive size must therefore not shrink under contention.
+requests load the readout machines (the first run also began with a small window). The adaptive size must therefore not shrink under contention.
 
 | Speed that sizes a block | Result on 30 machines |
 |---|---|
@@ -118,7 +118,8 @@ shrank. Rejected on paper:
 
 Responses cannot congest the direction of the requests. A request that was really lost therefore shows
 random loss, and now debits the credibility of losses by four for each packet of a response. At 2 kHz
-on 30 machines, 15 s of 1% loss had no dead time, and the window stayed near 13 MB. Loss in the direction
+on 30 machines, 15 s of 1% loss had no dead time, and the window stayed near 13 MB; the median latency
+was 750 ms, with the second block size rule above. Loss in the direction
 of the responses alone is still taken for congestion.
 
 The credibility also starts at 8 instead of 32, because jitter held some windows at 2 MB for seconds.
