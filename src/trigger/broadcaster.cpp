@@ -19,6 +19,7 @@ void Broadcaster::reset(EventNumber first_event) {
   reserved_end_.reset();
   first_event_ = first_event;
   times_.clear();
+  untimed_events_.clear();
   encoded_range_.reset();
   for (Link& link : links_) link.next_event = link.limit = std::nullopt;
 }
@@ -64,8 +65,12 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
 void Broadcaster::add_chunk(const TriggerChunk& chunk) {
   const TriggerInterval& interval = chunk.interval;
   if (chunk.time_offsets.size() != interval.end_event - interval.first_event) {
-    times_.clear();
-    first_event_ = interval.end_event;
+    if (times_.empty()) {
+      first_event_ = interval.end_event;
+    } else {
+      untimed_events_.push_back({get_end_event(), interval.end_event});
+      times_.resize(interval.end_event - first_event_);
+    }
   }
   for (const uint32_t offset : chunk.time_offsets) {
     times_.push_back(interval.start_time + Duration(offset));
@@ -80,6 +85,7 @@ void Broadcaster::release_below(EventNumber event) {
   const EventNumber end = std::clamp(event, first_event_, get_end_event());
   times_.erase(times_.begin(), times_.begin() + static_cast<ptrdiff_t>(end - first_event_));
   first_event_ = end;
+  std::erase_if(untimed_events_, [end](EventInterval events) { return events.end <= end; });
 }
 
 std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
@@ -135,12 +141,24 @@ void Broadcaster::send_triggers_to(SourceId source) {
   if (*link.next_event < first_event_) send_range(source, first_event_, first_event_);
   const EventNumber end = std::min(*link.limit, get_sendable_end());
   while (*link.next_event < end) {
-    send_range(source, *link.next_event, std::min(end, *link.next_event + kMaxBatchEvents));
+    const EventNumber first = *link.next_event;
+    const EventInterval untimed = find_untimed_events(first);
+    if (untimed.first <= first) {
+      send_range(source, untimed.end, untimed.end);
+    } else {
+      send_range(source, first, std::min({end, first + kMaxBatchEvents, untimed.first}));
+    }
   }
   // A masked readout catches up instead: an unmask may already cover these events.
   if (link.down && *link.next_event < get_sendable_end()) {
     send_range(source, get_sendable_end(), get_sendable_end());
   }
+}
+
+// Returns the first interval that ends after `event`, or an empty one at UINT64_MAX.
+EventInterval Broadcaster::find_untimed_events(EventNumber event) const {
+  const auto events = std::ranges::upper_bound(untimed_events_, event, {}, &EventInterval::end);
+  return events == untimed_events_.end() ? EventInterval{UINT64_MAX, UINT64_MAX} : *events;
 }
 
 void Broadcaster::send_range(SourceId source, EventNumber first, EventNumber end) {

@@ -63,6 +63,7 @@ class Broadcaster {
   }
   void send_query(SourceId source);
   void send_triggers_to(SourceId source);
+  EventInterval find_untimed_events(EventNumber event) const;
   void send_range(SourceId source, EventNumber first, EventNumber end);
 
   Transport& transport_;
@@ -72,6 +73,8 @@ class Broadcaster {
   std::optional<EventNumber> reserved_end_;
   EventNumber first_event_ = 0;
   std::deque<Duration> times_;  // Of the undecided events, from first_event_ on.
+  // The parts of times_ whose record was lost, in order. The readouts skip them.
+  std::vector<EventInterval> untimed_events_;
   // Most readouts get the same range, which is encoded once.
   std::optional<std::pair<EventNumber, EventNumber>> encoded_range_;
   Bytes encoded_batch_;

@@ -153,9 +153,14 @@ std::optional<TriggerClaim> Trigger::create_claim() const {
       !(broadcaster_.get_limit() || run_.finished)) {
     return std::nullopt;
   }
-  return TriggerClaim{manager_.get_status().trigger_incarnation,
-                      broadcaster_.get_highest_position(), broadcaster_.has_all_positions(),
-                      run_.is_record_missing, run_.damaged_events};
+  return TriggerClaim{manager_.get_status().trigger_incarnation, get_known_end(),
+                      broadcaster_.has_all_positions(), run_.is_record_missing,
+                      run_.damaged_events};
+}
+
+// A manager forgets the uncommitted count of the previous process once this one has reported.
+EventNumber Trigger::get_known_end() const {
+  return std::max(broadcaster_.get_highest_position(), run_.triggered_end);
 }
 
 // Runs once the claim is committed: `triggered_end` then follows every event that is to be counted.
@@ -189,7 +194,7 @@ void Trigger::start_clock(Time now) {
 // down returns, or a filter reports a block of an earlier manager.
 void Trigger::recover_events() {
   if (manager_.get_status().state == RunState::kStopped) return;
-  run_.generator->recover_events(std::max(broadcaster_.get_highest_position(), run_.triggered_end));
+  run_.generator->recover_events(get_known_end());
 }
 
 void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {

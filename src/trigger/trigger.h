@@ -47,6 +47,7 @@ class Trigger final : public Node {
   void add_synced_chunk(const TriggerChunk& chunk);
   std::optional<Duration> find_kept_run_time(Time now) const;
   std::optional<TriggerClaim> create_claim() const;
+  EventNumber get_known_end() const;
   void start_clock(Time now);
   void recover_events();
   void offer_triggers(Broadcaster::Limit limit, Time now);

@@ -40,6 +40,20 @@ void send_beyond_credit(TriggerCounter& counter, const ManagerStatus& status,
   broadcaster.handle_credit(0, {1, 4, 20}, {});
 }
 
+TEST(Broadcaster, deliver_recorded_triggers_that_precede_a_lost_range) {
+  TriggerCounter counter;
+  Broadcaster broadcaster(counter, 1);
+  broadcaster.query_readouts(1, {});
+  broadcaster.set_reserved_end(100);
+  broadcaster.add_chunk({1, {.end_event = 6}, {0, 1, 2, 3, 4, 5}});
+  broadcaster.handle_credit(0, {1, 0, 4}, {});
+  broadcaster.add_chunk({1, {.first_event = 6, .end_event = 9}, {}});
+  broadcaster.add_chunk({1, {.first_event = 9, .end_event = 11}, {0, 1}});
+  broadcaster.handle_credit(0, {1, 4, 20}, {});
+  EXPECT_EQ(counter.delivered_count, 8);
+  EXPECT_EQ(counter.skipped_count, 3);
+}
+
 TEST(Broadcaster, deliver_undecided_triggers_to_a_masked_readout_late) {
   TriggerCounter counter;
   send_beyond_credit(counter, {.source_count = 1, .masked_sources = {0}});
