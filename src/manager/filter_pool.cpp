@@ -21,7 +21,11 @@ constexpr double kMemoryFill = 0.75;
 }  // namespace
 
 FilterPool::FilterPool(const Config& config)
-    : config_(config), filters_(config.cluster.filters), speeds_(config.cluster.filters) {
+    : config_(config),
+      filters_(config.cluster.filters),
+      speeds_(config.cluster.filters),
+      // From 0, the first blocks of a run would all miss their deadline and be hedged.
+      mean_attempt_time_(std::min(config.manager.block_time, config.manager.hedge_timeout)) {
   if (shares_one_address(config)) host_.emplace(config);
 }
 
