@@ -157,8 +157,7 @@ def check_run_length(history, run):
 
 def check_trigger_restarts(history, run):
     """The ledger declares each loss of events from the open record, and only a real one."""
-    losses = [restart for restart in history.records["trigger_restart"]
-              if restart["run"] == run.number and restart["is_record_lost"]]
+    losses = run.record_losses
     if losses and not run.recovery_sequence:
         history.report("trigger_restarts", f"run={run.number} kept its disk, but has {losses}")
     for chunk in run.chunks:
@@ -166,6 +165,30 @@ def check_trigger_restarts(history, run):
         if is_recovered and not any(chunk["end_event"] <= loss["possible_end"] for loss in losses):
             history.report("trigger_restarts", f"run={run.number} counts the events below "
                                                f"{chunk['end_event']} without a declared loss")
+
+
+def check_committed_count(history, run):
+    """By default the ledger has the exact count before any source gets the trigger."""
+    if parse_quantity(run.configuration.get("trigger", {}).get("reservation_time", 0)):
+        return
+    subject = f"run={run.number}"
+    for restart in history.records["trigger_restart"]:
+        if restart["run"] == run.number and restart["possible_end"] != restart["known_end"]:
+            history.report("committed_count", f"{subject} has unconfirmed triggers: {restart}")
+    for record in run.reservations:
+        history.expect_equal("committed_count", f"reserved_end of {record}",
+                             record["reserved_end"], record["issued_end"])
+    counts = [record["issued_end"] for record in run.reservations]
+    if counts != sorted(counts):
+        history.report("committed_count", f"{subject} has a count that decreases")
+    history.expect_equal("committed_count", f"{subject} final count",
+                         run.get_issued_end(math.inf) - run.start["first_event"],
+                         len(run.trigger_times))
+    for event, outcome in run.outcomes.items():
+        has_fragment = len(outcome.missing) < run.start["source_count"]
+        if has_fragment and event >= run.get_issued_end(outcome.block["sequence"] - 1):
+            history.report("committed_count", f"{subject} event={event} was built before the "
+                                              "ledger counted it")
 
 
 def check_accounting(history):
@@ -177,6 +200,7 @@ def check_accounting(history):
         check_one_outcome(history, run)
         check_run_length(history, run)
         check_trigger_restarts(history, run)
+        check_committed_count(history, run)
         if not run.has_lost_record:
             for check in (check_trigger_record, check_luminosity_blocks, check_dead_time):
                 check(history, run)

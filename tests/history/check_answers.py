@@ -87,8 +87,10 @@ def check_final_answer(history, run, event, body):
     if set(body["storage_nodes"]) not in pairs:
         history.report("told_outcomes", f"{subject} has none of holders={pairs}")
     time = run.trigger_times.get(event, -1) / 1e9
+    latest_time = max(time, run.latest_trigger_times.get(event, 0) / 1e9)
     told_time = body.get("trigger_time_s", time)
-    if not run.has_lost_record if told_time is None else abs(told_time - time) > 1e-6:
+    if not (run.has_lost_record if told_time is None
+            else time - 1e-6 <= told_time <= latest_time + 1e-6):
         history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
     history.statistics["told_outcomes"] += 1
 

@@ -117,7 +117,8 @@ class SourceLosses:
         if index is None:
             if self.was_absent(event):
                 return "absent_process"
-            if event in self.run.unrecorded_events:
+            if any(loss["recorded_end"] <= event < loss["possible_end"]
+                   for loss in self.run.record_losses):
                 return "lost_trigger"
         else:
             incarnation = self.incarnations[index]

@@ -33,13 +33,22 @@ class Run:
     origin_unix_ns: int | None = None  # When the run clock was 0, as the sources saw it.
     blocks: list = dataclasses.field(default_factory=list)
     luminosity_blocks: list = dataclasses.field(default_factory=list)
+    reservations: list = dataclasses.field(default_factory=list)
     chunks: list = dataclasses.field(default_factory=list)
     trigger_times: dict = dataclasses.field(default_factory=dict)
-    unrecorded_events: set = dataclasses.field(default_factory=set)
+    record_losses: list = dataclasses.field(default_factory=list)  # TriggerRestart records.
+    # For events that no source saw and whose record is lost: the end of their luminosity block.
+    # `trigger_times` has its start.
+    latest_trigger_times: dict = dataclasses.field(default_factory=dict)
     has_lost_record: bool = False  # A replacement of the trigger's disk took part of it.
     # If the disk was replaced during the run: when the ledger last admitted a new trigger process.
     recovery_sequence: int = 0
     outcomes: dict = dataclasses.field(default_factory=dict)
+
+    def get_issued_end(self, sequence):
+        """Returns the event after those that the ledger has counted up to `sequence`."""
+        index = bisect.bisect(self.reservations, sequence, key=lambda record: record["sequence"])
+        return self.reservations[index - 1]["issued_end"] if index else self.start["first_event"]
 
     def count_outcomes(self, events):
         counts = {"accepted": 0, "rejected": 0, "incomplete": 0}
@@ -107,13 +116,17 @@ class History:
                                            tomllib.loads(record["configuration"]))
         elif kind == "relocation":
             self.add_relocation(record)
-        elif kind in ("outcome", "luminosity_block", "run_state"):
+        elif kind == "trigger_restart" and run and record["is_record_lost"]:
+            run.record_losses.append(record)
+        elif kind in ("outcome", "luminosity_block", "run_state", "trigger_reservation"):
             if not run or run.stop_sequence:
                 self.report("runs", f"record outside its run: {record}")
             elif kind == "outcome":
                 self.add_outcome(run, record)
             elif kind == "luminosity_block":
                 run.luminosity_blocks.append(record)
+            elif kind == "trigger_reservation":
+                run.reservations.append(record)
             elif record["state"] == STATE_STOPPED:
                 run.stop_sequence = record["sequence"]
 
@@ -166,9 +179,8 @@ class History:
     def find_last_claim(self, run):
         """Returns the sequence of the first reservation of the run's last trigger process."""
         first_sequences = {}
-        for record in self.records["trigger_reservation"]:
-            if record["run"] == run.number:
-                first_sequences.setdefault(record["incarnation"], record["sequence"])
+        for record in run.reservations:
+            first_sequences.setdefault(record["incarnation"], record["sequence"])
         return max(first_sequences.values(), default=0)
 
     def restore_trigger_times(self, run, seen_times):
@@ -176,10 +188,11 @@ class History:
         times = {**seen_times, **run.trigger_times}
         for block in run.luminosity_blocks:
             for event in range(block["first_event"], block["end_event"]):
-                times.setdefault(event, block["start_time"])
-        run.unrecorded_events = times.keys() - run.trigger_times.keys()
+                if event not in times:
+                    times[event] = block["start_time"]
+                    run.latest_trigger_times[event] = block["end_time"]
         closed_count = sum(chunk["ends_block"] for chunk in run.chunks)
-        run.has_lost_record = (bool(run.unrecorded_events)
+        run.has_lost_record = (len(times) > len(run.trigger_times)
                                or closed_count < len(run.luminosity_blocks))
         run.trigger_times = dict(sorted(times.items()))
 

@@ -16,7 +16,8 @@ from pathlib import Path
 
 from check_history import check_history, format_result, read_client_records
 from fault_schedule import draw_scenario, format_scenario, parse_quantity
-from summarize_host import summarize_host, write_summary
+from schedule_profiles import PROFILES, apply_profile
+from summarize_host import summarize_host, summarize_storage, write_summary
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 BUILD_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "build"
@@ -99,6 +100,28 @@ def crash_cluster(scenario, directory, crash_time):
     return failures
 
 
+def restore_log(directory):
+    """Deletes every etcd disk, and rebuilds the log from the archives. Returns the failures.
+
+    Commits that no archive has are lost, so this drops the answers that may rest on one.
+    """
+    data = directory / "data"
+    etcd_directories = sorted(data.glob("etcd-*"))
+    for path in etcd_directories:
+        shutil.rmtree(path)
+    result = subprocess.run([TALVIK, "restore-log", data, "--to", *etcd_directories], text=True,
+                            capture_output=True)
+    archived_count = max(len(summarize_storage(path)["ledger"]) for path in data.glob("storage-*"))
+    records = read_client_records(directory / "client.jsonl")
+    archived_time = max((record["sent"] for record in records
+                         if record["type"] == "status" and not record["unconfirmed"]
+                         and record["body"]["sequence"] <= archived_count), default=0)
+    (directory / "client.jsonl").write_text("".join(
+        json.dumps(record) + "\n" for record in records
+        if record.get("received", 0) < archived_time))
+    return [f"talvik restore-log failed: {result.stderr}"] if result.returncode else []
+
+
 def read_report(path):
     return json.loads(path.read_text() or "{}") if path.exists() else {}
 
@@ -110,16 +133,17 @@ def load_history(directory):
     # The report does not say which restarts replaced a disk.
     scenario = tomllib.loads((directory / "scenario.toml").read_text())
     faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run")}
-               for fault in scenario.get("fault", []) if "disk" in fault]
+               for fault in scenario.get("fault", []) if fault.get("disk", "intact") != "intact"]
     return ([summarize_host(directory / "data", directory / "records", with_trigger_times=True)],
             read_client_records(directory / "client.jsonl"), faults)
 
 
-def check_scenario(scenario, directory, crash_time=None):
+def check_scenario(scenario, directory, crash_time=None, loses_log=False):
     directory.mkdir(parents=True)
     (directory / "client.jsonl").touch()
     (directory / "schedule.toml").write_text(format_scenario(scenario))
     failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
+    failures += restore_log(directory) if loses_log else []
     failures += record_history(scenario, directory)
     summaries, client_records, faults = load_history(directory)
     write_summary(summaries[0], directory / "host.summary")
@@ -143,14 +167,22 @@ def main():
     parser.add_argument("--scenario", type=Path, help="repeats this schedule instead of drawing")
     parser.add_argument("--crash", action="store_true",
                         help="kills the whole cluster in the first run, and starts it again")
+    parser.add_argument("--lose-log", action="store_true",
+                        help="as --crash, but deletes the etcd disks and runs `talvik restore-log`")
+    parser.add_argument("--profile", choices=[*PROFILES, "mixed"],
+                        help="concentrates the schedule on one mechanism")
     arguments = parser.parse_args()
 
     def check_seed(seed):
         scenario = (tomllib.loads(arguments.scenario.read_text()) if arguments.scenario
                     else draw_scenario(seed, arguments.runs, arguments.duration))
+        if arguments.profile:
+            apply_profile(scenario, arguments.profile)
         directory = arguments.output.resolve() / f"seed-{seed}"
         crash_time = random.Random(seed).uniform(0.1, 1) * arguments.duration
-        history = check_scenario(scenario, directory, crash_time if arguments.crash else None)
+        has_crash = arguments.crash or arguments.lose_log
+        history = check_scenario(scenario, directory, crash_time if has_crash else None,
+                                 arguments.lose_log)
         print(f"seed {seed}: {format_result(history)}", flush=True)
         if not history.violations:
             shutil.rmtree(directory)

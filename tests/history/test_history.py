@@ -15,6 +15,7 @@ from fault_schedule import draw_scenario
 from history_model import LOST, MASKED
 from kernel_features import require_network_features
 from run_campaign import SOURCE_DIRECTORY, check_scenario, load_history
+from schedule_profiles import apply_profile
 from summarize_host import summarize_host
 
 REGRESSIONS = sorted(SOURCE_DIRECTORY.glob("regressions/*.toml"))
@@ -39,6 +40,16 @@ def test_checksums_have_the_documented_values():
 @pytest.mark.parametrize("seed", [1, 2])
 def test_random_faults_keep_every_promise(seed, tmp_path):
     check_fault_scenario(draw_scenario(seed, 2, 4), tmp_path)
+
+
+@pytest.mark.parametrize("profile", ["trigger_disk", "relay"])
+def test_profile_keeps_every_promise(profile, tmp_path):
+    check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
+
+
+def test_restored_log_keeps_every_promise(tmp_path):
+    scenario = {**draw_scenario(4, 2, 3), "fault": []}
+    assert_no_violation(check_scenario(scenario, tmp_path / "history", 2, loses_log=True))
 
 
 @pytest.mark.parametrize("path", REGRESSIONS, ids=[path.stem for path in REGRESSIONS])
@@ -120,6 +131,17 @@ class Tamperer:
         self.entry["records"].append({"type": "trigger_restart", "run": 1, "is_record_lost": True,
                                       "recorded_end": 0, "known_end": 0, "possible_end": 0})
 
+    def list_reservations(self):
+        return [record for entry in self.ledger for record in entry["records"]
+                if record["type"] == "trigger_reservation"]
+
+    def tamper_late_count(self):
+        for record in self.list_reservations()[:-1]:
+            record["issued_end"] = record["reserved_end"] = 0
+
+    def tamper_inexact_count(self):
+        self.list_reservations()[-1]["reserved_end"] += 1
+
     def tamper_veto_count(self):
         self.summary["trigger_chunks"][0]["vetoed"] += 1
 
@@ -196,7 +218,8 @@ EXPECTED_CHECKS = {
     "verdict": "verdicts", "payload_bytes": "payload_bytes", "shed_load": "real_loss",
     "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
-    "ignored_mask": "masks", "invented_record_loss": "trigger_restarts"}
+    "ignored_mask": "masks", "invented_record_loss": "trigger_restarts",
+    "late_count": "committed_count", "inexact_count": "committed_count"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
@@ -211,8 +234,7 @@ def test_replaced_trigger_disk_excuses_no_impossible_veto_count(overloaded_run, 
     summaries, client_records, faults = load_history(overloaded_run[0])
     tamperer = Tamperer(summaries[0], client_records)
     if is_before_claim:
-        tamperer.ledger[-1]["records"].append(
-            {"type": "trigger_reservation", "run": 1, "incarnation": 0})
+        tamperer.list_reservations()[-1]["incarnation"] = 0
     faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
     assert not check_history(summaries, client_records, faults).violations
     next(row["body"] for row in client_records

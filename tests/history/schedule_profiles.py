@@ -1,0 +1,157 @@
+"""Modifies a drawn scenario so that it exercises one mechanism that random faults rarely reach."""
+
+import random
+
+from fault_schedule import FaultDrawer, format_time, parse_quantity
+
+NETWORK_ACTIONS = ("partition", "throttle")
+
+
+class ProfileDrawer(FaultDrawer):
+    """Each apply_* method changes the configuration, and adds its own incidents."""
+
+    def __init__(self, scenario, generator):
+        super().__init__(generator, scenario["cluster"])
+        self.scenario = scenario
+        self.duration = parse_quantity(scenario["trigger"]["duration"])
+
+    def add_incidents(self, draw_incident, count):
+        """Adds `count` incidents to each run. `draw_incident` returns (delay_s, fault) pairs."""
+        for run in range(1, self.scenario["trigger"]["runs"] + 1):
+            for _ in range(round(count)):
+                incident = draw_incident()
+                length = max(delay for delay, _ in incident)
+                start = self.random.uniform(0.2, max(self.duration - length - 0.05, 0.2))
+                self.scenario["fault"] += [{"run": run, "at": format_time(start + delay), **fault}
+                                           for delay, fault in incident]
+
+    def keep_faults(self, share):
+        self.scenario["fault"] = [fault for fault in self.scenario["fault"]
+                                  if self.random.random() < share]
+
+    def choose_address_count(self):
+        """Puts half of the clusters on one address, where block sizes and defaults differ."""
+        if self.random.random() < 0.5:
+            self.scenario["fault"] = [fault for fault in self.scenario["fault"]
+                                      if fault["action"] not in NETWORK_ACTIONS]
+            self.scenario["manager"]["max_building_blocks"] = self.random.choice([1, 2, 100])
+        else:
+            self.scenario["network"] = {"enabled": True}
+
+    def set_payload_size(self, mean_size):
+        fragments = self.scenario["fragments"]
+        fragments.update(mean_size=mean_size, max_size=2 * mean_size)
+        fragments["parameters"]["mean_size"] = mean_size
+
+    def draw_trigger_disk_loss(self):
+        """Commits may stall first, so that recorded triggers wait when the disk is replaced."""
+        stall_time = self.random.choice([0, 0.1, 0.5, 1.5])
+        stalled = self.random.choice(["etcd:0-1", "manager", "storage"])
+        incident = [(0, self.create_fault("pause", stalled, stall_time, stall_time + 0.5))]
+        disk = self.random.choice(["old", "old", "empty", "intact"])
+        incident.append((stall_time, self.create_fault("restart", "trigger:0", longest=0.5,
+                                                       disk=disk)))
+        for targets in (["readout", "readout:0-7", self.pick_node("readout")],
+                        ["manager", "manager:leader"], ["trigger:0"]):
+            if self.random.random() < 0.6:
+                delay = stall_time + self.random.choice([0, self.random.uniform(-0.1, 0.7)])
+                incident.append((max(delay, 0), self.create_fault(
+                    "restart", self.random.choice(targets), longest=0.5)))
+        return incident
+
+    def apply_trigger_disk(self):
+        self.keep_faults(self.random.choice([0, 0.3]))
+        self.choose_address_count()
+        self.add_incidents(self.draw_trigger_disk_loss, self.random.choice([1, 2]))
+
+    def draw_readout_lag(self):
+        action = self.random.choice(["pause", "pause", "restart", "delay_fragments",
+                                     "delay_responses", "reorder_fragments"])
+        keys = {"delay": format_time(self.random.uniform(0.02, 0.3))} if "delay" in action else {}
+        incident = [(0, self.create_fault(action, self.pick_node("readout"), 0.02, 0.6, **keys))]
+        if self.random.random() < 0.3:
+            target = self.random.choice(["manager:leader", "manager:leader", "trigger:0"])
+            incident.append((self.random.uniform(0, 0.1),
+                             self.create_fault("restart", target, longest=0.2)))
+        return incident
+
+    def apply_readout_lag(self):
+        self.keep_faults(0.3)
+        self.choose_address_count()
+        self.add_incidents(self.draw_readout_lag, 2 * self.duration)
+
+    def draw_path_stall(self):
+        """A filter loses one readout, whose fragments may be corrupt on the relayed path too."""
+        readout = self.pick_node("readout")
+        peers = self.random.choice(["filter", self.pick_index_node("filter")])
+        incident = [(0, self.create_fault("partition", readout, 0.05, 0.3, peers=peers,
+                                          one_way=self.random.random() < 0.5))]
+        if self.random.random() < 0.3:
+            incident.append((0, self.create_fault("corrupt_fragments", readout, fraction=0.1)))
+        if self.random.random() < 0.3:
+            incident.append((self.random.uniform(0, 0.06), self.create_fault(
+                self.random.choice(["restart", "pause"]),
+                self.random.choice([readout, self.pick_index_node("manager")]), longest=0.3)))
+        return incident
+
+    def apply_relay(self):
+        self.keep_faults(0.3)
+        self.scenario["network"] = {"loss": self.random.choice([0, 0.002, 0.02])}
+        self.scenario["tcp"] = {"min_retransmission_timeout": self.random.choice(["10ms", "0s"])}
+        self.add_incidents(self.draw_path_stall, 2 * self.duration)
+
+    def draw_failover(self):
+        if "network" in self.scenario and self.random.random() < 0.3:
+            return [(0, self.create_fault("partition", self.pick_index_node("manager"),
+                                          longest=3, peers="manager"))]
+        return [(0, self.create_fault("restart", "manager:leader", longest=0.3))]
+
+    def apply_takeover(self):
+        self.keep_faults(0.3)
+        self.choose_address_count()
+        self.add_incidents(self.draw_failover, 2 * self.duration)
+
+    def draw_gap(self):
+        """The readout misses about 100 MB of events, which are all stored."""
+        incident = [(0, self.create_fault("restart", self.pick_node("readout"), 1.2, 1.8))]
+        for _ in range(2):
+            target = self.pick_node("manager", "filter", "storage")
+            incident.append((self.random.uniform(1.5, 2.3), self.create_fault(
+                self.random.choice(["restart", "pause"]), target, longest=0.3)))
+        return incident
+
+    def apply_gap(self):
+        self.keep_faults(0.15)
+        self.choose_address_count()
+        self.set_payload_size(4000)
+        self.scenario["trigger"]["rate"] = 1000
+        self.scenario["readout"] = {"buffer_time": "3s"}
+        self.scenario["selection"]["parameters"].update(accept_modulus=50, sleep_us=0)
+        self.add_incidents(self.draw_gap, 1)
+
+    def apply_reserve(self):
+        """The sources write up to three times the `mean_size` from which the buffers derive."""
+        self.choose_address_count()
+        self.scenario["fragments"]["mean_size"] = self.random.choice([100, 200, 300])
+        self.scenario["readout"] = {"buffer_time": self.random.choice(["200ms", "500ms", "2s"])}
+
+    def apply_congestion(self):
+        self.keep_faults(0.5)
+        self.choose_address_count()
+        self.scenario["selection"]["parameters"].update(accept_modulus=1, sleep_us=0)
+        self.scenario["storage"].update(
+            max_unsynced_size="64KiB", max_write_size="64KiB",
+            max_write_rate=self.random.choice(["2MB/s", "4MB/s"]),
+            memory=self.random.choice(["1MiB", "256MiB"]))
+
+
+PROFILES = [name.removeprefix("apply_") for name in vars(ProfileDrawer)
+            if name.startswith("apply_")]
+
+
+def apply_profile(scenario, profile):
+    """Modifies and returns `scenario`. The profile "mixed" is chosen by the seed."""
+    seed = scenario["seed"]
+    name = PROFILES[seed % len(PROFILES)] if profile == "mixed" else profile
+    getattr(ProfileDrawer(scenario, random.Random(f"{name}-{seed}")), f"apply_{name}")()
+    return scenario
