@@ -54,6 +54,29 @@ At 00603d0, with the trigger reservation and the narrower exemptions, seeds 3000
 (2 x 6 s, the last four with the whole cluster killed; 585 faults, 313,831 triggers). The model that
 wrote that fix ran them, so they are not an independent check.
 
+### Profiles
+
+A second model, which had written none of the system, tested the changes since release 0.1.0. Most
+drawn schedules have a partition, and so never ran on one address; all had fixed buffers and small
+events, and one run in ten replaced the trigger's disk. It added the profiles and `--lose-log`.
+Talvik has no counter for most of these paths, so a build with temporary probes counted them in
+seeds 4100-4153 and 4200-4207:
+
+| Path | Times reached |
+|---|--:|
+| A relayed response completed a source; left it incomplete | 488; 40 |
+| An early request expired in a readout | 290 |
+| A standby saw the active manager's connection close | 377 |
+| A tick had triggers recorded beyond the credit | 22,548 |
+| A readout's status showed its reserve in use | 9,117 |
+| A gap block was held back; a hedge check saw congestion (each sampled 1 in 101) | 14; 945 |
+
+| Build | Seeds (2 x 6 s) | Faults | Triggers | Seeds with a violation |
+|---|---|--:|--:|---|
+| 7fffafc | 83 from 4000 on | 2,020 | 984,818 | 4104: finding 7. 4004: a mistake of the checker |
+| da3a497 with the fixes of 7 and 8 | 51 from 4300 on | 892 | 755,928 | None |
+| 10f3926 | [117 from 5000 on](../docs/history-check.md#results) | 2,647 | 1,623,873 | 5312: finding 9 |
+
 ## Findings
 
 | | Finding | Seen by the audit | State |
@@ -64,6 +87,9 @@ wrote that fix ran them, so they are not an independent check.
 | 4 | If the trigger returns on an old disk while an interrupted run drains, the run clock goes back, and events get commit times before their triggers | No | Fixed in 0ccbe0b: once the run clock is lost, no commit time is written. `regressions/commit_time_after_old_trigger_disk.toml` now restarts the readouts too, and fails if the clock is made to resume. Two schedules with the disk fault later in the drain passed even then: the launcher injects no fault once it sees a run draining |
 | 5 | Under overload, a readout without any fault never got one chunk of 9 triggers, and those events were stored incomplete. It followed a manager failover, 1.1 s after that readout was unmasked, while the masked events were still undecided | No | Fixed in f0340b4 and 7b3dba8, and covered by a `Broadcaster` unit test and the race test `KeepTriggeringUnmaskedReadoutAfterFailover`. The new manager listed the source as masked, and the trigger made a masked readout without credit skip triggers. Now only a down readout skips undecided ones. Before the fix, two runs of overload with frequent masks, one with 11 manager restarts, did not repeat it, nor did four runs of that schedule |
 | 6 | Finding 4's first schedule, with all readouts restarted 1.3 s before the trigger returns on an old disk: 832 of 3,186 triggered events get no outcome, and the status's `triggered` falls to 2,354. Written to reach the fix of finding 4, and run once at c9b10b2 | No | Fixed by the [trigger reservation](trigger-reservation.md), and covered by `regressions/uncounted_events_after_old_trigger_disk.toml` |
+| 7 | The trigger's disk is lost while commits stall. The new trigger counts the events up to the manager's `triggered_end`, but its claim omitted them, so the TriggerRestart understated the loss: by 202 events in seed 4104 | No | Fixed in c26b4bf. `regressions/undeclared_loss_after_log_stall.toml` failed 4 of 4 runs before, and none of 4 after |
+| 8 | On an old disk, the recorded and unsent triggers before the lost range were dropped if they exceeded a readout's credit, so their events became incomplete. Found by reading the code | No | Fixed in c26b4bf, and covered by a `Broadcaster` unit test and `regressions/recorded_triggers_dropped_after_old_disk.toml` |
+| 9 | The trigger's disk is emptied while commits stall and all managers restart, so the numbers of its unsent triggers are used again. Later a copy of the first disk returns, and its chunks for those numbers are taken as the record. The API then gives wrong trigger times and latencies; counts and outcomes stay right | It warns or fails | Open. `open_findings/stale_times_after_first_trigger_disk_returns.toml` failed 3 of 3 runs. A chunk does not name its process. A fix needs a synced list of incarnations beside the record, and must cut the unsent tail, also in committed luminosity blocks, if the list lacks the ledger's incarnation |
 
 Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was
 rejected under a mask, and `trigger_time_s` is null after the trigger lost its record.
@@ -78,6 +104,19 @@ A second reviewer, also a model, found both exemptions justified but wider than 
 | The trigger record, luminosity block and dead time checks skip a lost record | Every run of such a history | Only a run, up to that of the fault, whose record really lacks events or blocks. `run_length` uses the ledger there |
 | `run_length` skips an interrupted run | If the trigger and all managers were killed | Only if every readout was too, except those that have been down or masked |
 
+The tester of the profiles compared every change of the checker and the simulator since release 0.1.0
+with its predecessor:
+
+| Change | Result |
+|---|---|
+| The three exemptions above | Each is narrower, and the exact count makes none needless: a lost disk still takes times and vetoes |
+| `lost_trigger` covered every event that the final record lacks | It now needs the range that the ledger declares, which exposes finding 7 |
+| Nothing checked the exact count | `committed_count` does |
+| Finding 4's schedule was replaced | The first one passes too, in 2 of 2 runs |
+| The simulator probes a readout with a relayed request | Both kinds of request share `create_response`, and the same check reads both answers |
+| The simulator excuses a forgotten trigger | Only in a range that the ledger declares unconfirmed, which is empty by default |
+| The failure benchmark no longer gives one storage node an old disk 3 s after another's empty one | That schedule is clean in 3 of 3 small runs in which the repair finishes first. At `repair_rate = "1MB/s"`, 515 events of that pair are lost, and the audit names their batches |
+
 ## Mistakes of the checker
 
 | Mistake | Correction |
@@ -86,3 +125,4 @@ A second reviewer, also a model, found both exemptions justified but wider than 
 | It blamed finding 1 on a failover, which the first history happened to contain | The second history had one epoch |
 | It expected a trigger time in a stored event that has no fragment | Only fragments carry the time |
 | It refused a losing attempt that was selected before a later mask covered its event | An attempt may have the mask of any ledger prefix; the outcome must have the final one |
+| It took the start of the luminosity block as the time of an event that no source saw, and refused the true time that the API gave before the record was lost | The answer must lie in that block |
