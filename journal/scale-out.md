@@ -129,12 +129,12 @@ With 2, the 64 kB queues of the incast scenario dropped 3,576 packets in 5 s; wi
 
 No fault lost or changed an outcome. What they showed:
 
-- **Random loss is taken for congestion.** At 1% loss the latency reached 8 s within 10 s. The losses
-  are real and confirmed, so by the window's rule it shrinks towards its minimum; I did not log it. A
-  floor at the highest delivery rate times the base round trip might fix this, but could overfill a
-  shared uplink. It is untried.
-- Twice, about 10 s after a control machine came back, latency rose to 1.3 s and 0.8 s for a few
-  seconds. I did not find the cause.
+- Random loss was taken for congestion; see above. After the fix, 15 s of 1% loss at 800 Hz cost no dead
+  time, and the longest latency was 0.43 s instead of 8.3 s.
+- In the first campaign, latency twice rose to about 1 s some 10 s after a control machine came back. I did
+  not find the cause. It did not follow the returns of the second campaign's directed faults.
+- A cold start is slow: a window grows by 1/32 of the bytes received, so 800 Hz had late events for 6 s.
+  Faster growth overshoots on a shallow port ([incast.md](incast.md)); I left it.
 - I once started a new cluster with the old one's credentials and ports while the old etcd members
   still ran. A new manager had read the old log's last entry, and all managers then refused the empty
   log. A manager now ignores a log of another `cluster.name`. With the same name, stop
