@@ -7,6 +7,8 @@ per block. But a block of 64 events occupies a 1 Gb/s link for 512 ms, so no fix
 Figures are of `bench/compare_settings.py` on `scenarios/reference.toml`, three 4 s runs each, on a
 32-vCPU EPYC (family 25) whose socket roofline was 13 to 17 GB/s.
 
+On one host, `rated-rate.md` has since doubled the blocks and replaced the speed estimate.
+
 ## Fixed against adaptive
 
 Saturated, in GB/s:

@@ -10,7 +10,7 @@ only what its occupancy needs: 5 GB instead of 50 GB for the reference workload.
 self-sustaining. Occupancy grows, new pages fault, the faults take the CPU from the filters, and
 occupancy grows further. In a virtual machine, a first touch ran at about 1.2 GB/s per core.
 
-Readouts now allocate their whole buffer at start. Filters allocate their share of 0.75 s of data,
+Readouts now allocate their buffer at start, except a reserve for credit (`rated-rate.md`). Filters allocate their share of 0.75 s of data,
 and in a large farm on one host only the first filters do, which the manager prefers. Start-up of the
 reference cluster went from 0.6 s to between 0.8 and 5 s, and overload no longer collapses.
 
