@@ -64,13 +64,16 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
 void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time now) {
   Filter& filter = filters_[index];
   filter.heard_time = now;
-  speeds_.add_sample(index, report.outcome.event_count, report.build_time + report.selection_time,
-                     now);
-  const Duration event_time = report.selection_time / report.outcome.event_count;
-  const Duration previous_time = filter.event_time.value_or(event_time);
-  filter.event_time = previous_time + (event_time - previous_time) / kFilterMeanWindow;
-  mean_event_time_ += (event_time - mean_event_time_) / kMeanWindow;
-  if (host_) host_->handle_report(report, now);
+  if (host_) {
+    const Duration event_time = report.selection_time / report.outcome.event_count;
+    const Duration previous_time = filter.event_time.value_or(event_time);
+    filter.event_time = previous_time + (event_time - previous_time) / kFilterMeanWindow;
+    mean_event_time_ += (event_time - mean_event_time_) / kMeanWindow;
+    host_->handle_report(report, now);
+  } else {
+    speeds_.add_sample(index, report.outcome.event_count, report.build_time + report.selection_time,
+                       now);
+  }
 
   const auto attempt =
       std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
