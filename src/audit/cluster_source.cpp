@@ -21,8 +21,9 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
   std::optional<Bytes> read_ledger_file(uint64_t file_index) const override {
     return fetch_file(fmt::format("/v1/files/ledger/{}", file_index));
   }
-  uint32_t count_trigger_records(RunNumber run) const override {
-    return fetch_value<uint32_t>(fmt::format("/v1/files/runs/{}/triggers", run));
+  uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const override {
+    return fetch_value<uint32_t>(
+        fmt::format("/v1/files/runs/{}/triggers?incarnation={}", run, incarnation));
   }
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const override {
     return fetch_file(fmt::format("/v1/files/runs/{}/triggers/{}", run, block));

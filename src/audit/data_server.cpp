@@ -44,6 +44,10 @@ EventNumber get_event(const Request& request) {
   return parse_number<EventNumber>(request.matches[2], "event");
 }
 
+uint64_t get_incarnation(const Request& request) {
+  return request.has_param("incarnation") ? get_parameter(request, "incarnation") : 0;
+}
+
 void set_binary_body(Response& response, const std::optional<Bytes>& body) {
   if (!body) {
     response.status = kNoContentStatus;
@@ -103,7 +107,7 @@ class DataServer::Implementation {
 
   void add_trigger_routes() {
     add_binary_route(R"(/v1/files/runs/(\d+)/triggers)", [this](const Request& request) {
-      return encode(files_->count_trigger_records(get_run(request)));
+      return encode(files_->count_trigger_records(get_run(request), get_incarnation(request)));
     });
     add_binary_route(R"(/v1/files/runs/(\d+)/triggers/(\d+))", [this](const Request& request) {
       return files_->read_trigger_record(get_run(request),
@@ -112,7 +116,8 @@ class DataServer::Implementation {
     server_.Get(
         R"(/v1/runs/(\d+)/events/(\d+))", [this](const Request& request, Response& response) {
           set_json_body(response, run_query([&] {
-                          return query_trigger(*files_, get_run(request), get_event(request));
+                          return query_trigger(*files_, get_run(request), get_event(request),
+                                               get_incarnation(request));
                         }));
         });
   }

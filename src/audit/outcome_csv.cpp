@@ -52,7 +52,7 @@ ErrorList write_outcome_csv(const Dataset& dataset, RunNumber run, std::FILE* ou
   const Ledger ledger(dataset);
   ErrorList errors;
   OutcomeStream outcomes(ledger, ledger.read_run_header(run), errors);
-  TriggerStream triggers(dataset.trigger, run, errors);
+  TriggerStream triggers(dataset.trigger, ledger, run, errors);
   fmt::memory_buffer buffer;
   buffer.append(std::string_view("event,outcome,missing_sources,storage_nodes,flags,latency_us\n"));
   while (const std::optional<DecidedBlock> block = outcomes.read_block()) {

@@ -53,24 +53,32 @@ std::vector<TriggerChunk> read_chunks(const NodeFiles& trigger, RunNumber run, u
 json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
   const RunIndex header = ledger.read_run_header(run, event);
   if (const std::optional<DecidedBlock> block = find_decided_block(ledger, header, event)) {
-    return format_outcome(header, *block, event);
+    json outcome = format_outcome(header, *block, event);
+    outcome["trigger_incarnation"] = ledger.find_trigger_incarnation(run);
+    return outcome;
   }
   throw InputError(fmt::format("run={} event={} has no committed outcome", run, event));
 }
 
-json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event) {
-  // A binary search, in which a missing file counts as early: a new disk lacks the first blocks.
+json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
+                   uint64_t incarnation) {
+  const uint32_t block_count = trigger.count_trigger_records(run, incarnation);
+  // A binary search. Files are missing wherever the trigger ran on another disk.
   uint32_t block = 0;
-  for (uint32_t end = trigger.count_trigger_records(run); block < end;) {
+  for (uint32_t end = block_count; block < end;) {
     const uint32_t middle = block + (end - block) / 2;
-    const std::vector<TriggerChunk> chunks = read_chunks(trigger, run, middle);
+    uint32_t probe = middle;
+    std::vector<TriggerChunk> chunks = read_chunks(trigger, run, probe);
+    while (chunks.empty() && probe > block) chunks = read_chunks(trigger, run, --probe);
     if (chunks.empty() || chunks.back().interval.end_event <= event) {
       block = middle + 1;
     } else {
-      end = middle;
+      end = probe;
     }
   }
-  for (const TriggerChunk& chunk : read_chunks(trigger, run, block)) {
+  std::vector<TriggerChunk> chunks;
+  if (block < block_count) chunks = read_chunks(trigger, run, block);
+  for (const TriggerChunk& chunk : chunks) {
     const TriggerInterval& interval = chunk.interval;
     if (event < interval.first_event || event >= interval.end_event) continue;
     const TriggerTime time = get_trigger_time(chunk, event);

@@ -11,8 +11,10 @@ namespace talvik {
 /// Returns the committed outcome of `event`. It reads O(log n) files of the ledger.
 nlohmann::json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event);
 
-/// Returns the scheduled time and the luminosity block of `event`.
-nlohmann::json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event);
+/// Returns the scheduled time and the luminosity block of `event`. `incarnation` is the
+/// `trigger_incarnation` of its outcome.
+nlohmann::json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
+                             uint64_t incarnation);
 
 /// Summarizes runs. A repeated query for one run reads only the entries added since the last.
 class RunSummaryCache {

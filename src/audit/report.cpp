@@ -112,7 +112,8 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
     if (!run.pruned) storage_audit.emplace(source_, archives_, run.start, findings_);
   }
-  TriggerStream triggers(source_.trigger, number, findings_.errors, run.luminosity_blocks.size());
+  TriggerStream triggers(source_.trigger, ledger_, number, findings_.errors,
+                         run.luminosity_blocks.size());
   triggers.set_loss_handler([&](uint32_t block) { return handle_lost_triggers(run, block); });
   triggers.set_observer([&](const TriggerChunk& chunk) {
     statistics.add_chunk(chunk);

@@ -73,6 +73,12 @@ const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
 
 }  // namespace
 
+uint64_t extract_trigger_incarnation(json& outcome) {
+  const auto incarnation = outcome.value<uint64_t>("trigger_incarnation", 0);
+  outcome.erase("trigger_incarnation");
+  return incarnation;
+}
+
 void add_trigger_members(json& outcome, const json& trigger) {
   const json& time = trigger.at("time_s");
   const json commit_time = outcome.at("commit_time_s");
@@ -91,8 +97,10 @@ json query_event(const Config& config, const ClusterStatus& status, RunNumber ru
     return {
         {"run", run}, {"event", event}, {"outcome", classify_undecided_event(status, run, event)}};
   }
+  const std::string target =
+      fmt::format("{}?incarnation={}", path, extract_trigger_incarnation(*outcome));
   if (is_reporting(status.trigger)) {
-    const httplib::Result result = send_http_request(config, kTriggerId, path, kTriggerTimeout);
+    const httplib::Result result = send_http_request(config, kTriggerId, target, kTriggerTimeout);
     if (result && result->status == 200) add_trigger_members(*outcome, json::parse(result->body));
   }
   return std::move(*outcome);

@@ -13,6 +13,10 @@ namespace talvik {
 nlohmann::json query_event(const Config& config, const ClusterStatus& status, RunNumber run,
                            EventNumber event);
 
+/// Removes from the result of query_outcome the member that only query_trigger needs, and returns
+/// it.
+uint64_t extract_trigger_incarnation(nlohmann::json& outcome);
+
 /// Adds the trigger time, the luminosity block and the latency to the `outcome` of an event, from
 /// the result of query_trigger for it.
 void add_trigger_members(nlohmann::json& outcome, const nlohmann::json& trigger);

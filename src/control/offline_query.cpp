@@ -30,8 +30,9 @@ std::string query_event_offline(const std::filesystem::path& data_directory, Run
   const Ledger ledger(source);
   std::optional<json> outcome = find_record([&] { return query_outcome(ledger, run, event); });
   std::optional<json> trigger;
+  const uint64_t incarnation = outcome ? extract_trigger_incarnation(*outcome) : 0;
   if (source.trigger) {
-    trigger = find_record([&] { return query_trigger(*source.trigger, run, event); });
+    trigger = find_record([&] { return query_trigger(*source.trigger, run, event, incarnation); });
   }
   if (outcome) {
     if (trigger) add_trigger_members(*outcome, *trigger);

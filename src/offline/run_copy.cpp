@@ -46,8 +46,10 @@ NodeWriter create_writer(const fs::path& destination, NodeId node) {
   return NodeWriter(destination / get_node_directory_name(node));
 }
 
-void copy_trigger_record(const NodeFiles& trigger, RunNumber run, const NodeWriter& writer) {
-  const uint32_t block_count = trigger.count_trigger_records(run);
+void copy_trigger_record(const NodeFiles& trigger, const Ledger& ledger, RunNumber run,
+                         const NodeWriter& writer) {
+  const uint32_t block_count =
+      trigger.count_trigger_records(run, ledger.find_trigger_incarnation(run));
   for (uint32_t block = 0; block < block_count; ++block) {
     const std::optional<Bytes> bytes = trigger.read_trigger_record(run, block);
     if (bytes) writer.write_bytes(get_trigger_record_path(run, block), *bytes);
@@ -92,7 +94,7 @@ void copy_run(const Dataset& source, const Ledger& ledger, RunNumber run,
     if (++archive_count <= 2) copy_archive(*source.storage_nodes.at(node), writer);
     copy_segments(*source.storage_nodes.at(node), run, writer);
   }
-  copy_trigger_record(*source.trigger, run, create_writer(destination, kTriggerId));
+  copy_trigger_record(*source.trigger, ledger, run, create_writer(destination, kTriggerId));
 }
 
 /// Throws InputError unless `destination` is a copy of `run` from before any pruning.

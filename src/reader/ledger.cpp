@@ -132,6 +132,26 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
   return header;
 }
 
+uint64_t Ledger::find_trigger_incarnation(RunNumber run) const {
+  const uint64_t last_file_sequence = find_file([run](const LedgerSummary& summary) {
+    return summary.run > run || (summary.run == run && summary.state == RunState::kStopped);
+  });
+  for (uint64_t file_count = get_ledger_file_index(last_file_sequence) + 1; file_count > 0;) {
+    std::vector<Bytes> entries = read_best_file(--file_count, 0).entries;
+    for (; !entries.empty(); entries.pop_back()) {
+      const LedgerEntry entry = decode_entry(entries.back());
+      if (entry.version == 1) return 0;
+      for (const LedgerRecord& record : entry.records) {
+        const auto* reservation = std::get_if<TriggerReservation>(&record);
+        if (reservation != nullptr && reservation->run == run) return reservation->incarnation;
+        const auto* start = std::get_if<RunStart>(&record);
+        if (start != nullptr && start->run <= run) return 0;
+      }
+    }
+  }
+  return 0;
+}
+
 void Ledger::read_moves(const RelocationSpan& span, RunIndex& run) const {
   for (const Bytes& encoded : read_best_file(span.file_index, 1).entries) {
     for (const LedgerRecord& record : decode_entry(encoded).records) {

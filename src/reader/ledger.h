@@ -26,6 +26,8 @@ class Ledger {
   /// its outcomes. With `event`, `moves` may lack those of other batches. Throws InputError if the
   /// ledger has no such run.
   RunIndex read_run_header(RunNumber run, std::optional<EventNumber> event = {}) const;
+  /// Returns the trigger process of the last TriggerReservation of `run`, or 0 if there is none.
+  uint64_t find_trigger_incarnation(RunNumber run) const;
 
  private:
   struct FileContent {

@@ -11,6 +11,7 @@
 
 #include "common/system.h"
 #include "protocol/ledger_file.h"
+#include "protocol/trigger_lineage.h"
 
 namespace talvik {
 namespace {
@@ -96,7 +97,9 @@ class LocalNodeFiles final : public NodeFiles {
     return read_whole_file(directory_ / get_ledger_file_path(file_index));
   }
 
-  uint32_t count_trigger_records(RunNumber run) const override {
+  uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const override {
+    const TriggerLineage lineage = parse_lineage_file(
+        read_whole_file(directory_ / get_trigger_lineage_path(run)).value_or(Bytes{}));
     uint32_t count = 0;
     for (const std::string& name : list_names(directory_ / get_run_directory_name(run))) {
       const auto block = parse_name_suffix<uint32_t>(name);
@@ -104,7 +107,8 @@ class LocalNodeFiles final : public NodeFiles {
         count = std::max(count, block + 1);
       }
     }
-    return count;
+    return lineage.is_superseded_by(incarnation) ? std::min(count, lineage.confirmed_block_count)
+                                                 : count;
   }
 
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const override {

@@ -25,8 +25,9 @@ class NodeFiles {
   virtual uint64_t count_ledger_files() const = 0;
   /// Returns `std::nullopt` if the file does not exist.
   virtual std::optional<Bytes> read_ledger_file(uint64_t file_index) const = 0;
-  /// Returns the highest luminosity block of `run` that has a trigger record, plus 1.
-  virtual uint32_t count_trigger_records(RunNumber run) const = 0;
+  /// Returns the highest luminosity block of `run` that has a trigger record, plus 1. Omits the
+  /// blocks that `incarnation`, the result of Ledger::find_trigger_incarnation, has superseded.
+  virtual uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const = 0;
   /// Returns `std::nullopt` if the file does not exist.
   virtual std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const = 0;
   /// Returns the published segments of `run`, sorted by their lowest event.

@@ -10,7 +10,7 @@ class LedgerOutcomeReader final : public OutcomeReader {
       : run_(std::move(run)),
         span_(span),
         outcomes_(run_->ledger, run_->header, errors_, span.first_event),
-        triggers_(run_->dataset.trigger, run_->info.run, errors_) {}
+        triggers_(run_->dataset.trigger, run_->ledger, run_->info.run, errors_) {}
 
   OutcomeColumns read_rows(size_t max_row_count) override {
     OutcomeColumns columns;

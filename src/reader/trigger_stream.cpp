@@ -29,11 +29,13 @@ std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, u
   return chunks;
 }
 
-TriggerStream::TriggerStream(NodeFilesPointer trigger, RunNumber run, ErrorList& errors,
-                             size_t min_block_count)
+TriggerStream::TriggerStream(NodeFilesPointer trigger, const Ledger& ledger, RunNumber run,
+                             ErrorList& errors, size_t min_block_count)
     : trigger_(std::move(trigger)),
       run_(run),
-      block_count_(std::max<size_t>(min_block_count, trigger_->count_trigger_records(run))),
+      valid_block_count_(
+          trigger_->count_trigger_records(run, ledger.find_trigger_incarnation(run))),
+      block_count_(std::max(min_block_count, valid_block_count_)),
       errors_(errors) {}
 
 std::vector<TriggerTime> TriggerStream::get_times(EventNumber first_event, uint32_t count) {
@@ -61,7 +63,9 @@ void TriggerStream::read_remaining_chunks() {
 bool TriggerStream::read_next_block() {
   if (next_block_ >= block_count_) return false;
   const uint32_t block = next_block_++;
-  const Bytes file = trigger_->read_trigger_record(run_, block).value_or(Bytes{});
+  Bytes file;
+  if (block < valid_block_count_)
+    file = trigger_->read_trigger_record(run_, block).value_or(Bytes{});
   ByteView input = file;
   chunks_ = parse_trigger_chunks(input, run_, block);
   chunk_index_ = 0;

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "reader/error_list.h"
-#include "reader/node_files.h"
+#include "reader/ledger.h"
 
 namespace talvik {
 
@@ -40,9 +40,9 @@ class TriggerStream {
   /// Returns a replacement for a luminosity block whose file is missing or incomplete, if any.
   using LossHandler = std::function<std::optional<TriggerChunk>(uint32_t luminosity_block)>;
 
-  /// Reads the existing luminosity blocks, and tries at least `min_block_count`. Adds
-  /// contradictions between chunks to `errors`, which must outlive the stream.
-  TriggerStream(NodeFilesPointer trigger, RunNumber run, ErrorList& errors,
+  /// Reads the luminosity blocks that are valid by `ledger`, and tries at least `min_block_count`.
+  /// Adds contradictions between chunks to `errors`, which must outlive the stream.
+  TriggerStream(NodeFilesPointer trigger, const Ledger& ledger, RunNumber run, ErrorList& errors,
                 size_t min_block_count = 0);
 
   void set_loss_handler(LossHandler handler) { loss_handler_ = std::move(handler); }
@@ -60,6 +60,7 @@ class TriggerStream {
 
   NodeFilesPointer trigger_;
   RunNumber run_;
+  size_t valid_block_count_;
   size_t block_count_;
   ErrorList& errors_;
   ChunkObserver observer_;

@@ -1,5 +1,7 @@
 #include "trigger/record_recovery.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <utility>
 
@@ -71,6 +73,18 @@ std::optional<EventInterval> fill_gaps(RunNumber run, TriggerInterval position,
   return gaps;
 }
 
+void write_contents(FileSystem& file_system, const std::string& path, ByteView contents) {
+  const std::unique_ptr<File> file = file_system.open_file(path);
+  file->write(0, contents);
+  file->truncate(contents.size());
+  file->sync();
+}
+
+void replace_file(FileSystem& file_system, const std::string& path, ByteView contents) {
+  write_contents(file_system, path + ".tmp", contents);
+  file_system.rename_file(path + ".tmp", path);
+}
+
 // Valid records may be only in the page cache, even after a failed sync, so all are written again.
 // A file in which records move is replaced atomically.
 uint64_t write_file(FileSystem& file_system, const std::string& path, const RecordFile& file) {
@@ -79,25 +93,58 @@ uint64_t write_file(FileSystem& file_system, const std::string& path, const Reco
     append_record(records, kTriggerRecordFormat, encode(chunk));
   }
   const bool is_prefix = std::ranges::mismatch(records, file.contents).in1 == records.end();
-  const std::string written_path = is_prefix ? path : path + ".tmp";
-  const std::unique_ptr<File> output = file_system.open_file(written_path);
-  output->write(0, records);
-  output->truncate(records.size());
-  output->sync();
-  if (!is_prefix) file_system.rename_file(written_path, path);
+  (is_prefix ? write_contents : replace_file)(file_system, path, records);
   return records.size();
+}
+
+/// Hides the files from `first_block` on from every reader. They keep times that exist nowhere
+/// else.
+void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin,
+                             uint32_t first_block) {
+  const std::string directory = get_run_directory_name(origin.run);
+  const std::string first_path = get_trigger_record_path(origin.run, first_block);
+  for (const std::string& name : file_system.list_directory(directory)) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    if (path < first_path || !path.ends_with(".tvt")) continue;
+    file_system.rename_file(path, fmt::format("{}.superseded-{:016x}", path, origin.incarnation));
+  }
+  file_system.sync_directory(directory);
+}
+
+void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {
+  TriggerLineage& lineage = record.lineage;
+  lineage = parse_lineage_file(
+      read_contents(*file_system.open_file(get_trigger_lineage_path(origin.run))));
+  if (lineage.is_superseded_by(origin.previous_incarnation)) {
+    rename_superseded_files(file_system, origin, lineage.confirmed_block_count);
+    record.is_new = true;
+  }
+  if (origin.is_stopped) return;
+  for (const uint64_t incarnation : {origin.previous_incarnation, origin.incarnation}) {
+    if (incarnation != 0 && std::ranges::count(lineage.incarnations, incarnation) == 0) {
+      lineage.incarnations.push_back(incarnation);
+    }
+  }
+  lineage.confirmed_block_count =
+      std::max(lineage.confirmed_block_count, origin.interval.luminosity_block);
+  write_lineage(file_system, origin.run, lineage);
 }
 
 }  // namespace
 
-RecoveredRecord recover_record(FileSystem& file_system, RunNumber run,
-                               const TriggerInterval& origin) {
+void write_lineage(FileSystem& file_system, RunNumber run, const TriggerLineage& lineage) {
+  replace_file(file_system, get_trigger_lineage_path(run), encode_lineage_file(lineage));
+}
+
+RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin) {
+  const RunNumber run = origin.run;
+  const uint32_t first_block = origin.interval.luminosity_block;
   const std::string directory = get_run_directory_name(run);
   RecoveredRecord record;
   record.is_new = !std::ranges::binary_search(file_system.list_directory(""), directory);
   file_system.create_directories(directory);
+  recover_lineage(file_system, origin, record);
   const std::vector<std::string> names = file_system.list_directory(directory);
-  const uint32_t first_block = origin.luminosity_block;
   std::map<uint32_t, RecordFile> files;
   for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
     const std::string path = get_trigger_record_path(run, block);
@@ -109,7 +156,7 @@ RecoveredRecord recover_record(FileSystem& file_system, RunNumber run,
       break;
     }
   }
-  record.damaged_events = fill_gaps(run, origin, files);
+  record.damaged_events = fill_gaps(run, origin.interval, files);
   for (auto& [block, file] : files) {
     record.file_sizes[block] = write_file(file_system, get_trigger_record_path(run, block), file);
     std::ranges::move(file.chunks, std::back_inserter(record.chunks));

@@ -39,6 +39,13 @@ struct Recorder::Files {
   std::optional<uint32_t> open_block;
   std::unique_ptr<File> file;
   std::map<uint32_t, uint64_t> synced_sizes;  // By luminosity block; only the latest ones.
+  TriggerLineage lineage;
+
+  void confirm_blocks(FileSystem& file_system, uint32_t block_count) {
+    if (block_count <= lineage.confirmed_block_count) return;
+    write_lineage(file_system, run, {lineage.incarnations, block_count});
+    lineage.confirmed_block_count = block_count;
+  }
 
   // After a failure, the next call writes the same record, or a longer one, at the same offset.
   void write_chunk(FileSystem& file_system, const TriggerChunk& chunk) {
@@ -60,11 +67,11 @@ struct Recorder::Files {
 Recorder::Recorder(DiskQueue& disk, ChunkCallback on_synced)
     : disk_(disk), on_synced_(std::move(on_synced)) {}
 
-void Recorder::open_run(RunNumber run, const TriggerInterval& origin, ReadCallback on_read) {
-  run_ = run;
+void Recorder::open_run(const RecordOrigin& origin, ReadCallback on_read) {
   origin_ = origin;
+  confirmed_block_count_ = 0;
   on_read_ = std::move(on_read);
-  files_ = std::make_shared<Files>(Files{.run = run});
+  files_ = std::make_shared<Files>(Files{.run = origin.run});
   unwritten_.clear();
 }
 
@@ -83,11 +90,12 @@ void Recorder::submit_read() {
   auto record = std::make_shared<RecoveredRecord>();
   disk_.submit(
       [files = files_, record, origin = origin_](FileSystem& file_system) {
-        *record = recover_record(file_system, files->run, origin);
+        *record = recover_record(file_system, origin);
+        files->lineage = record->lineage;
         files->synced_sizes = record->file_sizes;
       },
-      [this, run = run_, record](std::error_code error, Time now) {
-        if (finish_job(run, error, now)) std::exchange(on_read_, nullptr)(*record, now);
+      [this, files = files_, record](std::error_code error, Time now) {
+        if (finish_job(*files, error, now)) std::exchange(on_read_, nullptr)(*record, now);
       });
 }
 
@@ -97,24 +105,27 @@ void Recorder::submit_write() {
   }
   auto chunk = std::make_shared<const TriggerChunk>(unwritten_.front());
   disk_.submit(
-      [files = files_, chunk](FileSystem& file_system) { files->write_chunk(file_system, *chunk); },
-      [this, run = run_, chunk](std::error_code error, Time now) {
-        if (!finish_job(run, error, now)) return;
+      [files = files_, chunk, block_count = confirmed_block_count_](FileSystem& file_system) {
+        files->confirm_blocks(file_system, block_count);
+        files->write_chunk(file_system, *chunk);
+      },
+      [this, files = files_, chunk](std::error_code error, Time now) {
+        if (!finish_job(*files, error, now)) return;
         unwritten_.pop_front();
         on_synced_(*chunk, now);
       });
 }
 
-// Returns true if the job succeeded and its run is still open.
-bool Recorder::finish_job(RunNumber run, std::error_code error, Time now) {
+// Returns true if the job succeeded and its `files` are still open.
+bool Recorder::finish_job(const Files& files, std::error_code error, Time now) {
   has_job_ = false;
   if (error) {
-    spdlog::error("trigger record of run={}: {}", run, error.message());
+    spdlog::error("trigger record of run={}: {}", files.run, error.message());
     retry_time_ = now + kRetryDelay;
     return false;
   }
   wait_start_.reset();
-  return run == run_;
+  return &files == files_.get();
 }
 
 }  // namespace talvik

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/random.h"
+
 namespace talvik {
 namespace {
 
@@ -86,10 +88,12 @@ Time Trigger::advance(Time now) {
 void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   if (manager_.handle_status(peer, status, now) == ManagerFollower::kStale) return;
   if (status.run > run_.number) open_run(status);
+  reopen_run_if_outdated(status);
   run_.triggered_end = std::max(run_.triggered_end, status.triggered_end);
   if (status.trigger_incarnation == incarnation_) {
     run_.has_reservation = true;
     broadcaster_.set_reserved_end(status.reserved_end);
+    recorder_.confirm_blocks(status.luminosity_block_count);
   }
   broadcaster_.exclude_sources(status);
   broadcaster_.release_below(status.decided_below);
@@ -102,14 +106,31 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
 }
 
 void Trigger::open_run(const ManagerStatus& status) {
-  run_ = {.number = status.run};
+  run_ = {.number = status.run, .previous_incarnation = status.trigger_incarnation};
   run_.open_block = {status.luminosity_block_count, status.luminosity_end_time,
                      status.luminosity_end_time, status.luminosity_end_event,
                      status.luminosity_end_event};
   run_.finished = status.state == RunState::kStopped;
   broadcaster_.reset(status.luminosity_end_event);
-  recorder_.open_run(status.run, run_.open_block,
-                     [this](const auto& record, Time now) { restore_run(record, now); });
+  recorder_.open_run(
+      {status.run, run_.open_block, run_.previous_incarnation, incarnation_, run_.finished},
+      [this](const auto& record, Time now) { restore_run(record, now); });
+}
+
+// Until this process holds the reservation, the claim or the luminosity blocks of an earlier one
+// can still be committed, and the record on disk may lack either.
+void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
+  if (run_.has_reservation || run_.generator) return;
+  if (status.trigger_incarnation != run_.previous_incarnation &&
+      status.trigger_incarnation != incarnation_) {
+    // The lineage already lists the present incarnation, which no claim can now commit.
+    incarnation_ = combine_seeds(incarnation_, status.trigger_incarnation);
+  } else if (status.luminosity_block_count <= run_.open_block.luminosity_block) {
+    return;
+  }
+  const EventNumber triggered_end = run_.triggered_end;
+  open_run(status);
+  run_.triggered_end = triggered_end;
 }
 
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
@@ -153,9 +174,8 @@ std::optional<TriggerClaim> Trigger::create_claim() const {
       !(broadcaster_.get_limit() || run_.finished)) {
     return std::nullopt;
   }
-  return TriggerClaim{manager_.get_status().trigger_incarnation, get_known_end(),
-                      broadcaster_.has_all_positions(), run_.is_record_missing,
-                      run_.damaged_events};
+  return TriggerClaim{run_.previous_incarnation, get_known_end(), broadcaster_.has_all_positions(),
+                      run_.is_record_missing, run_.damaged_events};
 }
 
 // A manager forgets the uncommitted count of the previous process once this one has reported.

@@ -23,7 +23,8 @@ class Trigger final : public Node {
   /// What the trigger knows of the current run.
   struct Run {
     RunNumber number = 0;
-    bool is_read = false;  // The record on disk has been read.
+    uint64_t previous_incarnation = 0;  // The record is compared with the lineage of this process.
+    bool is_read = false;               // The record on disk has been read.
     bool is_record_missing = false;
     std::optional<EventInterval> damaged_events;
     bool has_reservation = false;  // The ledger names this process.
@@ -43,6 +44,7 @@ class Trigger final : public Node {
 
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void open_run(const ManagerStatus& status);
+  void reopen_run_if_outdated(const ManagerStatus& status);
   void restore_run(const RecoveredRecord& record, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
   std::optional<Duration> find_kept_run_time(Time now) const;

@@ -10,7 +10,7 @@ std::vector<TriggerChunk> continue_record(MemoryFileSystem& disk) {
   ManualDiskQueue queue(disk);
   std::vector<TriggerChunk> chunks;
   Recorder recorder(queue, [](const TriggerChunk&, Time) {});
-  recorder.open_run(1, {}, [&](const RecoveredRecord& record, Time) {
+  recorder.open_run({1}, [&](const RecoveredRecord& record, Time) {
     chunks = record.chunks;
     recorder.append({1});
   });

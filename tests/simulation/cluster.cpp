@@ -122,6 +122,7 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
     if (node.role == Role::kStorage) checker_.get_storage().observe_damage(node.index, false);
   }
   if (node.role == Role::kStorage) checker_.get_storage().check_disk(node.index);
+  if (node == kTriggerId) checker_.get_events().check_trigger_times(host.disk.get_file_system());
 }
 
 void Cluster::corrupt_disk(NodeId storage_node) {

@@ -1,5 +1,6 @@
 #include "simulation/event_checker.h"
 
+#include "protocol/trigger_lineage.h"
 #include "trigger/schedule.h"
 
 namespace talvik::simulation {
@@ -156,6 +157,7 @@ void EventChecker::check_record(const LedgerRecord& record) {
                         [this](const SourceChange& change) { change_source(change); },
                         [this](const TriggerReservation& reservation) {
                           runs_.back().reserved_end = reservation.reserved_end;
+                          runs_.back().trigger_incarnation = reservation.incarnation;
                         },
                         [this](const TriggerRestart& restart) { check_restart(restart); },
                         [](const auto& /*other*/) {}},
@@ -341,7 +343,40 @@ void EventChecker::change_source(const SourceChange& change) {
   }
 }
 
+void EventChecker::check_trigger_times(const MemoryFileSystem& disk) {
+  const MemoryFileSystem::FileMap& files = disk.get_files();
+  const auto read_file = [&](const std::string& path) {
+    return files.contains(path) ? ByteView(files.at(path)->contents) : ByteView();
+  };
+  for (RunNumber number = 1; number <= get_run(); ++number) {
+    const RunHistory& run = runs_[number];
+    const TriggerLineage lineage = parse_lineage_file(read_file(get_trigger_lineage_path(number)));
+    const uint32_t block_count = lineage.is_superseded_by(run.trigger_incarnation)
+                                     ? lineage.confirmed_block_count
+                                     : run.luminosity_block_count + files.size();
+    for (uint32_t block = 0; block < block_count; ++block) {
+      ByteView input = read_file(get_trigger_record_path(number, block));
+      while (const auto body = read_record(input, kTriggerRecordFormat)) {
+        check_chunk_times(decode<TriggerChunk>(*body).value());
+      }
+    }
+  }
+}
+
+void EventChecker::check_chunk_times(const TriggerChunk& chunk) {
+  EventNumber event = chunk.interval.first_event;
+  for (const uint32_t offset : chunk.time_offsets) {
+    const int64_t time_ns = chunk.interval.start_time.count() + offset;
+    simulator_.require(get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns ||
+                           may_be_forgotten(runs_.at(chunk.run), event),
+                       "wrong time: the record of run={} event={} differs from the sent trigger",
+                       chunk.run, event);
+    ++event;
+  }
+}
+
 void EventChecker::check_trigger_record(const MemoryFileSystem& disk) {
+  check_trigger_times(disk);
   for (RunNumber number = 1; number <= get_run(); ++number) {
     const RunHistory& run = runs_[number];
     if (run.has_lost_record) continue;

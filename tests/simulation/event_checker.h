@@ -36,6 +36,7 @@ struct RunHistory {
   SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
   bool has_lost_record = false;     ///< The trigger's disk was replaced.
   EventNumber reserved_end = 0;
+  uint64_t trigger_incarnation = 0;
   std::vector<TriggerRestart> trigger_restarts;
 };
 
@@ -62,6 +63,8 @@ class EventChecker final : public WorkloadObserver {
   void check_record(const LedgerRecord& record);
   /// Compares the stopped runs with the trigger's durable record.
   void check_trigger_record(const MemoryFileSystem& disk);
+  /// Compares each time that a reader would take from `disk` with the time that was sent.
+  void check_trigger_times(const MemoryFileSystem& disk);
 
  private:
   /// Events of one source, from one SourceChange to the next.
@@ -75,6 +78,7 @@ class EventChecker final : public WorkloadObserver {
   static void end_outages(std::vector<Outage>& outages, const SourceChange& change);
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
+  void check_chunk_times(const TriggerChunk& chunk);
   void check_restart(const TriggerRestart& restart);
   void check_outcome(const BlockOutcome& outcome);
   void check_verdict(const BlockOutcome& outcome, uint32_t index);

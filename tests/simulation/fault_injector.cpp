@@ -14,6 +14,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::crash_during_disk_job, 3},
       {&FaultInjector::replace_disk, 2},
       {&FaultInjector::replace_trigger_disk_and_crash_peers, 1},
+      {&FaultInjector::replace_and_return_trigger_disk, 1},
       {&FaultInjector::pause_node, 4},
       {&FaultInjector::partition_network, 3},
       {&FaultInjector::block_link, 3},
@@ -96,6 +97,22 @@ void FaultInjector::replace_trigger_disk_and_crash_peers(Duration duration) {
       restart_node(node, StopMode::kKill, simulator_.draw_duration(0ns, duration));
     }
   }
+}
+
+// The first disk keeps unsent triggers, whose numbers the process on the second uses again.
+void FaultInjector::replace_and_return_trigger_disk(Duration duration) {
+  const Duration stall_duration = simulator_.draw_duration(0ns, 300ms);
+  std::ranges::fill(log_fault_probabilities_, 1.0);
+  schedule_end(stall_duration, [=, this] {
+    cluster_.get_disk(kTriggerId).save_backup();
+    restart_node(kTriggerId, StopMode::kEmptyDisk, simulator_.draw_duration(0ns, duration / 4));
+    restart_node(cluster_.get_leader(), StopMode::kKill,
+                 simulator_.draw_duration(0ns, duration / 4));
+    std::ranges::fill(log_fault_probabilities_, 0.0);
+    schedule_end(duration, [=, this] {
+      restart_node(kTriggerId, StopMode::kOldDisk, simulator_.draw_duration(0ns, duration / 4));
+    });
+  });
 }
 
 void FaultInjector::pause_node(Duration duration) {

@@ -22,6 +22,7 @@ class FaultInjector {
   void crash_during_disk_job(Duration duration);
   void replace_disk(Duration duration);
   void replace_trigger_disk_and_crash_peers(Duration duration);
+  void replace_and_return_trigger_disk(Duration duration);
   void pause_node(Duration duration);
   void partition_network(Duration duration);
   void block_link(Duration duration);

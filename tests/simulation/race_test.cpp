@@ -269,6 +269,22 @@ TEST_P(Race, SendOnlyCommittedCount) {
   EXPECT_GE(finish_test().decided_below, seen_end);
 }
 
+TEST_P(Race, IgnoreUnsentTriggersOfReturnedDisk) {
+  start_cluster();
+  set_log_fault(LogFault::kLoseRequest);
+  simulator.run_for(500ms);
+  cluster->get_disk(kTriggerId).save_backup();
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  for (const uint16_t index : {0, 1}) restart_node({Role::kManager, index}, StopMode::kKill);
+  set_log_fault(LogFault::kNone);
+  cluster->start_node(kTriggerId);
+  wait_for_events(50);
+  restart_node(kTriggerId, StopMode::kOldDisk);
+  wait_for_events(50);
+  EXPECT_EQ(
+      std::ranges::count(finish_test().trigger_restarts, true, &TriggerRestart::is_record_lost), 2);
+}
+
 TEST_P(Race, RecordTriggersBeyondCreditInLogOutage) {
   start_cluster(kOneSecondBuffers);
   const EventNumber first_event = get_seen_end();

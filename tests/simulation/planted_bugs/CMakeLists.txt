@@ -53,3 +53,7 @@ talvik_plant_bug(unsynced_trigger trigger/recorder.cpp
 talvik_plant_bug(ignored_reservation manager/trigger_reservations.cpp
   "restart.is_record_lost ? restart.possible_end : restart.known_end" "restart.known_end"
   "reused number|unbalanced")
+# A restarted trigger continues the record of a disk that was replaced.
+talvik_plant_bug(ignored_lineage trigger/record_recovery.cpp
+  "origin, lineage.confirmed_block_count)" "origin, 999'999)"
+  "wrong time|reused number")

@@ -20,12 +20,14 @@ TriggerChunk create_chunk(uint32_t index) {
 
 class RecorderTest : public testing::Test {
  protected:
-  /// Restarts the recorder after a power loss.
+  /// Restarts the recorder after a power loss, as the successor of the process `incarnation`.
   RecoveredRecord open_run(const TriggerInterval& origin = {}) {
     disk.lose_power();
     RecoveredRecord record;
     recorder.emplace(queue, [](const TriggerChunk&, Time) {});
-    recorder->open_run(1, origin, [&](const RecoveredRecord& read, Time) { record = read; });
+    recorder->open_run({1, origin, incarnation, incarnation + 1},
+                       [&](const RecoveredRecord& read, Time) { record = read; });
+    ++incarnation;
     run_jobs();
     return record;
   }
@@ -51,6 +53,7 @@ class RecorderTest : public testing::Test {
   MemoryFileSystem disk;
   ManualDiskQueue queue{disk};
   std::optional<Recorder> recorder;
+  uint64_t incarnation = 0;
 };
 
 TEST_F(RecorderTest, keep_every_chunk_after_a_damaged_one) {
@@ -94,6 +97,42 @@ TEST_F(RecorderTest, leave_a_committed_block_unchanged) {
   EXPECT_EQ(record.chunks.size(), 5);
   EXPECT_FALSE(record.damaged_events);
   EXPECT_EQ(disk.get_files().at(get_trigger_record_path(1, 0))->contents, contents);
+}
+
+TEST_F(RecorderTest, keep_only_confirmed_blocks_after_a_process_on_another_disk) {
+  for (const bool is_lineage_damaged : {false, true}) {
+    disk = {};
+    open_run();
+    write_chunks(0, 5);
+    recorder->confirm_blocks(1);
+    write_chunks(5, 10);
+    if (is_lineage_damaged) disk.corrupt_byte(get_trigger_lineage_path(1), 20);
+    const size_t file_count = disk.get_files().size();
+    ++incarnation;
+    const RecoveredRecord record = open_run(create_chunk(3).interval.start_next(true));
+    EXPECT_TRUE(record.is_new);
+    EXPECT_EQ(record.chunks.size(), kChunksPerBlock);
+    EXPECT_FALSE(disk.get_files().contains(get_trigger_record_path(1, 2)));
+    EXPECT_EQ(disk.get_files().size(), file_count);
+  }
+}
+
+TEST_F(RecorderTest, keep_the_record_after_a_process_whose_claim_was_not_committed) {
+  open_run();
+  write_chunks(0, 3);
+  open_run();
+  --incarnation;
+  EXPECT_EQ(open_run().chunks.size(), 3);
+}
+
+TEST_F(RecorderTest, keep_a_record_without_a_lineage) {
+  open_run();
+  write_chunks(0, 3);
+  disk.remove_file(get_trigger_lineage_path(1));
+  disk.sync_directory(get_run_directory_name(1));
+  const RecoveredRecord record = open_run();
+  EXPECT_FALSE(record.is_new);
+  EXPECT_EQ(record.chunks.size(), 3);
 }
 
 // Otherwise a power loss could tear the first record of a write and spare the second.
