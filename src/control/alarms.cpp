@@ -31,6 +31,7 @@ class AlarmFinder {
   std::vector<Finding> find_all() {
     check_progress();
     check_failovers();
+    check_control_nodes();
     check_readouts();
     check_lag();
     check_filters();
@@ -80,6 +81,15 @@ class AlarmFinder {
          fmt::format("The active manager changed {} times in the last minute",
                      activity_.failover_count),
          "Check the load on the manager and etcd hosts, or raise manager.failover_timeout."});
+  }
+
+  void check_control_nodes() {
+    add_group_alarm(Severity::kWarning, "manager_unreachable", Role::kManager,
+                    status_.disconnected_managers, "not connected: it cannot take over",
+                    "Restart it or restore its network.");
+    add_group_alarm(Severity::kWarning, "etcd_member_absent", Role::kEtcd,
+                    status_.absent_etcd_members, "not voting: the outcome log has fewer copies",
+                    "Restart it or restore its network. Stop no other member until this clears.");
   }
 
   void check_readouts() {
@@ -132,18 +142,25 @@ class AlarmFinder {
 
   void check_copies() {
     IndexList nodes;
+    IndexList unchecked_nodes;
     uint64_t batch_count = 0;
     for (size_t index = 0; index < status_.storage_nodes.size(); ++index) {
       const StorageReport& storage = status_.storage_nodes[index];
+      if (!is_reporting(storage)) continue;
+      // Until a restarted node has checked the whole ledger, its counts are too low.
+      if (storage.status.published_sequence == 0) unchecked_nodes.push_back(index);
       const uint64_t count =
           storage.status.single_copy_batch_count + storage.status.missing_batch_count;
-      if (count == 0 || !is_reporting(storage)) continue;
+      if (count == 0) continue;
       nodes.push_back(index);
       batch_count += count;
     }
     add_group_alarm(Severity::kCritical, "single_copy", Role::kStorage, nodes,
                     fmt::format("reporting {} batches of events with only one copy", batch_count),
                     "Stop no storage node until the repair ends. It needs two writable nodes.");
+    add_group_alarm(Severity::kWarning, "copies_unchecked", Role::kStorage, unchecked_nodes,
+                    "comparing its files with the ledger: events may have only one copy",
+                    "Stop no storage node until this clears.");
   }
 
   void check_disk_space() {

@@ -46,10 +46,12 @@ Number parse_path_number(const char* name, const std::string& digits) {
 
 class ControlServer::Implementation {
  public:
-  Implementation(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target)
+  Implementation(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target,
+                 MemberQuery get_absent_etcd_members)
       : config_(config),
         manager_(manager),
         proxy_(loop, target),
+        get_absent_etcd_members_(std::move(get_absent_etcd_members)),
         server_(config, {Role::kManager, manager}) {
     server_.Get(kStatusPath, bind_handler(&Implementation::serve_status));
     server_.Post(kCommandsPath, bind_handler(&Implementation::serve_command));
@@ -88,6 +90,7 @@ class ControlServer::Implementation {
     if (!status) throw HttpError(503, "the manager's event loop does not respond");
     // A new manager knows the committed outcomes before the trigger has reported to it.
     status->triggered = std::max(status->triggered, count_decided_events(*status));
+    status->absent_etcd_members = get_absent_etcd_members_();
     return std::move(*status);
   }
 
@@ -162,14 +165,16 @@ class ControlServer::Implementation {
   const Config& config_;
   uint16_t manager_;
   TargetProxy proxy_;
+  MemberQuery get_absent_etcd_members_;
   ActivityHistory history_;
   HttpServer server_;
   std::jthread sampler_;
 };
 
 ControlServer::ControlServer(const Config& config, uint16_t manager, EventLoop& loop,
-                             ControlTarget& target)
-    : implementation_(std::make_unique<Implementation>(config, manager, loop, target)) {}
+                             ControlTarget& target, MemberQuery get_absent_etcd_members)
+    : implementation_(std::make_unique<Implementation>(config, manager, loop, target,
+                                                       std::move(get_absent_etcd_members))) {}
 
 ControlServer::~ControlServer() = default;
 

@@ -107,7 +107,8 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
     FilterReport& report = status.filters.emplace_back(
         FilterReport{filter.get_report(now), filter.draining, 0, filter.decided_events});
     for (const auto& attempt : filter.attempts) report.assigned_events += attempt.event_count;
-    if (const auto source = filter.status.slowest_source; source && filter.connected) {
+    if (const auto source = filter.status.slowest_source;
+        source && filter.connected && ledger_.is_run_open()) {
       Duration& lag = status.readouts[*source].response_lag;
       lag = std::max(lag, filter.status.slowest_source_lag);
     }

@@ -10,16 +10,23 @@ Manager::Manager(const Config& config, uint16_t index, std::string plugins, Tran
       plugins_(std::move(plugins)),
       transport_(transport),
       relay_(config, transport),
-      replica_(config, index, log, *this) {}
+      replica_(config, index, log, *this),
+      connected_managers_{index} {}
 
 void Manager::handle_connect(NodeId peer, Time now) {
-  if (peer.role == Role::kManager) return;
+  if (peer.role == Role::kManager) {
+    connected_managers_.insert(peer.index);
+    return;
+  }
   ++connection_count_;
   if (active_) active_->handle_connect(peer, now);
 }
 
 void Manager::handle_disconnect(NodeId peer, Time now) {
-  if (peer.role == Role::kManager) return replica_.handle_manager_disconnect(peer.index, now);
+  if (peer.role == Role::kManager) {
+    connected_managers_.erase(peer.index);
+    return replica_.handle_manager_disconnect(peer.index, now);
+  }
   --connection_count_;
   relay_.handle_disconnect(peer);
   if (active_) active_->handle_disconnect(peer, now);
@@ -74,6 +81,9 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
                        .luminosity_block_count = ledger.luminosity.luminosity_block,
                        .counts = ledger.counts};
   status.counters.malformed_frames = transport_.get_malformed_frame_count();
+  for (uint16_t index = 0; index < config_.cluster.managers; ++index) {
+    if (!connected_managers_.contains(index)) status.disconnected_managers.push_back(index);
+  }
   if (active_) active_->fill_cluster_status(status, now);
   return status;
 }

@@ -36,6 +36,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   RunClock clock_;
   RunNumber clock_run_ = 0;
   size_t connection_count_ = 0;
+  std::set<uint16_t> connected_managers_;  // Includes this one.
   Time isolation_check_time_;
   std::unique_ptr<ActiveManager> active_;
 };

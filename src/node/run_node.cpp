@@ -17,6 +17,7 @@
 #include "disk/posix_disk.h"
 #include "filter/filter.h"
 #include "ledger/etcd_log.h"
+#include "ledger/etcd_monitor.h"
 #include "ledger/etcd_supervisor.h"
 #include "manager/manager.h"
 #include "net/tcp_transport.h"
@@ -93,7 +94,9 @@ class NodeProcess {
   void run_manager() {
     const auto log = create_etcd_log(config_, loop_);
     Manager manager(config_, id_.index, describe_plugins(config_), transport_, *log);
-    const ControlServer server(config_, id_.index, loop_, manager);
+    const EtcdMonitor monitor(config_);
+    const ControlServer server(config_, id_.index, loop_, manager,
+                               [&] { return monitor.get_absent_members(); });
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }

@@ -101,6 +101,8 @@ struct ClusterStatus {
   std::vector<ReadoutReport> readouts;
   std::vector<FilterReport> filters;
   std::vector<StorageReport> storage_nodes;
+  std::vector<uint16_t> disconnected_managers;
+  std::vector<uint16_t> absent_etcd_members;  ///< Set by the control server, from EtcdMonitor.
 };
 
 /// Implemented by the manager. Call it only on the manager's thread.

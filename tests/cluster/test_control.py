@@ -126,6 +126,19 @@ def test_alarms_name_lost_storage_node_and_lost_quorum(cluster):
     assert result.returncode == 1 and "was not confirmed" in result.stderr
 
 
+def test_alarms_name_absent_etcd_member_and_standby(cluster):
+    cluster.up({"restart.budget": 0})
+    cluster.wait_for_status(lambda status: not has_alarm(status, "etcd_member_absent")
+                            and not has_alarm(status, "manager_unreachable"))
+    cluster.signal_node("etcd:2", signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: ("etcd_member_absent", "etcd:2") in (
+        (alarm["code"], alarm["node"]) for alarm in status["alarms"]))
+    cluster.signal_node("etcd:2", signal.SIGCONT)
+    cluster.wait_for_status(lambda status: not has_alarm(status, "etcd_member_absent"))
+    cluster.signal_node("manager:2", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: has_alarm(status, "manager_unreachable"))
+
+
 def test_watch_replaces_status_when_cluster_stops(cluster):
     cluster.up()
     watcher = cluster.spawn("status", "--watch", "--data", cluster.data_directory)

@@ -87,6 +87,11 @@ TEST_F(DiagnosisTest, order_alarms_by_severity) {
   EXPECT_THAT(get_alarm_codes(), ElementsAre("single_copy", "readout_lag", "readout_masked"));
 }
 
+TEST_F(DiagnosisTest, warn_until_restarted_storage_node_has_checked_its_copies) {
+  status_.storage_nodes[1].status.published_sequence = 0;
+  EXPECT_THAT(get_alarm_codes(), ElementsAre("copies_unchecked"));
+}
+
 TEST_F(DiagnosisTest, warn_of_little_free_space) {
   status_.storage_nodes[1].status.stored_bytes = 10 * status_.storage_nodes[1].status.free_bytes;
   EXPECT_THAT(get_alarm_codes(), ElementsAre("disk_filling"));

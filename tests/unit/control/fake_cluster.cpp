@@ -32,6 +32,7 @@ ClusterStatus create_healthy_status(const Config& config) {
   auto storage = create_fresh_report<StorageReport>();
   storage.up = true;
   storage.status.writable = true;
+  storage.status.published_sequence = status.sequence;
   storage.status.free_bytes = 1'000'000'000'000;
   status.storage_nodes.assign(config.cluster.storage_nodes, storage);
   return status;
@@ -39,7 +40,7 @@ ClusterStatus create_healthy_status(const Config& config) {
 
 FakeManager::FakeManager(const Config& config, uint16_t index)
     : status(create_healthy_status(config)),
-      server_(config, index, loop_, *this),
+      server_(config, index, loop_, *this, [] { return std::vector<uint16_t>(); }),
       thread_([this] { loop_.run(); }) {}
 
 FakeManager::~FakeManager() {
