@@ -5,7 +5,7 @@ import math
 
 from check_losses import KILLING_ACTIONS, list_fault_intervals
 from fault_schedule import parse_quantity
-from history_model import SOURCE_DOWN, SOURCE_MASK
+from history_model import SOURCE_DOWN, SOURCE_MASK, SOURCE_UP, STATE_PAUSED
 from plugin_records import MASK, hash_trigger
 
 LATENCY_LIMIT_NS = 250_000_000
@@ -104,30 +104,60 @@ def check_luminosity_blocks(history, run):
               for block in run.luminosity_blocks]
     for rows in itertools.zip_longest(actual, expected):
         history.expect_equal("luminosity_blocks", f"run={run.number}", *rows)
+
+
+def check_record_order(history, run):
+    """Even a record with lost parts has each event at most once, and times that ascend."""
+    for before, chunk in itertools.pairwise(run.chunks):
+        if chunk["first_event"] < before["end_event"] or chunk["start_time"] < before["end_time"]:
+            history.report("trigger_record", f"run={run.number} has overlapping chunks at "
+                                             f"first_event={chunk['first_event']}")
+    times = [row for row in run.trigger_times.items() if row[0] not in run.latest_trigger_times]
+    for before, row in itertools.pairwise(times):
+        if row[1] < before[1]:
+            history.report("trigger_record", f"run={run.number} has (event, time)={before}, {row}")
+
+
+def check_committed_blocks(history, run):
+    """The ledger's luminosity blocks cover the run, whatever happened to the trigger record."""
+    position = (0, 0, run.start["first_event"])
     for block in run.luminosity_blocks:
+        history.expect_equal("luminosity_blocks", f"run={run.number} (block, start, first event)",
+                             (block["block"], block["start_time"], block["first_event"]), position)
+        position = (block["block"] + 1, block["end_time"], block["end_event"])
         if any(run.outcomes[event].block["sequence"] > block["sequence"]
                for event in range(block["first_event"], block["end_event"])
                if event in run.outcomes):
             history.report("luminosity_blocks",
                            f"run={run.number} block={block['block']} precedes an outcome")
+    history.expect_equal("luminosity_blocks", f"run={run.number} event count",
+                         position[2] - run.start["first_event"], len(run.outcomes))
+    was_paused = any((change["run"], change["state"]) == (run.number, STATE_PAUSED)
+                     for change in history.records["run_state"])
+    if not was_paused and any(block["paused_time"] for block in run.luminosity_blocks):
+        history.report("dead_time", f"run={run.number} has paused time without a pause")
 
 
 def check_dead_time(history, run):
     """At a constant Poisson rate, live and dead time predict the triggers and the vetoes."""
     trigger = run.configuration.get("trigger", {})
-    if not run.chunks or trigger.keys() & {"step", "burst", "modulation_depth", "max_count"}:
+    blocks = run.luminosity_blocks
+    if not blocks or trigger.keys() & {"step", "burst", "modulation_depth", "max_count"}:
         history.statistics["runs_without_dead_time_check"] += 1
         return
     rate = get_constant_rate(run)
-    dead_time = sum_dead_time(run.chunks) / 1e9
-    total_time = (run.chunks[-1]["end_time"] - sum(row["paused_time"] for row in run.chunks)) / 1e9
-    vetoed = sum(chunk["vetoed"] for chunk in run.chunks)
+    dead_time = sum_dead_time(blocks) / 1e9
+    total_time = (blocks[-1]["end_time"] - sum(block["paused_time"] for block in blocks)) / 1e9
+    vetoed = sum(block["vetoed"] for block in blocks)
+    # The live time of these events is lost with their record, and counts as dead time.
+    recovered_count = sum(map(run.is_declared_lost, run.trigger_times))
     history.statistics.update(vetoed=vetoed, dead_time_ms=round(1000 * dead_time),
                               run_time_ms=round(1000 * total_time))
-    for name, count, time in (("triggered", len(run.trigger_times), total_time - dead_time),
-                              ("vetoed", vetoed, dead_time)):
+    for name, count, time, excess in (
+            ("triggered", len(run.trigger_times), total_time - dead_time, recovered_count),
+            ("vetoed", vetoed, dead_time, 0)):
         expected = rate * time
-        if abs(count - expected) > get_tolerance(expected):
+        if not -get_tolerance(expected) <= count - expected <= get_tolerance(expected) + excess:
             history.report("dead_time", f"run={run.number} has {name}={count}, but dead_time="
                                         f"{dead_time:.3f} of {total_time:.3f} s predicts "
                                         f"{expected:.0f}")
@@ -137,18 +167,22 @@ def check_run_length(history, run):
     """A run that nobody stopped lasts its duration, so that no outage escapes the dead time."""
     is_stopped_early = any(action["run"] == run.number and action["command"] == "stop"
                            for action in history.records["operator_action"])
-    # The run clock is lost, and the run closed, once the trigger, all managers and all readouts
-    # that the trigger waits for have restarted.
+    # The run clock is lost, and the run closed, once the trigger, the manager that is then active
+    # and all readouts that the trigger waits for have restarted.
     excluded_sources = {change["source"] for change in history.records["source_change"]
                         if change["kind"] in (SOURCE_DOWN, SOURCE_MASK)
                         and change["run"] <= run.number}
     readouts = [f"readout:{index}" for index in range(run.start["source_count"])
                 if index not in excluded_sources]
-    manager_count = run.configuration.get("cluster", {}).get("managers", 3)
-    is_interrupted = all(
-        list_fault_intervals(history, run, node, KILLING_ACTIONS)
-        for node in ["trigger:0", *readouts,
-                     *(f"manager:{index}" for index in range(manager_count))])
+    entries = history.ledger[run.start["sequence"] - 1:run.stop_sequence]
+    successors = {f"manager:{entry['manager']}" for entry in entries
+                  if entry["epoch"] > entries[0]["epoch"]}
+
+    def was_killed(node):
+        return bool(list_fault_intervals(history, run, node, KILLING_ACTIONS))
+
+    is_interrupted = (all(map(was_killed, ["trigger:0", *readouts]))
+                      and any(map(was_killed, successors)))
     intervals = run.luminosity_blocks if run.has_lost_record else run.chunks
     if intervals and run.start["duration"] and not is_stopped_early and not is_interrupted:
         history.expect_equal("run_length", f"run={run.number} end_time",
@@ -191,16 +225,38 @@ def check_committed_count(history, run):
                                               "ledger counted it")
 
 
+def check_mask_causes(history):
+    """A source is masked by an operator, or by `manager.auto_mask_after` while it is down."""
+    commands = {(action["sequence"], action["command"])
+                for action in history.records["operator_action"]}
+    has_auto_mask = any("auto_mask_after" in run.configuration.get("manager", {})
+                        for run in history.runs.values())
+    is_down = {}
+    for change in history.records["source_change"]:
+        source = change["source"]
+        if change["kind"] in (SOURCE_DOWN, SOURCE_UP):
+            is_down[source] = change["kind"] == SOURCE_DOWN
+        elif (change["kind"] == SOURCE_MASK
+              and (change["sequence"], f"mask readout:{source}") not in commands):
+            history.statistics["automatic_masks"] += 1
+            if not (has_auto_mask and is_down.get(source)):
+                history.report("masks", f"change={change} has no cause")
+
+
 def check_accounting(history):
     if not history.runs:
         history.report("runs", "the history has no run")
     check_archives(history)
     check_seen_triggers(history)
+    check_mask_causes(history)
     for run in history.runs.values():
         check_one_outcome(history, run)
         check_run_length(history, run)
         check_trigger_restarts(history, run)
         check_committed_count(history, run)
+        check_record_order(history, run)
+        check_committed_blocks(history, run)
+        check_dead_time(history, run)
         if not run.has_lost_record:
-            for check in (check_trigger_record, check_luminosity_blocks, check_dead_time):
-                check(history, run)
+            check_trigger_record(history, run)
+            check_luminosity_blocks(history, run)

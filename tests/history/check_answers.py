@@ -4,10 +4,9 @@ import bisect
 import collections
 
 from check_accounting import get_constant_rate, get_tolerance
-from history_model import REASON_NAMES, SOURCE_MASK, SOURCE_UNMASK, get_batch_key
+from history_model import PATH_NAMES, REASON_NAMES, SOURCE_MASK, SOURCE_UNMASK, get_batch_key
 
 OUTCOME_NAMES = ("accepted", "rejected", "incomplete")
-PATH_NAMES = ("first", "second")
 
 
 def index_progress(run):
@@ -84,14 +83,20 @@ def check_final_answer(history, run, event, body):
     history.expect_equal("told_outcomes", f"run={run.number} event={event}",
                          {name: actual[name] for name in expected}, expected)
     pairs = history.holders[get_batch_key(outcome.block)] if outcome.kept else [set()]
+    if body.get("pruned"):
+        pairs = [set()] if run.number in history.pruned_runs else []
     if set(body["storage_nodes"]) not in pairs:
         history.report("told_outcomes", f"{subject} has none of holders={pairs}")
     time = run.trigger_times.get(event, -1) / 1e9
     latest_time = max(time, run.latest_trigger_times.get(event, 0) / 1e9)
     told_time = body.get("trigger_time_s", time)
-    if not (run.has_lost_record if told_time is None
+    if not (run.was_disk_replaced if told_time is None
             else time - 1e-6 <= told_time <= latest_time + 1e-6):
         history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
+    commit_time = outcome.block["commit_time"]
+    if body.get("commit_time_s") is not None and (
+            commit_time is None or abs(body["commit_time_s"] - commit_time / 1e9) > 1e-6):
+        history.report("told_outcomes", f"{subject} differs from commit_time={commit_time}")
     history.statistics["told_outcomes"] += 1
 
 

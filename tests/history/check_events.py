@@ -1,10 +1,13 @@
 """Checks verdicts and stored events against the fragments that the sources produced."""
 
 import collections
+import gc
+import multiprocessing
 
 import plugin_records
+from check_accounting import get_tolerance
 from check_losses import has_fragment_fault
-from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, MASKED, get_batch_key
+from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, PATH_NAMES, get_batch_key
 
 MAX_ATTEMPT_COUNT = 3
 
@@ -45,13 +48,39 @@ class ProducedFragments:
         return plugin_records.compute_event_digest(map(digests.get, sorted(digests)), stamp)
 
 
-def check_verdict(history, subject, outcome, attempts):
+def get_prescales(run):
+    """Returns the prescales other than 1, by path name."""
+    return {path["name"]: path["prescale"]
+            for path in run.configuration.get("selection", {}).get("path", [])
+            if path.get("prescale", 1) != 1}
+
+
+def apply_prescales(history, run, result, stored_paths):
+    """Returns `result` without the paths that a prescale may have removed, and counts them."""
+    for name, prescale in get_prescales(run).items():
+        bit = 1 << PATH_NAMES.index(name)
+        if result & bit:
+            is_kept = bool(prescale and stored_paths & bit)
+            history.statistics.update({f"passed_{name}": 1, f"kept_{name}": int(is_kept)})
+            result &= ~0 if is_kept else ~bit
+    return result
+
+
+def check_prescales(history):
+    """All runs of a history have the same prescales."""
+    for name, prescale in get_prescales(history.runs[max(history.runs)]).items():
+        expected = history.statistics[f"passed_{name}"] / prescale if prescale else 0
+        if abs(history.statistics[f"kept_{name}"] - expected) > get_tolerance(expected):
+            history.report("prescales", f"path={name} should keep about {expected:.0f} events")
+
+
+def check_verdict(history, run, subject, outcome, attempts):
     """`attempts` has the filter and result of each selection of exactly the outcome's fragments."""
     flags, paths = (outcome.kept["flags"], outcome.kept["paths"]) if outcome.kept else (0, 0)
     if outcome.kept:
         history.expect_equal("verdicts", f"{subject} incomplete flag",
                              bool(flags & FLAG_INCOMPLETE), bool(outcome.missing))
-    if any(reason != MASKED for reason in outcome.missing.values()):
+    if not outcome.is_selected():
         if not outcome.kept:
             history.report("verdicts", f"{subject} is rejected on partial data")
         return
@@ -62,6 +91,8 @@ def check_verdict(history, subject, outcome, attempts):
         return
     result = results.pop()
     is_error = result >= plugin_records.RESULT_ERROR
+    if not is_error:
+        result = apply_prescales(history, run, result, paths)
     history.expect_equal("verdicts", f"{subject} (kept, selection error, paths)",
                          (bool(outcome.kept), bool(flags & FLAG_SELECTION_ERROR), paths),
                          (result != 0, is_error, 0 if is_error else result))
@@ -90,7 +121,7 @@ def check_event(history, produced, event, verdicts, copies):
                             for missing in masks):
             history.report("selection_input", f"{subject}: filter:{filter_index} selected "
                                               "fragments that its sources did not produce")
-    check_verdict(history, subject, outcome, attempts)
+    check_verdict(history, run, subject, outcome, attempts)
     for node, copy in copies:
         history.expect_equal(
             "stored_events", f"{subject} on storage:{node} (digest, missing, flags, paths)",
@@ -113,7 +144,8 @@ def collect_copies(history):
             history.report("format", error)
         for batch in storage["batches"]:
             key = get_batch_key(batch)
-            if node not in history.holders.get(key, [()])[-1]:
+            if (node not in history.holders.get(key, [()])[-1]
+                    or batch["run"] in history.pruned_runs):
                 if not is_down:
                     history.report("no_extra_copy", f"storage:{node} publishes batch={key}")
                 continue
@@ -133,26 +165,58 @@ def check_copy_count(history, run, event, copies):
                                      f"and the ledger has holders={holders}")
 
 
-def check_events(history):
-    copies = collect_copies(history)
-    verdicts = collections.defaultdict(list)
-    for run_number, event, *verdict in history.verdicts:
-        verdicts[run_number, event].append(verdict)
-    pruned_runs = {record["run"] for record in history.records["run_prune"]}
+def check_blocks(history, block_slice, verdicts, copies):
     for run in history.runs.values():
         produced = ProducedFragments(history, run)
-        for block in run.blocks:
+        for block in run.blocks[block_slice]:
             payload_bytes = 0
             for event in range(block["first_event"], block["first_event"] + block["event_count"]):
                 if event not in run.trigger_times or run.outcomes[event].block is not block:
                     continue  # Reported as `one_outcome`.
-                event_copies = copies.pop((run.number, event), [])
-                if run.number not in pruned_runs:
+                event_copies = copies.get((run.number, event), [])
+                if run.number not in history.pruned_runs:
                     check_copy_count(history, run, event, event_copies)
                 payload_bytes += check_event(history, produced, event,
-                                             verdicts.pop((run.number, event), []), event_copies)
+                                             verdicts.get((run.number, event), []), event_copies)
             history.expect_equal("payload_bytes", f"run={run.number} first_event="
                                  f"{block['first_event']}", block["payload_bytes"], payload_bytes)
+
+
+def check_blocks_in_parallel(history, job_count, verdicts, copies):
+    def check_share(index, connection):
+        history.violations.clear()
+        inherited_statistics = history.statistics.copy()
+        check_blocks(history, slice(index, None, job_count), verdicts, copies)
+        connection.send((history.violations, history.statistics - inherited_statistics))
+
+    gc.freeze()  # A collection in a child would copy every page of the history.
+    context = multiprocessing.get_context("fork")
+    receivers = []
+    for index in range(job_count):
+        receiver, sender = context.Pipe(duplex=False)
+        context.Process(target=check_share, args=(index, sender), daemon=True).start()
+        sender.close()
+        receivers.append(receiver)
+    for receiver in receivers:
+        violations, statistics = receiver.recv()
+        history.statistics.update(statistics)
+        for check, messages in violations.items():
+            history.violations[check] += messages
+
+
+def check_events(history, job_count=1):
+    copies = collect_copies(history)
+    verdicts = collections.defaultdict(list)
+    for run_number, event, *verdict in history.verdicts:
+        verdicts[run_number, event].append(verdict)
+    if job_count > 1:
+        check_blocks_in_parallel(history, job_count, verdicts, copies)
+    else:
+        check_blocks(history, slice(None), verdicts, copies)
+    if history.runs:
+        check_prescales(history)
     for check, rows in (("no_extra_copy", copies), ("selection_input", verdicts)):
         for run_number, event in rows:
-            history.report(check, f"run={run_number} event={event} has no trigger or no outcome")
+            run = history.runs.get(run_number)
+            if not run or event not in run.trigger_times or event not in run.outcomes:
+                history.report(check, f"run={run_number} event={event} has no trigger or outcome")

@@ -9,16 +9,19 @@ from check_accounting import check_accounting
 from check_answers import check_answers
 from check_events import check_events
 from check_losses import check_losses
+from check_reports import check_report
+from check_timing import check_timing
 from history_model import History
 from summarize_host import read_summary
 
 EXAMPLE_COUNT = 3
 
 
-def check_history(summaries, client_records, faults):
+def check_history(summaries, client_records, faults, job_count=1):
     history = History(summaries, client_records, faults)
-    for check in (check_accounting, check_losses, check_events, check_answers):
+    for check in (check_accounting, check_losses, check_timing, check_answers):
         check(history)
+    check_events(history, job_count)
     return history
 
 
@@ -42,10 +45,14 @@ def main():
     parser.add_argument("summaries", type=Path, nargs="+", help="one for each host")
     parser.add_argument("--client", type=Path, required=True, help="from record_client.py")
     parser.add_argument("--faults", type=Path, help="JSON with `faults`, such as a run's report")
+    parser.add_argument("--report", type=Path, help="from `talvik audit --json`, to be recounted")
+    parser.add_argument("--jobs", type=int, default=1, help="processes that recompute the events")
     arguments = parser.parse_args()
     faults = json.loads(arguments.faults.read_text())["faults"] if arguments.faults else []
     history = check_history([read_summary(path) for path in arguments.summaries],
-                            read_client_records(arguments.client), faults)
+                            read_client_records(arguments.client), faults, arguments.jobs)
+    if arguments.report:
+        check_report(history, json.loads(arguments.report.read_text()))
     print(format_result(history))
     return 1 if history.violations else 0
 

@@ -35,11 +35,13 @@ def list_fault_intervals(history, run, node, actions):
         is_cut_off = is_peer and any(name.startswith("manager") for name in fault["nodes"])
         if fault["action"] not in actions or not (node in fault["nodes"] or is_cut_off):
             continue
+        if run.number not in history.list_fault_runs(fault):
+            continue
         if "start_unix_s" in fault:
             origin = (run.origin_unix_ns or run.start["unix_time_ns"]) / 1e9
             intervals.append((fault["start_unix_s"] - origin,
                               fault.get("end_unix_s", math.inf) - origin))
-        elif fault["run"] == run.number:
+        else:
             intervals.append((fault["start_s"], fault["end_s"]))
     return sorted(intervals)
 
@@ -117,8 +119,7 @@ class SourceLosses:
         if index is None:
             if self.was_absent(event):
                 return "absent_process"
-            if any(loss["recorded_end"] <= event < loss["possible_end"]
-                   for loss in self.run.record_losses):
+            if self.run.is_declared_lost(event):
                 return "lost_trigger"
         else:
             incarnation = self.incarnations[index]

@@ -20,6 +20,8 @@ def parse_quantity(value):
 def format_value(value):
     if isinstance(value, dict):
         return "{ " + ", ".join(f"{key} = {format_value(value[key])}" for key in value) + " }"
+    if isinstance(value, list):
+        return "[" + ", ".join(map(format_value, value)) + "]"
     return json.dumps(value)
 
 

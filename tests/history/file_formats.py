@@ -43,6 +43,7 @@ LEDGER_RECORDS = [
                          "possible_end": "Q"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
+LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
 SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q"}]
 
 
@@ -143,6 +144,16 @@ def read_trigger_chunks(run_directory):
     for path in paths:
         for body in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn=path == paths[-1]):
             yield Decoder(body).read_last_value(TRIGGER_CHUNK)
+
+
+def read_lineage(run_directory):
+    """Yields the lineage of the run, if it has one."""
+    path = run_directory / "lineage"
+    if path.exists() and path.stat().st_size:
+        bodies = list(read_bodies(path.read_bytes(), 0, b"TLVG", may_be_torn=False))
+        require(len(bodies) == 2 and bodies[0] == bodies[1], "the lineage is not two equal records")
+        yield {"run": int(run_directory.name.removeprefix("run-")),
+               **Decoder(bodies[0]).read_last_value(LINEAGE)}
 
 
 def read_event(data, offset, run, source_count):

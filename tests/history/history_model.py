@@ -3,12 +3,14 @@
 import bisect
 import collections
 import dataclasses
+import math
 import tomllib
 
 LOST, CORRUPT, DOWN, MASKED = range(4)
 REASON_NAMES = ("lost", "corrupt", "down", "masked")
+PATH_NAMES = ("first", "second")
 SOURCE_DOWN, SOURCE_UP, SOURCE_GAP, SOURCE_MASK, SOURCE_UNMASK = range(5)
-STATE_STOPPED = 4
+STATE_PAUSED, STATE_STOPPED = 2, 4
 FLAG_INCOMPLETE, FLAG_SELECTION_ERROR = 1, 2
 
 
@@ -22,6 +24,10 @@ class Outcome:
         if not self.kept:
             return "rejected"
         return "incomplete" if self.kept["flags"] & FLAG_INCOMPLETE else "accepted"
+
+    def is_selected(self):
+        """Returns whether the outcome needs a verdict: every missing source is masked."""
+        return all(reason == MASKED for reason in self.missing.values())
 
 
 @dataclasses.dataclass
@@ -40,7 +46,8 @@ class Run:
     # For events that no source saw and whose record is lost: the end of their luminosity block.
     # `trigger_times` has its start.
     latest_trigger_times: dict = dataclasses.field(default_factory=dict)
-    has_lost_record: bool = False  # A replacement of the trigger's disk took part of it.
+    was_disk_replaced: bool = False  # The trigger's, during or after the run.
+    has_lost_record: bool = False  # The last of those disks lacks part of it.
     # If the disk was replaced during the run: when the ledger last admitted a new trigger process.
     recovery_sequence: int = 0
     outcomes: dict = dataclasses.field(default_factory=dict)
@@ -49,6 +56,18 @@ class Run:
         """Returns the event after those that the ledger has counted up to `sequence`."""
         index = bisect.bisect(self.reservations, sequence, key=lambda record: record["sequence"])
         return self.reservations[index - 1]["issued_end"] if index else self.start["first_event"]
+
+    def get_latency(self, event):
+        """Returns nanoseconds, or None if the ledger has no commit time."""
+        commit_time = self.outcomes[event].block["commit_time"]
+        return None if commit_time is None else commit_time - self.trigger_times[event]
+
+    def is_declared_lost(self, event):
+        return any(loss["recorded_end"] <= event < loss["possible_end"]
+                   for loss in self.record_losses)
+
+    def count_trigger_processes(self):
+        return len({record["incarnation"] for record in self.reservations})
 
     def count_outcomes(self, events):
         counts = {"accepted": 0, "rejected": 0, "incomplete": 0}
@@ -68,9 +87,10 @@ class History:
         self.faults = faults
         self.violations = collections.defaultdict(list)
         self.statistics = collections.Counter()
-        self.storage, self.verdicts, incarnations, chunks, errors = (
-            [item for summary in summaries for item in summary[name]]
-            for name in ("storage", "verdicts", "incarnations", "trigger_chunks", "errors"))
+        (self.storage, self.verdicts, self.observed_latencies, incarnations, chunks, lineages,
+         errors) = ([item for summary in summaries for item in summary[name]]
+                    for name in ("storage", "verdicts", "observed_latencies", "incarnations",
+                                 "trigger_chunks", "lineages", "errors"))
         for error in errors:
             self.report("format", error)
         self.ledger = max((node["ledger"] for node in self.storage), key=len, default=[])
@@ -78,8 +98,15 @@ class History:
         self.runs = {}
         self.holders = {}  # By batch key: each pair of nodes that held it, in order.
         self.read_ledger()
+        self.pruned_runs = {record["run"] for record in self.records["run_prune"]}
+        self.mask_changes = [change for change in self.records["source_change"]
+                             if change["kind"] in (SOURCE_MASK, SOURCE_UNMASK)]
+        valid_block_counts = {row["run"]: self.count_valid_blocks(row) for row in lineages}
         for chunk in chunks:
-            self.add_chunk(chunk)
+            if chunk["block"] < valid_block_counts.get(chunk["run"], math.inf):
+                self.add_chunk(chunk)
+            else:
+                self.statistics["superseded_chunks"] += 1
         self.apply_trigger_disk_faults(summaries)
         self.incarnations = collections.defaultdict(list)  # By source, oldest first.
         for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
@@ -152,6 +179,12 @@ class History:
             pairs.append({record["kept_node"], record["new_node"]})
             self.statistics["relocated_batches"] += 1
 
+    def count_valid_blocks(self, lineage):
+        run = self.runs.get(lineage["run"])
+        is_superseded = (run and run.reservations and lineage["incarnations"]
+                         and run.reservations[-1]["incarnation"] not in lineage["incarnations"])
+        return lineage["confirmed_block_count"] if is_superseded else math.inf
+
     def add_chunk(self, chunk):
         if chunk["run"] not in self.runs:
             self.report("runs", f"the ledger lacks run={chunk['run']} of the trigger record")
@@ -161,11 +194,19 @@ class History:
         for event, offset in enumerate(chunk["time_offsets"], chunk["first_event"]):
             run.trigger_times[event] = chunk["start_time"] + offset
 
+    def list_fault_runs(self, fault):
+        """Returns the runs that `fault` hits. A run lasts until the next one starts."""
+        if "start_unix_s" not in fault:
+            return [fault["run"]] if fault.get("run") else list(self.runs)
+        starts = [run.start["unix_time_ns"] / 1e9 for run in self.runs.values()]
+        return [number for number, start, end in zip(self.runs, starts, [*starts[1:], math.inf])
+                if start <= fault.get("end_unix_s", math.inf) and fault["start_unix_s"] <= end]
+
     def apply_trigger_disk_faults(self, summaries):
         """A replaced disk can lose the record of its run and of earlier ones, but no later one."""
         fault_runs = {number for fault in self.faults
                       if fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]
-                      for number in ([fault["run"]] if fault.get("run") else self.runs)}
+                      for number in self.list_fault_runs(fault)}
         seen_times = collections.defaultdict(dict)
         for summary in summaries if fault_runs else ():
             for run_number, event, time in summary["trigger_times"]:
@@ -174,6 +215,7 @@ class History:
             if run.number in fault_runs:
                 run.recovery_sequence = self.find_last_claim(run)
             if run.number <= max(fault_runs, default=0):
+                run.was_disk_replaced = True
                 self.restore_trigger_times(run, seen_times[run.number])
 
     def find_last_claim(self, run):
@@ -212,11 +254,11 @@ class History:
     def list_masks(self, run, event):
         """Returns the masked sources of `event` as of each ledger prefix; the last is final."""
         masks = [set()]
-        for change in self.records["source_change"]:
+        for change in self.mask_changes:
             if (change["run"], change["event"]) <= (run, event):
                 if change["kind"] == SOURCE_MASK:
                     masks.append(masks[-1] | {change["source"]})
-                elif change["kind"] == SOURCE_UNMASK:
+                else:
                     masks.append(masks[-1] - {change["source"]})
         return masks
 

@@ -95,6 +95,24 @@ def collect_trigger_times(paths):
                    for kind, _, _, run, event, time, _, _ in read_records(path) if kind == TRIGGER})
 
 
+def collect_observed_latencies(source_paths, selection_paths):
+    """Returns rows of run, event, filter, and nanoseconds from its trigger to its first verdict."""
+    arrival_times = {}
+    for path in source_paths if selection_paths else ():
+        for kind, _, _, run, event, _, _, unix_time in read_records(path):
+            if kind == TRIGGER:
+                arrival_times[run, event] = min(arrival_times.get((run, event), MASK), unix_time)
+    latencies = {}
+    for path in selection_paths:
+        for kind, _, source, run, event, _, _, unix_time in read_records(path):
+            if kind == START:
+                filter_index = source
+            elif (run, event) in arrival_times:
+                key = (run, event, filter_index)
+                latencies[key] = min(latencies.get(key, MASK), unix_time - arrival_times[key[:2]])
+    return [(*key, latency) for key, latency in latencies.items()]
+
+
 def summarize_selection(path):
     """Returns rows of run, event, filter, event digest, result and first damaged source."""
     rows = []

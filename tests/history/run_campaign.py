@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import functools
 import json
 import os
 import random
@@ -11,12 +12,15 @@ import subprocess
 import sys
 import time
 import tomllib
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from check_history import check_history, format_result, read_client_records
+from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario, format_scenario, parse_quantity
+from node_cluster import NodeCluster, create_host_table, list_nodes
 from schedule_profiles import PROFILES, apply_profile
+from step_runner import StepRunner, audit_cluster
 from summarize_host import summarize_host, summarize_storage, write_summary
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
@@ -37,15 +41,19 @@ def write_scenario(scenario, directory):
     return path
 
 
+def create_client_command(config_path, directory, seed):
+    return [sys.executable, "-B", SOURCE_DIRECTORY / "record_client.py", "--talvik", TALVIK,
+            "--config", config_path, "--output", directory / "client.jsonl", "--seed", str(seed),
+            "--command-interval", str(COMMAND_INTERVAL_S)]
+
+
 def start_client(launcher, directory, seed):
     """Starts the client in the launcher's network namespace. Returns None if `launcher` exits."""
     while "nodes ready" not in (directory / "launcher.log").read_text():
         if launcher.poll() is not None:
             return None
         time.sleep(0.02)
-    command = [sys.executable, "-B", SOURCE_DIRECTORY / "record_client.py", "--talvik", TALVIK,
-               "--config", directory / "data/cluster.toml", "--output", directory / "client.jsonl",
-               "--seed", str(seed), "--command-interval", str(COMMAND_INTERVAL_S)]
+    command = create_client_command(directory / "data/cluster.toml", directory, seed)
     namespaces = [option for name, option in (("user", "--user"), ("net", "--net"))
                   if not os.path.samefile(f"/proc/{launcher.pid}/ns/{name}",
                                           f"/proc/self/ns/{name}")]
@@ -77,6 +85,23 @@ def record_history(scenario, directory, crash_time=None):
     return [f"{name} exited with status={process.wait()}"
             for name, process in (("talvik run", launcher), ("the client", client))
             if process and process.wait() != 0 and not (crash_time and process is launcher)]
+
+
+def record_steps(scenario, directory):
+    """Executes the steps of `scenario` without the launcher, and returns the failures."""
+    configuration = {name: table for name, table in scenario.items() if name != "step"}
+    config_path = write_scenario({**configuration, "host": [create_host_table(directory)]},
+                                 directory)
+    with (NodeCluster(TALVIK, config_path, list_nodes(scenario["cluster"])) as cluster,
+          (directory / "client.jsonl").open("a") as output):
+        client = subprocess.Popen(create_client_command(config_path, directory, scenario["seed"]))
+        try:
+            failures = StepRunner(cluster, output).run_steps(scenario["step"])
+        finally:
+            client.terminate()
+        if client.wait() != 0:
+            failures.append(f"the client exited with status={client.returncode}")
+    return failures + audit_cluster(cluster)
 
 
 def crash_cluster(scenario, directory, crash_time):
@@ -126,6 +151,11 @@ def read_report(path):
     return json.loads(path.read_text() or "{}") if path.exists() else {}
 
 
+def read_outcome_table(directory, run_number):
+    return subprocess.run([TALVIK, "outcomes", directory / "data", "--run", str(run_number)],
+                          text=True, capture_output=True).stdout.splitlines()
+
+
 def load_history(directory):
     """Returns the arguments of check_history."""
     faults = [fault for name in ("crash.json", "report.json")
@@ -142,18 +172,41 @@ def check_scenario(scenario, directory, crash_time=None, loses_log=False):
     directory.mkdir(parents=True)
     (directory / "client.jsonl").touch()
     (directory / "schedule.toml").write_text(format_scenario(scenario))
-    failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
-    failures += restore_log(directory) if loses_log else []
-    failures += record_history(scenario, directory)
+    if "step" in scenario:
+        failures = record_steps(scenario, directory)
+    else:
+        failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
+        failures += restore_log(directory) if loses_log else []
+        failures += record_history(scenario, directory)
     summaries, client_records, faults = load_history(directory)
     write_summary(summaries[0], directory / "host.summary")
     history = check_history(summaries, client_records, faults)
     history.statistics["faults"] = sum("start_s" in fault for fault in faults)
     for failure in failures:
-        history.report("progress", f"{failure}; see {directory}/launcher.log")
-    for crash in read_report(directory / "report.json").get("crashes", []):
+        history.report("progress", f"{failure}; see the logs in {directory}")
+    report = read_report(directory / "report.json")
+    for crash in report.get("crashes", []):
         history.report("crashes", str(crash))
+    check_report(history, report)
+    for run in history.runs.values():
+        check_outcome_table(history, run, read_outcome_table(directory, run.number))
     return history
+
+
+def check_seed(arguments, seed):
+    scenario = (tomllib.loads(arguments.scenario.read_text()) if arguments.scenario
+                else draw_scenario(seed, arguments.runs, arguments.duration))
+    if arguments.profile:
+        apply_profile(scenario, arguments.profile)
+    directory = arguments.output.resolve() / f"seed-{seed}"
+    crash_time = random.Random(seed).uniform(0.1, 1) * arguments.duration
+    has_crash = arguments.crash or arguments.lose_log
+    history = check_scenario(scenario, directory, crash_time if has_crash else None,
+                             arguments.lose_log)
+    print(f"seed {seed}: {format_result(history)}", flush=True)
+    if not history.violations:
+        shutil.rmtree(directory)
+    return history.statistics + collections.Counter(failed_seeds=int(bool(history.violations)))
 
 
 def main():
@@ -172,25 +225,10 @@ def main():
     parser.add_argument("--profile", choices=[*PROFILES, "mixed"],
                         help="concentrates the schedule on one mechanism")
     arguments = parser.parse_args()
-
-    def check_seed(seed):
-        scenario = (tomllib.loads(arguments.scenario.read_text()) if arguments.scenario
-                    else draw_scenario(seed, arguments.runs, arguments.duration))
-        if arguments.profile:
-            apply_profile(scenario, arguments.profile)
-        directory = arguments.output.resolve() / f"seed-{seed}"
-        crash_time = random.Random(seed).uniform(0.1, 1) * arguments.duration
-        has_crash = arguments.crash or arguments.lose_log
-        history = check_scenario(scenario, directory, crash_time if has_crash else None,
-                                 arguments.lose_log)
-        print(f"seed {seed}: {format_result(history)}", flush=True)
-        if not history.violations:
-            shutil.rmtree(directory)
-        return history.statistics + collections.Counter(failed_seeds=int(bool(history.violations)))
-
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
-    with ThreadPoolExecutor(arguments.jobs) as executor:
-        totals = sum(executor.map(check_seed, seeds), collections.Counter())
+    with ProcessPoolExecutor(arguments.jobs) as executor:
+        totals = sum(executor.map(functools.partial(check_seed, arguments), seeds),
+                     collections.Counter())
     print(f"total of {len(seeds)} seeds: {dict(sorted(totals.items()))}")
     return 1 if totals["failed_seeds"] else 0
 

@@ -3,6 +3,7 @@
 import random
 
 from fault_schedule import FaultDrawer, format_time, parse_quantity
+from step_schedule import apply_steps
 
 NETWORK_ACTIONS = ("partition", "throttle")
 
@@ -143,6 +144,40 @@ class ProfileDrawer(FaultDrawer):
             max_unsynced_size="64KiB", max_write_size="64KiB",
             max_write_rate=self.random.choice(["2MB/s", "4MB/s"]),
             memory=self.random.choice(["1MiB", "256MiB"]))
+
+    def apply_slow_sync(self):
+        """One node syncs slowly throughout, so a commit that does not wait for it shows."""
+        self.keep_faults(0.3)
+        self.choose_address_count()
+        target = self.random.choice(["trigger:0", "storage:0", "storage:1"])
+        self.scenario["fault"] += [
+            {"run": run, "at": "0ms", "for": format_time(self.duration), "action": "slow_sync",
+             "target": target, "delay": "80ms"}
+            for run in range(1, self.scenario["trigger"]["runs"] + 1)]
+
+    def draw_readout_outage(self):
+        action = self.random.choice(["kill", "pause"])
+        return [(0, self.create_fault(action, self.pick_node("readout"), 2.2, 3)),
+                (self.random.uniform(1.9, 3), self.create_fault("restart", "manager:leader"))]
+
+    def apply_options(self):
+        """Enables the settings that are off by default."""
+        self.keep_faults(0.5)
+        self.choose_address_count()
+        self.scenario["manager"].update(source_timeout="2s", auto_mask_after="100ms",
+                                        assign_ahead=self.random.random() < 0.5,
+                                        block_events=self.random.choice([0, 7, 200]))
+        self.scenario["trigger"]["reservation_time"] = self.random.choice(["0s", "100ms", "1s"])
+        self.scenario["selection"]["path"] = [
+            {"name": name, "prescale": self.random.choice(prescales)}
+            for name, prescales in (("first", [1, 2]), ("second", [0, 3]))]
+        self.add_incidents(self.draw_readout_outage, 1)
+
+    def apply_trigger_swaps(self):
+        apply_steps(self.scenario, self.random, ["trigger"])
+
+    def apply_disk_swaps(self):
+        apply_steps(self.scenario, self.random, ["storage", "storage", "etcd", "trigger"])
 
 
 PROFILES = [name.removeprefix("apply_") for name in vars(ProfileDrawer)

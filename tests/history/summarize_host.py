@@ -5,6 +5,7 @@ import argparse
 import json
 import lzma
 import struct
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 import file_formats
@@ -33,19 +34,24 @@ def summarize_storage(directory):
             "errors": errors}
 
 
-def summarize_host(data_directory, record_directory, with_trigger_times=False):
-    summary = {"errors": [], "trigger_chunks": [], "verdicts": []}
+def summarize_host(data_directory, record_directory, with_trigger_times=False, map_paths=map):
+    summary = {"errors": [], "trigger_chunks": [], "lineages": [], "verdicts": []}
     summary["storage"] = [summarize_storage(path)
                           for path in sorted(data_directory.glob("storage-[0-9]*"))]
     for path in sorted(data_directory.glob("trigger-0/run-*")):
         summary["trigger_chunks"] += collect_items(
             file_formats.read_trigger_chunks(path), path, summary["errors"])
+        summary["lineages"] += collect_items(file_formats.read_lineage(path), path,
+                                             summary["errors"])
     source_paths = list(record_directory.glob("source-*.records"))
     summary["trigger_times"] = plugin_records.collect_trigger_times(
         source_paths if with_trigger_times else [])
-    incarnations = map(plugin_records.summarize_source, source_paths)
+    incarnations = map_paths(plugin_records.summarize_source, source_paths)
     summary["incarnations"] = [incarnation for incarnation in incarnations if incarnation]
-    for path in record_directory.glob("selection-*.records"):
+    selection_paths = list(record_directory.glob("selection-*.records"))
+    summary["observed_latencies"] = plugin_records.collect_observed_latencies(source_paths,
+                                                                              selection_paths)
+    for path in selection_paths:
         summary["verdicts"] += plugin_records.summarize_selection(path)
     return summary
 
@@ -68,7 +74,9 @@ def main():
     arguments = parser.parse_args()
     if not arguments.data.is_dir():
         parser.error(f"--data={arguments.data} is not a directory")
-    summary = summarize_host(arguments.data, arguments.records, arguments.trigger_times)
+    with ProcessPoolExecutor() as executor:
+        summary = summarize_host(arguments.data, arguments.records, arguments.trigger_times,
+                                 executor.map)
     write_summary(summary, arguments.output)
 
 

@@ -11,10 +11,12 @@ import pytest
 
 import file_formats
 from check_history import check_history, format_result
+from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario
 from history_model import LOST, MASKED
 from kernel_features import require_network_features
 from run_campaign import SOURCE_DIRECTORY, check_scenario, load_history
+from run_campaign import read_outcome_table, read_report
 from schedule_profiles import apply_profile
 from summarize_host import summarize_host
 
@@ -42,7 +44,7 @@ def test_random_faults_keep_every_promise(seed, tmp_path):
     check_fault_scenario(draw_scenario(seed, 2, 4), tmp_path)
 
 
-@pytest.mark.parametrize("profile", ["trigger_disk", "relay"])
+@pytest.mark.parametrize("profile", ["trigger_disk", "relay", "options"])
 def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 
@@ -80,7 +82,8 @@ def test_overload_causes_dead_time_and_no_loss(overloaded_run):
 class Tamperer:
     """Each tamper_* method plants one defect."""
 
-    def __init__(self, summary, client_records):
+    def __init__(self, summary, client_records, faults):
+        self.faults = faults
         self.summary = summary
         self.client_records = client_records
         self.ledger = max((node["ledger"] for node in summary["storage"]), key=len)
@@ -121,8 +124,8 @@ class Tamperer:
              )["time_offsets"][0] += 1
 
     def tamper_hidden_dead_time(self):
-        for chunk in self.summary["trigger_chunks"]:
-            chunk["dead_times"] = []
+        for interval in self.summary["trigger_chunks"] + self.list_records("luminosity_block"):
+            interval["dead_times"] = []
 
     def tamper_short_run(self):
         self.summary["trigger_chunks"][-1]["end_time"] -= 1
@@ -131,9 +134,44 @@ class Tamperer:
         self.entry["records"].append({"type": "trigger_restart", "run": 1, "is_record_lost": True,
                                       "recorded_end": 0, "known_end": 0, "possible_end": 0})
 
-    def list_reservations(self):
+    def list_records(self, kind):
         return [record for entry in self.ledger for record in entry["records"]
-                if record["type"] == "trigger_reservation"]
+                if record["type"] == kind]
+
+    def list_reservations(self):
+        return self.list_records("trigger_reservation")
+
+    def add_configuration(self, text):
+        self.list_records("run_start")[0]["configuration"] += f"\n{text}\n"
+
+    def tamper_commit_before_sync(self):
+        self.add_configuration('[[fault]]\naction = "slow_sync"\ndelay = "1h"')
+        self.faults.append({"action": "slow_sync", "nodes": [f"storage:{self.node['node']}"],
+                            "run": 1, "start_s": -10, "end_s": 10})
+
+    def tamper_ignored_prescale(self):
+        self.add_configuration('[[selection.path]]\nname = "first"\nprescale = 100')
+
+    def tamper_short_latency(self):
+        self.summary["observed_latencies"] = [(*row[:3], row[3] + 10**12)
+                                              for row in self.summary["observed_latencies"]]
+
+    def tamper_overlapping_chunks(self):
+        self.summary["trigger_chunks"].insert(2, self.summary["trigger_chunks"][1])
+        self.summary["trigger_chunks"].pop()
+        self.faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
+
+    def tamper_block_gap_after_lost_record(self):
+        self.summary["trigger_chunks"].clear()
+        self.faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
+        self.list_records("luminosity_block")[0]["end_time"] -= 1
+
+    def tamper_unrequested_mask(self):
+        self.entry["records"].append({"type": "source_change", "run": 2, "source": 4, "kind": 3,
+                                      "event": 0})
+
+    def tamper_pruned_run_with_files(self):
+        self.ledger[-1]["records"].append({"type": "run_prune", "run": 1})
 
     def tamper_late_count(self):
         for record in self.list_reservations()[:-1]:
@@ -219,20 +257,50 @@ EXPECTED_CHECKS = {
     "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
     "ignored_mask": "masks", "invented_record_loss": "trigger_restarts",
-    "late_count": "committed_count", "inexact_count": "committed_count"}
+    "late_count": "committed_count", "inexact_count": "committed_count",
+    "commit_before_sync": "sync_before_commit", "ignored_prescale": "prescales",
+    "short_latency": "commit_times", "overlapping_chunks": "trigger_record",
+    "block_gap_after_lost_record": "luminosity_blocks", "unrequested_mask": "masks",
+    "pruned_run_with_files": "no_extra_copy"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
 def test_checker_rejects_tampered_history(overloaded_run, defect):
     summaries, client_records, faults = load_history(overloaded_run[0])
-    getattr(Tamperer(summaries[0], client_records), f"tamper_{defect}")()
+    getattr(Tamperer(summaries[0], client_records, faults), f"tamper_{defect}")()
     assert EXPECTED_CHECKS[defect] in check_history(summaries, client_records, faults).violations
+
+
+def test_parallel_check_equals_serial_check(overloaded_run):
+    summaries, client_records, faults = load_history(overloaded_run[0])
+    Tamperer(summaries[0], client_records, faults).tamper_mixed_event()
+    serial, parallel = (check_history(summaries, client_records, faults, job_count)
+                        for job_count in (1, 3))
+    assert (parallel.violations, parallel.statistics) == (serial.violations, serial.statistics)
+
+
+@pytest.mark.parametrize("member", ["accepted", "late", "dead_time_fraction", "latency_ms"])
+def test_checker_rejects_tampered_report(overloaded_run, member):
+    history = check_history(*load_history(overloaded_run[0]))
+    report = read_report(overloaded_run[0] / "report.json")
+    value = report["runs"][0][member]
+    report["runs"][0][member] = {**value, "p999": 1} if member == "latency_ms" else value + 1
+    check_report(history, report)
+    assert "reports" in history.violations
+
+
+def test_checker_rejects_tampered_outcome_table(overloaded_run):
+    history = check_history(*load_history(overloaded_run[0]))
+    lines = read_outcome_table(overloaded_run[0], 1)
+    check_outcome_table(history, history.runs[1],
+                        [line.replace("accepted", "rejected") for line in lines])
+    assert "reports" in history.violations
 
 
 @pytest.mark.parametrize("is_before_claim", [False, True])
 def test_replaced_trigger_disk_excuses_no_impossible_veto_count(overloaded_run, is_before_claim):
     summaries, client_records, faults = load_history(overloaded_run[0])
-    tamperer = Tamperer(summaries[0], client_records)
+    tamperer = Tamperer(summaries[0], client_records, faults)
     if is_before_claim:
         tamperer.list_reservations()[-1]["incarnation"] = 0
     faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
