@@ -18,9 +18,20 @@ constexpr int kUserTimeoutMs = 1500;
 constexpr int kReadoutControlUserTimeoutMs = 150;
 // A storage node applies back-pressure with a zero window, which the user timeout also limits.
 constexpr int kStorageUserTimeoutMs = 10'000;
+// Below 2 s, one lost keepalive probe closes an idle connection. Between managers, which send each
+// other nothing, a standby would take that for the exit of the active one.
+constexpr int kManagerPairUserTimeoutMs = 10'000;
 
 bool set_option(int socket, int level, int name, int value) {
   return setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+int get_user_timeout_ms(Role local, Role remote) {
+  const auto involves = [&](Role role) { return local == role || remote == role; };
+  if (local == Role::kManager && remote == Role::kManager) return kManagerPairUserTimeoutMs;
+  if (involves(Role::kStorage) && !involves(Role::kManager)) return kStorageUserTimeoutMs;
+  if (involves(Role::kReadout) && !involves(Role::kFilter)) return kReadoutControlUserTimeoutMs;
+  return kUserTimeoutMs;
 }
 
 }  // namespace
@@ -42,12 +53,7 @@ void set_common_options(int socket, const TcpConfig& config) {
 
 void set_peer_options(int socket, Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
-  const bool carries_batches = involves(Role::kStorage) && !involves(Role::kManager);
-  const bool controls_readout = involves(Role::kReadout) && !involves(Role::kFilter);
-  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT,
-             carries_batches    ? kStorageUserTimeoutMs
-             : controls_readout ? kReadoutControlUserTimeoutMs
-                                : kUserTimeoutMs);
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));
   // The filter times out its own requests; probes on readouts x filters connections would be
   // costly.
   if (involves(Role::kReadout) && involves(Role::kFilter)) return;

@@ -1,11 +1,14 @@
 #include "net/tcp_transport.h"
 
 #include <gmock/gmock.h>
+#include <linux/filter.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/resource.h>
 
 #include "common/random.h"
 #include "net/handshake.h"
+#include "net/socket_options.h"
 #include "protocol/frame_header.h"
 #include "support/reserved_port.h"
 
@@ -45,6 +48,20 @@ class DescriptorExhaustion {
 
  private:
   rlimit original_limit_{};
+};
+
+/// Drops every packet that arrives at `socket` during its lifetime.
+class PacketLoss {
+ public:
+  explicit PacketLoss(const FileDescriptor& socket) : socket_(socket.get()) {
+    sock_filter drop{BPF_RET | BPF_K};
+    const sock_fprog program{1, &drop};
+    EXPECT_EQ(setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+  ~PacketLoss() { setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &socket_, sizeof socket_); }
+
+ private:
+  int socket_;
 };
 
 /// Records every call of its transport.
@@ -101,7 +118,7 @@ class TcpTransportTest : public testing::Test {
   }
 
   void start_listener() { listener.emplace(config, kListenerId, loop_); }
-  void start_dialer() { dialer.emplace(config, kDialerId, loop_); }
+  void start_dialer(NodeId id = kDialerId) { dialer.emplace(config, id, loop_); }
   void wait_for_calls(size_t count) {
     wait_until([&] { return listener->calls.size() >= count && dialer->calls.size() >= count; });
   }
@@ -119,6 +136,15 @@ class TcpTransportTest : public testing::Test {
     EXPECT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
               0);
     return client;
+  }
+
+  FileDescriptor accept_connection(const FileDescriptor& server) {
+    FileDescriptor connection;
+    wait_until([&] {
+      connection = FileDescriptor(accept4(server.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      return static_cast<bool>(connection);
+    });
+    return connection;
   }
 
   /// Without a secret, the dialer's two Hello messages are equal.
@@ -254,6 +280,41 @@ TEST_F(TcpTransportTest, redial_late_listener_and_closed_connection) {
   EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect", "connect"));
   EXPECT_EQ(dialer->calls, listener->calls);
   expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, redial_if_partition_begins_during_the_handshake) {
+  config.nodes[kTriggerId] = std::exchange(config.nodes[kListenerId], config.nodes[kDialerId]);
+  const FileDescriptor server = open_listener(config.nodes[kTriggerId].endpoint, config.tcp);
+  start_dialer({Role::kReadout, 0});
+  const FileDescriptor connection = accept_connection(server);
+  const PacketLoss loss(connection);
+  const Time start_time = get_monotonic_time();
+  accept_connection(server);
+  EXPECT_LT(get_monotonic_time() - start_time, 10s);  // Half of the handshake timeout.
+}
+
+TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive_probe) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  const FileDescriptor standby = open_socket();
+  const FileDescriptor active = accept_connection(server);
+  set_peer_options(standby.get(), Role::kManager, Role::kManager);
+  pollfd events{standby.get(), POLLIN};
+  {
+    const PacketLoss loss(active);
+    EXPECT_EQ(poll(&events, 1, 1500), 0);
+  }
+  EXPECT_EQ(poll(&events, 1, 1000), 0);
+}
+
+TEST_F(TcpTransportTest, disconnect_peer_that_leaves_64_mib_unread) {
+  start_listener();
+  const FileDescriptor client = open_connection();
+  const Bytes payload(kLargePayloadSize);
+  for (int count = 0; count < 5; ++count) {
+    listener->transport.send_frame(kDialerId, kType, {}, std::array{ByteView(payload)});
+  }
+  wait_until([] { return true; });
+  EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect"));
 }
 
 TEST_F(TcpTransportTest, replace_older_connection_of_the_same_peer) {
