@@ -24,6 +24,14 @@ void sync_path(const std::filesystem::path& path) {
   check_system_call(descriptor && fsync(descriptor.get()) == 0, operation);
 }
 
+void create_durable_directories(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) return;
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  create_durable_directories(parent);
+  std::filesystem::create_directory(path);
+  sync_path(parent);
+}
+
 std::optional<std::string> find_executable(const std::string& program) {
   const bool is_path = program.find('/') != std::string::npos;
   std::istringstream directories(is_path ? "." : get_search_path());

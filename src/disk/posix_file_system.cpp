@@ -89,13 +89,6 @@ class PosixFile final : public File {
   std::string path_;
 };
 
-void create_durable_directories(const fs::path& path) {
-  if (fs::is_directory(path)) return;
-  create_durable_directories(path.parent_path());
-  fs::create_directory(path);
-  sync_path(path.parent_path());
-}
-
 class PosixFileSystem final : public FileSystem {
  public:
   explicit PosixFileSystem(const fs::path& directory) : root_(fs::absolute(directory)) {

@@ -50,9 +50,11 @@ FileDescriptor lock_data_directory(const fs::path& directory) {
     throw InputError(
         fmt::format("cannot use the data directory {}: {}", directory.string(), cause));
   };
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) refuse(error.message());
+  try {
+    create_durable_directories(directory);
+  } catch (const std::system_error& error) {
+    refuse(error.code().message());
+  }
   FileDescriptor file(open((directory / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
   if (!file) refuse(std::strerror(errno));
   struct flock lock = {.l_type = F_WRLCK};

@@ -8,6 +8,7 @@
 #include <openssl/x509v3.h>
 #include <unistd.h>
 
+#include "common/paths.h"
 #include "common/system.h"
 #include "config/ipv4.h"
 #include "config/sections.h"
@@ -163,8 +164,12 @@ void generate_credentials(const fs::path& directory, const std::vector<std::stri
                       "directory",
                       file.path.string()));
     }
-    if (fs::create_directories(directory)) fs::permissions(directory, fs::perms::owner_all);
+    if (!fs::is_directory(directory)) {
+      create_durable_directories(directory);
+      fs::permissions(directory, fs::perms::owner_all);
+    }
     for (const OutputFile& file : files) write_new_file(file);
+    sync_path(directory);
   } catch (const std::system_error& error) {
     throw InputError(error.what());
   }

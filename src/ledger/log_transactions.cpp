@@ -105,6 +105,12 @@ std::optional<std::string> find_cluster_name(const etcd::TransactionResult& resu
   return std::nullopt;
 }
 
+uint64_t get_last_sequence(const KeyValueMap& contents) {
+  const auto head = contents.find(kHeadKey);
+  if (head == contents.end()) return 0;
+  return decode<LogHead>(view_text(head->second)).value_or(LogHead{}).position.sequence;
+}
+
 std::vector<etcd::Transaction> build_seed_transactions(const KeyValueMap& contents) {
   std::vector<etcd::Transaction> transactions{create_seed_transaction()};
   for (const auto& [key, value] : contents) {

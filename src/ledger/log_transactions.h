@@ -30,6 +30,9 @@ std::optional<LogSnapshot> parse_read_result(const etcd::TransactionResult& resu
 /// Returns the value of kClusterKey in the result of a read transaction, if it is present.
 std::optional<std::string> find_cluster_name(const etcd::TransactionResult& result);
 
+/// Returns the sequence number in the head of `contents`, or 0 if it has no valid head.
+uint64_t get_last_sequence(const KeyValueMap& contents);
+
 /// Returns transactions that copy `contents` into a new cluster. The last one writes the head, the
 /// default one if `contents` has none; from then on, a delayed duplicate of any has no effect.
 std::vector<etcd::Transaction> build_seed_transactions(const KeyValueMap& contents);

@@ -10,8 +10,7 @@
 #include <thread>
 
 #include "common/paths.h"
-#include "ledger/etcd_files.h"
-#include "protocol/record_file.h"
+#include "ledger/restored_keys.h"
 
 namespace talvik {
 namespace {
@@ -22,26 +21,11 @@ constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
 constexpr Duration kLockTimeout = 5s;
-/// Stands for etcd's files in a member directory that `replace_log` made. It is one record.
 constexpr const char* kRestoredKeysFile = "restored-keys";
-constexpr RecordFormat kRestoredKeysFormat{0x4b564c54, 1};  // "TLVK"
-
-struct StoredKey {
-  std::string key;
-  std::string value;
-  TALVIK_FIELDS(key, value)
-};
 
 MemberContents read_restored_keys(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
-  const std::string text(std::istreambuf_iterator<char>(file), {});
-  ByteView input = view_text(text);
-  const std::optional<ByteView> body = read_record(input, kRestoredKeysFormat);
-  const auto pairs = body ? decode<std::vector<StoredKey>>(*body) : std::nullopt;
-  if (!pairs) throw std::runtime_error(path.string() + " is damaged");
-  MemberContents contents{.term = 1, .index = 1};
-  for (const StoredKey& pair : *pairs) contents.keys[pair.key] = pair.value;
-  return contents;
+  return parse_restored_keys(view_text(std::string(std::istreambuf_iterator<char>(file), {})));
 }
 
 FileDescriptor open_or_create(const fs::path& path) {
@@ -67,8 +51,8 @@ std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
 
 MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) {
   try {
-    fs::create_directories(directory_);
-    sync_path(directory_ / "..");
+    create_durable_directories(directory_);
+    sync_path(directory_ / "..");  // Its creator may have been killed before that sync.
     lock_ = open_or_create(directory_ / "lock");
   } catch (const std::system_error& error) {
     throw InputError(fmt::format("cannot use etcd's data directory: {}", error.what()));
@@ -130,20 +114,19 @@ void MemberStore::retire_old_directories(const fs::path& current) const {
   }
 }
 
+// The old directories go last: after a failure, a damaged one must still prevent an empty log.
 void MemberStore::replace_log(const KeyValueMap& keys) const {
-  for (const auto& [directory, generation] : list_member_directories()) {
-    fs::rename(directory, directory_ / ("replaced-" + directory.filename().string()));
-  }
-  std::vector<StoredKey> pairs;
-  for (const auto& [key, value] : keys) pairs.push_back({key, value});
-  Bytes record;
-  append_record(record, kRestoredKeysFormat, encode(pairs));
-  const fs::path path = create_member_directory(1) / kRestoredKeysFile;
+  const std::map<fs::path, uint64_t> old_directories = list_member_directories();
+  const fs::path path = create_member_directory(kRestoredGeneration) / kRestoredKeysFile;
   std::ofstream file(path, std::ios::binary);
-  file << to_text(record) << std::flush;
+  file << to_text(encode_restored_keys(keys)) << std::flush;
   check_system_call(file.good(), "write " + path.string());
   sync_path(path);
   sync_path(path.parent_path());
+  for (const auto& [directory, generation] : old_directories) {
+    fs::rename(directory, directory_ / ("replaced-" + directory.filename().string()));
+  }
+  sync_path(directory_);
 }
 
 std::map<fs::path, uint64_t> MemberStore::list_member_directories() const {

@@ -8,6 +8,9 @@
 
 namespace talvik {
 
+/// Of a log that `replace_log` has stored and no cold start has yet used.
+inline constexpr uint64_t kRestoredGeneration = 1;
+
 /// The most advanced log of a stopped member, and what else its directories reveal.
 struct StoredLog {
   LogPosition position;

@@ -55,27 +55,26 @@ KeyValueMap create_log_keys(const ReplayedLedger& replayed) {
   return keys;
 }
 
-uint64_t read_last_sequence(const MemberStore& store) {
-  KeyValueMap keys = store.read_log().keys;
-  return decode<LogHead>(view_text(keys[kHeadKey])).value_or(LogHead{}).position.sequence;
-}
-
 }  // namespace
 
 LogRestoration restore_log(const Dataset& dataset,
                            const std::vector<std::filesystem::path>& etcd_directories) {
   const ReplayedLedger replayed = replay_archives(dataset);
   const LedgerState& state = replayed.state;
+  const KeyValueMap keys = create_log_keys(replayed);
   std::vector<MemberStore> stores;
   for (const std::filesystem::path& directory : etcd_directories) {
-    const uint64_t sequence = read_last_sequence(stores.emplace_back(directory));
-    if (sequence >= state.position.sequence) {
+    const StoredLog log = stores.emplace_back(directory).read_log();
+    const uint64_t sequence = get_last_sequence(log.keys);
+    // An earlier attempt may have failed at its sync, or at another directory.
+    const bool is_repetition =
+        log.position.generation == kRestoredGeneration && sequence <= get_last_sequence(keys);
+    if (sequence >= state.position.sequence && !is_repetition) {
       throw InputError(fmt::format(
           "the log in {} ends at sequence={}, and the archives at sequence={}: nothing to restore",
           directory.string(), sequence, state.position.sequence));
     }
   }
-  const KeyValueMap keys = create_log_keys(replayed);
   for (const MemberStore& store : stores) store.replace_log(keys);
   return {state.position, state.is_run_open() ? state.run : 0};
 }

@@ -1,9 +1,11 @@
 """`talvik restore-log`, after the loss of every etcd disk."""
 
+import itertools
 import json
 import shutil
+import subprocess
 
-from harness import wait_until
+from harness import BINARY, wait_until
 
 
 def list_etcd_directories(cluster):
@@ -80,3 +82,39 @@ def test_refuse_to_replace_a_current_log(cluster):
     assert result.returncode == 2 and "nothing to restore" in result.stderr
     assert not list(cluster.data_directory.glob("etcd-0/member-*"))
     cluster.run()
+
+
+def trace_restoration(cluster, directories, *strace_options):
+    """Returns the result of `restore-log`, with its fsync calls in `stderr`."""
+    return subprocess.run(
+        ["strace", "-y", "-e", "trace=fsync", *strace_options, BINARY, "restore-log",
+         cluster.data_directory, "--to", *directories], capture_output=True, text=True)
+
+
+def test_repeat_restoration_after_each_failed_sync(cluster):
+    cluster.run()
+    outcomes = cluster.read_outcomes(1)
+    directories = list_etcd_directories(cluster)
+    for database in cluster.data_directory.glob("etcd-*/member-*/member/snap/db"):
+        database.write_bytes(b"")
+    for call_number in itertools.count(1):
+        result = trace_restoration(cluster, directories,
+                                   "-e", f"inject=fsync:error=EIO:when={call_number}")
+        if "INJECTED" not in result.stderr:
+            break
+        assert result.returncode != 0
+        # Without either file, a cold start would begin an empty log.
+        for directory in directories:
+            assert [*directory.glob("member-*/caught-up"),
+                    *directory.glob("member-*/restored-keys")]
+    assert result.returncode == 0, result.stderr
+    cluster.run()
+    assert cluster.read_outcomes(1) == outcomes
+
+
+def test_sync_the_parent_of_each_new_directory(cluster):
+    cluster.run()
+    result = trace_restoration(cluster, [cluster.directory / "new/host/etcd-0"])
+    [path] = cluster.directory.glob("new/**/restored-keys")
+    for synced in [path, *path.parents[:path.parents.index(cluster.directory) + 1]]:
+        assert f"<{synced.resolve()}>)" in result.stderr

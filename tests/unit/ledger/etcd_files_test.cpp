@@ -3,52 +3,11 @@
 
 #include <gtest/gtest.h>
 
-#include "common/checksum.h"
+#include "ledger/restored_keys.h"
+#include "support/wal_builder.h"
 
 namespace talvik {
 namespace {
-
-class WalBuilder {
- public:
-  /// Adds an entry that moves the head from write `index - 1` to write `index`.
-  void add_write(uint64_t term, uint64_t index, std::string_view checkpoint = "") {
-    const ByteView bytes = view_text(checkpoint);
-    etcd::RaftCommand command;
-    *command.mutable_transaction() =
-        build_write_transaction({.expected = {.write_count = index - 1},
-                                 .next = {.write_count = index},
-                                 .checkpoint = {bytes.begin(), bytes.end()}});
-    etcd::RaftEntry entry;
-    entry.set_term(term);
-    entry.set_index(index);
-    entry.set_data(command.SerializeAsString());
-    add_record(etcd::WalRecord::ENTRY, entry.SerializeAsString());
-  }
-
-  void add_snapshot(uint64_t term, uint64_t index) {
-    etcd::WalSnapshot snapshot;
-    snapshot.set_term(term);
-    snapshot.set_index(index);
-    add_record(etcd::WalRecord::SNAPSHOT, snapshot.SerializeAsString());
-  }
-
-  void add_record(etcd::WalRecord::Type type, const std::string& data) {
-    if (!data.empty()) crc_ = compute_crc32c(view_text(data), crc_);
-    etcd::WalRecord record;
-    record.set_type(type);
-    record.set_crc(crc_);
-    record.set_data(data);
-    const uint64_t size = record.ByteSizeLong();
-    const uint64_t padding = round_up(size, 8) - size;
-    Encoder(file).write(padding == 0 ? size : size | (0x80 | padding) << 56);
-    Encoder(file).write_bytes(view_text(record.SerializeAsString() + std::string(padding, '\0')));
-  }
-
-  Bytes file;
-
- private:
-  uint32_t crc_ = 0;
-};
 
 std::string encode_head(uint64_t write_count) {
   return to_text(encode(LogHead{.write_count = write_count}));
@@ -109,6 +68,16 @@ TEST(EtcdDatabase, refuse_a_file_without_valid_metadata) {
   for (const size_t size : {0, 10, 16384}) {
     EXPECT_THROW(parse_database(Bytes(size, 0xED)), std::runtime_error);
   }
+}
+
+TEST(RestoredKeys, order_logs_by_length_and_refuse_a_torn_file) {
+  const auto encode_log = [](uint64_t sequence) {
+    return encode_restored_keys({{kHeadKey, to_text(encode(LogHead{.position = {sequence}}))}});
+  };
+  Bytes file = encode_log(8);
+  EXPECT_GT(parse_restored_keys(file).index, parse_restored_keys(encode_log(7)).index);
+  file.pop_back();
+  EXPECT_THROW(parse_restored_keys(file), std::runtime_error);
 }
 
 TEST(LogTransactions, seed_the_head_last_and_ignore_delayed_duplicates) {
