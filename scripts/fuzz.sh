@@ -7,7 +7,7 @@ source "$(dirname "$0")/common.sh"
 
 seconds=${1:-60}
 targets=("${@:2}")
-((${#targets[@]} > 0)) || targets=(wire node event_file ledger trigger_record)
+((${#targets[@]} > 0)) || mapfile -t targets < <(basename -s _fuzzer.cpp tests/fuzz/*_fuzzer.cpp)
 jobs=${CMAKE_BUILD_PARALLEL_LEVEL:-$(count_jobs)}
 results=build/fuzz/results
 

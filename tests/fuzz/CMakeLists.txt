@@ -1,7 +1,8 @@
 option(TALVIK_LIBFUZZER "Link the fuzz targets with libFuzzer; see scripts/fuzz.sh" OFF)
 
-add_library(talvik_fuzz_support OBJECT constant_checksum.cpp corpus.cpp)
-target_link_libraries(talvik_fuzz_support PUBLIC talvik_simulation talvik_net)
+add_library(talvik_fuzz_support OBJECT constant_checksum.cpp corpus.cpp etcd_corpus.cpp)
+target_link_libraries(talvik_fuzz_support PUBLIC talvik_simulation talvik_ledger talvik_control)
+target_compile_definitions(talvik_fuzz_support PRIVATE TALVIK_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 add_library(talvik_fuzz_mutator OBJECT mutate_corpus.cpp)
 target_link_libraries(talvik_fuzz_mutator PRIVATE talvik_simulation)
 
@@ -9,7 +10,8 @@ add_executable(talvik_fuzz_corpus write_corpus.cpp)
 target_link_libraries(talvik_fuzz_corpus PRIVATE talvik_fuzz_support)
 add_custom_target(talvik_fuzzers DEPENDS talvik_fuzz_corpus)
 
-foreach(name wire node event_file ledger trigger_record)
+foreach(name wire node event_file ledger trigger_record lineage dataset
+    etcd_files supervisor command config)
   add_executable(talvik_fuzz_${name} ${name}_fuzzer.cpp)
   target_link_libraries(talvik_fuzz_${name} PRIVATE talvik_fuzz_support)
   add_dependencies(talvik_fuzzers talvik_fuzz_${name})

@@ -2,7 +2,11 @@
 
 #include <spdlog/spdlog.h>
 
+#include <fstream>
+
+#include "control/command_json.h"
 #include "fuzz/fuzz_input.h"
+#include "manager/ledger_state.h"
 #include "net/handshake.h"
 #include "protocol/frame_header.h"
 #include "simulation/progress.h"
@@ -29,11 +33,19 @@ Bytes create_handshake_stream() {
   return stream;
 }
 
-// The faults add the messages of repair and relocation.
+// The faults add the messages and ledger records of relays, a lost trigger record, repair and
+// relocation.
 void take_run(Cluster& cluster) {
   Simulator& simulator = cluster.get_simulator();
   start_run(cluster);
+  cluster.get_network().should_delay = [](const Message& message) {
+    return message.sender == NodeId{Role::kReadout, 0} && message.receiver.role == Role::kFilter;
+  };
   simulator.run_for(150ms);
+  cluster.get_network().should_delay = nullptr;
+  cluster.stop_node(kTriggerId, StopMode::kEmptyDisk);
+  cluster.start_node(kTriggerId);
+  wait_for_events(cluster, 10);
   execute_command(cluster, {Command::kMask, {Role::kReadout, 1}});
   cluster.stop_node({Role::kStorage, 1}, StopMode::kEmptyDisk);
   simulator.run_for(300ms);
@@ -42,43 +54,130 @@ void take_run(Cluster& cluster) {
   if (simulator.has_failed()) throw std::runtime_error(simulator.get_failure());
 }
 
-}  // namespace
+struct SimulatedRun {
+  std::vector<std::pair<Duration, Message>> messages;
+  std::vector<NodeFile> files;
+  Bytes checkpoint;
+};
 
-std::multimap<std::string, Bytes> create_corpus() {
+SimulatedRun simulate_run() {
   spdlog::set_level(spdlog::level::off);
   Simulator simulator(0, false);
   Cluster cluster(simulator, get_settings());
-  std::multimap<std::string, Bytes> corpus;
-  std::map<Role, std::pair<Bytes, Duration>> histories;
-  Bytes stream = create_handshake_stream();
+  SimulatedRun run;
   cluster.on_send = [&](const Message& message) {
-    if (message.receiver.index != 0) return;
-    auto& [history, time] = histories[message.receiver.role];
-    if (history.empty()) history = encode(message.receiver.role);
-    const auto delay_ms = static_cast<uint8_t>((simulator.get_time() - time) / 1ms);
-    time += delay_ms * 1ms;
-    const size_t previous_size = history.size();
-    Encoder(history).write(
-        Step{delay_ms, message.sender, message.type, message.body, message.payload});
-    if (std::bit_width(history.size()) > std::bit_width(previous_size))
-      corpus.emplace("node", history);
-    if (message.type != BatchWrite::kType || stream.size() > 1000) return;
-    append_frame(stream, message.type, message.body, message.payload);
-    corpus.emplace("event_file", message.payload);
+    run.messages.emplace_back(simulator.get_time(), message);
   };
   take_run(cluster);
-
-  corpus.emplace("wire", stream);
-  corpus.emplace("ledger", cluster.get_log().contents.checkpoint);
-  const std::map<std::string, std::string> targets = {
-      {".tve", "event_file"}, {".tvl", "ledger"}, {".tvt", "trigger_record"}};
-  for (const NodeId node : {kTriggerId, kStorage0}) {
+  run.checkpoint = cluster.get_log().contents.checkpoint;
+  for (const NodeId node : cluster.get_nodes()) {
     for (const auto& [path, inode] : cluster.get_disk(node).get_file_system().get_files()) {
-      const auto target = targets.find(std::filesystem::path(path).extension());
-      if (target != targets.end()) corpus.emplace(target->second, inode->contents);
+      run.files.push_back({node, path, inode->contents});
     }
   }
+  return run;
+}
+
+void check_coverage(bool is_covered, std::string_view name) {
+  if (!is_covered) throw std::runtime_error(fmt::format("the corpus has no {}", name));
+}
+
+// Adds the history of a node whenever it has doubled or gained a type of message.
+void add_messages(const SimulatedRun& run, Corpus& corpus) {
+  struct History {
+    Bytes input;
+    Duration time{};
+    std::set<MessageType> types;
+  };
+  std::map<NodeId, History> histories;
+  Bytes stream = create_handshake_stream();
+  bool has_relayed_data = false;
+  for (const auto& [time, message] : run.messages) {
+    History& history = histories[message.receiver];
+    if (history.input.empty()) history.input = encode(message.receiver);
+    const auto delay_ms = static_cast<uint8_t>((time - history.time) / 1ms);
+    history.time += delay_ms * 1ms;
+    const size_t previous_size = history.input.size();
+    Encoder(history.input)
+        .write(Step{delay_ms, message.sender, message.type, message.body, message.payload});
+    if (history.types.insert(message.type).second ||
+        std::bit_width(history.input.size()) > std::bit_width(previous_size)) {
+      corpus.emplace("node", history.input);
+    }
+    has_relayed_data |=
+        message.type == RelayResponse::kType && message.receiver.role == Role::kFilter;
+    if (message.type != BatchWrite::kType || stream.size() > 1000) continue;
+    append_frame(stream, message.type, message.body, message.payload);
+    corpus.emplace("event_file", message.payload);
+  }
+  corpus.emplace("wire", stream);
+  check_coverage(has_relayed_data, "RelayResponse");
+}
+
+template <class Record>
+bool contains_record(ByteView ledger_file) {
+  const std::optional<LedgerFile> file = parse_ledger_file(ledger_file, 0);
+  return file && std::ranges::any_of(file->entries, [](ByteView entry) {
+           return std::ranges::any_of(
+               decode<LedgerEntry>(entry).value().records,
+               [](const auto& record) { return std::holds_alternative<Record>(record); });
+         });
+}
+
+void add_files(const SimulatedRun& run, Corpus& corpus) {
+  const std::map<std::string, std::string> targets = {
+      {".tve", "event_file"}, {".tvl", "ledger"}, {".tvt", "trigger_record"}};
+  bool has_trigger_records = false;
+  for (uint8_t index = 0; const NodeFile& file : run.files) {
+    Encoder(corpus.emplace("dataset", Bytes{index++})->second).write_bytes(file.contents);
+    const auto target = targets.find(std::filesystem::path(file.path).extension());
+    if (target != targets.end()) corpus.emplace(target->second, file.contents);
+    if (file.path.ends_with("/lineage")) corpus.emplace("lineage", file.contents);
+    has_trigger_records |= contains_record<TriggerReservation>(file.contents) &&
+                           contains_record<TriggerRestart>(file.contents);
+  }
+  check_coverage(has_trigger_records, "TriggerReservation or TriggerRestart");
+}
+
+void add_checkpoints(Bytes checkpoint, Corpus& corpus) {
+  corpus.emplace("ledger", checkpoint);
+  checkpoint.at(0) = 1;
+  checkpoint.resize(checkpoint.size() - encode(TriggerReservation{}).size());
+  check_coverage(decode_checkpoint(checkpoint).has_value(), "checkpoint of version 1");
+  corpus.emplace("ledger", checkpoint);
+}
+
+void add_texts(Corpus& corpus) {
+  for (uint8_t index = 0; index <= Command::kPrune; ++index) {
+    const auto kind = static_cast<Command::Kind>(index);
+    Command command{kind, {get_target_role(kind).value_or(Role::kTrigger), 1}};
+    command.run = 1;
+    if (kind == Command::kMask) command.from_event = 100;
+    const std::string text = encode_command(command);
+    corpus.emplace("command", Bytes(text.begin(), text.end()));
+  }
+  for (const char* directory : {"examples", "packaging", "scenarios"}) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(
+             std::filesystem::path(TALVIK_SOURCE_DIRECTORY) / directory)) {
+      if (entry.path().extension() != ".toml") continue;
+      std::ifstream file(entry.path());
+      corpus.emplace("config", Bytes(std::istreambuf_iterator<char>(file), {}));
+    }
+  }
+}
+
+}  // namespace
+
+Corpus create_corpus() {
+  const SimulatedRun run = simulate_run();
+  Corpus corpus = create_etcd_corpus();
+  add_messages(run, corpus);
+  add_files(run, corpus);
+  add_checkpoints(run.checkpoint, corpus);
+  add_texts(corpus);
   return corpus;
 }
+
+std::vector<NodeFile> create_node_files() { return simulate_run().files; }
 
 }  // namespace talvik::fuzz

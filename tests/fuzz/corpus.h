@@ -3,11 +3,26 @@
 #include <map>
 #include <string>
 
-#include "common/types.h"
+#include "protocol/node_id.h"
 
 namespace talvik::fuzz {
 
-/// Returns valid inputs by the name of their target: the messages and files of a simulated run.
-std::multimap<std::string, Bytes> create_corpus();
+/// Valid inputs, by the name of their target.
+using Corpus = std::multimap<std::string, Bytes>;
+
+/// Returns the inputs of all targets. Most are the messages and files of a simulated run.
+Corpus create_corpus();
+/// Returns the inputs of the targets etcd_files and supervisor.
+Corpus create_etcd_corpus();
+
+struct NodeFile {
+  NodeId node;
+  std::string path;  ///< Relative to the node's directory.
+  Bytes contents;
+};
+
+/// Returns the files of the simulated run. An input of the dataset target is the index of one, as a
+/// byte, and then its contents.
+std::vector<NodeFile> create_node_files();
 
 }  // namespace talvik::fuzz

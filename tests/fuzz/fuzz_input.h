@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
 
 namespace talvik::fuzz {
 
-/// An input of the node target is a Role, then any number of these.
+/// An input of the node target is a NodeId, then any number of these.
 struct Step {
   uint8_t delay_ms = 0;
   NodeId peer;
@@ -20,9 +20,9 @@ struct Step {
 };
 
 inline simulation::ClusterSettings get_settings() {
-  return {{"cluster.readouts=2", "cluster.managers=1", "trigger.rate=100Hz",
+  return {{"cluster.readouts=2", "cluster.managers=2", "pull.relay=true", "trigger.rate=100Hz",
            "readout.buffer_size=4kB", "storage.timeout=200ms"},
-          {.max_payload_size = 16, .accept_fraction = 0.5}};
+          {.max_payload_size = 16, .accept_fraction = 0.1}};
 }
 
 inline const Config& get_config() {
@@ -32,6 +32,15 @@ inline const Config& get_config() {
 
 inline void check_invariant(bool condition) {
   if (!condition) std::abort();
+}
+
+/// Parsers report damage with std::runtime_error; any other exception is a failure.
+void ignore_runtime_error(const auto& function) {
+  try {
+    function();
+  } catch (const std::runtime_error& error) {
+    check_invariant(*error.what() != '\0');
+  }
 }
 
 }  // namespace talvik::fuzz

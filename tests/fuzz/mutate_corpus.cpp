@@ -4,7 +4,6 @@
 #include "fuzz/fuzz_input.h"
 
 int main(int argc, char** argv) {
-  constexpr size_t kInputCount = 3000;
   std::vector<talvik::Bytes> inputs;
   for (const auto& [target, input] : talvik::fuzz::create_corpus()) {
     if (argc == 2 && target == argv[1]) inputs.push_back(input);
@@ -13,8 +12,10 @@ int main(int argc, char** argv) {
     fmt::print(stderr, "usage: {} TARGET\n", argv[0]);
     return 2;
   }
+  // Each input of the dataset target is a whole audit.
+  const size_t input_count = std::string_view(argv[1]) == "dataset" ? 500 : 3000;
   talvik::Random random(0);
-  for (size_t index = 0; index < kInputCount; ++index) {
+  for (size_t index = 0; index < input_count; ++index) {
     talvik::Bytes input = inputs[index % inputs.size()];
     for (uint64_t count = random.draw_below(8); count > 0; --count) {
       input[random.draw_below(input.size())] = random.draw_bits();

@@ -13,7 +13,7 @@ constexpr Duration kMaxTime = 2s;
 /// A node whose peers and observers ignore everything.
 class IsolatedNode final : private Transport, private WorkloadObserver {
  public:
-  explicit IsolatedNode(Role role) : id_{role, 0} {
+  explicit IsolatedNode(NodeId id) : id_(id) {
     log_.on_request = log_.on_commit = [](const LogWrite&) {};
     log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
     host_.transport = this;
@@ -40,7 +40,17 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
     return get_config().nodes.contains(peer) && (should_dial(id_, peer) || should_dial(peer, id_));
   }
 
-  void deliver_message(const Step& step, Time now) {
+  // The tag of a request is random, so no input would repeat it.
+  void insert_relay_tag(Step& step) {
+    auto response =
+        step.type == RelayResponse::kType ? decode<RelayResponse>(step.body) : std::nullopt;
+    if (!response) return;
+    response->tag = relay_tags_[response->node];
+    step.body = encode(*response);
+  }
+
+  void deliver_message(Step step, Time now) {
+    insert_relay_tag(step);
     Node& node = host_.process.get_node();
     const Frame frame{step.peer, step.type, step.body, step.payload.size()};
     const PayloadTarget target = frame.payload_size > 0 ? node.get_payload_target(frame, now)
@@ -59,7 +69,12 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
     }
   }
 
-  void send_frame(NodeId, MessageType, ByteView, std::span<const ByteView> payload) override {
+  void send_frame(NodeId, MessageType type, ByteView body,
+                  std::span<const ByteView> payload) override {
+    if (type == RelayRequest::kType) {
+      const auto request = decode<RelayRequest>(body).value();
+      relay_tags_[request.node] = request.tag;
+    }
     for (const ByteView part : payload) compute_crc32c(part);
   }
   void disconnect(NodeId) override {}
@@ -70,6 +85,7 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
   void check_event(RunNumber, EventNumber, std::span<const FragmentHeader* const>) override {}
 
   NodeId id_;
+  std::map<uint16_t, uint64_t> relay_tags_;  // Of the last request, by readout.
   Simulator simulator_{0, false};
   Workload workload_ = get_settings().workload;
   LogModel log_{simulator_, 100us};
@@ -82,9 +98,10 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
   talvik::Decoder decoder({data, size});
-  talvik::Role role{};
-  if (decoder.read(role) && role < talvik::Role::kEtcd) {
-    talvik::fuzz::IsolatedNode(role).run_steps(decoder);
+  talvik::NodeId id;
+  if (decoder.read(id) && id.role < talvik::Role::kEtcd &&
+      talvik::fuzz::get_config().nodes.contains(id)) {
+    talvik::fuzz::IsolatedNode(id).run_steps(decoder);
   }
   return 0;
 }

@@ -1,0 +1,15 @@
+// The JSON body of an operator's command.
+#include "control/command_json.h"
+#include "fuzz/fuzz_input.h"
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  using namespace talvik;
+  std::string text;
+  try {
+    text = encode_command(decode_command({data, data + size}, fuzz::get_config()));
+  } catch (const InputError&) {
+    return 0;
+  }
+  fuzz::check_invariant(encode_command(decode_command(text, fuzz::get_config())) == text);
+  return 0;
+}

@@ -1,0 +1,89 @@
+// A data directory in which one file is replaced on every node, as the audit and the queries read
+// it.
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "audit/data_source.h"
+#include "audit/local_scanner.h"
+#include "audit/outcome_csv.h"
+#include "audit/queries.h"
+#include "audit/report.h"
+#include "common/system.h"
+#include "fuzz/corpus.h"
+#include "fuzz/fuzz_input.h"
+
+namespace talvik::fuzz {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The report has a row for each second, so a record that claims years would exhaust the memory.
+bool describes_long_run(ByteView file) {
+  while (const auto body = read_record(file, kTriggerRecordFormat)) {
+    const auto chunk = decode<TriggerChunk>(*body);
+    if (chunk && chunk->interval.end_time > 100s) return true;
+  }
+  return false;
+}
+
+class DataDirectory {
+ public:
+  DataDirectory() {
+    check_system_call(mkdtemp(root_.data()) != nullptr, "mkdtemp");
+    for (const NodeFile& file : files_) write_file(file, file.contents);
+  }
+  DataDirectory(const DataDirectory&) = delete;
+  DataDirectory& operator=(const DataDirectory&) = delete;
+  ~DataDirectory() { fs::remove_all(root_); }
+
+  void read_with_replacement(uint8_t index, ByteView contents) const {
+    if (describes_long_run(contents)) return;
+    const std::string& path = files_[index % files_.size()].path;
+    for (const NodeFile& file : files_) {
+      if (file.path == path) write_file(file, contents);
+    }
+    read_files();
+    for (const NodeFile& file : files_) {
+      if (file.path == path) write_file(file, file.contents);
+    }
+  }
+
+ private:
+  void write_file(const NodeFile& file, ByteView contents) const {
+    const fs::path path = fs::path(root_) / get_node_directory_name(file.node) / file.path;
+    fs::create_directories(path.parent_path());
+    fs::remove(path);  // ext4 flushes a file that was truncated and written again.
+    std::ofstream(path, std::ios::binary) << std::string(contents.begin(), contents.end());
+  }
+
+  void read_files() const {
+    DataSource source{open_data_directory(root_)};
+    for (const auto& [index, files] : source.storage_nodes) {
+      source.scanners[index] = std::make_shared<LocalScanner>(files, source.list_archives(), 1);
+    }
+    ignore_runtime_error([&] {
+      const nlohmann::json report =
+          create_report(source, {.rejected_sample_size = 2, .allow_lost_trigger_record = true});
+      format_summary(report);
+      format_luminosity_table(report);
+    });
+    const std::unique_ptr<FILE, int (*)(FILE*)> output(std::fopen("/dev/null", "w"), std::fclose);
+    ignore_runtime_error([&] { write_outcome_csv(source, 1, output.get()); });
+    ignore_runtime_error([&] { RunSummaryCache().query_summary(Ledger(source), 1); });
+    ignore_runtime_error([&] { query_outcome(Ledger(source), 1, 20); });
+    ignore_runtime_error(
+        [&] { query_trigger(*source.trigger, 1, 20, Ledger(source).find_trigger_incarnation(1)); });
+  }
+
+  std::string root_ = fs::temp_directory_path() / "talvik-fuzz-XXXXXX";
+  std::vector<NodeFile> files_ = create_node_files();
+};
+
+}  // namespace
+}  // namespace talvik::fuzz
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  static const talvik::fuzz::DataDirectory kDirectory;
+  if (size > 0) kDirectory.read_with_replacement(data[0], {data + 1, size - 1});
+  return 0;
+}
