@@ -3,6 +3,7 @@
 // value; a variant is a u8 index and its value; a Duration is i64 nanoseconds.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 #include <cstring>
@@ -33,6 +34,10 @@ concept Sequence = requires(T value) {
   value.resize(0);
 };
 
+/// About 18 years. It limits the magnitude of a Duration outside a vector, so that sums and
+/// differences of a few decoded ones cannot overflow.
+inline constexpr Duration kMaxEncodedDuration{int64_t{1} << 59};
+
 /// Appends encoded values to a buffer that it does not own.
 class Encoder {
  public:
@@ -40,6 +45,9 @@ class Encoder {
 
   void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
   void write(const Scalar auto& value) { write_bytes(view_object(value)); }
+  void write(Duration value) {
+    write(std::clamp(value, -kMaxEncodedDuration, kMaxEncodedDuration).count());
+  }
   void write(const Structure auto& value) {
     std::apply([this](const auto&... fields) { (this->write(fields), ...); }, value.get_fields());
   }
@@ -86,6 +94,10 @@ class Decoder {
     if (!read(byte) || byte > 1) return false;
     value = byte == 1;
     return true;
+  }
+  bool read(Duration& value) {
+    return read_bytes(&value, sizeof value) && value >= -kMaxEncodedDuration &&
+           value <= kMaxEncodedDuration;
   }
   bool read(Structure auto& value) {
     return std::apply([this](auto&... fields) { return (this->read(fields) && ...); },

@@ -32,6 +32,14 @@ TEST(Codec, rejects_every_truncation_and_trailing_bytes) {
   EXPECT_FALSE(decode<LedgerEntry>(encoded));
 }
 
+TEST(Codec, limits_a_duration_and_writes_only_readable_ones) {
+  for (const int sign : {-1, 1}) {
+    const Duration excessive = sign * (kMaxEncodedDuration + 1ns);
+    EXPECT_FALSE(decode<Duration>(encode(excessive.count())));
+    EXPECT_EQ(decode<Duration>(encode(excessive)), sign * kMaxEncodedDuration);
+  }
+}
+
 TEST(Checksum, matches_the_standard_check_values) {
   EXPECT_EQ(compute_crc32c(view_text("123456789")), 0xe3069283U);
   EXPECT_EQ(compute_crc32c(view_text("6789"), compute_crc32c(view_text("12345"))), 0xe3069283U);
