@@ -111,4 +111,11 @@ back when the trigger of an interrupted run returned on an old disk.
 If no node has the clock, the trigger now reports none, so the remaining outcomes get no commit time.
 Both schedules are in `tests/history/regressions/`. Adding a restart of all readouts to the second
 one left 825 of 3,200 triggers uncounted: with the trigger's disk, the managers and the readouts lost
-together, no node that the trigger asks knows of them. That is a stated limit.
+together, no node that the trigger asks knows of them. The [committed count](trigger-reservation.md) closed that.
+
+A later campaign found the resumed clock up to 1 s behind, which hid that much dead time. A standby took
+the time in an entry for the present, although it is that of the previous commit, and entries are rare
+while the trigger is down. After a failover its estimate overwrote the readouts' good ones. Now the
+standby dates that time from when it read the previous entry, the manager announces only a lower bound,
+and every node keeps the highest bound that it has seen, less the drift. Announcing the upper bound would
+have made one delayed echo permanent.

@@ -288,7 +288,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .state = ledger_.state,
           .source_count = ledger_.source_count,
           .run_duration = ledger_.run_duration,
-          .run_time = clock_.get_estimate(now),
+          .run_time = clock_.get_lower_bound(now),
           .decided_below = ledger_.decided_below,
           .triggered_end = get_triggered_end(),
           .trigger_incarnation = ledger_.reservation.incarnation,

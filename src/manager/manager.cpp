@@ -107,8 +107,8 @@ void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
   if (std::exchange(clock_run_, ledger.run) != ledger.run) clock_ = {};
   if (active_) {
     active_->handle_commit(entry, now);
-  } else if (is_recent && entry.previous_commit_time) {
-    clock_.set_lower_bound(*entry.previous_commit_time, now);
+  } else {
+    clock_.handle_entry(entry, is_recent, now);
   }
 }
 

@@ -3,32 +3,31 @@
 #include <algorithm>
 
 namespace talvik {
-namespace {
-
-constexpr int64_t kDriftDivisor = 2000;  // 500 ppm, the most by which NTP slews a clock.
-
-}  // namespace
 
 // The manager's clock had passed the echoed time when the run clock read `run_time`, so their
 // difference bounds the offset from above. The fastest exchange gives the tightest bound.
 void RunClock::handle_status(const TriggerStatus& status, Time now) {
   if (!status.run_time || !status.echoed_send_time) return;
   Duration offset = *status.run_time - *status.echoed_send_time;
-  if (offset_ && is_upper_bound_ && status.incarnation == incarnation_) {
-    offset = std::min(offset, *offset_ + (now - offset_time_) / kDriftDivisor);
+  if (offset_ && status.incarnation == incarnation_) {
+    offset = std::min(offset, *offset_ + get_max_drift(now - offset_time_));
   }
   incarnation_ = status.incarnation;
   offset_ = offset;
   offset_time_ = now;
-  is_upper_bound_ = true;
+  if (get_lower_bound(now) > get_upper_bound(now)) lower_bound_ = {};
+  lower_bound_.add_sample(status.run_time, now);
   if (samples_.empty() || status.totals.end_event > samples_.back().end_event) {
     samples_.push_back({status.totals.end_event, Time(status.totals.end_time - offset)});
   }
 }
 
-void RunClock::set_lower_bound(Duration run_time, Time now) {
-  offset_ = run_time - now.time_since_epoch();
-  is_upper_bound_ = false;
+// The time in an entry is that of its predecessor, which may be much older.
+void RunClock::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
+  if (recent_entry_ && recent_entry_->first == entry.previous.sequence) {
+    lower_bound_.add_sample(entry.previous_commit_time, recent_entry_->second);
+  }
+  if (is_recent) recent_entry_ = {entry.previous.sequence + 1, now};
 }
 
 void RunClock::release_below(EventNumber event) {
@@ -36,10 +35,6 @@ void RunClock::release_below(EventNumber event) {
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {
-  return is_upper_bound_ ? get_estimate(time) : std::nullopt;
-}
-
-std::optional<Duration> RunClock::get_estimate(Time time) const {
   return offset_ ? std::optional(time.time_since_epoch() + *offset_) : std::nullopt;
 }
 

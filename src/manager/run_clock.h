@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "protocol/messages.h"
+#include "protocol/run_time_bound.h"
 
 namespace talvik {
 
@@ -10,13 +11,15 @@ namespace talvik {
 class RunClock {
  public:
   void handle_status(const TriggerStatus& status, Time now);
-  /// A standby's estimate: the run clock had passed `run_time` at `now`.
-  void set_lower_bound(Duration run_time, Time now);
+  /// For a standby, which reads `entry` at `now`. `is_recent` if it has only just been committed.
+  void handle_entry(const LedgerEntry& entry, bool is_recent, Time now);
   void release_below(EventNumber event);
 
   /// A value that the run clock had not passed at `time`. Unset until the trigger has answered.
   std::optional<Duration> get_upper_bound(Time time) const;
-  std::optional<Duration> get_estimate(Time time) const;
+  std::optional<Duration> get_lower_bound(Time time) const {
+    return lower_bound_.get_run_time(time);
+  }
   /// The time since `event` was triggered, to within a tick; 0 if it has not been.
   Duration get_event_age(EventNumber event, Time now) const;
 
@@ -27,9 +30,10 @@ class RunClock {
   };
 
   uint64_t incarnation_ = 0;
-  std::optional<Duration> offset_;  // The run clock minus the manager's clock.
-  bool is_upper_bound_ = false;
+  std::optional<Duration> offset_;  // An upper bound of the run clock minus the manager's clock.
   Time offset_time_;
+  RunTimeBound lower_bound_;
+  std::optional<std::pair<uint64_t, Time>> recent_entry_;  // Its sequence, and when it was read.
   std::deque<Sample> samples_;
 };
 

@@ -64,7 +64,7 @@ struct ManagerStatus {
   RunState state = RunState::kReady;
   uint16_t source_count = 0;
   Duration run_duration{};
-  std::optional<Duration> run_time;  ///< The manager's estimate of the trigger's run clock.
+  std::optional<Duration> run_time;  ///< A lower bound of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
   EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
   uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation, or 0.

@@ -80,7 +80,7 @@ bool Readout::enter_run(RunNumber run) {
   if (run > run_) {
     run_ = run;
     released_below_ = 0;
-    clock_origin_.reset();
+    run_clock_ = {};
     buffer_.reset();
     has_query_ = false;
   }
@@ -91,7 +91,7 @@ bool Readout::enter_run(RunNumber run) {
 void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale || !enter_run(status.run)) return;
-  if (status.run_time) clock_origin_ = now - *status.run_time;
+  run_clock_.add_sample(status.run_time, now);
   released_below_ = std::max(released_below_, status.decided_below);
   if (buffer_) buffer_->release_below(released_below_);
   if (result == ManagerFollower::kNewManager || now >= status_time_ + kReadoutAnswerInterval) {
@@ -216,9 +216,8 @@ bool Readout::is_prompt(Time now) const {
 void Readout::send_credit(Time now) {
   credit_time_ = now;
   granted_limit_ = buffer_->get_credit_limit();
-  TriggerCredit credit{run_, buffer_->get_next_event(), granted_limit_, {}, buffer_->get_gap_end()};
-  if (clock_origin_) credit.run_time = now - *clock_origin_;
-  transport_.send(kTriggerId, credit);
+  transport_.send(kTriggerId, TriggerCredit{run_, buffer_->get_next_event(), granted_limit_,
+                                            run_clock_.get_run_time(now), buffer_->get_gap_end()});
 }
 
 void Readout::send_status(Time now) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/manager_follower.h"
+#include "protocol/run_time_bound.h"
 #include "readout/fragment_buffer.h"
 #include "readout/request_queue.h"
 
@@ -43,7 +44,7 @@ class Readout final : public Node {
 
   RunNumber run_ = 0;
   EventNumber released_below_ = 0;
-  std::optional<Time> clock_origin_;
+  RunTimeBound run_clock_;
   std::optional<FragmentBuffer> buffer_;  // Set once the trigger has given a position in run_.
   bool has_query_ = false;                // The trigger has asked for credit on this connection.
   EventNumber granted_limit_ = 0;

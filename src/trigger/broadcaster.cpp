@@ -15,7 +15,7 @@ Broadcaster::Broadcaster(Transport& transport, size_t source_count)
 
 void Broadcaster::reset(EventNumber first_event) {
   run_ = 0;
-  highest_position_ = 0;
+  highest_position_ = previous_end_ = 0;
   reserved_end_.reset();
   first_event_ = first_event;
   times_.clear();
@@ -132,7 +132,8 @@ void Broadcaster::send_query(SourceId source) {
   // A restarted readout need not miss the triggers that still wait for a commit.
   const EventNumber position =
       reserved_end_ ? std::max(first_event_, get_sendable_end()) : get_end_event();
-  transport_.send({Role::kReadout, source}, TriggerBatch{run_, position, true});
+  transport_.send({Role::kReadout, source},
+                  TriggerBatch{run_, std::max(position, previous_end_), true});
 }
 
 void Broadcaster::send_triggers_to(SourceId source) {

@@ -31,6 +31,8 @@ class Broadcaster {
 
   void add_chunk(const TriggerChunk& chunk);
   void set_reserved_end(EventNumber event) { reserved_end_ = event; }
+  /// Earlier processes may have sent the lower events, so a restarted readout starts at `event`.
+  void set_previous_end(EventNumber event) { previous_end_ = event; }
   void send_triggers();
   void release_below(EventNumber event);
 
@@ -70,6 +72,7 @@ class Broadcaster {
   std::vector<Link> links_;
   RunNumber run_ = 0;  // 0 until the query.
   EventNumber highest_position_ = 0;
+  EventNumber previous_end_ = 0;
   std::optional<EventNumber> reserved_end_;
   EventNumber first_event_ = 0;
   std::deque<Duration> times_;  // Of the undecided events, from first_event_ on.

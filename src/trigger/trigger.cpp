@@ -55,10 +55,7 @@ bool Trigger::handle_message(const Frame& frame, Time now) {
   }
   return dispatch_message<TriggerCredit>(frame, [&](const TriggerCredit& credit) {
     if (credit.run == run_.number) {
-      if (credit.run_time && !run_.generator) {
-        run_.relayed_origin =
-            std::min(run_.relayed_origin.value_or(kNever), now - *credit.run_time);
-      }
+      run_.kept_clock.add_sample(credit.run_time, now);
       broadcaster_.handle_credit(frame.peer.index, credit, now);
     } else {
       ++counters_.other_run_messages;
@@ -90,6 +87,8 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (status.run > run_.number) open_run(status);
   reopen_run_if_outdated(status);
   run_.triggered_end = std::max(run_.triggered_end, status.triggered_end);
+  run_.kept_clock.add_sample(status.run_time, now);
+  if (!run_.has_reservation) broadcaster_.set_previous_end(run_.triggered_end);
   if (status.trigger_incarnation == incarnation_) {
     run_.has_reservation = true;
     broadcaster_.set_reserved_end(status.reserved_end);
@@ -129,8 +128,10 @@ void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
     return;
   }
   const EventNumber triggered_end = run_.triggered_end;
+  const RunTimeBound kept_clock = run_.kept_clock;
   open_run(status);
   run_.triggered_end = triggered_end;
+  run_.kept_clock = kept_clock;
 }
 
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
@@ -160,14 +161,6 @@ void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
   run_.finished |= chunk.ends_run;
 }
 
-// A manager that has just restarted has no clock, but the readouts have that of its predecessor.
-std::optional<Duration> Trigger::find_kept_run_time(Time now) const {
-  if (const std::optional<Duration>& run_time = manager_.get_status().run_time) {
-    return *run_time + (now - manager_.get_status_time());
-  }
-  return run_.relayed_origin ? std::optional(now - *run_.relayed_origin) : std::nullopt;
-}
-
 // The record on disk may be old or empty, so the claim waits for the positions of the readouts.
 std::optional<TriggerClaim> Trigger::create_claim() const {
   if (!run_.is_read || run_.has_reservation || run_.generator ||
@@ -187,7 +180,7 @@ EventNumber Trigger::get_known_end() const {
 void Trigger::start_clock(Time now) {
   const ManagerStatus& status = manager_.get_status();
   const TriggerInterval& recorded = run_.open_block;
-  const std::optional<Duration> kept_time = find_kept_run_time(now);
+  const std::optional<Duration> kept_time = run_.kept_clock.get_run_time(now);
   const Duration run_time = std::max(recorded.end_time, kept_time.value_or(0ns));
   Generator& generator =
       run_.generator.emplace(config_, run_.number, status.run_duration, recorded,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/manager_follower.h"
+#include "protocol/run_time_bound.h"
 #include "trigger/broadcaster.h"
 #include "trigger/generator.h"
 #include "trigger/recorder.h"
@@ -29,10 +30,10 @@ class Trigger final : public Node {
     std::optional<EventInterval> damaged_events;
     bool has_reservation = false;  // The ledger names this process.
     bool finished = false;
-    bool was_paused = false;             // In the last synced chunk.
-    EventNumber triggered_end = 0;       // The highest that any manager has stated.
-    std::optional<Time> relayed_origin;  // The earliest clock origin that a readout has stated.
-    std::optional<Time> clock_origin;    // Unset with `generator` if no node kept the clock.
+    bool was_paused = false;           // In the last synced chunk.
+    EventNumber triggered_end = 0;     // The highest that any manager has stated.
+    RunTimeBound kept_clock;           // Of the previous process, from the managers and readouts.
+    std::optional<Time> clock_origin;  // Unset with `generator` if no node kept the clock.
     std::optional<Generator> generator;
     std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
     TriggerInterval open_block;                 // Synced.
@@ -47,7 +48,6 @@ class Trigger final : public Node {
   void reopen_run_if_outdated(const ManagerStatus& status);
   void restore_run(const RecoveredRecord& record, Time now);
   void add_synced_chunk(const TriggerChunk& chunk);
-  std::optional<Duration> find_kept_run_time(Time now) const;
   std::optional<TriggerClaim> create_claim() const;
   EventNumber get_known_end() const;
   void start_clock(Time now);

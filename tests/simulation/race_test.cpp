@@ -458,6 +458,23 @@ TEST_P(Race, BoundControlMessagesByTick) {
   finish_test();
 }
 
+TEST_P(Race, KeepRunClockThroughFailoverWhileTriggerWaits) {
+  start_cluster({"manager.source_timeout=5s"});
+  const auto get_origin = [&] {
+    return simulator.get_time() - cluster->get_status(cluster->get_leader()).run_time;
+  };
+  const Duration origin = get_origin();
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(1s);
+  execute_command(*cluster, {Command::kDrain, kFilter0});  // Its entry has a time from 1 s ago.
+  simulator.run_for(200ms);
+  cluster->stop_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(500ms);
+  cluster->start_node(kTriggerId);
+  wait_for_events(50);
+  EXPECT_LT(std::chrono::abs(get_origin() - origin), 40ms);
+}
+
 TEST_P(Race, RecordCommitTimeInLaterEntry) {
   start_cluster();
   // `origin` is late by the age of the trigger's last chunk, so `commit_times` are lower bounds.

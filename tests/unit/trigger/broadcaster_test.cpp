@@ -54,6 +54,14 @@ TEST(Broadcaster, deliver_recorded_triggers_that_precede_a_lost_range) {
   EXPECT_EQ(counter.skipped_count, 3);
 }
 
+TEST(Broadcaster, start_a_restarted_readout_after_the_triggers_of_a_lost_record) {
+  TriggerCounter counter;
+  Broadcaster broadcaster(counter, 1);
+  broadcaster.set_previous_end(50);
+  broadcaster.query_readouts(1, {});
+  EXPECT_EQ(counter.query_position, 50);
+}
+
 TEST(Broadcaster, deliver_undecided_triggers_to_a_masked_readout_late) {
   TriggerCounter counter;
   send_beyond_credit(counter, {.source_count = 1, .masked_sources = {0}});
