@@ -75,8 +75,8 @@ class FaultDrawer:
         return f"{role}:{self.random.randrange(self.counts[role])}"
 
     def create_fault(self, action, target, shortest=0.05, longest=None, **keys):
-        duration = format_time(self.random.uniform(shortest, longest or self.longest_fault))
-        return {"action": action, "target": target, "for": duration, **keys}
+        duration = max(self.random.uniform(shortest, longest or self.longest_fault), 0.001)
+        return {"action": action, "target": target, "for": format_time(duration), **keys}
 
     def draw_process_fault(self):
         action = self.random.choice(["kill", "restart", "pause"])

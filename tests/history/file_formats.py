@@ -139,11 +139,9 @@ def read_ledger(directory):
             yield {**entry, "hash": position[1]}
 
 
-def read_trigger_chunks(run_directory):
-    paths = sorted(run_directory.glob("block-*.tvt"))
-    for path in paths:
-        for body in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn=path == paths[-1]):
-            yield Decoder(body).read_last_value(TRIGGER_CHUNK)
+def read_trigger_chunks(path, may_be_torn):
+    for body in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn):
+        yield Decoder(body).read_last_value(TRIGGER_CHUNK)
 
 
 def read_lineage(run_directory):

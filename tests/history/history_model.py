@@ -91,8 +91,11 @@ class History:
          errors) = ([item for summary in summaries for item in summary[name]]
                     for name in ("storage", "verdicts", "observed_latencies", "incarnations",
                                  "trigger_chunks", "lineages", "errors"))
+        expected_errors = [f"{fault['truncated_file']}: invalid record" for fault in faults
+                           if "truncated_file" in fault]
         for error in errors:
-            self.report("format", error)
+            if not any(text in error for text in expected_errors):
+                self.report("format", error)
         self.ledger = max((node["ledger"] for node in self.storage), key=len, default=[])
         self.records = collections.defaultdict(list)  # By type, in ledger order.
         self.runs = {}

@@ -103,6 +103,14 @@ class NodeCluster:
         shutil.rmtree(self.get_disk(node))
         if copy_path:
             subprocess.run(["cp", "--archive", copy_path, self.get_disk(node)], check=True)
-        self.faults.append({"action": "replace_disk", "nodes": [node],
-                            "start_unix_s": self.open_faults[node]["start_unix_s"],
-                            "end_unix_s": time.time(), "disk": copy_path and copy_path.name})
+        self.record_disk_fault(node, disk=copy_path.name if copy_path else "empty")
+
+    def truncate_file(self, node, pattern, byte_count):
+        """Removes `byte_count` bytes from the last file of the killed `node` that matches."""
+        for path in sorted(self.get_disk(node).glob(pattern))[-1:]:
+            os.truncate(path, max(path.stat().st_size - byte_count, 0))
+            self.record_disk_fault(node, truncated_file=f"{path.parent.name}/{path.name}")
+
+    def record_disk_fault(self, node, **details):
+        self.faults.append({**self.open_faults[node], "action": "replace_disk",
+                            "end_unix_s": time.time(), **details})

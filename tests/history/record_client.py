@@ -107,6 +107,10 @@ class Client:
             for command_name in (name, INVERSE_COMMANDS[name]):
                 command = {"command": command_name, "user": "history", **members,
                            "request_id": random.SystemRandom().randrange(1, 2**63)}
+                if command_name == "mask" and self.statuses and generator.random() < 0.3:
+                    status = self.statuses[max(self.statuses)]
+                    command["from_event"] = (status["first_event"] + status["triggered"]
+                                             + generator.randint(-100, 500))
                 is_committed = self.send_command(command)
                 self.stopping.wait(generator.uniform(0, 0.4))
                 if is_committed:

@@ -8,6 +8,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import subprocess
 import sys
 import time
@@ -82,9 +83,11 @@ def record_history(scenario, directory, crash_time=None):
         launcher.kill()
         if client:
             client.terminate()
+    # An early crash can end the client before it has installed its signal handler.
     return [f"{name} exited with status={process.wait()}"
-            for name, process in (("talvik run", launcher), ("the client", client))
-            if process and process.wait() != 0 and not (crash_time and process is launcher)]
+            for name, process, crash_signal in (("talvik run", launcher, signal.SIGKILL),
+                                                ("the client", client, signal.SIGTERM))
+            if process and process.wait() not in (0, -crash_signal if crash_time else 0)]
 
 
 def record_steps(scenario, directory):

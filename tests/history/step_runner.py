@@ -84,6 +84,9 @@ class StepRunner:
                 # `age` 0 is an empty disk, 1 the latest copy or replaced disk, and so on.
                 copies = [None, *reversed(self.cluster.disk_copies[node])]
                 self.cluster.replace_disk(node, copies[min(step["age"], len(copies) - 1)])
+        elif step["action"] == "truncate_file":
+            for node in step["nodes"]:
+                self.cluster.truncate_file(node, step["pattern"], step["byte_count"])
         else:
             for node in step["nodes"]:
                 {"kill": self.cluster.kill_node, "pause": self.cluster.pause_node,

@@ -4,7 +4,9 @@ They also hit a starting or draining run and the time between runs, and any earl
 disk can return. step_runner.py executes them in order, each `delay` after the previous one.
 """
 
-from fault_schedule import format_time
+from fault_schedule import SOURCE_TIMEOUT_S, STORAGE_TIMEOUT_S, format_time
+
+APPENDED_FILE_PATTERN = "**/*.tv[tl]"  # The trigger record, and ledger archives.
 
 
 class StepDrawer:
@@ -38,6 +40,10 @@ class StepDrawer:
         if replaces_disk:
             age = self.random.choice([0, 0, 1, 1, 1, 2, 3, self.random.randrange(20)])
             steps.append((start, {"action": "replace_disk", "nodes": nodes, "age": age}))
+            if self.random.random() < 0.25:
+                steps.append((start, {"action": "truncate_file", "nodes": nodes,
+                                      "pattern": APPENDED_FILE_PATTERN,
+                                      "byte_count": self.random.choice([1, 300, 3000])}))
         return [*steps, (end, {"action": "start", "nodes": nodes})] if nodes else []
 
     def draw_disk_copy(self, start, node):
@@ -58,7 +64,7 @@ class StepDrawer:
         for _ in range(self.random.choice([1, 1, 2, 3])):
             length = self.random.uniform(0.01, self.longest_fault)
             if role == "storage" and self.random.random() < 0.3:
-                length = 2.5  # Exceeds `storage.timeout`, so that its batches are relocated.
+                length = STORAGE_TIMEOUT_S + 0.5  # Its batches are relocated.
             steps += self.draw_fault(time, "kill", [node], length, self.random.random() < 0.85)
             time += length + self.random.choice([0.02, 0.05, 0.15, 0.4])
         for other_role in ("manager", "readout", self.random.choice(["etcd", "storage", "filter"])):
@@ -82,6 +88,10 @@ class StepDrawer:
                                          duration, duration + 0.5])
             steps += self.draw_incident(anchor + self.random.uniform(-0.05, 0.08),
                                         self.random.choice(roles))
+        if self.random.random() < 0.15:
+            steps += self.draw_fault(self.random.uniform(0, duration),
+                                     self.random.choice(["kill", "pause"]),
+                                     self.pick_nodes("readout"), SOURCE_TIMEOUT_S + 1)
         if self.random.random() < 0.25:
             steps += self.draw_command(self.random.uniform(0, duration), "stop")
         if self.random.random() < 0.25:

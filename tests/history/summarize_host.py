@@ -39,8 +39,10 @@ def summarize_host(data_directory, record_directory, with_trigger_times=False, m
     summary["storage"] = [summarize_storage(path)
                           for path in sorted(data_directory.glob("storage-[0-9]*"))]
     for path in sorted(data_directory.glob("trigger-0/run-*")):
-        summary["trigger_chunks"] += collect_items(
-            file_formats.read_trigger_chunks(path), path, summary["errors"])
+        block_paths = sorted(path.glob("block-*.tvt"))
+        for block_path in block_paths:
+            chunks = file_formats.read_trigger_chunks(block_path, block_path == block_paths[-1])
+            summary["trigger_chunks"] += collect_items(chunks, block_path, summary["errors"])
         summary["lineages"] += collect_items(file_formats.read_lineage(path), path,
                                              summary["errors"])
     source_paths = list(record_directory.glob("source-*.records"))
