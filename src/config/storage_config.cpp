@@ -7,7 +7,6 @@ namespace {
 
 constexpr uint64_t kMaxSize = uint64_t{1} << 50;
 constexpr Duration kResidentTime = 500ms;
-constexpr int kCopyCount = 2;
 
 /// Parses a rate such as "200MB/s".
 double parse_byte_rate(std::string_view text) {

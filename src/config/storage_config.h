@@ -5,6 +5,9 @@
 
 namespace talvik {
 
+/// The storage nodes that hold each batch. The ledger format fixes it.
+inline constexpr size_t kCopyCount = 2;
+
 struct StorageConfig {
   Duration timeout = 10s;       ///< The silence after which a node's copies are restored elsewhere.
   uint64_t memory = 256 << 20;  ///< For batches in transit. One larger batch is admitted alone.

@@ -6,7 +6,6 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kCopyCount = 2;
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kRetryDelay = 100ms;
 // A write is hedged to a further node after the minimum, plus this multiple of the usual time
