@@ -13,6 +13,10 @@ constexpr double kBacklogFactor = 4;
 constexpr double kNetworkBacklogFactor = 2;
 // The slowest of many paths sets the time of a transfer, which therefore needs a margin.
 constexpr double kTransferBudgetShare = 0.8;
+// A filter whose build took this multiple of the mean is likely to be slow again within the
+// lifetime, so other filters are preferred (journal/scale-out.md).
+constexpr int kSlowBuildFactor = 2;
+constexpr Duration kSlowBuildLifetime = 10s;
 constexpr int kMeanWindow = 16;
 constexpr int kFilterMeanWindow = 4;
 // The share of a filter's memory per credit that a block of the estimated size may fill.
@@ -34,7 +38,8 @@ FilterPool::Rank FilterPool::get_rank(uint16_t index) const {
   const size_t attempt_count = filter.attempts.size();
   const uint64_t order =
       attempt_count == 0 && host_ ? ~filter.assignment_order : filter.assignment_order;
-  return {attempt_count >= filter.get_credit_count(), attempt_count, order, index};
+  return {attempt_count >= filter.get_credit_count(), attempt_count,
+          filter.slow_build_time.has_value(), order, index};
 }
 
 template <class Function>
@@ -58,6 +63,7 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
     filter.update(std::move(status), now);
     filter.heard_time = now;
     filter.suspect = false;
+    if (filter.slow_build_time < now - kSlowBuildLifetime) filter.slow_build_time.reset();
   });
 }
 
@@ -78,6 +84,9 @@ void FilterPool::handle_report(uint16_t index, const OutcomeReport& report, Time
   const auto attempt =
       std::ranges::find(filter.attempts, report.outcome.first_event, &Attempt::first_event);
   if (attempt == filter.attempts.end()) return;
+  if (is_transfer_bound() && report.build_time > kSlowBuildFactor * mean_build_time_) {
+    modify_filter(index, [&](Filter& slow_filter) { slow_filter.slow_build_time = now; });
+  }
   mean_attempt_time_ += (now - attempt->time - mean_attempt_time_) / kMeanWindow;
   mean_build_time_ += (report.build_time - mean_build_time_) / kMeanWindow;
   mean_selection_tail_ += (report.selection_tail - mean_selection_tail_) / kMeanWindow;
@@ -127,7 +136,7 @@ FilterPool::Load FilterPool::get_max_load(bool has_backlog) const {
 
 std::optional<uint16_t> FilterPool::choose_filter(std::span<const uint16_t> avoided, Load max_load,
                                                   Time now) const {
-  for (const auto& [is_full, attempt_count, order, index] : candidates_) {
+  for (const auto& [is_full, attempt_count, was_slow, order, index] : candidates_) {
     const Filter& filter = filters_[index];
     const size_t limit = filter.get_credit_count() + (max_load == Load::kFull ? 1 : 0);
     if (attempt_count >= (max_load == Load::kIdle ? 1 : limit)) break;

@@ -26,6 +26,7 @@ class FilterPool {
     std::optional<Duration> event_time;  ///< Its mean selection time per event, over all slots.
     uint64_t decided_events = 0;
     uint64_t assignment_order = 0;
+    std::optional<Time> slow_build_time;  ///< Of its last unusually slow build, if that is recent.
 
     size_t get_credit_count() const {
       return size_t{status.block_credits} + status.waiting_block_count;
@@ -64,10 +65,10 @@ class FilterPool {
   uint32_t get_block_size(uint16_t index, uint64_t event_bytes, bool has_backlog) const;
 
  private:
-  // A free credit first; then the fewest attempts; then the least recently used, which finishes
-  // first, and across a network keeps every window open. Of idle filters on one host it is the
-  // most recently used, whose memory is warm.
-  using Rank = std::tuple<bool, size_t, uint64_t, uint16_t>;
+  // A free credit first; then the fewest attempts; then no recent slow build; then the least
+  // recently used, which finishes first, and across a network keeps every window open. Of idle
+  // filters on one host it is the most recently used, whose memory is warm.
+  using Rank = std::tuple<bool, size_t, bool, uint64_t, uint16_t>;
   bool is_transfer_bound() const { return !host_ && 3 * mean_build_time_ > 2 * mean_attempt_time_; }
   Rank get_rank(uint16_t index) const;
   template <class Function>
