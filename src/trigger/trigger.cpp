@@ -185,6 +185,7 @@ void Trigger::start_clock(Time now) {
   Generator& generator =
       run_.generator.emplace(config_, run_.number, status.run_duration, recorded,
                              [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); });
+  run_.finished |= status.state == RunState::kStopped;  // Its claim can no longer be committed.
   if (run_.finished) {
     generator.set_finished();
   } else {

@@ -364,11 +364,16 @@ void EventChecker::check_trigger_times(const MemoryFileSystem& disk) {
 }
 
 void EventChecker::check_chunk_times(const TriggerChunk& chunk) {
+  const RunHistory& run = runs_.at(chunk.run);
+  simulator_.require(run.state != RunState::kStopped ||
+                         chunk.interval.luminosity_block < run.luminosity_block_count,
+                     "trigger record: run={} has block={}, which the ledger lacks", chunk.run,
+                     chunk.interval.luminosity_block);
   EventNumber event = chunk.interval.first_event;
   for (const uint32_t offset : chunk.time_offsets) {
     const int64_t time_ns = chunk.interval.start_time.count() + offset;
     simulator_.require(get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns ||
-                           may_be_forgotten(runs_.at(chunk.run), event),
+                           may_be_forgotten(run, event),
                        "wrong time: the record of run={} event={} differs from the sent trigger",
                        chunk.run, event);
     ++event;
