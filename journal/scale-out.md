@@ -106,6 +106,63 @@ On 120 machines at 8.5 kHz, budgets of 80 and 60 ms gave a p99.9 of 228 and 203 
 With 50 ms, all three sizes were worse (`bench/scale_out.csv`). Not measured alone: equal blocks without
 a flush timeout, taking idle filters in turn, and an earlier hedge of storage writes.
 
+## The miss on 60 machines
+
+60 machines reached 0.61 of the roofline, and accepted events had the longer tail, so I suspected the
+storage path. That was mostly wrong: the three failed runs were over 250 ms for all events too. A
+temporary build logged each block's stages again. At 4.3 kHz for 30 s, in ms:
+
+| Stage | p50 | p99 | Maximum |
+|---|---|---|---|
+| Waiting for the tick (estimated, for a block's first event) | 15 | 25 | 25 |
+| The trigger's sync and report | 4 | 10 | 31 |
+| The commit of the count, until the trigger confirms it | 9 | 17 | 20 |
+| Waiting for an idle filter | 0 | 0 | 4 |
+| Assignment and report in transit | 3 | 8 | 23 |
+| Build | 52 | 81 | 171 |
+| Selection | 1 | 4 | 12 |
+| Storage, of the 17% of blocks with an accepted event | 21 | 55 | 114 |
+| Of that, a node's write and sync | 3 | 8 | 16 |
+| The commit of the outcome | 13 | 24 | 29 |
+
+| Finding | Evidence |
+|---|---|
+| Storage time is transfer time | The median for 1 MB is 8 to 46 ms, by pair of machines, and about twice that for 2 MB. It is not TCP's slow start, as I had guessed: idle times of 0.1 to 3 s made no difference |
+| A readout machine that falls behind stops all filters | They wait with 96% of a block built, and new events queue for 110 ms. At 5.5 kHz, one machine with 28% steal time ended most of the builds whose last tenth took over 40 ms. At 5.7 kHz there was 9% dead time |
+| Relays then gain nothing | In one run, relayed responses won 107 of 120 times for isolated blocks, and 2 of 269 when more than two blocks relayed at once |
+| One filter can make the rest of the tail | In two runs at 4.3 kHz, both failing only for accepted events, 19 other blocks took over 200 ms. A filter with 12% steal time had 17 of them |
+
+The candidates took turns every 2 s within a run, so that they met the same machines. Each had 8 to 24 s.
+The first two ran together with a lower threshold for a second block, which was rarely reached.
+
+| Candidate | Result |
+|---|---|
+| Three writes at once, of which two count | Storage p50 / p90 of 18 / 29 ms instead of 21 / 35, for half as much traffic again. Rejected |
+| Hedge a write after twice the mean time | 21 / 35 ms. Rejected |
+| Write to the two fastest nodes | A mean of 15.2 ms instead of 18.8, but one node got 44% more batches than another. Only after a slow build: 18.2 ms. Rejected |
+| One outstanding relayed request for each source and standby | With 90 ms pauses of one machine's readouts, the longest queueing and build of the median pause took 116 ms instead of 113. Rejected |
+| The same, and a second block for a filter once events are 50 ms old; or always | 117 ms, but over 150 ms in a third of the pauses; 147 ms. The queue shrinks, but the builds lengthen. Rejected |
+| Fixed blocks of 14 events, two at a time; of 20; of 30, at 5.5 kHz | p50 of 103, 108 and 134 ms against 107. With 14, storage took 37 ms instead of 22. Rejected |
+| No probing of slow sources, with relays after 15 ms and a backoff of 300 ms | No difference at 4.3 kHz |
+| Rank a filter last for 1.5 s after a slow build | No gain, on machines without such a filter |
+
+**Chosen:** a filter ranks last for 10 s after a build of over twice the mean. In the two traces, that rule
+had marked the filter before 16 of the 19 blocks, with one to three of 22 filters marked at a time. With one
+filter paused three times for 60 ms in each second, 15 s at 4.3 kHz had 93 late events instead of 1,077.
+Without injected pauses, the variation of the machines hides any gain:
+
+| p99.9, all / accepted (ms) | Without the rule | With it |
+|---|---|---|
+| A set with a readout machine at 23% to 29% steal time, 5.4 kHz | 1,670 / 1,686 | 721 / 689 |
+| The same, 4.7 kHz | 891 / 1,005 | 1,414 / 1,573 |
+| The next set, 5.0 kHz | 221 / 226 | 196 / 214 |
+| The same, 5.5 kHz | 388 / 465 | 403 / 422 |
+
+So the rise from 4.1 to 5.0 kHz is not the rule's, and 0.64 still misses the goal. Near 0.7 the rule cannot
+help, because a third of the blocks take the last idle filter or a busy one. Not tried: giving slow
+machines fewer sources, and more filter machines. After a commit stall of 150 to 200 ms, the doubled blocks of a
+backlog took 160 to 200 ms to build on idle filters; those events were late already, so I left it.
+
 ## Random loss
 
 At 1% loss the latency reached 8 s, with 9.4 s of dead time in 15 s: the losses were real, so the window
