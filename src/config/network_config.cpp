@@ -8,6 +8,8 @@ namespace talvik {
 namespace {
 
 constexpr Duration kShapingRetransmissionTimeout = 10ms;
+constexpr uint64_t kLoopbackReceiveBuffer = 2'000'000;
+constexpr uint64_t kMaxReceiveBuffer = 1'000'000'000;
 
 void read_cross_traffic(TableReader& table, Config& config) {
   CrossTraffic& traffic = config.network.cross_traffic.emplace_back();
@@ -50,6 +52,8 @@ void read_tcp(TableReader& table, Config& config) {
   if (config.filter.shaping && !shares_one_address(config)) {
     tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
   }
+  if (shares_one_address(config)) tcp.min_receive_buffer = kLoopbackReceiveBuffer;
+  table.read_size("min_receive_buffer", tcp.min_receive_buffer, 0, kMaxReceiveBuffer);
   table.read_text("congestion_control", tcp.congestion_control);
   tcp.requires_retransmission_timeout = table.contains("min_retransmission_timeout");
   table.read_duration("min_retransmission_timeout", tcp.min_retransmission_timeout, 0s, 200ms);

@@ -51,9 +51,15 @@ void set_common_options(int socket, const TcpConfig& config) {
   }
 }
 
-void set_peer_options(int socket, Role local, Role remote) {
+void set_peer_options(int socket, const TcpConfig& config, Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));
+  if (local == Role::kFilter && remote == Role::kReadout && config.min_receive_buffer > 0) {
+    // Linux grows the buffer to fit the low-water mark. SO_RCVBUF would disable autotuning, and is
+    // capped by net.core.rmem_max, which may be only 208 KiB.
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(config.min_receive_buffer));
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
   // The filter times out its own requests; probes on readouts x filters connections would be
   // costly.
   if (involves(Role::kReadout) && involves(Role::kFilter)) return;

@@ -10,7 +10,7 @@ namespace talvik {
 void set_common_options(int socket, const TcpConfig& config);
 
 /// Sets the options that depend on the roles at the two ends.
-void set_peer_options(int socket, Role local, Role remote);
+void set_peer_options(int socket, const TcpConfig& config, Role local, Role remote);
 
 LossCounts read_loss_counts(int socket);
 

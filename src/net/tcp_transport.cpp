@@ -65,7 +65,7 @@ class TcpTransport::Connection final : public FrameHandler {
     if (connecting_) {
       connecting_ = false;
       // A partition that begins during the handshake must not be prolonged by TCP's backoff.
-      set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
+      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
       send(MessageType::kHello, handshake_->create_greeting(), {});
     } else if ((events & EPOLLOUT) != 0) {
       schedule_flush();
@@ -180,7 +180,8 @@ class TcpTransport::Connection final : public FrameHandler {
   void establish() {
     peer_ = handshake_->get_peer();
     finish_handshake();
-    if (!dialed_) set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
+    if (!dialed_)
+      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
     Peer& peer = *owner_.find_peer(peer_);
     if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
       replaced->close();

@@ -297,13 +297,27 @@ TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive
   const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
   const FileDescriptor standby = open_socket();
   const FileDescriptor active = accept_connection(server);
-  set_peer_options(standby.get(), Role::kManager, Role::kManager);
+  set_peer_options(standby.get(), {}, Role::kManager, Role::kManager);
   pollfd events{standby.get(), POLLIN};
   {
     const PacketLoss loss(active);
     EXPECT_EQ(poll(&events, 1, 1500), 0);
   }
   EXPECT_EQ(poll(&events, 1, 1000), 0);
+}
+
+TEST(SocketOptions, grow_receive_buffer_without_delaying_small_frames) {
+  const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+  set_peer_options(connection.get(), {.min_receive_buffer = 1'000'000}, Role::kFilter,
+                   Role::kReadout);
+  const auto get_option = [&](int name) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    getsockopt(connection.get(), SOL_SOCKET, name, &value, &size);
+    return value;
+  };
+  EXPECT_GE(get_option(SO_RCVBUF), 1'000'000);
+  EXPECT_EQ(get_option(SO_RCVLOWAT), 1);
 }
 
 TEST_F(TcpTransportTest, disconnect_peer_that_leaves_64_mib_unread) {
