@@ -49,6 +49,8 @@ bool register_subcommand(const char* name, const char* description,
 }  // namespace talvik
 
 int main(int argc, char** argv) {
+  // gRPC's default resolver waits for the name server even for a host in /etc/hosts.
+  setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
   try {
     return talvik::run_program(argc, argv);
   } catch (const talvik::InputError& error) {

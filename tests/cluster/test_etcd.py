@@ -5,6 +5,7 @@ import random
 import signal
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -45,6 +46,42 @@ def use_wrapper_program(cluster, command, settings=""):
     program.write_text(f"#!/bin/sh\nexec {command}\n")
     program.chmod(0o755)
     cluster.write_config(f'[etcd]\nprogram = "{program}"\n{settings}')
+
+
+class SilentNameServerNetwork(LoopbackNetwork):
+    """One host in a namespace, with its name in /etc/hosts and a name server that never answers."""
+
+    SETUP = """
+import os, socket, subprocess, sys
+subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+for name in ("hosts", "resolv.conf"):
+    subprocess.run(["mount", "--bind", f"{sys.argv[1]}/{name}", f"/etc/{name}"], check=True)
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("127.0.0.1", 53))
+server.set_inheritable(True)
+os.execv(sys.argv[2], sys.argv[2:])"""
+
+    def __init__(self, directory):
+        self.directory = directory
+        (directory / "hosts").write_text("127.0.0.2 etcd-host\n")
+        (directory / "resolv.conf").write_text("nameserver 127.0.0.1\noptions timeout:30\n")
+
+    def get_address(self, host):
+        return "etcd-host"
+
+    def get_command_prefix(self, host):
+        return ["unshare", "-Urnm", sys.executable, "-c", self.SETUP, self.directory]
+
+
+def test_start_on_a_name_from_the_hosts_file_without_a_name_server(tmp_path):
+    if subprocess.run(["unshare", "-Urnm", "mount", "--bind", "/dev/null", "/etc/hosts"],
+                      capture_output=True).returncode:
+        pytest.skip("user and mount namespaces are unavailable")
+    with EtcdCluster(tmp_path, SilentNameServerNetwork(tmp_path), member_count=1) as cluster:
+        cluster.write_config(cluster.generate_credentials())
+        cluster.start(0)
+        # Shorter than the timeout of one query.
+        wait_until(lambda: "is a voter with a quorum" in cluster.read_supervisor_log(0), timeout=25)
 
 
 def test_ignore_log_of_another_cluster(members):
