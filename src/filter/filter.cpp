@@ -94,9 +94,13 @@ Time Filter::advance(Time now) {
 }
 
 void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
+  const uint16_t previous_source_count = manager_.get_status().source_count;
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale) return;
-  if (std::exchange(run_, status.run) != status.run) release_below(UINT64_MAX);
+  if (std::exchange(run_, status.run) != status.run ||
+      status.source_count != previous_source_count) {
+    release_below(UINT64_MAX);
+  }
   release_below(status.decided_below);
   puller_.handle_status(status);
   puller_.get_relay().set_active_manager(peer.index);

@@ -114,6 +114,19 @@ void add_messages(const SimulatedRun& run, Corpus& corpus) {
   check_coverage(has_relayed_data, "RelayResponse");
 }
 
+// A filter once divided by the source count of the second status.
+void add_lost_source_count(Corpus& corpus) {
+  Bytes input = encode(NodeId{Role::kFilter, 0});
+  const auto add_step = [&]<class Body>(const Body& body) {
+    Encoder(input).write(Step{0, {Role::kManager, 0}, Body::kType, encode(body)});
+  };
+  add_step(ManagerStatus{.epoch = 1, .run = 1, .source_count = 2});
+  add_step(Assignment{.epoch = 1, .run = 1, .events = {0, 1}});
+  Encoder(input).write(Step{5, {Role::kReadout, 0}});
+  add_step(ManagerStatus{.epoch = 1, .run = 1});
+  corpus.emplace("node", input);
+}
+
 template <class Record>
 bool contains_record(ByteView ledger_file) {
   const std::optional<LedgerFile> file = parse_ledger_file(ledger_file, 0);
@@ -172,6 +185,7 @@ Corpus create_corpus() {
   const SimulatedRun run = simulate_run();
   Corpus corpus = create_etcd_corpus();
   add_messages(run, corpus);
+  add_lost_source_count(corpus);
   add_files(run, corpus);
   add_checkpoints(run.checkpoint, corpus);
   add_texts(corpus);
