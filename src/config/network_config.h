@@ -29,14 +29,14 @@ struct NetworkConfig {
 
 /// Options of every TCP connection between nodes.
 struct TcpConfig {
-  std::string congestion_control;        ///< Empty means the system default.
-  Duration min_retransmission_timeout {  /// Of a filter's connections to the readouts; 0 is the
-                                         /// system's. On one address it prevents hedges
-    /// at the start of a run. Across a network it is not measured, and off (journal/rated-rate.md).
-    uint64_t min_receive_buffer = 0;
-  };  ///< 0 means the system default.
+  std::string congestion_control;         ///< Empty means the system default.
+  Duration min_retransmission_timeout{};  ///< 0 means the system default.
   /// Not a key: the file sets the timeout, so a kernel without the option is an error.
   bool requires_retransmission_timeout = false;
+  /// Of a filter's connections to the readouts; 0 is the system's. On one address it prevents
+  /// hedges at the start of a run. Across a network it is not measured, and off
+  /// (journal/rated-rate.md).
+  uint64_t min_receive_buffer = 0;
 };
 
 /// How a filter shapes its requests. `filter.shaping = false` turns all of it off.
