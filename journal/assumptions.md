@@ -31,10 +31,11 @@ A second reading covered the code since release 0.1.0:
 | The connection between two managers closes only if one exits or their path fails | `tcp_keepalive_timer` in `net/ipv4/tcp_timer.c` | It is idle, so one lost probe closed it, and a standby took over. With 1% loss on the links of two managers there were 4 takeovers in 100 s. With a user timeout of 10 s there were none (one run each) |
 | The user timeout limits TCP's backoff on every connection | `src/net/tcp_transport.cpp` | It was set only after the handshake, so a partition that began during one could last up to 20 s. The dialer now sets it, and keepalive, before its first message. A filter's dial to a readout has no keepalive, and still waits for the readout's retransmission |
 | `restore-log` runs to its end | `strace -e inject=fsync:error=EIO` on each call in turn | It set the damaged directories aside first, which allowed a cold start with an empty log. After a later failure it refused to run again, because it read its own unsynced file. It now writes first, and replaces its own result |
+| A name in `/etc/hosts` needs no name server | A supervisor in a namespace whose name server is silent | gRPC's default resolver waited for it, and the cold start had not finished after 25 s. `talvik` now sets `GRPC_DNS_RESOLVER=native` unless it is set; the test takes 0.4 s |
 | All restored logs are equal | `decide_cold_start` | They had one position, so member 0 won even with a shorter log. The position is now the last sequence number |
 | A sync of a directory makes its own name durable | fsync(2) | The launcher's `--data`, the ancestors of etcd's directory and the files of `talvik credentials` lacked a sync of their parent. No loss was observed |
 
-The tests of the first three rows, and that of etcd's directory, fail on the earlier code. The syncs of
+The tests of the first four rows, and that of etcd's directory, fail on the earlier code. The syncs of
 the launcher and of `talvik credentials` have no test of their own.
 
 ## True, with a consequence
@@ -75,6 +76,7 @@ the launcher and of `talvik credentials` have no test of their own.
 | A member that has served a linearizable read has that state on its disk, so its old directory may go | `shouldWaitWALSync` in `etcdserver/raft.go`; `applySnapshot` waits on `notifyc` in `etcdserver/server.go` |
 | One transaction reads `head`, the entries and `cluster` from one view | `Txn` in `etcdserver/apply.go` |
 | Pages that `sendfile` still refers to change only after their events are committed, and the manager ignores a report that overlaps those | sendfile(2); `ChunkPool::release_below`, `Scheduler::find_or_adopt_block` |
+| `SO_RCVLOWAT` grows the receive buffer, up to the maximum of `tcp_rmem`, without locking it; a lower value does not shrink it | `tcp_set_rcvlowat` in `net/ipv4/tcp.c` |
 | 6.1 has `tcpi_data_segs_in` and `tcpi_data_segs_out` | `include/uapi/linux/tcp.h` |
 | After a failed sync, the trigger record, the lineage and the ledger archive are written again, and staged batches are refused | `src/trigger/recorder.cpp`, `src/storage/` |
 | io_uring, which only `bench/pull_variants.cpp` uses: a receive with `MSG_WAITALL` is short only at a close or an error, and a multishot one ends without `IORING_CQE_F_MORE`, also at `ENOBUFS` | `io_recv` in `io_uring/net.c` |
@@ -115,11 +117,13 @@ disconnected by the user timeout. The sum of the limits per connection remains t
 ## Fuzzing the remaining parsers
 
 Six parsers of stored or received data had no fuzz target, and the corpus had no relayed fragment
-and no lost trigger record. With those added, the fuzzers found two kinds of failure. Both need a
+and no lost trigger record. With those added, the fuzzers found three kinds of failure. All need a
 valid checksum.
 
 - **Sums of decoded durations overflowed,** in three functions. The codec now refuses a duration above
   2^59 ns. A check in the decoder alone would have let a manager commit an entry that nobody can
   read, so the encoder clamps.
+- **A filter divided by zero** after a status with no sources in the same run. It now ends its attempts
+  when the source count changes. This took an hour of CPU time; 10 minutes are too few for `node`.
 - **A trigger record that claims years exhausts the audit's memory,** because the report has a row for
   each second. This is unchanged, and the `dataset` target skips such inputs.
