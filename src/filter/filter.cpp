@@ -4,6 +4,20 @@
 #include <utility>
 
 namespace talvik {
+namespace {
+
+// Four times the manager's gap blocks.
+constexpr uint64_t kMaxGapBatchBytes = 32'000'000;
+
+// True for a large block that was assigned before the manager knew of a readout's gap. Its batch
+// would hold up those of all later blocks (journal/failure-costs.md).
+bool has_large_gap(const OutcomeReport& report) {
+  const BlockOutcome& outcome = report.outcome;
+  return !report.gaps.empty() && outcome.kept.size() > 1 &&
+         outcome.payload_bytes / outcome.event_count * outcome.kept.size() > kMaxGapBatchBytes;
+}
+
+}  // namespace
 
 Filter::Filter(const Config& config, uint64_t seed, Transport& transport, SelectionPool& selection)
     : config_(config),
@@ -161,6 +175,10 @@ void Filter::start_selection(const std::shared_ptr<Attempt>& attempt, Time now) 
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns;
   attempt->phase = Attempt::kSelecting;
   attempt->phase_time = now;
+  if (has_large_gap(attempt->report)) {
+    attempt->failure = BlockReturn::kOversized;
+    return;
+  }
   if (job.event_indices.empty()) return finish_selection(attempt, {}, {}, now);
   job.is_speculative = attempt->assignment.is_speculative;
   selecting_.push_back(attempt);

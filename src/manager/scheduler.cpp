@@ -24,7 +24,7 @@ constexpr int kMaxAssignmentsPerCall = 64;
 // All events of a gap are stored. Assigned at once, they would fill the storage queues and hold
 // every filter, so they go out in small blocks, a few at a time (journal/failure-costs.md).
 constexpr uint64_t kGapBlockBytes = 8'000'000;
-constexpr uint64_t kGapBytesPerStorageNode = 3 * kGapBlockBytes;
+constexpr uint64_t kGapBytesPerStorageNode = 12'000'000;
 
 // The size that cuts `event_count` events into the fewest equal blocks of at most `max_size`.
 uint32_t get_even_size(uint64_t event_count, uint32_t max_size) {
@@ -227,13 +227,15 @@ EventInterval Scheduler::find_unassigned(EventNumber event) const {
 }
 
 void Scheduler::cut_gap_blocks(const SourceMonitor::Progress& progress) {
-  const EventNumber gap_end = std::min(progress.gap_end, progress.available_below);
-  if (next_event_ >= gap_end || progress.mean_event_bytes == 0) return;
-  const uint64_t size =
+  gap_end_ = progress.gap_end;
+  if (progress.mean_event_bytes == 0) return;
+  gap_block_size_ =
       std::clamp<uint64_t>(kGapBlockBytes / progress.mean_event_bytes, 1, kMaxBlockEvents);
+  const EventNumber gap_end = std::min(gap_end_, progress.available_below);
+  if (next_event_ >= gap_end) return;
   for (EventInterval events = find_unassigned(next_event_); events.first < gap_end;
        events = find_unassigned(next_event_)) {
-    next_event_ = std::min({events.end, gap_end, events.first + size});
+    next_event_ = std::min({events.end, gap_end, events.first + gap_block_size_});
     const auto count = static_cast<uint32_t>(next_event_ - events.first);
     blocks_.emplace(events.first, Block{.event_count = count, .is_in_gap = true});
     waiting_blocks_.insert(events.first);
@@ -319,13 +321,19 @@ void Scheduler::cancel_attempts(BlockMap::value_type& block) {
   }
 }
 
+// Halves the block, or cuts it into gap blocks if it was assigned before the gap was known.
 void Scheduler::split_block(BlockMap::value_type& block) {
   cancel_attempts(block);
-  Block& lower = block.second;
-  const uint32_t upper_count = lower.event_count / 2;
-  lower.event_count -= upper_count;
-  blocks_.emplace(block.first + lower.event_count, Block{upper_count, lower.assignment_count});
-  waiting_blocks_.insert(block.first + lower.event_count);
+  const EventRange events{block.first, block.second.event_count};
+  for (EventNumber first = events.first; first < events.get_end();) {
+    Block& part = blocks_[first];
+    part.assignment_count = block.second.assignment_count;
+    part.is_in_gap = first < gap_end_;
+    part.event_count = std::min<EventNumber>((events.count + 1) / 2, events.get_end() - first);
+    if (part.is_in_gap) part.event_count = std::min(part.event_count, gap_block_size_);
+    waiting_blocks_.insert(first);
+    first += part.event_count;
+  }
 }
 
 // Forgets the blocks that reach beyond `event`, so that they are cut again under the new masks.

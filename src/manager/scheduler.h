@@ -79,6 +79,8 @@ class Scheduler {
   std::set<EventNumber> waiting_blocks_;  // They need a first or a further attempt.
   std::deque<OutcomeReport> reports_;
   EventNumber next_event_;  // Each lower event is decided or in a block.
+  EventNumber gap_end_ = 0;
+  uint32_t gap_block_size_ = kMaxBlockEvents;
   std::deque<std::pair<EventNumber, Time>> available_times_;
   size_t hedged_block_count_ = 0;
   uint64_t hedge_count_ = 0;
