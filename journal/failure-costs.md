@@ -73,7 +73,7 @@ only its own row. Times are in ms.
   62 MB, so their blocks were hedged and written again: 799 reassigned events for 889 incomplete ones.
   The pair above is not clean: the run after had 648 incomplete events, the one before 1,184. On a disk
   of 1 GB/s, dead time stayed at 0.7 to 0.8 s, because the bytes alone outlast the buffers. **With
-  blocks of 136 MB and `manager.assign_ahead`, the cost is back at 265 to 491 ms and 13,000 to 19,000
+  blocks of 136 MB and `manager.assign_ahead`, the cost was back at 265 to 491 ms and 13,000 to 19,000
   late events.** The single runs below, on a RAM disk at 8 to 10 kHz, did not remove it.
 
 | Variant, with storage nodes limited to 400 MB/s | Incomplete | Dead time | Late | Max latency |
@@ -85,8 +85,30 @@ only its own row. Times are in ms.
 | 2 GB/s per node | 1,696 | 0 | 6,323 | 1,909 |
 
 The last row stored only about 900 events per second, so on fast storage the pace itself is the limit,
-and a gap of more than about 1,800 events would outlast the buffers. A larger budget, or one that
-follows the storage time, is the next thing to try.
+and a gap of more than about 1,800 events would outlast the buffers. I guessed that a larger budget
+would help.
+
+A trace of each block's stages showed the opposite. Storage took 0.8 to 1.3 s for *every* batch, although
+the pace allowed only 96 MB. The blocks in flight at the restart had been assigned before the gap was known,
+so about seven of 133 MB went to storage whole. A filter now returns a block that has more than 32 MB in a
+gap, and the manager cuts it into gap blocks. One disk of 1.7 GB/s, runs of 4 to 5 s at 12 kHz:
+
+| Variant | Dead time, % of the run | Late |
+|---|---|---|
+| Before | 0, 1.5, 13.8, 7.7, 0.1 | 13,800 to 23,600 |
+| Gap blocks of 24 MB; or 16 MB with a budget of 12 MB per node | 9.8; 13.5 | 19,200; 18,800 |
+| Large blocks are returned, 24 MB per node | 0 in four runs | 7,300 to 11,100 |
+| The same, 16 MB per node | 0 | 6,400 |
+| The same, 12 MB per node. **Chosen** | 0 in four runs | 1,200 to 2,500 |
+| The same, 8 MB per node | 0 in two runs | 894, 894 |
+
+At 20 kHz the gap has about 2,000 events and outlasts the buffers with any of them: 33 and 35% dead time
+before, 7 to 17% with 12 MB, and 19 and 22% with 8 MB. I did not find why 16 MB already makes storage so
+much slower.
+
+My first version dropped a returned block, to be cut again with the rest of the gap. The simulator failed
+225 of 30,000 seeds: until a readout reports a fragment size, no gap is cut, so the same oversized block came
+back forever. Now each return makes a block smaller.
 
 ## Two errors in the benchmark
 

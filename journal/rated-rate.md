@@ -120,9 +120,47 @@ were hedged. The deadline now starts from `block_time`; a longer `block_time` wa
 The first 0.5 s of a run is often its worst. Storage took up to 240 ms there, against 5 ms later, so it
 now allocates its first buffers at start. I did not measure that alone.
 
+## Tracing the failed minutes
+
+Runs of 8 s passed at 0.9 of the roofline about half of the time, but 60 s runs failed at 0.8 with 9 or
+more cores unused. A temporary build logged the stages of each block, beside the idle and steal time of
+each core every 50 ms. Thirty runs at 0.83 and 0.85 on family 25 showed two kinds of failure.
+
+**The machine slows down for seconds.** Idle cores fall from 8 or 10 to between 1 and 6, mostly with 1 to
+7 cores of steal time, and nearly every filter is late at once. Blocks then still shrink, from about 105
+events to 65, so I expected the old feedback loop. Six runs of 14 s each, in random order, at 0.85:
+
+| Variant | p99.9, ms | Mean cores of readouts and filters |
+|---|---|--:|
+| **Default** | 247, 192, 202, 201, 358, 188 | 16.7 |
+| 26 blocks building instead of 20 | 255, 237, 349, 155, 205, 166 | 17.2 |
+| Blocks shrink only once the speed has fallen by a factor of 1.6 | 466, 266, 265, 166, 256, 188 | 16.7 |
+| Both | 276, 217, 190, 173, 240, 333 | 16.7 |
+
+Neither is a gain, and neither was kept.
+
+**The first second.** On a quiet host, most failures were there, with up to 1,500 events hedged. Loopback
+showed up to 200,000 retransmissions a second, nearly all spurious tail loss probes: a response of 200 to 330 kB
+exceeds a new socket's receive buffer. On family 26 a larger buffer changed neither the probes nor the
+processor time, and I dropped it; only later did I notice that those two runs had no hedge. Runs of 1.5 s at
+0.85 on family 25, 18 of each in random order:
+
+| Variant | Runs with hedges | p99.9, median and worst, ms | Loss probes |
+|---|--:|---|---|
+| The system's buffer | 11 | 219, 517 | 20,000 to 67,000 |
+| `tcp.min_receive_buffer = "2MB"`. **Default on one address** | 0 | 187, 266 | 15,000 to 21,000 |
+| The same, with first blocks of 112 events instead of 80 | 0 | 201, 268 | 15,000 to 22,000 |
+
+`SO_RCVBUF` is capped by `net.core.rmem_max` and ends autotuning. Raising `SO_RCVLOWAT` and lowering it again
+grows the buffer without either (`tcp_set_rcvlowat` in Linux). I did not measure it across a network.
+
+Alternating searches with 60 s runs gave 0.75, 0.75 and 0.68 before (d8c0d99), and 0.75, 0.75 and 0.85 after
+(880dea3). **The median did not move**, so this shows no gain in the rated rate. Runs with hedges fell from 6
+of 7 to 1 of 7.
+
 ## What remains
 
-Runs of 8 s pass at 0.9 of the roofline about half of the time, but 60 s runs failed at 0.8 three times
-of three, with 9 or more cores unused on average. I did not trace those stalls. Untried: selecting each
+Saturated, family 26 builds 0.9 to 1.0 of its roofline with all cores busy, whatever the limit on building
+blocks. So only less work per byte would leave more margin for a slow machine. Untried: selecting each
 part of a block while it is in the cache (`memory.md`), and sending a batch without copying what the
 socket refuses.
