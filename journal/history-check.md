@@ -75,7 +75,63 @@ seeds 4100-4153 and 4200-4207:
 |---|---|--:|--:|---|
 | 7fffafc | 83 from 4000 on | 2,020 | 984,818 | 4104: finding 7. 4004: a mistake of the checker |
 | da3a497 with the fixes of 7 and 8 | 51 from 4300 on | 892 | 755,928 | None |
-| 10f3926 | [117 from 5000 on](../docs/history-check.md#results) | 2,647 | 1,623,873 | 5312: finding 9 |
+| 10f3926 | 117 from 5000 on | 2,647 | 1,623,873 | 5312: finding 9 |
+
+### Step schedules
+
+A third model, which had written none of the system either, compared the manual's promises with the
+checks. The largest gaps were in the faults, not in the checks: the launcher injects none while a run
+drains or between runs, and its old disk is always a copy from the run's first second. So the step
+schedules start the nodes themselves. Each addition, and what it found:
+
+| Addition | Findings |
+|---|---|
+| Any earlier trigger disk returns, at any time | Three more ways into 9; 14, 16 to 19 |
+| The next disk is replaced as soon as the status has no alarm, as the manual allows | 10 to 12 |
+| A latency must cover the time that the plug-ins saw from trigger to verdict | 13 |
+| The audit's report and `talvik outcomes` are recounted | 15 |
+| Syncs before the commit, prescales, automatic masks, pruning, scrubbing; luminosity blocks and dead time after a lost record | None |
+
+Up to 12 clusters at a time, at a load average of 60 to 100:
+
+| Build | Seeds | Schedules | Triggers | Failed seeds |
+|---|---|---|--:|---|
+| d8c0d99 | 90 from 6000 on | Both step profiles, `options`, `slow_sync` | 1,360,520 | 15: findings 9 to 11 and 13; the checker's mistakes |
+| 558cae1 | 6400-6447 | `trigger_swaps` | 761,624 | 15: finding 14 in 2; the checker's mistakes |
+| ed8a397 | 6500-6535 | `disk_swaps` | 613,016 | 11: findings 14 and 15 |
+| e1617a0 | 72 from 6600 on | Both step profiles, now with truncated files | 1,179,406 | 6: findings 13, 14 and 16; the checker's mistake in 2 |
+| e1617a0 | 84 from 6800 on | No profile, `trigger_disk`, `options`; `--crash`, `--lose-log` | 748,552 | 10: finding 13 in 1; the campaign's mistakes |
+| f1c43be | 7200-7247 | `trigger_swaps` | 738,602 | None |
+| f1c43be | 144 from 7300 on | Temporary variants of the step profiles: with a reservation, other ticks, flipped bits, or intact disks | 2,216,584 | 12: finding 17 in 7, 18 in 2, 19 in 1. In 2, `dead_time` missed the vetoes of a damaged chunk, which are lost with it |
+| 39e4651 | 7800-7843 | `mixed` | 700,051 | None |
+| 342c461 | 84 from 7900 on | Both step profiles | 1,328,636 | None |
+| 880dea3 | [298 from 9000 on](../docs/history-check.md#results) | All profiles | 4,401,609 | 9526: finding 19 |
+| 880dea3 | 9800-9811 | A temporary variant of `gap`: 0.5 MB events in blocks of 100 or 200 | 20,995 | None |
+
+### Separate machines with 400 sources
+
+The first check on separate machines had 40 sources, and no destroyed machine among its random faults.
+With 400, recomputing the events takes 0.7 ms each, so `check_history.py` got `--jobs`.
+
+A trial of 39e4651 at 800 Hz (7 power losses, clock steps and a replaced storage machine; 85,880
+triggers) had no violation, but a longest latency of 8.3 s. That was finding 20. On those machines, a
+20 s run at 1.1 kHz had a p99.9 of 1.2 s.
+
+The [final campaign](../docs/scale-out.md#history-check) had other machines, some of which lost up to a
+fifth of their busy time to their hosts. Every 60 s run, in order:
+
+| Build | Rate, Hz | p50 / p99.9 / accepted p99.9, ms | Rated |
+|---|--:|---|---|
+| 4949a13 | 900 | 227 / 1,745 / 1,647 | No |
+| 4949a13 | 700 | 96 / 204 / 210 | Yes |
+| 880dea3 | 750 | 118 / 432 / 510 | No |
+| 880dea3 | 700 | 97 / 366 / 332 | No |
+| 880dea3 | 625 | 107 / 256 / 253 | No |
+| 880dea3 | 560 | 95 / 247 / 231 | Yes |
+
+The two builds differ only in how they handle a restarted readout, and these runs had none. So the two
+results at 700 Hz probably show the machines' variation; the builds were not alternated to confirm that.
+The faults ran at 560 Hz, which is 80% of the highest rate that passed.
 
 ## Findings
 
@@ -89,7 +145,18 @@ seeds 4100-4153 and 4200-4207:
 | 6 | Finding 4's first schedule, with all readouts restarted 1.3 s before the trigger returns on an old disk: 832 of 3,186 triggered events get no outcome, and the status's `triggered` falls to 2,354. Written to reach the fix of finding 4, and run once at c9b10b2 | No | Fixed by the [trigger reservation](trigger-reservation.md), and covered by `regressions/uncounted_events_after_old_trigger_disk.toml` |
 | 7 | The trigger's disk is lost while commits stall. The new trigger counts the events up to the manager's `triggered_end`, but its claim omitted them, so the TriggerRestart understated the loss: by 202 events in seed 4104 | No | Fixed in c26b4bf. `regressions/undeclared_loss_after_log_stall.toml` failed 4 of 4 runs before, and none of 4 after |
 | 8 | On an old disk, the recorded and unsent triggers before the lost range were dropped if they exceeded a readout's credit, so their events became incomplete. Found by reading the code | No | Fixed in c26b4bf, and covered by a `Broadcaster` unit test and `regressions/recorded_triggers_dropped_after_old_disk.toml` |
-| 9 | The trigger's disk is emptied while commits stall and all managers restart, so the numbers of its unsent triggers are used again. Later a copy of the first disk returns, and its chunks for those numbers are taken as the record. The API then gives wrong trigger times and latencies; counts and outcomes stay right | It warns or fails | Open. `open_findings/stale_times_after_first_trigger_disk_returns.toml` failed 3 of 3 runs. A chunk does not name its process. A fix needs a synced list of incarnations beside the record, and must cut the unsent tail, also in committed luminosity blocks, if the list lacks the ledger's incarnation |
+| 9 | The trigger's disk is emptied while commits stall and all managers restart, so the numbers of its unsent triggers are used again. Later a copy of the first disk returns, and its chunks for those numbers are taken as the record. The API then gives wrong trigger times and latencies; counts and outcomes stay right | It warns or fails | Fixed in 558cae1 by the record's lineage. It was wider than first seen: one unreported tick suffices, the disk may return after the run, the ledger may have no TriggerRestart, and the returning luminosity blocks may differ from the committed ones. Five regressions, `stale_times_*`, `other_luminosity_blocks_*` and `trigger_disk_returns_in_drain`, each fail 3 of 3 runs on d8c0d99 |
+| 10 | For about 60 ms after a storage node returned with an empty disk, the status had no alarm. Replacing the next disk then lost 637 and 146 saved events | Yes | Fixed in ed8a397. `no_alarm_before_storage_repair` fails 2 of 3 runs on d8c0d99 |
+| 11 | `readout_lag` stayed raised after a run had stopped, in 2 of 70 seeds | No | Fixed in ed8a397. Two directed schedules did not repeat it |
+| 12 | No alarm showed an absent etcd member, although the manual has the operator wait for alarms between replacements | No | Fixed in ed8a397 |
+| 13 | A restarted trigger's run clock fell behind by up to 1.3 s, which understated latencies and dead time. It took a paused readout and a restarted manager | No | Fixed in f1c43be. Both `run_clock_behind_*` schedules fail 3 of 3 runs on d8c0d99 |
+| 14 | A trigger on an old disk gave a restarted readout a low position before its claim committed. The next trigger replayed from there, so the source produced fragments for old triggers | No | Fixed in f1c43be. `triggers_replayed_to_restarted_readout` fails 3 of 3 runs on d8c0d99 |
+| 15 | For a pruned run, `talvik outcomes` gives the first holders, and the manual said the last | No | The manual is corrected |
+| 16 | A trigger that started on an empty disk just as the run stopped recorded one more, empty luminosity block. One seed | It fails | Fixed in 342c461. No directed schedule hit the window of about 10 ms |
+| 17 | With `trigger.reservation_time`, a disk lost between a run's first reservation and its first trigger interrupts the run, and the reserved numbers become events although every readout kept running. Once, a status showed 4 more triggers than the final count | No | [Documented](../docs/failures.md#reserving-event-numbers) |
+| 18 | A trigger that is killed after it has replaced a damaged chunk, and before its claim commits, never declares that loss | No | A documented [limit](../docs/failures.md#limits) |
+| 19 | The trigger alone was killed 54 ms into a run, before another node had its clock, and the run was closed as interrupted. 94 directed attempts missed it. Seed 9526 repeated it with the managers killed too, after 90 ms | No | A documented limit; `run_length` still reports it |
+| 20 | With host names from `/etc/hosts` and no DNS server, each etcd cold start took 6.2 s instead of 0.2 s; with a silent server it had not ended after 8 s. gRPC's own resolver asks DNS regardless. Seen in the logs of separate machines | No | Fixed in 652f400 |
 
 Two statements were missing from `docs/api.md`: `missing_sources` is empty for an event that was
 rejected under a mask, and `trigger_time_s` is null after the trigger lost its record.
@@ -126,3 +193,7 @@ with its predecessor:
 | It expected a trigger time in a stored event that has no fragment | Only fragments carry the time |
 | It refused a losing attempt that was selected before a later mask covered its event | An attempt may have the mask of any ledger prefix; the outcome must have the final one |
 | It took the start of the luminosity block as the time of an event that no source saw, and refused the true time that the API gave before the record was lost | The answer must lie in that block |
+| It refused the empty `storage_nodes` of a pruned event, an empty lineage file, and a record that the schedule itself had truncated | Each is accepted in just that case |
+| It refused a null trigger time if the last disk had the record, although an earlier one had not | Null is accepted once the disk was replaced in or after the run |
+| It refused an interrupted run because two standbys had kept running. The killed manager had returned and won again, and the manual promises only the active manager's clock | A manager that took over in the run must have been killed in it. The model that wrote the system confirmed the rule |
+| The campaign drew a fault of 0 ms, and failed if an early crash ended the client before it had a signal handler | At least 1 ms; that exit is accepted in a crash |

@@ -184,7 +184,8 @@ def check_scenario(scenario, directory, crash_time=None, loses_log=False):
     summaries, client_records, faults = load_history(directory)
     write_summary(summaries[0], directory / "host.summary")
     history = check_history(summaries, client_records, faults)
-    history.statistics["faults"] = sum("start_s" in fault for fault in faults)
+    history.statistics.update("disk_faults" if fault["action"] == "replace_disk" else "faults"
+                              for fault in faults)
     for failure in failures:
         history.report("progress", f"{failure}; see the logs in {directory}")
     report = read_report(directory / "report.json")
