@@ -126,8 +126,8 @@ Runs of 8 s passed at 0.9 of the roofline about half of the time, but 60 s runs 
 more cores unused. A temporary build logged the stages of each block, beside the idle and steal time of
 each core every 50 ms. Thirty runs at 0.83 and 0.85 on family 25 showed two kinds of failure.
 
-**The machine slows down for seconds.** Idle cores fall from 8 or 10 to between 1 and 6, mostly with 1 to
-7 cores of steal time, and nearly every filter is late at once. Blocks then still shrink, from about 105
+**The machine slows down for seconds.** Idle cores fall from 8 or 10 to between 1 and 6, with 0.5 to
+8 cores of steal time, and nearly every filter is late at once. Blocks then still shrink, from about 105
 events to 65, so I expected the old feedback loop. Six runs of 14 s each, in random order, at 0.85:
 
 | Variant | p99.9, ms | Mean cores of readouts and filters |
@@ -139,7 +139,7 @@ events to 65, so I expected the old feedback loop. Six runs of 14 s each, in ran
 
 Neither is a gain, and neither was kept.
 
-**The first second.** On a quiet host, most failures were there, with up to 1,500 events hedged. Loopback
+**The first second.** On a quiet host, most failures were there, with up to 1,300 events hedged. Loopback
 showed up to 200,000 retransmissions a second, nearly all spurious tail loss probes: a response of 200 to 330 kB
 exceeds a new socket's receive buffer. On family 26 a larger buffer changed neither the probes nor the
 processor time, and I dropped it; only later did I notice that those two runs had no hedge. Runs of 1.5 s at
@@ -155,7 +155,7 @@ processor time, and I dropped it; only later did I notice that those two runs ha
 grows the buffer without either (`tcp_set_rcvlowat` in Linux). I did not measure it across a network.
 
 Alternating searches with 60 s runs gave 0.75, 0.75 and 0.68 before (d8c0d99), and 0.75, 0.75 and 0.85 after
-(880dea3). **The median did not move**, so this shows no gain in the rated rate. Runs with hedges fell from 6
+(880dea3). **The median did not move**, so this shows no gain in the rated rate. Runs with hedges fell from 5
 of 7 to 1 of 7.
 
 ## What remains
