@@ -197,3 +197,14 @@ with its predecessor:
 | It refused a null trigger time if the last disk had the record, although an earlier one had not | Null is accepted once the disk was replaced in or after the run |
 | It refused an interrupted run because two standbys had kept running. The killed manager had returned and won again, and the manual promises only the active manager's clock | A manager that took over in the run must have been killed in it. The model that wrote the system confirmed the rule |
 | The campaign drew a fault of 0 ms, and failed if an early crash ended the client before it had a signal handler | At least 1 ms; that exit is accepted in a crash |
+
+## Review of the step schedules' exemptions
+
+A further model read the checker's changes since d8c0d99, and ran nothing.
+
+| Exemption | Result |
+|---|---|
+| A pruned run has no copies | Pruning the wrong run would have passed. Each prune now needs a client's command; a test plants one without, and `disk_swaps` seeds 9800-9809 pass |
+| Prescales are checked by their totals | A few wrongly rejected events of a prescaled path would pass. Not narrowed |
+| A null trigger time after a replaced disk; `run_length` after kills in any order; a file that the schedule truncated | Justified by `docs/`, but wider than needed. None can hide a changed outcome or saved event. Not narrowed |
+| An empty lineage; superseded chunks; a client ended by a crash | Sound |

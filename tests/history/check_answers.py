@@ -138,6 +138,10 @@ def check_commands(history, sent, answers):
     for command in (record["command"] for record in sent):
         if len(actions[command["request_id"]]) > 1:
             history.report("commands", f"command={command} took effect twice")
+    requested_runs = {record["command"]["run"] for record in sent
+                      if record["command"]["command"] == "prune"}
+    for run_number in history.pruned_runs - requested_runs:
+        history.report("commands", f"run={run_number} was pruned without a command")
     first_results = {}
     for answer in answers:
         command = answer["command"]

@@ -170,6 +170,9 @@ class Tamperer:
         self.entry["records"].append({"type": "source_change", "run": 2, "source": 4, "kind": 3,
                                       "event": 0})
 
+    def tamper_unrequested_prune(self):
+        self.tamper_pruned_run_with_files()
+
     def tamper_pruned_run_with_files(self):
         self.ledger[-1]["records"].append({"type": "run_prune", "run": 1})
 
@@ -261,7 +264,7 @@ EXPECTED_CHECKS = {
     "commit_before_sync": "sync_before_commit", "ignored_prescale": "prescales",
     "short_latency": "commit_times", "overlapping_chunks": "trigger_record",
     "block_gap_after_lost_record": "luminosity_blocks", "unrequested_mask": "masks",
-    "pruned_run_with_files": "no_extra_copy"}
+    "pruned_run_with_files": "no_extra_copy", "unrequested_prune": "commands"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
