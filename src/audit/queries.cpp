@@ -62,10 +62,10 @@ json query_outcome(const Ledger& ledger, RunNumber run, EventNumber event) {
 
 json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
                    uint64_t incarnation) {
-  const uint32_t block_count = trigger.count_trigger_records(run, incarnation);
   // A binary search. Files are missing wherever the trigger ran on another disk.
   uint32_t block = 0;
-  for (uint32_t end = block_count; block < end;) {
+  std::vector<TriggerChunk> end_chunks;  // Of the block `end`, unless that follows the record.
+  for (uint32_t end = trigger.count_trigger_records(run, incarnation); block < end;) {
     const uint32_t middle = block + (end - block) / 2;
     uint32_t probe = middle;
     std::vector<TriggerChunk> chunks = read_chunks(trigger, run, probe);
@@ -74,11 +74,10 @@ json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
       block = middle + 1;
     } else {
       end = probe;
+      end_chunks = std::move(chunks);
     }
   }
-  std::vector<TriggerChunk> chunks;
-  if (block < block_count) chunks = read_chunks(trigger, run, block);
-  for (const TriggerChunk& chunk : chunks) {
+  for (const TriggerChunk& chunk : end_chunks) {
     const TriggerInterval& interval = chunk.interval;
     if (event < interval.first_event || event >= interval.end_event) continue;
     const TriggerTime time = get_trigger_time(chunk, event);
