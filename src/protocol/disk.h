@@ -1,6 +1,7 @@
 // The boundary between a role's state machine and its data directory.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <string>
@@ -28,6 +29,14 @@ class File {
   /// Evicts the synced contents from the page cache, so that later reads come from the disk.
   virtual void drop_cache() = 0;
 };
+
+/// Returns at most `size` bytes from `offset`.
+inline Bytes read_range(File& file, uint64_t offset, uint64_t size) {
+  const uint64_t file_size = file.get_size();
+  Bytes contents(std::min(size, file_size - std::min(file_size, offset)));
+  contents.resize(file.read(offset, contents));
+  return contents;
+}
 
 /// Buffers, offsets and sizes of OpenMode::kCreateDirect files must be multiples of this.
 inline constexpr size_t kDirectIoAlignment = 4096;

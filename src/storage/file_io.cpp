@@ -11,13 +11,6 @@ std::unique_ptr<File> open_existing_file(FileSystem& disk, const std::string& pa
   }
 }
 
-Bytes read_range(File& file, uint64_t offset, uint64_t size) {
-  const uint64_t file_size = file.get_size();
-  Bytes contents(std::min(size, file_size - std::min(file_size, offset)));
-  contents.resize(file.read(offset, contents));
-  return contents;
-}
-
 Bytes read_ledger_file(FileSystem& disk, uint64_t file_index) {
   const std::unique_ptr<File> file = open_existing_file(disk, get_ledger_file_path(file_index));
   return file ? read_range(*file, 0, UINT64_MAX) : Bytes{};

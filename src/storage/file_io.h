@@ -10,8 +10,6 @@ namespace talvik::storage {
 
 /// Returns nullptr if `path` does not exist.
 std::unique_ptr<File> open_existing_file(FileSystem& disk, const std::string& path);
-/// Returns at most `size` bytes from `offset`.
-Bytes read_range(File& file, uint64_t offset, uint64_t size);
 
 /// Returns the contents of a ledger file, or nothing if it does not exist.
 Bytes read_ledger_file(FileSystem& disk, uint64_t file_index);

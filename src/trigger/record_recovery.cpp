@@ -13,10 +13,8 @@ struct RecordFile {
   std::vector<TriggerChunk> chunks;
 };
 
-Bytes read_contents(File& file) {
-  Bytes contents(file.get_size());
-  contents.resize(file.read(0, contents));
-  return contents;
+Bytes read_contents(FileSystem& file_system, const std::string& path) {
+  return read_range(*file_system.open_file(path), 0, UINT64_MAX);
 }
 
 /// Returns the intact chunks, also those after damaged bytes.
@@ -113,8 +111,7 @@ void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin
 
 void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {
   TriggerLineage& lineage = record.lineage;
-  lineage = parse_lineage_file(
-      read_contents(*file_system.open_file(get_trigger_lineage_path(origin.run))));
+  lineage = parse_lineage_file(read_contents(file_system, get_trigger_lineage_path(origin.run)));
   if (lineage.is_superseded_by(origin.previous_incarnation)) {
     rename_superseded_files(file_system, origin, lineage.confirmed_block_count);
     record.is_new = true;
@@ -149,7 +146,7 @@ RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& orig
   for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
     const std::string path = get_trigger_record_path(run, block);
     if (std::ranges::binary_search(names, path.substr(directory.size() + 1))) {
-      Bytes contents = read_contents(*file_system.open_file(path));
+      Bytes contents = read_contents(file_system, path);
       (block < first_block ? record.chunks : files[block].chunks) = scan_chunks(contents);
       if (block >= first_block) files[block].contents = std::move(contents);
     } else if (block >= first_block) {

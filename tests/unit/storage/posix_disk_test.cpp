@@ -32,7 +32,7 @@ TEST_F(PosixDiskTest, read_direct_write_around_punched_hole) {
   file->drop_cache();
   Bytes expected(buffer->size, 7);
   std::fill_n(&expected[kDirectIoAlignment], kDirectIoAlignment, 0);
-  EXPECT_EQ(storage::read_range(*file, 0, UINT64_MAX), expected);
+  EXPECT_EQ(read_range(*file, 0, UINT64_MAX), expected);
 }
 
 TEST_F(PosixDiskTest, complete_jobs_in_order_with_their_errors) {
