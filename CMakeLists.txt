@@ -28,8 +28,8 @@ if(TALVIK_BUILD_TESTS)
   find_package(GTest REQUIRED)
 endif()
 
-file(GLOB component_files CONFIGURE_DEPENDS
-  src/*/CMakeLists.txt plugins/CMakeLists.txt python/CMakeLists.txt bench/CMakeLists.txt
+file(GLOB_RECURSE component_files CONFIGURE_DEPENDS
+  src/CMakeLists.txt plugins/CMakeLists.txt python/CMakeLists.txt bench/CMakeLists.txt
   packaging/CMakeLists.txt)
 if(TALVIK_BUILD_TESTS)
   file(GLOB test_files CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

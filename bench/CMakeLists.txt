@@ -7,7 +7,7 @@ target_link_libraries(plugin_benchmark PRIVATE CLI11::CLI11 talvik_plugin)
 
 add_library(cluster_benchmark STATIC emulation/cluster_benchmark.cpp emulation/emulated_nodes.cpp)
 target_include_directories(cluster_benchmark PUBLIC .)
-target_link_libraries(cluster_benchmark PUBLIC CLI11::CLI11 talvik_launcher talvik_manager talvik_net)
+target_link_libraries(cluster_benchmark PUBLIC CLI11::CLI11 talvik_deploy talvik_manager talvik_transport)
 foreach(name IN ITEMS control_headroom node_duty)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE cluster_benchmark)
@@ -16,6 +16,6 @@ endforeach()
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_executable(pull_variants pull_variants.cpp)
-target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing talvik_common)
+target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing talvik_base)
 # -O3 vectorizes generate_unit. liburing 2.3 indexes a zero-length array.
 target_compile_options(pull_variants PRIVATE -O3 -Wno-array-bounds)

@@ -2,7 +2,7 @@
 
 #include <ctime>
 
-#include "common/system.h"
+#include "base/system.h"
 
 namespace talvik {
 

@@ -13,9 +13,9 @@
 #include <CLI/CLI.hpp>
 #include <thread>
 
-#include "common/checksum.h"
-#include "common/random.h"
-#include "common/shared_memory.h"
+#include "base/checksum.h"
+#include "base/random.h"
+#include "base/shared_memory.h"
 #include "cpu_time.h"
 
 namespace talvik {

@@ -11,11 +11,11 @@
 #include <ctime>
 #include <thread>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "config/load.h"
-#include "disk/posix_disk.h"
-#include "net/event_loop.h"
-#include "storage/segment_writer.h"
+#include "roles/storage/segment_writer.h"
+#include "runtime/event_loop.h"
+#include "runtime/posix_disk.h"
 
 namespace talvik {
 namespace {

@@ -4,7 +4,7 @@
 #include <array>
 #include <bit>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "plugin/builtin_parameters.h"
 
 namespace talvik {

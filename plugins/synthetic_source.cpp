@@ -1,7 +1,7 @@
 // The built-in source. A fragment is a pure function of the parameters, the source and the trigger.
 #include "calorimeter_model.h"
+#include "format/fragment.h"
 #include "noise_kernels.h"
-#include "protocol/fragment.h"
 #include "random_draws.h"
 #include "talvik/plugin.hpp"
 

@@ -6,7 +6,7 @@
 
 #include <mutex>
 
-#include "common/types.h"
+#include "base/types.h"
 #include "talvik/reader.h"
 
 namespace talvik {

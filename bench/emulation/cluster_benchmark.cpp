@@ -7,14 +7,14 @@
 #include <thread>
 
 #include "config/load.h"
-#include "control/client.h"
-#include "control/status_summary.h"
 #include "cpu_time.h"
-#include "launcher/data_directory.h"
-#include "launcher/deployment.h"
-#include "launcher/process_usage.h"
-#include "launcher/resources.h"
-#include "net/tcp_transport.h"
+#include "deploy/data_directory.h"
+#include "deploy/deployment.h"
+#include "deploy/process_usage.h"
+#include "deploy/resources.h"
+#include "service/control/client.h"
+#include "service/control/status_summary.h"
+#include "transport/tcp_transport.h"
 
 namespace talvik {
 namespace {

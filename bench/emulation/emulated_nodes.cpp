@@ -6,10 +6,15 @@
 #include <deque>
 #include <utility>
 
-#include "common/random.h"
-#include "manager/ledger_state.h"
-#include "protocol/filter_heartbeat.h"
-#include "protocol/manager_follower.h"
+#include "base/random.h"
+#include "ledger/ledger_state.h"
+#include "roles/common/filter_heartbeat.h"
+#include "roles/common/manager_follower.h"
+#include "wire/filter_messages.h"
+#include "wire/manager_messages.h"
+#include "wire/pull_messages.h"
+#include "wire/storage_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik {
 namespace {

@@ -6,7 +6,7 @@
 #include <memory>
 
 #include "config/config.h"
-#include "protocol/node.h"
+#include "wire/node.h"
 
 namespace talvik {
 

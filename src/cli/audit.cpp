@@ -1,8 +1,8 @@
 // `talvik audit` and `talvik summary`: the same report, with and without the audit.
 #include <nlohmann/json.hpp>
 
-#include "audit/report.h"
 #include "cli/data_options.h"
+#include "offline/audit/report.h"
 
 namespace talvik {
 namespace {

@@ -1,6 +1,6 @@
 #include "cli/subcommand.h"
-#include "launcher/bench_command.h"
-#include "launcher/signals.h"
+#include "deploy/signals.h"
+#include "testbed/bench/bench_command.h"
 
 namespace talvik {
 namespace {

@@ -1,10 +1,10 @@
 #include <nlohmann/json.hpp>
 
-#include "audit/report.h"
 #include "cli/data_options.h"
 #include "config/load.h"
-#include "control/client.h"
-#include "offline/run_copy.h"
+#include "offline/audit/report.h"
+#include "offline/transfer/run_copy.h"
+#include "service/control/client.h"
 
 namespace talvik {
 namespace {

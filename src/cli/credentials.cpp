@@ -1,4 +1,4 @@
-#include "ledger/credentials.h"
+#include "etcd/credentials.h"
 
 #include <fmt/format.h>
 

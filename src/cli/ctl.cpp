@@ -4,14 +4,14 @@
 
 #include <thread>
 
+#include "base/system.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
-#include "common/system.h"
 #include "config/units.h"
-#include "control/client.h"
-#include "control/command_json.h"
-#include "control/status_json.h"
-#include "control/status_summary.h"
+#include "service/control/client.h"
+#include "service/control/command_json.h"
+#include "service/control/status_json.h"
+#include "service/control/status_summary.h"
 
 namespace talvik {
 namespace {

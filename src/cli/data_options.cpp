@@ -1,7 +1,7 @@
 #include "cli/data_options.h"
 
 #include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
+#include "base/log.h"
 
 #include "config/load.h"
 

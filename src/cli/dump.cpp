@@ -1,5 +1,5 @@
 #include "cli/data_options.h"
-#include "offline/event_dump.h"
+#include "offline/export/event_dump.h"
 
 namespace talvik {
 namespace {

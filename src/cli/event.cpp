@@ -3,11 +3,11 @@
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
 #include "config/units.h"
-#include "control/client.h"
-#include "control/offline_query.h"
-#include "control/text_output.h"
-#include "http/client.h"
-#include "launcher/data_directory.h"
+#include "deploy/data_directory.h"
+#include "service/control/client.h"
+#include "service/control/offline_query.h"
+#include "service/control/text_output.h"
+#include "service/http/client.h"
 
 namespace talvik {
 namespace {

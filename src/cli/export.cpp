@@ -1,8 +1,8 @@
 // Starts the program in src/hdf5, so that no node process loads HDF5 (journal/audit.md).
 #include <unistd.h>
 
+#include "base/system.h"
 #include "cli/subcommand.h"
-#include "common/system.h"
 #include "plugin/plugin_library.h"
 
 namespace talvik {

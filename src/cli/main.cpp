@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "base/types.h"
 #include "cli/subcommand.h"
-#include "common/types.h"
 
 namespace talvik {
 namespace {

@@ -1,5 +1,5 @@
-#include "audit/outcome_csv.h"
 #include "cli/data_options.h"
+#include "offline/audit/outcome_csv.h"
 
 namespace talvik {
 namespace {

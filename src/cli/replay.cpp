@@ -1,4 +1,4 @@
-#include "offline/replay.h"
+#include "offline/export/replay.h"
 
 #include "cli/data_options.h"
 

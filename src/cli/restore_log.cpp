@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 
 #include "cli/data_options.h"
-#include "offline/log_restoration.h"
+#include "offline/transfer/log_restoration.h"
 
 namespace talvik {
 namespace {

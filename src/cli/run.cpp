@@ -1,6 +1,6 @@
 #include "cli/subcommand.h"
-#include "launcher/run_command.h"
-#include "launcher/signals.h"
+#include "deploy/signals.h"
+#include "testbed/scenario/run_command.h"
 
 namespace talvik {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
-#include "control/client.h"
-#include "control/text_output.h"
+#include "service/control/client.h"
+#include "service/control/text_output.h"
 
 namespace talvik {
 namespace {

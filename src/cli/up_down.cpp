@@ -1,6 +1,6 @@
 #include "cli/subcommand.h"
-#include "launcher/service.h"
-#include "launcher/signals.h"
+#include "deploy/service.h"
+#include "deploy/signals.h"
 
 namespace talvik {
 namespace {

@@ -1,3 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
-talvik_add_library(config talvik_protocol)
+talvik_add_library(config talvik_wire)
 target_link_libraries(talvik_config PRIVATE PkgConfig::tomlplusplus)

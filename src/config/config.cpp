@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/fragment.h"
+#include "format/fragment.h"
 
 namespace talvik {
 

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "common/types.h"
+#include "base/types.h"
 
 namespace talvik {
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "config/sections.h"
 
 namespace talvik {

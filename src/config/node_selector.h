@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "protocol/node_id.h"
+#include "base/node_id.h"
 
 namespace talvik {
 

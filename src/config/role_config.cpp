@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "config/sections.h"
-#include "protocol/fragment.h"
+#include "format/fragment.h"
 
 namespace talvik {
 namespace {

@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "common/types.h"
+#include "base/types.h"
 
 namespace talvik {
 

@@ -1,7 +1,7 @@
 // The [storage] table.
 #pragma once
 
-#include "common/types.h"
+#include "base/types.h"
 
 namespace talvik {
 

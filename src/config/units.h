@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "common/types.h"
+#include "base/types.h"
 
 namespace talvik {
 

@@ -1,6 +1,1 @@
-find_package(Protobuf REQUIRED)
-pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
-talvik_add_library(ledger talvik_net protobuf::libprotobuf OpenSSL::Crypto)
-target_link_libraries(talvik_ledger PRIVATE PkgConfig::grpc)
-protobuf_generate(TARGET talvik_ledger PROTOS etcd.proto)
-target_include_directories(talvik_ledger SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})
+talvik_add_library(ledger talvik_format)

@@ -1,2 +1,2 @@
-talvik_add_library(node talvik_net talvik_trigger talvik_readout talvik_manager talvik_filter
-  talvik_storage talvik_disk talvik_ledger talvik_plugin talvik_control talvik_audit)
+talvik_add_library(node talvik_transport talvik_trigger talvik_readout talvik_manager talvik_filter
+  talvik_storage talvik_runtime talvik_etcd talvik_plugin talvik_control talvik_data_service)

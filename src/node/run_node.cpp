@@ -2,30 +2,30 @@
 
 #include <sched.h>
 #include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
 #include <unistd.h>
+#include "base/log.h"
 
 #include <csignal>
 #include <cstring>
 
-#include "audit/data_server.h"
-#include "common/shared_memory.h"
-#include "control/server.h"
-#include "disk/posix_disk.h"
-#include "filter/filter.h"
-#include "ledger/etcd_log.h"
-#include "ledger/etcd_monitor.h"
-#include "ledger/etcd_supervisor.h"
-#include "manager/manager.h"
-#include "net/tcp_transport.h"
+#include "base/shared_memory.h"
+#include "etcd/etcd_log.h"
+#include "etcd/etcd_monitor.h"
+#include "etcd/etcd_supervisor.h"
 #include "plugin/loader.h"
 #include "plugin/worker_pool.h"
-#include "readout/readout.h"
-#include "storage/storage_node.h"
-#include "trigger/trigger.h"
+#include "roles/filter/filter.h"
+#include "roles/manager/manager.h"
+#include "roles/readout/readout.h"
+#include "roles/storage/storage_node.h"
+#include "roles/trigger/trigger.h"
+#include "runtime/posix_disk.h"
+#include "service/control/server.h"
+#include "service/data/data_server.h"
+#include "transport/tcp_transport.h"
 
 namespace talvik {
 namespace {

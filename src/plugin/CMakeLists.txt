@@ -1,10 +1,10 @@
-talvik_add_library(plugin talvik_net nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
+talvik_add_library(plugin talvik_transport nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
 add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_selection)
 
 # A program of its own, without the shared libraries of `talvik` (journal/selection-pool.md).
 add_executable(talvik-selection-worker
   worker/main.cpp plugin_library.cpp selector.cpp task_ring.cpp)
-target_link_libraries(talvik-selection-worker PRIVATE talvik_protocol ${CMAKE_DL_LIBS})
+target_link_libraries(talvik-selection-worker PRIVATE talvik_ledger ${CMAKE_DL_LIBS})
 target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed)
 set_target_properties(talvik-selection-worker PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)

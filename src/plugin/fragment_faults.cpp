@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <deque>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "plugin/plugin_setup.h"
 
 namespace talvik {

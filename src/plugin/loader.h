@@ -6,7 +6,8 @@
 #include <string>
 
 #include "config/config.h"
-#include "protocol/plugin_interfaces.h"
+#include "plugin/interface/fragment_source.h"
+#include "plugin/interface/selection_pool.h"
 
 namespace talvik {
 

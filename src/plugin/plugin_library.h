@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "protocol/fragment.h"
+#include "format/fragment.h"
 
 namespace talvik {
 

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/random.h"
+#include "base/random.h"
 
 namespace talvik {
 

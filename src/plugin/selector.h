@@ -1,8 +1,8 @@
 #pragma once
 
 #include "config/config.h"
+#include "plugin/interface/selection_pool.h"
 #include "plugin/plugin_library.h"
-#include "protocol/plugin_interfaces.h"
 
 namespace talvik {
 

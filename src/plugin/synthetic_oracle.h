@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "config/config.h"
-#include "protocol/plugin_interfaces.h"
+#include "plugin/interface/fragment_source.h"
 
 namespace talvik {
 

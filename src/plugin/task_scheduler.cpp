@@ -1,6 +1,6 @@
 #include "plugin/task_scheduler.h"
 
-#include <spdlog/spdlog.h>
+#include "base/log.h"
 
 #include <algorithm>
 

@@ -1,14 +1,14 @@
 #include "plugin/worker_pool.h"
 
 #include <poll.h>
-#include <spdlog/spdlog.h>
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
+#include "base/log.h"
 
 #include <algorithm>
 
-#include "common/shared_memory.h"
+#include "base/shared_memory.h"
 #include "plugin/task_scheduler.h"
 #include "plugin/worker_process.h"
 

@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "config/config.h"
-#include "net/event_loop.h"
-#include "protocol/plugin_interfaces.h"
+#include "plugin/interface/selection_pool.h"
+#include "runtime/event_loop.h"
 
 namespace talvik {
 

@@ -4,7 +4,7 @@
 
 #include <string>
 
-#include "common/system.h"
+#include "base/system.h"
 
 namespace talvik {
 

@@ -1,6 +1,6 @@
 // The JSON body of an operator's command.
-#include "control/command_json.h"
 #include "fuzz/fuzz_input.h"
+#include "service/control/command_json.h"
 
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace talvik;

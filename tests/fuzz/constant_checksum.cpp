@@ -1,5 +1,5 @@
-// Replaces common/checksum.cpp in the fuzz targets, so that mutations get past the checksums.
-#include "common/checksum.h"
+// Replaces base/checksum.cpp in the fuzz targets, so that mutations get past the checksums.
+#include "base/checksum.h"
 
 namespace talvik {
 

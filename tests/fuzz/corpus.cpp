@@ -4,12 +4,16 @@
 
 #include <fstream>
 
-#include "control/command_json.h"
 #include "fuzz/fuzz_input.h"
-#include "manager/ledger_state.h"
-#include "net/handshake.h"
-#include "protocol/frame_header.h"
+#include "ledger/ledger_state.h"
+#include "service/control/command_json.h"
 #include "simulation/progress.h"
+#include "transport/handshake.h"
+#include "wire/filter_messages.h"
+#include "wire/frame_header.h"
+#include "wire/manager_messages.h"
+#include "wire/pull_messages.h"
+#include "wire/storage_messages.h"
 
 namespace talvik::fuzz {
 namespace {

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "protocol/node_id.h"
+#include "base/node_id.h"
 
 namespace talvik::fuzz {
 

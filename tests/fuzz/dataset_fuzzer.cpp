@@ -3,14 +3,14 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
-#include "audit/data_source.h"
-#include "audit/local_scanner.h"
-#include "audit/outcome_csv.h"
-#include "audit/queries.h"
-#include "audit/report.h"
-#include "common/system.h"
+#include "base/system.h"
 #include "fuzz/corpus.h"
 #include "fuzz/fuzz_input.h"
+#include "offline/audit/data_source.h"
+#include "offline/audit/local_scanner.h"
+#include "offline/audit/outcome_csv.h"
+#include "offline/audit/queries.h"
+#include "offline/audit/report.h"
 
 namespace talvik::fuzz {
 namespace {

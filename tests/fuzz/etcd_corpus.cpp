@@ -1,6 +1,6 @@
+#include "etcd/recovery_policy.h"
+#include "etcd/restored_keys.h"
 #include "fuzz/corpus.h"
-#include "ledger/recovery_policy.h"
-#include "ledger/restored_keys.h"
 #include "support/wal_builder.h"
 
 namespace talvik::fuzz {

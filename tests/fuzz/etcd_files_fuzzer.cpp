@@ -1,6 +1,6 @@
 // A file of a stopped etcd member: its database, its write-ahead log, or restored keys.
+#include "etcd/restored_keys.h"
 #include "fuzz/fuzz_input.h"
-#include "ledger/restored_keys.h"
 
 namespace talvik::fuzz {
 namespace {

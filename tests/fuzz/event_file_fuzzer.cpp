@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/fuzz_input.h"
-#include "storage/segment_io.h"
+#include "roles/storage/segment_io.h"
 
 namespace talvik::fuzz {
 namespace {

@@ -1,8 +1,8 @@
 // A ledger archive file, and its entries as a storage node and a manager apply them.
 #include "fuzz/fuzz_input.h"
-#include "manager/ledger_tail.h"
-#include "protocol/ledger_file.h"
-#include "storage/placement.h"
+#include "ledger/ledger_file.h"
+#include "roles/manager/ledger_tail.h"
+#include "roles/storage/placement.h"
 
 namespace talvik::fuzz {
 namespace {

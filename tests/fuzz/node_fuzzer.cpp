@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/fuzz_input.h"
+#include "wire/pull_messages.h"
 
 namespace talvik::fuzz {
 namespace {

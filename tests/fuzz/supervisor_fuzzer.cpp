@@ -1,6 +1,6 @@
 // The statuses that etcd supervisors exchange, and each member's decision on them.
+#include "etcd/recovery_policy.h"
 #include "fuzz/fuzz_input.h"
-#include "ledger/recovery_policy.h"
 
 namespace talvik::fuzz {
 namespace {

@@ -1,10 +1,10 @@
 // The bytes that a listening node receives on one connection: the handshake, then any frames.
 #include <sys/socket.h>
 
-#include "common/system.h"
+#include "base/system.h"
 #include "fuzz/fuzz_input.h"
-#include "net/frame_reader.h"
-#include "net/handshake.h"
+#include "transport/frame_reader.h"
+#include "transport/handshake.h"
 
 namespace talvik::fuzz {
 namespace {

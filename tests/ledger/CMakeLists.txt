@@ -1,2 +1,2 @@
 add_executable(outcome_log_client outcome_log_client.cpp)
-target_link_libraries(outcome_log_client PRIVATE talvik_ledger)
+target_link_libraries(outcome_log_client PRIVATE talvik_etcd)

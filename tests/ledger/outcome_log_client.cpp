@@ -11,8 +11,8 @@
 #include <thread>
 
 #include "config/load.h"
-#include "ledger/etcd_leader.h"
-#include "ledger/etcd_log.h"
+#include "etcd/etcd_leader.h"
+#include "etcd/etcd_log.h"
 
 namespace talvik {
 namespace {

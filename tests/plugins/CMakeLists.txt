@@ -6,7 +6,7 @@ function(talvik_add_test_plugin name source)
   set_target_properties(${name} PROPERTIES
     LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik/tests)
   cmake_language(EVAL CODE "cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR}
-    CALL add_dependencies talvik_unit_tests ${name})")
+    CALL add_dependencies talvik_unit_plugin ${name})")
 endfunction()
 
 talvik_add_test_plugin(scripted_selection scripted_selection.cpp)

@@ -2,6 +2,7 @@
 
 #include "config/load.h"
 #include "simulation/trace.h"
+#include "wire/pull_messages.h"
 
 namespace talvik::simulation {
 namespace {

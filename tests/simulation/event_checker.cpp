@@ -1,7 +1,7 @@
 #include "simulation/event_checker.h"
 
-#include "protocol/trigger_lineage.h"
-#include "trigger/schedule.h"
+#include "format/trigger_lineage.h"
+#include "roles/trigger/schedule.h"
 
 namespace talvik::simulation {
 namespace {

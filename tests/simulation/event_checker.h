@@ -5,9 +5,11 @@
 #include <set>
 
 #include "config/config.h"
+#include "ledger/ledger_file.h"
 #include "simulation/network.h"
 #include "simulation/workload.h"
 #include "support/memory_disk.h"
+#include "wire/pull_messages.h"
 
 namespace talvik::simulation {
 

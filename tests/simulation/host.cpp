@@ -1,10 +1,10 @@
 #include "simulation/host.h"
 
-#include "filter/filter.h"
-#include "manager/manager.h"
-#include "readout/readout.h"
-#include "storage/storage_node.h"
-#include "trigger/trigger.h"
+#include "roles/filter/filter.h"
+#include "roles/manager/manager.h"
+#include "roles/readout/readout.h"
+#include "roles/storage/storage_node.h"
+#include "roles/trigger/trigger.h"
 
 namespace talvik::simulation {
 

@@ -1,10 +1,10 @@
 #pragma once
 
 #include "config/config.h"
-#include "protocol/control.h"
 #include "simulation/disk.h"
 #include "simulation/log_model.h"
 #include "simulation/workload.h"
+#include "wire/control.h"
 
 namespace talvik::simulation {
 

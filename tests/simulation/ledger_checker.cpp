@@ -1,7 +1,9 @@
 #include "simulation/ledger_checker.h"
 
+#include "roles/storage/peer_messages.h"
 #include "simulation/trace.h"
-#include "storage/peer_messages.h"
+#include "wire/pull_messages.h"
+#include "wire/storage_messages.h"
 
 namespace talvik::simulation {
 

@@ -1,8 +1,10 @@
 // Checks the hash chain and the epochs, and passes what the nodes do to the other checkers.
 #pragma once
 
-#include "protocol/outcome_log.h"
+#include "ledger/outcome_log.h"
 #include "simulation/storage_checker.h"
+#include "wire/manager_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 

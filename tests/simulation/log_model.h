@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "protocol/outcome_log.h"
+#include "ledger/outcome_log.h"
 #include "simulation/process.h"
 
 namespace talvik::simulation {

@@ -9,7 +9,7 @@
 #include <atomic>
 #include <map>
 
-#include "common/system.h"
+#include "base/system.h"
 #include "simulation/random_scenario.h"
 
 namespace talvik::simulation {

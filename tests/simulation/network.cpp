@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/checksum.h"
+
 namespace talvik::simulation {
 namespace {
 

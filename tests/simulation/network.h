@@ -3,8 +3,8 @@
 
 #include <deque>
 
-#include "protocol/messages.h"
 #include "simulation/process.h"
+#include "wire/message_types.h"
 
 namespace talvik::simulation {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "protocol/node.h"
 #include "simulation/simulator.h"
+#include "wire/node.h"
 
 namespace talvik::simulation {
 

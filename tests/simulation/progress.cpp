@@ -1,6 +1,7 @@
 #include "simulation/progress.h"
 
 #include "simulation/tolerated_fault.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 namespace {

@@ -3,6 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "simulation/progress.h"
+#include "wire/filter_messages.h"
+#include "wire/manager_messages.h"
+#include "wire/storage_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 namespace {

@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "common/random.h"
-#include "common/types.h"
+#include "base/random.h"
+#include "base/types.h"
 
 namespace talvik::simulation {
 

@@ -1,7 +1,7 @@
 #include "simulation/storage_checker.h"
 
-#include "protocol/ledger_file.h"
-#include "protocol/segment_file.h"
+#include "format/segment_file.h"
+#include "ledger/ledger_file.h"
 
 namespace talvik::simulation {
 namespace {

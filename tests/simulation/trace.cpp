@@ -2,7 +2,12 @@
 
 #include <cxxabi.h>
 
-#include "storage/peer_messages.h"
+#include "roles/storage/peer_messages.h"
+#include "wire/filter_messages.h"
+#include "wire/manager_messages.h"
+#include "wire/pull_messages.h"
+#include "wire/storage_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 namespace {
@@ -30,8 +35,8 @@ std::string describe_value(const T& value) {
   } else if constexpr (Scalar<T>) {
     return std::to_string(static_cast<uint64_t>(value));
   } else if constexpr (Structure<T>) {
-    std::apply([&](const auto&... fields) { ((text += " " + describe_value(fields)), ...); },
-               value.get_fields());
+    value.visit_fields(
+        [&](const auto&... fields) { ((text += " " + describe_value(fields)), ...); });
     return "{" + text.substr(1) + "}";
   } else if constexpr (std::ranges::range<T>) {
     for (size_t index = 0; index < std::min(value.size(), kMaxElementCount); ++index) {

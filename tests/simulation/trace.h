@@ -1,6 +1,7 @@
 // Text for --trace: the fields of a message or ledger entry, in declaration order.
 #pragma once
 
+#include "ledger/records.h"
 #include "simulation/network.h"
 
 namespace talvik::simulation {

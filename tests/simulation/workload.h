@@ -1,7 +1,8 @@
 // The fragments and verdicts of a simulation. They are pure functions, so any copy can be checked.
 #pragma once
 
-#include "protocol/plugin_interfaces.h"
+#include "plugin/interface/fragment_source.h"
+#include "plugin/interface/selection_pool.h"
 #include "simulation/process.h"
 
 namespace talvik::simulation {

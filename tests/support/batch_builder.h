@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/ledger.h"
+#include "ledger/records.h"
 
 namespace talvik {
 

@@ -7,8 +7,8 @@
 #include <optional>
 #include <utility>
 
-#include "common/random.h"
-#include "protocol/disk.h"
+#include "base/disk.h"
+#include "base/random.h"
 
 namespace talvik {
 

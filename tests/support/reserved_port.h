@@ -3,7 +3,7 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include "common/system.h"
+#include "base/system.h"
 
 namespace talvik {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "common/checksum.h"
-#include "ledger/log_transactions.h"
+#include "base/checksum.h"
+#include "etcd/log_transactions.h"
 
 namespace talvik {
 

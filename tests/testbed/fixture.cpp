@@ -9,8 +9,8 @@
 #include <thread>
 
 #include "config/load.h"
-#include "testbed/network_namespace.h"
-#include "testbed/socket_address.h"
+#include "testbed/network/network_namespace.h"
+#include "testbed/network/socket_address.h"
 
 namespace talvik {
 namespace {

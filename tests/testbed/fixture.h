@@ -3,8 +3,8 @@
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 
-#include "common/system.h"
-#include "testbed/testbed.h"
+#include "base/system.h"
+#include "testbed/faults/testbed.h"
 
 namespace talvik {
 

@@ -3,8 +3,8 @@
 
 #include "config/load.h"
 #include "fixture.h"
-#include "testbed/network_namespace.h"
-#include "testbed/topology.h"
+#include "testbed/network/network_namespace.h"
+#include "testbed/network/topology.h"
 
 namespace talvik {
 namespace {

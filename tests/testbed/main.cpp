@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "testbed/testbed.h"
+#include "testbed/faults/testbed.h"
 
 int main(int argc, char** argv) {
   testing::InitGoogleTest(&argc, argv);

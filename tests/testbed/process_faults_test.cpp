@@ -2,7 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "fixture.h"
-#include "testbed/socket_address.h"
+#include "testbed/network/socket_address.h"
 
 namespace talvik {
 namespace {

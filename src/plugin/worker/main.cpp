@@ -9,7 +9,7 @@
 #include <mutex>
 #include <thread>
 
-#include "common/shared_memory.h"
+#include "base/shared_memory.h"
 #include "plugin/task_ring.h"
 
 namespace talvik {

@@ -22,38 +22,38 @@ add_test(NAME build_planted_bugs
 set_tests_properties(build_planted_bugs PROPERTIES FIXTURES_SETUP planted_bugs RUN_SERIAL ON)
 
 # The manager announces as decided what it has only assigned.
-talvik_plant_bug(early_release manager/active_manager.cpp
+talvik_plant_bug(early_release roles/manager/active_manager.cpp
   ".decided_below = ledger_.decided_below,"
   ".decided_below = std::max(ledger_.decided_below, scheduler_.get_next_event()),"
   "release before commit")
 # A storage node acknowledges a batch on arrival, so that only the other copy may be synced.
-talvik_plant_bug(one_copy storage/staging_area.cpp
+talvik_plant_bug(one_copy roles/storage/staging_area.cpp
   "if (batch.synced) return arrival.acknowledge(true)"
   "if (batch.synced || context_.index == 0) return arrival.acknowledge(true)"
   "one copy")
 # A manager that finds a later epoch in the log writes over it.
-talvik_plant_bug(no_epoch_check manager/log_replica.cpp
+talvik_plant_bug(no_epoch_check roles/manager/log_replica.cpp
   "if (*head != write.next) return set_active(false, now)"
   "if (*head != write.next) return active_ ? (write.expected = *head, write_ = write, void()) : void()"
   "wrong epoch|fork")
 # A storage node keeps, and then publishes, every batch of a decided block.
-talvik_plant_bug(published_loser storage/staging_area.cpp
+talvik_plant_bug(published_loser roles/storage/staging_area.cpp
   "if (!may_be_placed(current)) erase_batch(current)"
   "if (!may_be_placed(current)) segment.unplaced_keys.erase(current)"
   "published loser")
 # The manager commits an outcome that cites an earlier incarnation of a storage node.
-talvik_plant_bug(no_incarnation_check manager/scheduler.cpp
+talvik_plant_bug(no_incarnation_check roles/manager/scheduler.cpp
   " || node.incarnation != report.storage_incarnations[copy]" ""
   "one copy")
 # The trigger sends triggers that its record would lose with the power.
-talvik_plant_bug(unsynced_trigger trigger/recorder.cpp
+talvik_plant_bug(unsynced_trigger roles/trigger/recorder.cpp
   "file->sync()" "void()"
   "reused number|unbalanced")
 # A trigger that has lost its record continues after the highest event that a survivor knows.
-talvik_plant_bug(ignored_reservation manager/trigger_reservations.cpp
+talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
   "restart.is_record_lost ? restart.possible_end : restart.known_end" "restart.known_end"
   "reused number|unbalanced")
 # A restarted trigger continues the record of a disk that was replaced.
-talvik_plant_bug(ignored_lineage trigger/record_recovery.cpp
+talvik_plant_bug(ignored_lineage roles/trigger/record_recovery.cpp
   "origin, lineage.confirmed_block_count)" "origin, 999'999)"
   "wrong time|reused number")

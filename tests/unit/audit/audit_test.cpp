@@ -1,8 +1,8 @@
 #include <fmt/core.h>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "fixture.h"
-#include "reader/outcome_stream.h"
+#include "offline/reader/outcome_stream.h"
 
 namespace talvik {
 namespace {

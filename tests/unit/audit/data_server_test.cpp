@@ -1,10 +1,10 @@
-#include "audit/data_server.h"
+#include "service/data/data_server.h"
 
 #include <fmt/core.h>
 
-#include "audit/data_source.h"
 #include "fixture.h"
-#include "http/client.h"
+#include "offline/audit/data_source.h"
+#include "service/http/client.h"
 #include "support/reserved_port.h"
 
 namespace talvik {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "audit/report.h"
-#include "common/system.h"
+#include "base/system.h"
+#include "offline/audit/report.h"
 #include "recorded_run.h"
 #include "talvik/reader.h"
 

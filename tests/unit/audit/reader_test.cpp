@@ -1,7 +1,7 @@
 #include "fixture.h"
-#include "offline/event_dump.h"
-#include "offline/replay.h"
-#include "offline/run_copy.h"
+#include "offline/export/event_dump.h"
+#include "offline/export/replay.h"
+#include "offline/transfer/run_copy.h"
 
 namespace talvik {
 namespace {

@@ -3,12 +3,12 @@
 #include <fstream>
 #include <utility>
 
-#include "audit/parallel.h"
-#include "common/random.h"
+#include "base/random.h"
 #include "config/load.h"
+#include "offline/audit/parallel.h"
+#include "offline/reader/node_files.h"
+#include "offline/reader/segment_reader.h"
 #include "plugin/loader.h"
-#include "reader/node_files.h"
-#include "reader/segment_reader.h"
 
 namespace talvik {
 namespace {

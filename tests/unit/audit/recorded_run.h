@@ -4,8 +4,8 @@
 
 #include <algorithm>
 
-#include "audit/recomputer.h"
-#include "protocol/ledger_file.h"
+#include "ledger/ledger_file.h"
+#include "offline/audit/recomputer.h"
 
 namespace talvik {
 

@@ -1,9 +1,9 @@
 #include <fmt/core.h>
 
-#include "audit/latency_histogram.h"
-#include "audit/outcome_csv.h"
-#include "common/random.h"
+#include "base/random.h"
 #include "fixture.h"
+#include "offline/audit/latency_histogram.h"
+#include "offline/audit/outcome_csv.h"
 
 namespace talvik {
 namespace {

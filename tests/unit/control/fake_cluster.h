@@ -6,9 +6,9 @@
 #include <future>
 #include <thread>
 
-#include "control/client.h"
-#include "control/server.h"
-#include "http/client.h"
+#include "service/control/client.h"
+#include "service/control/server.h"
+#include "service/http/client.h"
 #include "support/reserved_port.h"
 
 namespace talvik {

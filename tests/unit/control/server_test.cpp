@@ -2,8 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "http/access_policy.h"
-#include "http/server.h"
+#include "service/http/access_policy.h"
+#include "service/http/server.h"
 #include "unit/control/fake_cluster.h"
 
 namespace talvik {

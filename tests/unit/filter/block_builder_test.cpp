@@ -1,4 +1,4 @@
-#include "filter/block_builder.h"
+#include "roles/filter/block_builder.h"
 
 #include "support/check_property.h"
 
@@ -51,7 +51,7 @@ struct BuilderFixture {
 void expect_missing(BlockOutcome outcome, const MissingRange& expected) {
   outcome.storage_nodes = {0, 1};
   ASSERT_EQ(outcome.missing.size(), 1);
-  EXPECT_EQ(outcome.missing[0].get_fields(), expected.get_fields());
+  EXPECT_EQ(encode(outcome.missing[0]), encode(expected));
   EXPECT_TRUE(is_well_formed(outcome, kSourceCount));
 }
 

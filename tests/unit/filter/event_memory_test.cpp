@@ -1,4 +1,4 @@
-#include "filter/event_memory.h"
+#include "roles/filter/event_memory.h"
 
 #include "support/check_property.h"
 

@@ -1,4 +1,4 @@
-#include "filter/pull_window.h"
+#include "roles/filter/pull_window.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "filter/source_latency.h"
+#include "roles/filter/source_latency.h"
 
 #include <gtest/gtest.h>
 

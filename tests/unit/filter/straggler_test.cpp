@@ -1,9 +1,10 @@
 #include <gtest/gtest.h>
 
 #include "config/load.h"
-#include "filter/fragment_puller.h"
-#include "manager/filter_pool.h"
-#include "protocol/fragment.h"
+#include "format/fragment.h"
+#include "roles/filter/fragment_puller.h"
+#include "roles/manager/filter_pool.h"
+#include "wire/pull_messages.h"
 
 namespace talvik {
 namespace {

@@ -1,8 +1,9 @@
-#include "manager/filter_pool.h"
+#include "roles/manager/filter_pool.h"
 
 #include <gmock/gmock.h>
 
 #include "config/load.h"
+#include "wire/filter_messages.h"
 
 namespace talvik {
 namespace {

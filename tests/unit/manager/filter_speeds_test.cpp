@@ -1,4 +1,4 @@
-#include "manager/filter_speeds.h"
+#include "roles/manager/filter_speeds.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "manager/ledger_state.h"
+#include "ledger/ledger_state.h"
 
 #include "support/check_property.h"
 

@@ -1,4 +1,4 @@
-#include "manager/log_replica.h"
+#include "roles/manager/log_replica.h"
 
 #include <gtest/gtest.h>
 

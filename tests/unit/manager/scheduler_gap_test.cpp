@@ -1,7 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "config/load.h"
-#include "manager/scheduler.h"
+#include "roles/manager/scheduler.h"
+#include "wire/filter_messages.h"
 
 namespace talvik {
 namespace {

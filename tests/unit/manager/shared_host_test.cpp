@@ -1,4 +1,4 @@
-#include "manager/shared_host.h"
+#include "roles/manager/shared_host.h"
 
 #include <gtest/gtest.h>
 

@@ -3,10 +3,10 @@
 
 #include <numeric>
 
+#include "base/random.h"
+#include "base/system.h"
 #include "calorimeter_model.h"
 #include "calorimeter_trigger.h"
-#include "common/random.h"
-#include "common/system.h"
 #include "config/load.h"
 #include "plugin/selector.h"
 #include "plugin/synthetic_oracle.h"

@@ -3,7 +3,7 @@
 #include <cmath>
 #include <numeric>
 
-#include "common/random.h"
+#include "base/random.h"
 #include "config/load.h"
 #include "noise_kernels.h"
 #include "plugin/loader.h"

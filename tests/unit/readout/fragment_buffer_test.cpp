@@ -1,4 +1,4 @@
-#include "readout/fragment_buffer.h"
+#include "roles/readout/fragment_buffer.h"
 
 #include "support/check_property.h"
 

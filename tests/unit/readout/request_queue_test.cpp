@@ -1,4 +1,4 @@
-#include "readout/request_queue.h"
+#include "roles/readout/request_queue.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "protocol/ledger_file.h"
-#include "protocol/segment_file.h"
+#include "format/segment_file.h"
+#include "ledger/ledger_file.h"
 
 namespace talvik {
 namespace {

@@ -1,10 +1,10 @@
-#include "disk/posix_disk.h"
+#include "runtime/posix_disk.h"
 
 #include <gmock/gmock.h>
 
-#include "net/event_loop.h"
-#include "storage/buffer_pool.h"
-#include "storage/file_io.h"
+#include "roles/storage/buffer_pool.h"
+#include "roles/storage/file_io.h"
+#include "runtime/event_loop.h"
 
 namespace talvik {
 namespace {

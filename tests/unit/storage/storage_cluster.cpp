@@ -3,9 +3,10 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
-#include "protocol/segment_file.h"
-#include "storage/storage_node.h"
+#include "format/segment_file.h"
+#include "roles/storage/storage_node.h"
 #include "support/batch_builder.h"
+#include "wire/manager_messages.h"
 
 namespace talvik {
 namespace {

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "config/config.h"
-#include "protocol/messages.h"
 #include "support/memory_disk.h"
+#include "wire/storage_messages.h"
 
 namespace talvik {
 

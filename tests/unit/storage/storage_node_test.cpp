@@ -1,9 +1,10 @@
 #include <gmock/gmock.h>
 
-#include "protocol/ledger_file.h"
-#include "protocol/segment_file.h"
+#include "format/segment_file.h"
+#include "ledger/ledger_file.h"
 #include "support/batch_builder.h"
 #include "unit/storage/storage_cluster.h"
+#include "wire/storage_messages.h"
 
 namespace talvik {
 namespace {

@@ -1,6 +1,8 @@
-#include "trigger/broadcaster.h"
+#include "roles/trigger/broadcaster.h"
 
 #include <gtest/gtest.h>
+#include "wire/manager_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik {
 namespace {

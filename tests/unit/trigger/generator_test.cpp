@@ -1,4 +1,4 @@
-#include "trigger/generator.h"
+#include "roles/trigger/generator.h"
 
 #include "config/load.h"
 #include "support/check_property.h"

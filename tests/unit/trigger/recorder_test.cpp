@@ -1,4 +1,4 @@
-#include "trigger/recorder.h"
+#include "roles/trigger/recorder.h"
 
 #include <gtest/gtest.h>
 

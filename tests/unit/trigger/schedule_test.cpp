@@ -1,4 +1,4 @@
-#include "trigger/schedule.h"
+#include "roles/trigger/schedule.h"
 
 #include <gtest/gtest.h>
 

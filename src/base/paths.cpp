@@ -1,0 +1,45 @@
+#include "base/paths.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdlib>
+#include <sstream>
+
+#include "base/system.h"
+
+namespace talvik {
+namespace {
+
+std::string get_search_path() {
+  const char* search_path = std::getenv("PATH");
+  return std::string(search_path != nullptr ? search_path : "/usr/bin") + ":/usr/sbin:/sbin";
+}
+
+}  // namespace
+
+void sync_path(const std::filesystem::path& path) {
+  const std::string operation = "fsync " + path.string();
+  const FileDescriptor descriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  check_system_call(descriptor && fsync(descriptor.get()) == 0, operation);
+}
+
+void create_durable_directories(const std::filesystem::path& path) {
+  if (std::filesystem::is_directory(path)) return;
+  const std::filesystem::path parent = std::filesystem::absolute(path).parent_path();
+  create_durable_directories(parent);
+  std::filesystem::create_directory(path);
+  sync_path(parent);
+}
+
+std::optional<std::string> find_executable(const std::string& program) {
+  const bool is_path = program.find('/') != std::string::npos;
+  std::istringstream directories(is_path ? "." : get_search_path());
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const std::filesystem::path path = std::filesystem::path(directory) / program;
+    if (access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace talvik

@@ -1,0 +1,2 @@
+talvik_add_library(deploy talvik_config talvik_control talvik_audit talvik_plugin talvik_etcd
+  talvik_testbed_faults nlohmann_json::nlohmann_json)

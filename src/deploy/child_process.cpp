@@ -1,0 +1,105 @@
+#include "deploy/child_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+
+namespace talvik {
+namespace {
+
+constexpr int kExecFailureStatus = 127;
+constexpr std::streamoff kLogTailBytes = 4096;
+
+/// Returns the null-terminated array that execve takes. It points into `strings`.
+std::vector<char*> get_pointers(std::vector<std::string>& strings) {
+  std::vector<char*> pointers(strings.size() + 1);
+  std::ranges::transform(strings, pointers.begin(), [](std::string& text) { return text.data(); });
+  return pointers;
+}
+
+std::vector<std::string> merge_environment(const std::vector<std::string>& overrides) {
+  std::vector<std::string> entries = overrides;
+  for (char** inherited = environ; *inherited != nullptr; ++inherited) {
+    const std::string_view entry = *inherited;
+    const std::string_view prefix = entry.substr(0, entry.find('=') + 1);
+    const auto has_prefix = [&](const std::string& other) { return other.starts_with(prefix); };
+    if (std::ranges::none_of(overrides, has_prefix)) entries.emplace_back(entry);
+  }
+  return entries;
+}
+
+/// Async-signal-safe.
+bool prepare_child(const SpawnOptions& options, int log_descriptor, pid_t parent) {
+  setpgid(0, 0);
+  dup2(open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+  dup2(log_descriptor, STDOUT_FILENO);
+  dup2(log_descriptor, STDERR_FILENO);
+  if (options.prepare && !options.prepare()) return false;
+  // Set after `prepare`, because a change of credentials clears it.
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigprocmask(SIG_SETMASK, &signals, nullptr);
+  return getppid() == parent;
+}
+
+}  // namespace
+
+pid_t spawn_talvik(const SpawnOptions& options) {
+  static const std::string executable = std::filesystem::read_symlink("/proc/self/exe");
+  std::vector<std::string> arguments = options.arguments;
+  arguments.insert(arguments.begin(), executable);
+  std::vector<std::string> environment = merge_environment(options.environment);
+  const std::vector<char*> argument_pointers = get_pointers(arguments);
+  const std::vector<char*> environment_pointers = get_pointers(environment);
+  const FileDescriptor log(
+      open(options.log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  check_system_call(static_cast<bool>(log), "open " + options.log_path.string());
+
+  const pid_t parent = getpid();
+  const pid_t child = fork();
+  check_system_call(child >= 0, "fork");
+  if (child == 0) {
+    if (prepare_child(options, log.get(), parent)) {
+      execve(executable.c_str(), argument_pointers.data(), environment_pointers.data());
+    }
+    for (const char* text : {"cannot start the process: ", strerrordesc_np(errno), "\n"}) {
+      if (write(STDERR_FILENO, text, std::strlen(text)) < 0) break;
+    }
+    _exit(kExecFailureStatus);
+  }
+  setpgid(child, child);  // In both processes, so that the group exists whichever runs first.
+  return child;
+}
+
+std::pair<FileDescriptor, FileDescriptor> create_pipe() {
+  std::array<int, 2> descriptors{};
+  check_system_call(pipe2(descriptors.data(), O_CLOEXEC) == 0, "pipe2");
+  return {FileDescriptor(descriptors[0]), FileDescriptor(descriptors[1])};
+}
+
+std::string describe_wait_status(int wait_status) {
+  if (WIFEXITED(wait_status)) return fmt::format("exited with status {}", WEXITSTATUS(wait_status));
+  return fmt::format("was ended by signal {} ({})", WTERMSIG(wait_status),
+                     strsignal(WTERMSIG(wait_status)));
+}
+
+std::string read_last_line(const std::filesystem::path& log_path) {
+  std::ifstream file(log_path, std::ios::ate);
+  file.seekg(std::max<std::streamoff>(0, file.tellg() - kLogTailBytes));
+  std::string last_line;
+  for (std::string line; std::getline(file, line);) {
+    if (!line.empty()) last_line = line;
+  }
+  return last_line;
+}
+
+}  // namespace talvik

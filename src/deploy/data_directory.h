@@ -1,0 +1,26 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "base/system.h"
+#include "config/config.h"
+
+namespace talvik {
+
+/// Creates `directory` and locks it for this process until the result is closed.
+/// Throws InputError if it is not writable or another launcher holds it.
+FileDescriptor lock_data_directory(const std::filesystem::path& directory);
+
+/// Returns the launcher that holds the lock of `directory`.
+std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory);
+
+std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
+
+/// Returns the cluster whose data is in `directory`, or nothing if it holds no data. Throws
+/// InputError if `scenario` cannot continue it, or if files of unknown origin are in the way.
+std::optional<Config> read_previous_cluster(const std::filesystem::path& directory,
+                                            const Config& scenario);
+
+void write_cluster_file(const std::filesystem::path& directory, const Config& config);
+
+}  // namespace talvik

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <deque>
+
+#include "deploy/console.h"
+#include "deploy/process_table.h"
+#include "testbed/faults/testbed.h"
+
+namespace talvik {
+
+/// The nodes of a cluster that run on this host, restarted according to [restart].
+class LocalCluster {
+ public:
+  struct Crash {
+    NodeId node;
+    std::string description;
+    bool restarted = false;
+  };
+
+  struct Paths {
+    std::filesystem::path config_file;
+    std::filesystem::path log_directory;
+  };
+
+  /// Starts no node yet. `config` and `console` must outlive the cluster.
+  LocalCluster(const Config& config, const std::vector<NodeId>& nodes, Paths paths,
+               Console& console);
+
+  /// Starts `node` in `supervise` as soon as its previous processes have ended, right after
+  /// calling `before_start`. Does nothing if it is running.
+  void request_start(NodeId node, std::function<void()> before_start = {});
+  /// `node` stays down until the next request_start.
+  void kill_node(NodeId node);
+  /// Reaps, starts and restarts nodes. Returns the latest time for its next call, given that the
+  /// caller also calls it on SIGCHLD.
+  Time supervise(Time now);
+  void stop_all();
+
+  bool has_pending_starts() const { return !pending_starts_.empty(); }
+  Time get_last_start_time() const { return last_start_time_; }
+  const std::vector<Crash>& get_crashes() const { return crashes_; }
+  ProcessTable& get_processes() { return processes_; }
+  Testbed& get_testbed() { return testbed_; }
+
+ private:
+  struct PendingStart {
+    Time time;
+    std::function<void()> before_start;
+  };
+
+  void start_node(NodeId node);
+  void handle_crash(const NodeExit& exit, Time now);
+  std::filesystem::path get_log_path(NodeId node) const;
+
+  const Config& config_;
+  Paths paths_;
+  Console& console_;
+  Testbed testbed_;
+  ProcessTable processes_;
+  std::map<NodeId, PendingStart> pending_starts_;
+  std::map<NodeId, std::deque<Time>> restart_times_;
+  std::vector<Crash> crashes_;
+  Time last_start_time_;
+};
+
+/// Returns the ids of all nodes of `config`.
+std::vector<NodeId> list_nodes(const Config& config);
+
+}  // namespace talvik

@@ -1,0 +1,98 @@
+#include "deploy/ports.h"
+
+#include <fmt/core.h>
+#include <netdb.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <cstring>
+#include <fstream>
+#include <memory>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kLowestPort = 10240;
+constexpr size_t kPortsPerLock = 64;
+constexpr size_t kPortLimit = 65536;
+
+/// Returns why a listener cannot bind to `endpoint`, or nothing if it can.
+std::optional<std::string> find_bind_error(const Endpoint& endpoint) {
+  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
+  addrinfo* addresses = nullptr;
+  const int error =
+      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &addresses);
+  if (error != 0) return gai_strerror(error);
+  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(addresses, freeaddrinfo);
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const int enabled = 1;
+  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  if (bind(listener.get(), address->ai_addr, address->ai_addrlen) != 0) return std::strerror(errno);
+  return std::nullopt;
+}
+
+/// The lock is a name in the abstract socket namespace, which the kernel frees with its owner.
+FileDescriptor try_lock_ports(size_t lock_index) {
+  FileDescriptor lock(socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  sockaddr_un address{.sun_family = AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "talvik-ports-{}", lock_index * kPortsPerLock);
+  if (bind(lock.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+    return FileDescriptor();
+  }
+  return lock;
+}
+
+size_t get_first_ephemeral_port() {
+  size_t port = kPortLimit;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> port;
+  return port;
+}
+
+}  // namespace
+
+PortReservation::PortReservation(size_t port_count, std::optional<uint16_t> preferred_port) {
+  if (preferred_port && try_reserve(*preferred_port, port_count)) return;
+  size_t end_port = get_first_ephemeral_port();
+  // A host that is tuned for many connections may have no ports below its ephemeral range.
+  if (end_port < kLowestPort + port_count) end_port = kPortLimit;
+  const size_t candidate_count =
+      (end_port - std::min(end_port, kLowestPort + port_count)) / kPortsPerLock + 1;
+  const size_t offset = draw_system_random() % candidate_count;
+  for (size_t index = 0; index < candidate_count; ++index) {
+    const size_t first_port = kLowestPort + (offset + index) % candidate_count * kPortsPerLock;
+    if (try_reserve(first_port, port_count)) return;
+  }
+  throw InputError(fmt::format("no {} consecutive loopback ports are free between {} and {}",
+                               port_count, kLowestPort, end_port - 1));
+}
+
+bool PortReservation::try_reserve(size_t first_port, size_t port_count) {
+  const size_t end_port = first_port + port_count;
+  if (end_port > kPortLimit) return false;
+  std::vector<FileDescriptor> locks;
+  for (size_t index = first_port / kPortsPerLock; index * kPortsPerLock < end_port; ++index) {
+    if (!locks.emplace_back(try_lock_ports(index))) return false;
+  }
+  for (size_t port = first_port; port < end_port; ++port) {
+    if (find_bind_error({.port = static_cast<uint16_t>(port)})) return false;
+  }
+  first_port_ = static_cast<uint16_t>(first_port);
+  locks_ = std::move(locks);
+  return true;
+}
+
+bool is_local_address(const std::string& host) { return !find_bind_error({host, 0}); }
+
+void check_node_ports(NodeId node, const NodeConfig& node_config) {
+  const std::string& host = node_config.endpoint.host;
+  for (const uint16_t port :
+       {node_config.endpoint.port, node_config.second_port, node_config.third_port}) {
+    if (port == 0) continue;
+    if (const auto error = find_bind_error({host, port})) {
+      throw InputError(
+          fmt::format("{} cannot listen on {}:{}: {}", format_node_id(node), host, port, *error));
+    }
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,120 @@
+#include "deploy/process_table.h"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+namespace talvik {
+namespace {
+
+/// Bounds the wait for a process in uninterruptible sleep.
+constexpr Duration kKillTimeout = 60s;
+
+/// Managers end first, so that they record no failure of the others, and dialers end before
+/// listeners, so that they do not redial.
+constexpr std::array kStopOrder = {Role::kManager, Role::kFilter,  Role::kReadout,
+                                   Role::kTrigger, Role::kStorage, Role::kEtcd};
+
+double get_seconds(const timeval& time) {
+  return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));
+}
+
+/// Returns the id of an ended child without reaping it, or 0.
+pid_t find_ended_child() {
+  siginfo_t information{};
+  waitid(P_ALL, 0, &information, WEXITED | WNOHANG | WNOWAIT);
+  return information.si_pid;
+}
+
+}  // namespace
+
+ProcessTable::ProcessTable(const std::vector<NodeId>& nodes) : watchdog_(nodes.size()) {
+  // The children of an ended node become children of this process, which can then wait for them.
+  check_system_call(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0, "prctl(PR_SET_CHILD_SUBREAPER)");
+  for (size_t slot = 0; slot < nodes.size(); ++slot) entries_[nodes[slot]].slot = slot;
+}
+
+ProcessTable::~ProcessTable() { stop_all({}); }
+
+void ProcessTable::start(NodeId node, const SpawnOptions& options) {
+  Entry& entry = entries_.at(node);
+  entry.process_id = spawn_talvik(options);
+  entry.running = true;
+  watchdog_.set_process_group(entry.slot, entry.process_id);
+  group_owners_[entry.process_id] = node;
+}
+
+void ProcessTable::kill_node(NodeId node) {
+  signal_node(node, SIGKILL);
+  entries_.at(node).running = false;
+}
+
+void ProcessTable::signal_node(NodeId node, int signal_number) {
+  if (has_processes(node)) kill(-entries_.at(node).process_id, signal_number);
+}
+
+void ProcessTable::stop_all(Duration timeout) {
+  for (const Role role : kStopOrder) {
+    for (auto& [node, entry] : entries_) {
+      if (node.role != role || !std::exchange(entry.running, false)) continue;
+      kill(entry.process_id, SIGTERM);
+      signal_node(node, SIGCONT);
+    }
+  }
+  wait_for_exits(timeout);
+  for (const auto& [group, node] : group_owners_) kill_node(node);
+  wait_for_exits(kKillTimeout);
+}
+
+std::vector<NodeExit> ProcessTable::reap() {
+  std::vector<NodeExit> exits;
+  while (const pid_t process_id = find_ended_child()) {
+    const auto owner = group_owners_.find(getpgid(process_id));
+    const bool is_leader = owner != group_owners_.end() && owner->first == process_id;
+    // The unreaped leader keeps the id of the group from being reused.
+    if (is_leader) kill(-process_id, SIGKILL);
+    int wait_status = 0;
+    rusage usage{};
+    wait4(process_id, &wait_status, 0, &usage);
+    if (owner == group_owners_.end()) continue;
+    const NodeId node = owner->second;
+    cpu_seconds_[static_cast<size_t>(node.role)] +=
+        get_seconds(usage.ru_utime) + get_seconds(usage.ru_stime);
+    if (!is_leader) continue;
+    leaderless_groups_.push_back(process_id);
+    if (std::exchange(entries_.at(node).running, false)) exits.push_back({node, wait_status});
+  }
+  release_empty_groups();
+  return exits;
+}
+
+std::vector<std::pair<NodeId, pid_t>> ProcessTable::get_process_ids() const {
+  std::vector<std::pair<NodeId, pid_t>> process_ids;
+  for (const auto& [node, entry] : entries_) {
+    if (const pid_t process_id = entry.process_id) process_ids.emplace_back(node, process_id);
+  }
+  return process_ids;
+}
+
+void ProcessTable::release_empty_groups() {
+  std::erase_if(leaderless_groups_, [this](pid_t group) {
+    if (kill(-group, 0) == 0) return false;
+    Entry& entry = entries_.at(group_owners_.extract(group).mapped());
+    entry.process_id = 0;
+    watchdog_.set_process_group(entry.slot, 0);
+    return true;
+  });
+}
+
+void ProcessTable::wait_for_exits(Duration timeout) {
+  const Time deadline = get_monotonic_time() + timeout;
+  for (reap(); !group_owners_.empty() && get_monotonic_time() < deadline; reap()) {
+    std::this_thread::sleep_for(2ms);
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "base/node_id.h"
+#include "deploy/child_process.h"
+#include "deploy/watchdog.h"
+
+namespace talvik {
+
+struct NodeExit {
+  NodeId node;
+  int wait_status = 0;
+};
+
+/// Owns one process group per node: the node and its children. No member of a group outlives this
+/// object or this process. It reaps every child of this process. Use it on the main thread.
+class ProcessTable {
+ public:
+  explicit ProcessTable(const std::vector<NodeId>& nodes);
+  ~ProcessTable();
+
+  /// Requires `!has_processes(node)`.
+  void start(NodeId node, const SpawnOptions& options);
+  /// Sends SIGKILL to the group of `node`. `reap` does not report the exit.
+  void kill_node(NodeId node);
+  void signal_node(NodeId node, int signal_number);
+  /// Sends SIGTERM to every node, then SIGKILL after `timeout`, and reaps all processes.
+  void stop_all(Duration timeout);
+  /// Returns the nodes that have ended by themselves since the last call.
+  std::vector<NodeExit> reap();
+
+  /// True from `start` until the node ends or is sent SIGKILL.
+  bool is_running(NodeId node) const { return entries_.at(node).running; }
+  /// True until every member of the group of `node` has been reaped.
+  bool has_processes(NodeId node) const { return entries_.at(node).process_id != 0; }
+  pid_t get_process_id(NodeId node) const { return entries_.at(node).process_id; }
+  /// Returns the process id of each started node. Thread-safe.
+  std::vector<std::pair<NodeId, pid_t>> get_process_ids() const;
+  /// The user and system time of the reaped processes, indexed by Role.
+  const std::array<double, kRoleCount>& get_cpu_seconds() const { return cpu_seconds_; }
+
+ private:
+  struct Entry {
+    size_t slot = 0;
+    std::atomic<pid_t> process_id = 0;  // Also the id of the group.
+    bool running = false;
+  };
+
+  void release_empty_groups();
+  void wait_for_exits(Duration timeout);
+
+  Watchdog watchdog_;
+  std::map<NodeId, Entry> entries_;
+  std::map<pid_t, NodeId> group_owners_;
+  std::vector<pid_t> leaderless_groups_;
+  std::array<double, kRoleCount> cpu_seconds_{};
+};
+
+}  // namespace talvik

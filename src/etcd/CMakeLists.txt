@@ -1,0 +1,6 @@
+find_package(Protobuf REQUIRED)
+pkg_check_modules(grpc REQUIRED IMPORTED_TARGET grpc++)
+talvik_add_library(etcd talvik_transport protobuf::libprotobuf OpenSSL::Crypto)
+target_link_libraries(talvik_etcd PRIVATE PkgConfig::grpc)
+protobuf_generate(TARGET talvik_etcd PROTOS etcd.proto)
+target_include_directories(talvik_etcd SYSTEM PUBLIC ${CMAKE_CURRENT_BINARY_DIR})

@@ -1,0 +1,63 @@
+#include "etcd/etcd_admin.h"
+
+#include "etcd/log_transactions.h"
+
+namespace talvik {
+namespace {
+
+std::string encode_member_id(uint64_t member_id) {
+  etcd::MemberId request;
+  request.set_id(member_id);
+  return request.SerializeAsString();
+}
+
+}  // namespace
+
+EtcdAdmin::EtcdAdmin(const Config& config, std::function<bool()> is_interrupted)
+    : client_(list_member_addresses(config, EtcdPort::kClient),
+              find_tls_files(config, TlsIdentity::kMember), std::move(is_interrupted)),
+      timeout_(config.etcd.request_timeout) {}
+
+std::optional<int64_t> EtcdAdmin::read_revision(size_t member, bool serializable) {
+  etcd::KeyRange request;
+  request.set_key(kHeadKey);
+  request.set_serializable(serializable);
+  const auto result = etcd::parse_message<etcd::RangeResult>(
+      call_member(member, etcd::kRangeMethod, request.SerializeAsString()));
+  if (!result || result->pairs().empty()) return std::nullopt;
+  return result->header().revision();
+}
+
+bool EtcdAdmin::commit_transaction(size_t member, const etcd::Transaction& transaction) {
+  return call_member(member, etcd::kTransactionMethod, transaction.SerializeAsString()).has_value();
+}
+
+std::optional<etcd::MemberList> EtcdAdmin::list_members(size_t member) {
+  return etcd::parse_message<etcd::MemberList>(call_member(member, etcd::kListMembersMethod, {}));
+}
+
+std::optional<etcd::MemberAdditionResult> EtcdAdmin::add_learner(size_t member,
+                                                                 const std::string& peer_url) {
+  etcd::MemberAddition request;
+  request.add_peer_urls(peer_url);
+  request.set_is_learner(true);
+  return etcd::parse_message<etcd::MemberAdditionResult>(
+      call_member(member, etcd::kAddMemberMethod, request.SerializeAsString()));
+}
+
+bool EtcdAdmin::remove_member(size_t member, uint64_t removed_id) {
+  return call_member(member, etcd::kRemoveMemberMethod, encode_member_id(removed_id)).has_value();
+}
+
+bool EtcdAdmin::promote_learner(size_t member, uint64_t learner_id) {
+  return call_member(member, etcd::kPromoteMemberMethod, encode_member_id(learner_id)).has_value();
+}
+
+std::optional<std::string> EtcdAdmin::call_member(size_t member, const char* method,
+                                                  const std::string& request) {
+  RpcResult result = client_.call_server(member, method, request, timeout_);
+  last_error_ = std::move(result.error);
+  return std::move(result.response);
+}
+
+}  // namespace talvik

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "etcd/etcd_methods.h"
+#include "etcd/rpc.h"
+
+namespace talvik {
+
+/// The blocking calls that a supervisor makes to etcd members, each addressed by its index.
+/// A failed call returns `std::nullopt` or false, and may still take effect later.
+class EtcdAdmin {
+ public:
+  EtcdAdmin(const Config& config, std::function<bool()> is_interrupted);
+
+  void set_timeout(Duration timeout) { timeout_ = timeout; }
+  void reset_backoff() { client_.reset_backoff(); }
+  const std::string& get_last_error() const { return last_error_; }
+
+  /// Returns the revision of the store if it holds the head. A linearizable read needs a quorum;
+  /// a serializable one shows what `member` has applied.
+  std::optional<int64_t> read_revision(size_t member, bool serializable);
+  bool commit_transaction(size_t member, const etcd::Transaction& transaction);
+  std::optional<etcd::MemberList> list_members(size_t member);
+  std::optional<etcd::MemberAdditionResult> add_learner(size_t member, const std::string& peer_url);
+  bool remove_member(size_t member, uint64_t removed_id);
+  bool promote_learner(size_t member, uint64_t learner_id);
+
+ private:
+  std::optional<std::string> call_member(size_t member, const char* method,
+                                         const std::string& request);
+
+  RpcClient client_;
+  Duration timeout_;
+  std::string last_error_;
+};
+
+}  // namespace talvik

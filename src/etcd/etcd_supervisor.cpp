@@ -1,0 +1,314 @@
+// Carries out the decisions of recovery_policy.h.
+#include "etcd/etcd_supervisor.h"
+
+#include "base/log.h"
+
+#include <atomic>
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "etcd/etcd_admin.h"
+#include "etcd/etcd_process.h"
+#include "etcd/member_store.h"
+#include "etcd/status_exchange.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kMinPollInterval = 10ms;
+constexpr Duration kMaxPollInterval = 200ms;
+constexpr Duration kMaxRestartDelay = 5s;
+/// A stall lasts at least this many election timeouts, whatever `etcd.stall_timeout` is.
+constexpr int kMinStallElections = 10;
+/// Without a change, the poll interval is the time since the last one divided by this.
+constexpr int kPollBackoffDivisor = 20;
+
+std::atomic<bool> stop_requested = false;
+
+void install_signal_handlers() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { stop_requested = true; };
+  action.sa_flags = SA_RESTART;
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : {SIGTERM, SIGINT}) {
+    sigaction(signal, &action, nullptr);
+    sigaddset(&signals, signal);
+  }
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+uint64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since_epoch() / 1ms; }
+
+/// One start of etcd.
+struct Incarnation {
+  std::filesystem::path directory;
+  std::unique_ptr<EtcdProcess> process;
+  std::deque<etcd::Transaction> seed;  ///< What the founder has still to commit.
+  bool adopted = false;                ///< All members were seen to run the plan.
+  uint64_t learner_id = 0;
+  int64_t join_revision = 0;  ///< Covers every write that the old directory may have acknowledged.
+  bool caught_up = false;
+  std::optional<Time> stall_time;  ///< Since when is_stalled has been true.
+};
+
+class Supervisor {
+ public:
+  Supervisor(const Config& config, size_t index)
+      : settings_(config.etcd),
+        cluster_name_(config.cluster.name),
+        index_(index),
+        command_(config, index),
+        store_(get_member_config(config, index).data_directory),
+        exchange_(config, index, command_.get_listen_address(EtcdPort::kSupervisor),
+                  [this] { return is_interrupted(); }),
+        admin_(config, [this] { return is_interrupted(); }) {
+    command_.check_ports();
+  }
+
+  void run() {
+    stop_etcd(0);
+    while (!stop_requested) {
+      if (!incarnation_) {
+        advance_stopped_member();
+      } else if (incarnation_->process->has_exited()) {
+        handle_exit();
+      } else {
+        advance_running_member();
+      }
+      exchange_.publish_status(status_);
+      const Duration unchanged_time = get_monotonic_time() - change_time_;
+      sleep_for(
+          std::clamp(unchanged_time / kPollBackoffDivisor, kMinPollInterval, kMaxPollInterval));
+    }
+  }
+
+ private:
+  bool is_interrupted() const {
+    return stop_requested || (incarnation_ && incarnation_->process->has_exited());
+  }
+
+  void sleep_for(Duration duration) const {
+    const Time deadline = get_monotonic_time() + duration;
+    while (!is_interrupted() && get_monotonic_time() < deadline) {
+      std::this_thread::sleep_for(std::min(deadline - get_monotonic_time(), 2 * kMinPollInterval));
+    }
+  }
+
+  /// Logs `state` unless it is the last one logged.
+  void report_state(const std::string& state) {
+    if (state == reported_state_) return;
+    reported_state_ = state;
+    change_time_ = get_monotonic_time();
+    spdlog::info("member {}", state);
+  }
+
+  void stop_etcd(uint8_t next_timeout_level) {
+    incarnation_.reset();
+    exchange_.publish_status({});
+    StoredLog log = store_.read_log();
+    stored_keys_ = std::move(log.keys);
+    status_ = {.nonce = draw_system_random() | 1,
+               .position = log.position,
+               .highest_generation = log.highest_generation,
+               .damaged = log.damaged,
+               .timeout_level = next_timeout_level};
+    exchange_.publish_status(status_);
+    report_state(fmt::format("is stopped at generation={} term={} index={}",
+                             log.position.generation, log.position.term, log.position.index));
+  }
+
+  void handle_exit() {
+    restart_delay_ = incarnation_->caught_up
+                         ? Duration{}
+                         : std::min(2 * restart_delay_ + kMinPollInterval, kMaxRestartDelay);
+    report_state("has exited");
+    stop_etcd(0);
+    sleep_for(restart_delay_);
+  }
+
+  void advance_stopped_member() {
+    const ClusterView view = exchange_.fetch_view();
+    // The clock keeps generation numbers unique even if every disk has forgotten the highest one.
+    std::visit(Overloaded{[&](const Wait& wait) { report_wait(wait.reason); },
+                          [&](const Form& form) { form_cluster(form.plan); },
+                          [&](const Rejoin& rejoin) { rejoin_cluster(rejoin, view); }},
+               decide_start(view, index_, get_unix_time_ms()));
+  }
+
+  void report_wait(const std::string& reason) {
+    const std::string& error = exchange_.get_last_error();
+    report_state("waits: " + reason + (error.empty() ? "" : " (" + error + ")"));
+  }
+
+  void form_cluster(const GenerationPlan& plan) {
+    EtcdLaunch launch;
+    for (size_t member = 0; member < plan.nonces.size(); ++member) {
+      launch.peer_urls.push_back(command_.format_peer_url(member, plan.nonces[member]));
+    }
+    launch.own_peer_url = launch.peer_urls[index_];
+    std::vector<etcd::Transaction> seed;
+    stored_keys_[kClusterKey] = cluster_name_;
+    if (plan.founder == index_) seed = build_seed_transactions(stored_keys_);
+    start_etcd(plan, launch);
+    std::ranges::move(seed, std::back_inserter(incarnation_->seed));
+    status_.voter = true;
+    report_state(fmt::format("forms generation={} founder={}", plan.generation, plan.founder));
+  }
+
+  void rejoin_cluster(const Rejoin& rejoin, const ClusterView& view) {
+    set_timeout_level(rejoin.plan.timeout_level);
+    EtcdLaunch launch{.own_peer_url = command_.format_peer_url(index_, draw_system_random()),
+                      .joins_existing_cluster = true};
+    const std::optional<int64_t> revision = admin_.read_revision(rejoin.contact, false);
+    const auto addition = revision && remove_stale_members(rejoin.contact, view)
+                              ? admin_.add_learner(rejoin.contact, launch.own_peer_url)
+                              : std::nullopt;
+    if (!revision || !addition) {
+      report_state("cannot rejoin yet: " + admin_.get_last_error());
+      return;
+    }
+    for (const etcd::Member& member : addition->members()) {
+      std::ranges::copy(member.peer_urls(), std::back_inserter(launch.peer_urls));
+    }
+    start_etcd(rejoin.plan, launch);
+    incarnation_->learner_id = addition->added().id();
+    incarnation_->join_revision = *revision;
+    status_.seeded = true;
+    report_state(fmt::format("joins generation={} as a learner", rejoin.plan.generation));
+  }
+
+  /// Removes this member's previous identity. etcd allows one learner, so it also removes one whose
+  /// supervisor does not answer.
+  bool remove_stale_members(size_t contact, const ClusterView& view) {
+    const std::optional<etcd::MemberList> list = admin_.list_members(contact);
+    if (!list) return false;
+    for (const etcd::Member& member : list->members()) {
+      for (size_t index = 0; index < view.size(); ++index) {
+        const bool stale = index == index_ || (member.is_learner() && !view[index]);
+        if (stale && !member.peer_urls().empty() &&
+            EtcdCommand::is_peer_url_of(member.peer_urls(0), index) &&
+            !admin_.remove_member(contact, member.id())) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  void start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
+    if (plan.timeout_level > 0) {
+      spdlog::warn("timeout_level={} lengthens etcd.election_timeout, because elections stalled",
+                   plan.timeout_level);
+    }
+    set_timeout_level(plan.timeout_level);
+    status_ = {.plan = plan};
+    exchange_.publish_status(status_);
+    stored_keys_.clear();
+    launch.data_directory = store_.create_member_directory(plan.generation);
+    launch.timeout_level = plan.timeout_level;
+    incarnation_ = {launch.data_directory,
+                    std::make_unique<EtcdProcess>(command_.build_arguments(launch),
+                                                  store_.get_lock_descriptor())};
+  }
+
+  void set_timeout_level(uint8_t level) {
+    admin_.set_timeout(settings_.request_timeout * (1 << level));
+    stall_timeout_ =
+        std::max(settings_.stall_timeout, kMinStallElections * settings_.election_timeout) *
+        (1 << level);
+  }
+
+  void advance_running_member() {
+    status_.started = std::filesystem::exists(incarnation_->directory / "member/wal");
+    exchange_.publish_status(status_);
+    if (!incarnation_->caught_up) admin_.reset_backoff();
+    // A learner refuses this read, so it also detects a promotion whose response was lost.
+    status_.has_quorum = admin_.read_revision(index_, false).has_value();
+    if (status_.has_quorum) {
+      handle_quorum();
+      return;
+    }
+    exchange_.publish_status(status_);
+    if (incarnation_->caught_up) report_state("has no quorum");
+    const ClusterView view = exchange_.fetch_view();
+    if (stop_if_unrecoverable(view)) return;
+    if (!status_.voter) promote_learner(view);
+    incarnation_->adopted |= is_adopted(view, *status_.plan);
+    if (incarnation_->adopted) commit_seed();
+  }
+
+  void handle_quorum() {
+    status_.voter = status_.seeded = true;
+    exchange_.publish_status(status_);
+    incarnation_->stall_time.reset();
+    incarnation_->seed.clear();
+    if (!std::exchange(incarnation_->caught_up, true)) {
+      store_.retire_old_directories(incarnation_->directory);
+    }
+    report_state("is a voter with a quorum");
+  }
+
+  /// Stops etcd, and returns true, if it cannot regain a quorum.
+  bool stop_if_unrecoverable(const ClusterView& view) {
+    if (const auto reason = find_stop_reason(view, index_)) {
+      report_state("stops: " + *reason);
+      stop_etcd(0);
+      return true;
+    }
+    std::optional<Time>& stall_time = incarnation_->stall_time;
+    if (!is_stalled(view)) {
+      stall_time.reset();
+      return false;
+    }
+    if (!stall_time) stall_time = get_monotonic_time();
+    if (get_monotonic_time() - *stall_time < stall_timeout_) return false;
+    // If all members run, syncs probably take longer than an election.
+    const int level = status_.plan->timeout_level + (is_adopted(view, *status_.plan) ? 1 : 0);
+    report_state("stops: no quorum within etcd.stall_timeout");
+    stop_etcd(std::min<int>(level, kMaxTimeoutLevel));
+    return true;
+  }
+
+  /// etcd's own readiness test passes at 90% of the leader's index, hence the revision test.
+  void promote_learner(const ClusterView& view) {
+    const std::optional<size_t> contact = find_quorum_member(view);
+    if (contact && admin_.read_revision(index_, true) >= incarnation_->join_revision) {
+      status_.voter = admin_.promote_learner(*contact, incarnation_->learner_id);
+    }
+  }
+
+  void commit_seed() {
+    std::deque<etcd::Transaction>& seed = incarnation_->seed;
+    while (!seed.empty() && admin_.commit_transaction(index_, seed.front())) {
+      seed.pop_front();
+      incarnation_->stall_time.reset();
+    }
+  }
+
+  EtcdConfig settings_;
+  std::string cluster_name_;
+  size_t index_;
+  EtcdCommand command_;
+  MemberStore store_;
+  StatusExchange exchange_;
+  EtcdAdmin admin_;
+  SupervisorStatus status_;
+  KeyValueMap stored_keys_;  // The log at status_.position, while etcd is stopped.
+  std::optional<Incarnation> incarnation_;
+  Duration stall_timeout_{};
+  Duration restart_delay_{};
+  std::string reported_state_;
+  Time change_time_;
+};
+
+}  // namespace
+
+int run_etcd_supervisor(const Config& config, uint16_t index) {
+  install_signal_handlers();
+  Supervisor(config, index).run();
+  return 0;
+}
+
+}  // namespace talvik

@@ -1,0 +1,142 @@
+#include "etcd/log_transactions.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr const char* kCheckpointKey = "checkpoint";
+constexpr const char* kEntryKeyEnd = "entry0";  // The first key after the prefix "entry/".
+constexpr int64_t kMaxEntriesPerRead = 64;
+constexpr int kMaxSeedOperations = 100;  // etcd's limit is 128.
+constexpr size_t kMaxSeedBytes = 1 << 20;
+
+std::string format_entry_key(uint64_t sequence) { return fmt::format("entry/{:016x}", sequence); }
+
+void add_put(etcd::Transaction& transaction, const std::string& key, ByteView value) {
+  etcd::Put& put = *transaction.add_on_success()->mutable_put();
+  put.set_key(key);
+  put.set_value(value.data(), value.size());
+}
+
+etcd::Transaction create_seed_transaction() {
+  etcd::Transaction transaction;
+  etcd::Condition& condition = *transaction.add_conditions();
+  condition.set_key(kHeadKey);
+  condition.set_version(0);
+  return transaction;
+}
+
+std::optional<LogHead> parse_head(const etcd::TransactionResult& result) {
+  if (result.results().empty() || result.results(0).get().pairs().empty()) return std::nullopt;
+  return decode<LogHead>(view_text(result.results(0).get().pairs(0).value()));
+}
+
+bool evaluate_condition(const etcd::Condition& condition, const KeyValueMap& contents) {
+  const auto found = contents.find(condition.key());
+  if (condition.target() == etcd::Condition::VERSION) return found == contents.end();
+  return found != contents.end() && found->second == condition.value();
+}
+
+}  // namespace
+
+etcd::Transaction build_write_transaction(const LogWrite& write) {
+  etcd::Transaction transaction;
+  etcd::Condition& condition = *transaction.add_conditions();
+  condition.set_target(etcd::Condition::VALUE);
+  condition.set_key(kHeadKey);
+  condition.set_value(to_text(encode(write.expected)));
+  transaction.add_on_failure()->mutable_get()->set_key(kHeadKey);
+
+  add_put(transaction, kHeadKey, encode(write.next));
+  // etcd refuses a transaction that puts a key and deletes it too.
+  if (!write.entry.empty() && write.next.position.sequence >= write.next.first_sequence) {
+    add_put(transaction, format_entry_key(write.next.position.sequence), write.entry);
+  }
+  if (!write.checkpoint.empty()) add_put(transaction, kCheckpointKey, write.checkpoint);
+  if (write.next.first_sequence > write.expected.first_sequence) {
+    etcd::KeyRange& trimmed = *transaction.add_on_success()->mutable_remove();
+    trimmed.set_key(format_entry_key(write.expected.first_sequence));
+    trimmed.set_end(format_entry_key(write.next.first_sequence));
+  }
+  return transaction;
+}
+
+std::optional<LogHead> parse_write_result(const etcd::TransactionResult& result,
+                                          const LogHead& next) {
+  return result.succeeded() ? next : parse_head(result);
+}
+
+etcd::Transaction build_read_transaction(uint64_t from_sequence, bool with_checkpoint) {
+  etcd::Transaction transaction;
+  transaction.add_on_success()->mutable_get()->set_key(kHeadKey);
+  etcd::KeyRange& entries = *transaction.add_on_success()->mutable_get();
+  entries.set_key(format_entry_key(from_sequence));
+  entries.set_end(kEntryKeyEnd);
+  entries.set_limit(kMaxEntriesPerRead);
+  transaction.add_on_success()->mutable_get()->set_key(kClusterKey);
+  if (with_checkpoint) transaction.add_on_success()->mutable_get()->set_key(kCheckpointKey);
+  return transaction;
+}
+
+std::optional<LogSnapshot> parse_read_result(const etcd::TransactionResult& result) {
+  const std::optional<LogHead> head = parse_head(result);
+  if (!head) return std::nullopt;
+  LogSnapshot snapshot{.head = *head};
+  for (const etcd::OperationResult& operation : result.results()) {
+    for (const etcd::KeyValue& pair : operation.get().pairs()) {
+      if (pair.key() == kHeadKey || pair.key() == kClusterKey) continue;
+      Bytes& value =
+          pair.key() == kCheckpointKey ? snapshot.checkpoint : snapshot.entries.emplace_back();
+      value.assign(pair.value().begin(), pair.value().end());
+    }
+  }
+  return snapshot;
+}
+
+std::optional<std::string> find_cluster_name(const etcd::TransactionResult& result) {
+  for (const etcd::OperationResult& operation : result.results()) {
+    for (const etcd::KeyValue& pair : operation.get().pairs()) {
+      if (pair.key() == kClusterKey) return pair.value();
+    }
+  }
+  return std::nullopt;
+}
+
+uint64_t get_last_sequence(const KeyValueMap& contents) {
+  const auto head = contents.find(kHeadKey);
+  if (head == contents.end()) return 0;
+  return decode<LogHead>(view_text(head->second)).value_or(LogHead{}).position.sequence;
+}
+
+std::vector<etcd::Transaction> build_seed_transactions(const KeyValueMap& contents) {
+  std::vector<etcd::Transaction> transactions{create_seed_transaction()};
+  for (const auto& [key, value] : contents) {
+    if (key == kHeadKey) continue;
+    if (transactions.back().on_success_size() >= kMaxSeedOperations ||
+        transactions.back().ByteSizeLong() >= kMaxSeedBytes) {
+      transactions.push_back(create_seed_transaction());
+    }
+    add_put(transactions.back(), key, view_text(value));
+  }
+  const auto head = contents.find(kHeadKey);
+  add_put(transactions.back(), kHeadKey,
+          view_text(head == contents.end() ? to_text(encode(LogHead{})) : head->second));
+  return transactions;
+}
+
+void apply_transaction(const etcd::Transaction& transaction, KeyValueMap& contents) {
+  const auto holds = [&](const auto& condition) { return evaluate_condition(condition, contents); };
+  if (!std::ranges::all_of(transaction.conditions(), holds)) return;
+  for (const etcd::Operation& operation : transaction.on_success()) {
+    if (operation.has_put()) contents[operation.put().key()] = operation.put().value();
+    const etcd::KeyRange& removed = operation.remove();
+    if (removed.key() < removed.end()) {
+      contents.erase(contents.lower_bound(removed.key()), contents.lower_bound(removed.end()));
+    }
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,144 @@
+#include "etcd/member_store.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+#include <unistd.h>
+#include "base/log.h"
+
+#include <charconv>
+#include <fstream>
+#include <thread>
+
+#include "base/paths.h"
+#include "etcd/restored_keys.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::string_view kDirectoryPrefix = "member-";
+/// Exists in a member directory that has held the whole log.
+constexpr const char* kCaughtUpMarker = "caught-up";
+constexpr Duration kLockTimeout = 5s;
+constexpr const char* kRestoredKeysFile = "restored-keys";
+
+MemberContents read_restored_keys(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  return parse_restored_keys(view_text(std::string(std::istreambuf_iterator<char>(file), {})));
+}
+
+FileDescriptor open_or_create(const fs::path& path) {
+  FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  check_system_call(static_cast<bool>(file), "open " + path.string());
+  return file;
+}
+
+/// Returns `std::nullopt` if `directory` is unreadable or has not received the head.
+std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
+  try {
+    const fs::path restored = directory / kRestoredKeysFile;
+    MemberContents contents =
+        fs::exists(restored) ? read_restored_keys(restored) : read_member_contents(directory);
+    if (contents.keys.contains(kHeadKey)) return contents;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("cannot read {}: {}", directory.string(), error.what());
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) {
+  try {
+    create_durable_directories(directory_);
+    sync_path(directory_ / "..");  // Its creator may have been killed before that sync.
+    lock_ = open_or_create(directory_ / "lock");
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("cannot use etcd's data directory: {}", error.what()));
+  }
+  const Time deadline = get_monotonic_time() + kLockTimeout;
+  while (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (get_monotonic_time() > deadline) {
+      throw InputError(fmt::format("another process has locked {}", directory_.string()));
+    }
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+StoredLog MemberStore::read_log() const {
+  StoredLog log;
+  fs::path best_directory;
+  std::vector<fs::path> failed_starts;
+  for (const auto& [directory, generation] : list_member_directories()) {
+    log.highest_generation = std::max(log.highest_generation, generation);
+    const bool caught_up = fs::exists(directory / kCaughtUpMarker);
+    if (!caught_up) failed_starts.push_back(directory);
+    std::optional<MemberContents> contents = read_seeded_contents(directory);
+    if (!contents) {
+      if (caught_up) spdlog::error("the log in {} is damaged", directory.string());
+      log.damaged |= caught_up;
+    } else if (const LogPosition position{generation, contents->term, contents->index};
+               position > log.position) {
+      log.position = position;
+      log.keys = std::move(contents->keys);
+      best_directory = directory;
+    }
+  }
+  for (const fs::path& directory : failed_starts) {
+    if (directory != best_directory) fs::remove_all(directory);
+  }
+  return log;
+}
+
+fs::path MemberStore::create_member_directory(uint64_t generation) const {
+  fs::path path =
+      directory_ / fmt::format("{}{}-{:016x}", kDirectoryPrefix, generation, draw_system_random());
+  // etcd does not sync the directories above "member".
+  for (const fs::path& created : {path, path / "member"}) {
+    fs::create_directory(created);
+    fs::permissions(created, fs::perms::owner_all);
+    sync_path(created.parent_path());
+  }
+  return path;
+}
+
+void MemberStore::retire_old_directories(const fs::path& current) const {
+  open_or_create(current / kCaughtUpMarker);
+  sync_path(current);
+  sync_path(current / "member/snap");
+  for (const auto& [directory, generation] : list_member_directories()) {
+    if (directory == current) continue;
+    fs::remove(directory / kCaughtUpMarker);  // A partly removed directory is not a damaged one.
+    fs::remove_all(directory);
+  }
+}
+
+// The old directories go last: after a failure, a damaged one must still prevent an empty log.
+void MemberStore::replace_log(const KeyValueMap& keys) const {
+  const std::map<fs::path, uint64_t> old_directories = list_member_directories();
+  const fs::path path = create_member_directory(kRestoredGeneration) / kRestoredKeysFile;
+  std::ofstream file(path, std::ios::binary);
+  file << to_text(encode_restored_keys(keys)) << std::flush;
+  check_system_call(file.good(), "write " + path.string());
+  sync_path(path);
+  sync_path(path.parent_path());
+  for (const auto& [directory, generation] : old_directories) {
+    fs::rename(directory, directory_ / ("replaced-" + directory.filename().string()));
+  }
+  sync_path(directory_);
+}
+
+std::map<fs::path, uint64_t> MemberStore::list_member_directories() const {
+  std::map<fs::path, uint64_t> directories;
+  for (const auto& entry : fs::directory_iterator(directory_)) {
+    const std::string name = entry.path().filename();
+    if (!name.starts_with(kDirectoryPrefix)) continue;
+    uint64_t generation = 0;
+    std::from_chars(name.data() + kDirectoryPrefix.size(), name.data() + name.size(), generation);
+    if (generation != 0) directories[entry.path()] = generation;
+  }
+  return directories;
+}
+
+}  // namespace talvik

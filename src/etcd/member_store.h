@@ -1,0 +1,50 @@
+#pragma once
+
+#include <filesystem>
+
+#include "base/system.h"
+#include "etcd/log_transactions.h"
+#include "etcd/recovery_policy.h"
+
+namespace talvik {
+
+/// Of a log that `replace_log` has stored and no cold start has yet used.
+inline constexpr uint64_t kRestoredGeneration = 1;
+
+/// The most advanced log of a stopped member, and what else its directories reveal.
+struct StoredLog {
+  LogPosition position;
+  KeyValueMap keys;
+  uint64_t highest_generation = 0;
+  bool damaged = false;
+};
+
+/// The data directory of one supervisor. Each start of etcd gets a new member directory in it,
+/// named "member-<generation>-<random>".
+class MemberStore {
+ public:
+  /// Creates and locks `directory`. Throws InputError if another process keeps it locked.
+  explicit MemberStore(std::filesystem::path directory);
+
+  /// etcd inherits this descriptor, so that the lock also covers a dying etcd.
+  int get_lock_descriptor() const { return lock_.get(); }
+
+  /// Call while etcd is stopped. Removes the directories of failed starts, except the best one.
+  StoredLog read_log() const;
+  /// Returns a new, empty member directory whose name is durable.
+  std::filesystem::path create_member_directory(uint64_t generation) const;
+  /// Records that `current` has caught up, and removes all other member directories.
+  void retire_old_directories(const std::filesystem::path& current) const;
+  /// Sets the member directories aside, and stores `keys` as a log of the lowest generation. A cold
+  /// start then uses it only if no member has another log.
+  void replace_log(const KeyValueMap& keys) const;
+
+ private:
+  /// Returns the generation of each member directory.
+  std::map<std::filesystem::path, uint64_t> list_member_directories() const;
+
+  std::filesystem::path directory_;
+  FileDescriptor lock_;
+};
+
+}  // namespace talvik

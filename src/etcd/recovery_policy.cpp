@@ -1,0 +1,122 @@
+#include "etcd/recovery_policy.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+using OptionalStatus = std::optional<SupervisorStatus>;
+
+bool is_running(const OptionalStatus& status, const GenerationPlan& plan) {
+  return status && status->plan == plan;
+}
+
+bool can_adopt(const ClusterView& view, size_t member, const GenerationPlan& plan) {
+  return view[member] && !view[member]->plan && plan.nonces.size() == view.size() &&
+         plan.nonces[member] == view[member]->nonce;
+}
+
+/// Members start one after another, the founder first. A starting etcd listens on its peer port,
+/// queries the others, and only then answers; simultaneous starts wait out a timeout of 1 s.
+bool have_predecessors_started(const ClusterView& view, size_t self, const GenerationPlan& plan) {
+  for (size_t member = 0; member < view.size(); ++member) {
+    if (member >= self && member != plan.founder) continue;
+    if (!is_running(view[member], plan) || !view[member]->started) return false;
+  }
+  return true;
+}
+
+/// Requires that all members are stopped.
+StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t min_generation) {
+  GenerationPlan plan{.generation = min_generation};
+  bool damaged = false;
+  for (size_t member = 0; member < view.size(); ++member) {
+    const SupervisorStatus& status = *view[member];
+    if (status.position > view[plan.founder]->position) plan.founder = member;
+    plan.generation = std::max(plan.generation, status.highest_generation + 1);
+    plan.timeout_level = std::max(plan.timeout_level, status.timeout_level);
+    plan.nonces.push_back(status.nonce);
+    damaged |= status.damaged;
+  }
+  if (damaged && view[plan.founder]->position == LogPosition{}) {
+    return Wait{"no member has a readable log and one is damaged; restore a data directory"};
+  }
+  if (plan.founder != self) return Wait{fmt::format("etcd:{} is the founder", plan.founder)};
+  return Form{plan};
+}
+
+}  // namespace
+
+StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_generation) {
+  // A plan that is still to be adopted has no quorum, because it is not seeded.
+  if (const auto contact = find_quorum_member(view); contact && view[*contact]->plan) {
+    return Rejoin{*view[*contact]->plan, *contact};
+  }
+  std::vector<size_t> unreachable;
+  std::vector<size_t> not_stopped;
+  for (size_t member = 0; member < view.size(); ++member) {
+    const OptionalStatus& status = view[member];
+    if (!status) {
+      unreachable.push_back(member);
+    } else if (status->plan && can_adopt(view, self, *status->plan) &&
+               have_predecessors_started(view, self, *status->plan)) {
+      return Form{*status->plan};
+    } else if (status->plan || status->nonce == 0) {
+      not_stopped.push_back(member);
+    }
+  }
+  if (!unreachable.empty()) {
+    return Wait{fmt::format("no quorum, and a cold start needs the supervisor of etcd:{}",
+                            fmt::join(unreachable, ", etcd:"))};
+  }
+  if (!not_stopped.empty()) {
+    return Wait{
+        fmt::format("no quorum; not yet stopped: etcd:{}", fmt::join(not_stopped, ", etcd:"))};
+  }
+  return decide_cold_start(view, self, min_generation);
+}
+
+std::optional<std::string> find_stop_reason(const ClusterView& view, size_t self) {
+  const GenerationPlan& plan = *view[self]->plan;
+  if (const auto member = find_quorum_member(view); member && !is_running(view[*member], plan)) {
+    return fmt::format("etcd:{} has a quorum in another generation", *member);
+  }
+  if (!is_stalled(view)) return std::nullopt;
+  size_t voter_count = 0;
+  bool seeded = false;
+  std::optional<size_t> departed;
+  for (size_t member = 0; member < view.size(); ++member) {
+    if (is_running(view[member], plan)) {
+      voter_count += view[member]->voter ? 1 : 0;
+      seeded |= view[member]->seeded;
+    } else if (!can_adopt(view, member, plan)) {
+      departed = member;
+    }
+  }
+  if (!seeded && departed) return fmt::format("etcd:{} left during the formation", *departed);
+  if (seeded && 2 * voter_count <= view.size()) {
+    return fmt::format("only {} of {} members are running voters", voter_count, view.size());
+  }
+  return std::nullopt;
+}
+
+std::optional<size_t> find_quorum_member(const ClusterView& view) {
+  for (size_t member = 0; member < view.size(); ++member) {
+    if (view[member] && view[member]->has_quorum) return member;
+  }
+  return std::nullopt;
+}
+
+bool is_stalled(const ClusterView& view) {
+  return std::ranges::all_of(
+      view, [](const OptionalStatus& status) { return status && !status->has_quorum; });
+}
+
+bool is_adopted(const ClusterView& view, const GenerationPlan& plan) {
+  return std::ranges::all_of(
+      view, [&](const OptionalStatus& status) { return is_running(status, plan); });
+}
+
+}  // namespace talvik

@@ -1,0 +1,89 @@
+// The decisions of an etcd supervisor, as functions of the statuses that all supervisors publish.
+//
+// Safety rests on two rules. No etcd data directory is started twice, so a rolled-back disk never
+// votes. A new generation accepts writes only after every supervisor has adopted its plan, which
+// proves that all were stopped, with the reported positions, when the founder made it. Stopping
+// etcd is always safe, so timeouts affect only availability. See docs/outcome-log.md.
+#pragma once
+
+#include <compare>
+
+#include "base/codec.h"
+
+namespace talvik {
+
+/// Orders logs as Raft does within a generation. Generation 0 means that there is no log.
+struct LogPosition {
+  uint64_t generation = 0;
+  uint64_t term = 0;
+  uint64_t index = 0;
+  TALVIK_FIELDS(generation, term, index)
+  auto operator<=>(const LogPosition&) const = default;
+};
+
+/// Defines one generation: an etcd cluster from its formation to the next cold start.
+struct GenerationPlan {
+  uint64_t generation = 0;
+  uint16_t founder = 0;          ///< The member that copies its log into the cluster.
+  std::vector<uint64_t> nonces;  ///< By member: the stop in which it may adopt this plan.
+  uint8_t timeout_level = 0;     ///< The number of preceding generations that stalled.
+  TALVIK_FIELDS(generation, founder, nonces, timeout_level)
+  bool operator==(const GenerationPlan&) const = default;
+};
+
+inline constexpr uint8_t kMaxTimeoutLevel = 3;
+
+struct SupervisorStatus {
+  uint64_t fingerprint = 0;  ///< Of the protocol version, the cluster name and the addresses.
+
+  // While etcd is stopped:
+  uint64_t nonce = 0;  ///< Random, and new at each stop. 0 until `position` is known.
+  LogPosition position;
+  uint64_t highest_generation = 0;  ///< Of any directory, also one without a log.
+  bool damaged = false;             ///< A directory that once held the log is unreadable.
+  uint8_t timeout_level = 0;        ///< Requested for the next generation.
+
+  // While etcd runs:
+  std::optional<GenerationPlan> plan;
+  bool started = false;  ///< etcd has created its write-ahead log.
+  bool voter = false;
+  bool seeded = false;      ///< The generation is known to hold the log.
+  bool has_quorum = false;  ///< The last linearizable read of the head succeeded.
+
+  TALVIK_FIELDS(fingerprint, nonce, position, highest_generation, damaged, timeout_level, plan,
+                started, voter, seeded, has_quorum)
+};
+
+/// By member, this one included; `std::nullopt` if the supervisor did not answer.
+using ClusterView = std::vector<std::optional<SupervisorStatus>>;
+
+struct Wait {
+  std::string reason;
+};
+/// Start etcd as one of the initial voters of `plan`.
+struct Form {
+  GenerationPlan plan;
+};
+/// Join `plan` as a learner, through `contact`.
+struct Rejoin {
+  GenerationPlan plan;
+  size_t contact = 0;
+};
+using StartDecision = std::variant<Wait, Form, Rejoin>;
+
+/// Decides for the stopped member `self`. A new generation is at least `min_generation`.
+StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_generation);
+
+/// Returns why the running member `self` can never regain a quorum, or `std::nullopt` if it may.
+std::optional<std::string> find_stop_reason(const ClusterView& view, size_t self);
+
+/// Returns a member whose last linearizable read succeeded.
+std::optional<size_t> find_quorum_member(const ClusterView& view);
+
+/// True if all supervisors answer and none has a quorum, so that a cold start is possible.
+bool is_stalled(const ClusterView& view);
+
+/// True if all members run `plan`.
+bool is_adopted(const ClusterView& view, const GenerationPlan& plan);
+
+}  // namespace talvik

@@ -1,0 +1,89 @@
+#include "format/event_batch.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+namespace talvik {
+namespace {
+
+/// Copies a Header from `input`. Returns false if its checksum or its `size` is invalid.
+template <class Header>
+bool read_header(ByteView input, Header& header) {
+  if (input.size() < sizeof header) return false;
+  std::memcpy(&header, input.data(), sizeof header);
+  return header.checksum == compute_header_checksum(header) && header.size >= sizeof header &&
+         header.size <= input.size();
+}
+
+std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& batch,
+                                           StoredEventView& event) {
+  event.fragments.reserve(event.header.fragment_count);
+  while (!input.empty()) {
+    const auto* fragment = reinterpret_cast<const FragmentHeader*>(input.data());
+    if (input.size() < sizeof *fragment ||
+        input.size() < get_fragment_size(fragment->payload_size)) {
+      return fmt::format("fragment {} is truncated", event.fragments.size());
+    }
+    const size_t size = get_fragment_size(fragment->payload_size);
+    const ByteView padding = input.first(size).subspan(sizeof *fragment + fragment->payload_size);
+    if (fragment->checksum != compute_fragment_checksum(*fragment) ||
+        std::ranges::any_of(padding, [](uint8_t byte) { return byte != 0; })) {
+      return fmt::format("fragment {} has a bad checksum or padding", event.fragments.size());
+    }
+    const FragmentHeader* previous = event.fragments.empty() ? nullptr : event.fragments.back();
+    if (fragment->run != batch.run || fragment->event != event.header.event ||
+        fragment->flags != 0 || fragment->source >= batch.source_count ||
+        (previous != nullptr && (fragment->source <= previous->source ||
+                                 fragment->trigger_time_ns != previous->trigger_time_ns))) {
+      return fmt::format("fragment {} has the wrong stamp (run={}, event={}, source={})",
+                         event.fragments.size(), fragment->run, fragment->event, fragment->source);
+    }
+    event.fragments.push_back(fragment);
+    input = input.subspan(size);
+  }
+  const bool incomplete = (event.header.flags & kEventIncomplete) != 0;
+  if (event.fragments.size() != event.header.fragment_count ||
+      incomplete != (event.fragments.size() < batch.source_count)) {
+    return fmt::format("{} fragments contradict fragment_count={} or flags={}",
+                       event.fragments.size(), event.header.fragment_count, event.header.flags);
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::variant<BatchView, std::string> parse_batch(ByteView input) {
+  BatchView batch;
+  const BatchHeader& header = batch.header;
+  if (!read_header(input, batch.header) || header.magic != kBatchMagic) {
+    return "the batch header is damaged or the batch is truncated";
+  }
+  if (header.version != kBatchVersion) {
+    return fmt::format("batch version={} is not supported", header.version);
+  }
+  input = input.first(header.size).subspan(sizeof header);
+  for (EventNumber next_event = header.first_event; !input.empty();) {
+    StoredEventView& event = batch.events.emplace_back();
+    if (!read_header(input, event.header) || event.header.event < next_event ||
+        event.header.event - header.first_event >= header.event_count) {
+      return fmt::format("event header {} of the batch at first_event={} is damaged",
+                         batch.events.size() - 1, header.first_event);
+    }
+    const ByteView fragments = input.first(event.header.size).subspan(sizeof event.header);
+    if (const auto error = parse_fragments(fragments, header, event)) {
+      return fmt::format("run={} event={}: {}", header.run, event.header.event, *error);
+    }
+    next_event = event.header.event + 1;
+    input = input.subspan(event.header.size);
+  }
+  if (batch.events.size() != header.stored_count) {
+    return fmt::format("the batch at first_event={} has {} events but stored_count={}",
+                       header.first_event, batch.events.size(), header.stored_count);
+  }
+  return batch;
+}
+
+}  // namespace talvik

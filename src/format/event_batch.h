@@ -1,0 +1,77 @@
+// An event batch holds the kept events of one attempt at one block. The filter sends the same
+// bytes to each storage node, and event files store them unchanged:
+//
+//   BatchHeader, then for each stored event in event order:
+//     StoredEventHeader, then its fragments in source order, each padded to 8 bytes.
+//
+// The missing sources of an event are the ids below `source_count` that have no fragment.
+#pragma once
+
+#include <string>
+#include <variant>
+
+#include "base/codec.h"
+#include "format/fragment.h"
+
+namespace talvik {
+
+inline constexpr uint32_t kBatchMagic = 0x42564c54;  // "TLVB"
+inline constexpr uint16_t kBatchVersion = 1;
+
+/// Bits of StoredEventHeader::flags and KeptEvent::flags.
+inline constexpr uint16_t kEventIncomplete = 1;
+inline constexpr uint16_t kEventSelectionError = 2;
+
+struct BatchHeader {
+  uint32_t checksum = 0;  ///< CRC32C of the rest of this header.
+  uint32_t magic = kBatchMagic;
+  uint16_t version = kBatchVersion;
+  uint16_t source_count = 0;
+  RunNumber run = 0;
+  uint64_t batch_id = 0;        ///< Random; distinguishes the attempts at one block.
+  uint64_t size = 0;            ///< Of the whole batch, with this header.
+  EventNumber first_event = 0;  ///< Of the block.
+  uint32_t event_count = 0;     ///< Of the block.
+  uint32_t stored_count = 0;
+};
+static_assert(sizeof(BatchHeader) == 48);
+
+struct BatchKey {
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  uint64_t batch_id = 0;
+  TALVIK_FIELDS(run, first_event, batch_id)
+  auto operator<=>(const BatchKey&) const = default;
+};
+
+struct StoredEventHeader {
+  uint32_t checksum = 0;  ///< CRC32C of the rest of this header.
+  uint16_t flags = 0;
+  uint16_t fragment_count = 0;
+  EventNumber event = 0;
+  uint64_t size = 0;   ///< Of the whole event, with this header.
+  uint64_t paths = 0;  ///< Bit i is set if trigger path i kept the event, after prescales.
+};
+static_assert(sizeof(StoredEventHeader) == 32);
+
+/// Returns the checksum of a BatchHeader or StoredEventHeader.
+template <class Header>
+uint32_t compute_header_checksum(const Header& header) {
+  return compute_crc32c(view_object(header).subspan(sizeof header.checksum));
+}
+
+struct StoredEventView {
+  StoredEventHeader header;
+  std::vector<const FragmentHeader*> fragments;  ///< In source order; each payload follows.
+};
+
+struct BatchView {
+  BatchHeader header;
+  std::vector<StoredEventView> events;
+};
+
+/// Parses the batch at the start of `input`, which must be 8-byte aligned, and verifies every
+/// checksum and stamp. Returns views into `input`, or a description of the first defect.
+[[nodiscard]] std::variant<BatchView, std::string> parse_batch(ByteView input);
+
+}  // namespace talvik

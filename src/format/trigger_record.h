@@ -1,0 +1,58 @@
+// The trigger's own durable record: one record file per luminosity block, in which each record is
+// an encoded TriggerChunk. A chunk is synced before its triggers are sent. A torn last record
+// describes triggers that were never sent.
+#pragma once
+
+#include "base/node_id.h"
+#include "format/record_file.h"
+
+namespace talvik {
+
+inline constexpr RecordFormat kTriggerRecordFormat{0x54564c54, 1};  // "TLVT"
+
+struct DeadTime {
+  NodeId cause;
+  Duration duration{};
+  TALVIK_FIELDS(cause, duration)
+};
+
+/// Adds `duration` to the element of `totals` for `cause`.
+void add_dead_time(std::vector<DeadTime>& totals, NodeId cause, Duration duration);
+
+/// An interval of a run, as the trigger measured it. Times are since the start of the run.
+struct TriggerInterval {
+  uint32_t luminosity_block = 0;  ///< Counts from 0.
+  Duration start_time{};
+  Duration end_time{};
+  EventNumber first_event = 0;
+  EventNumber end_event = 0;  ///< Exclusive.
+  uint64_t vetoed_count = 0;
+  Duration paused_time{};  ///< Neither live nor dead: nothing is offered while a run is paused.
+  std::vector<DeadTime> dead_times;
+  TALVIK_FIELDS(luminosity_block, start_time, end_time, first_event, end_event, vetoed_count,
+                paused_time, dead_times)
+
+  /// Extends this interval by `next`, which starts where this one ends.
+  void extend(const TriggerInterval& next);
+  /// Returns the empty interval that starts where this one ends.
+  TriggerInterval start_next(bool starts_luminosity_block) const;
+};
+
+/// The chunks of a run are contiguous in time and in event number.
+struct TriggerChunk {
+  RunNumber run = 0;
+  TriggerInterval interval;
+  /// The scheduled time of each event, in nanoseconds after `interval.start_time`. Empty, although
+  /// the interval has events, if the trigger lost its disk and recovered them from its peers.
+  std::vector<uint32_t> time_offsets;
+  bool ends_luminosity_block = false;
+  bool ends_run = false;
+  TALVIK_FIELDS(run, interval, time_offsets, ends_luminosity_block, ends_run)
+};
+
+/// Returns a name such as "run-000001", which every role uses for a run's directory.
+std::string get_run_directory_name(RunNumber run);
+/// Returns a path such as "run-000001/block-000000.tvt", relative to the trigger's directory.
+std::string get_trigger_record_path(RunNumber run, uint32_t luminosity_block);
+
+}  // namespace talvik

@@ -1,2 +1,0 @@
-talvik_add_library(launcher talvik_config talvik_control talvik_audit talvik_plugin talvik_ledger
-  talvik_testbed nlohmann_json::nlohmann_json)

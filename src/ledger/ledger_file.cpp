@@ -1,0 +1,155 @@
+#include "ledger/ledger_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace talvik {
+namespace {
+
+void add_interval(std::vector<EventInterval>& intervals, EventInterval added) {
+  const auto first = std::ranges::lower_bound(intervals, added.first, {}, &EventInterval::end);
+  const auto last = std::ranges::upper_bound(intervals, added.end, {}, &EventInterval::first);
+  if (first >= last) {
+    intervals.insert(first, added);
+    return;
+  }
+  *first = {std::min(first->first, added.first), std::max(std::prev(last)->end, added.end)};
+  intervals.erase(std::next(first), last);
+}
+
+StorageNodeSummary& add_storage_node(LedgerSummary& summary, uint16_t node) {
+  if (node >= summary.storage_nodes.size()) summary.storage_nodes.resize(size_t{node} + 1);
+  return summary.storage_nodes[node];
+}
+
+/// Only overlapping spans are merged: nodes relocate distant parts of a run at the same time, and a
+/// span across them would make every look-up in between read this file.
+void add_span(std::vector<RelocationSpan>& spans, const RelocationSpan& added) {
+  for (auto span = spans.rbegin(); span != spans.rend() && span->file_index == added.file_index;
+       ++span) {
+    if (span->run != added.run || span->highest_event < added.lowest_event ||
+        added.highest_event < span->lowest_event) {
+      continue;
+    }
+    span->lowest_event = std::min(span->lowest_event, added.lowest_event);
+    span->highest_event = std::max(span->highest_event, added.highest_event);
+    return;
+  }
+  spans.push_back(added);
+}
+
+void apply_record(LedgerSummary& summary, const BlockOutcome& outcome) {
+  if (outcome.run != summary.run) return;
+  add_interval(summary.decided, {outcome.first_event, outcome.first_event + outcome.event_count});
+}
+
+void apply_record(LedgerSummary& summary, const RunStart& start) {
+  summary.run = start.run;
+  summary.state = RunState::kRunning;
+  summary.decided.clear();
+}
+
+void apply_record(LedgerSummary& summary, const RunStateChange& change) {
+  if (change.run == summary.run) summary.state = change.state;
+}
+
+void apply_record(LedgerSummary& summary, const StorageChange& change) {
+  summary.storage_change_sequence = summary.position.sequence;
+  StorageNodeSummary& node = add_storage_node(summary, change.node);
+  node.down = !change.up;
+  if (change.up) node.incarnation = change.incarnation;
+}
+
+void apply_record(LedgerSummary& summary, const Relocation& relocation) {
+  add_storage_node(summary, relocation.kept_node).relocation_sequence = summary.position.sequence;
+  std::vector<BatchKey> keys = relocation.batches;
+  std::ranges::sort(keys);
+  for (auto first = keys.begin(); first != keys.end();) {
+    const auto end = std::ranges::upper_bound(keys, first->run, {}, &BatchKey::run);
+    if (!summary.is_pruned(first->run)) {
+      add_span(summary.relocations, {get_ledger_file_index(summary.position.sequence), first->run,
+                                     first->first_event, std::prev(end)->first_event});
+    }
+    first = end;
+  }
+}
+
+void apply_record(LedgerSummary& summary, const RunPrune& prune) {
+  if (!summary.is_pruned(prune.run)) summary.pruned_runs.push_back(prune.run);
+  std::erase_if(summary.relocations, [&](const auto& span) { return span.run == prune.run; });
+}
+
+void apply_record(LedgerSummary& /*summary*/, const auto& /*record*/) {}
+
+}  // namespace
+
+void LedgerSummary::apply(const LedgerEntry& entry, ByteView encoded) {
+  position = advance_position(position, encoded);
+  for (const LedgerRecord& record : entry.records) {
+    std::visit([this](const auto& alternative) { apply_record(*this, alternative); }, record);
+  }
+}
+
+bool LedgerSummary::is_decided(RunNumber event_run, EventInterval events) const {
+  if (event_run != run) return event_run < run;
+  const auto interval = std::ranges::upper_bound(decided, events.first, {}, &EventInterval::end);
+  return state == RunState::kStopped || (interval != decided.end() && interval->first < events.end);
+}
+
+bool LedgerSummary::is_pruned(RunNumber queried_run) const {
+  return std::ranges::find(pruned_runs, queried_run) != pruned_runs.end();
+}
+
+StorageNodeSummary LedgerSummary::get_storage_node(uint16_t node) const {
+  return node < storage_nodes.size() ? storage_nodes[node] : StorageNodeSummary{};
+}
+
+std::string get_ledger_directory(uint64_t file_index) {
+  return fmt::format("{}/{:06}", kLedgerDirectory, file_index / kLedgerDirectoryFiles);
+}
+
+std::string get_ledger_file_path(uint64_t file_index) {
+  return fmt::format("{}/{:09}.tvl", get_ledger_directory(file_index), file_index);
+}
+
+std::optional<uint64_t> parse_ledger_file_name(std::string_view name) {
+  uint64_t file_index = 0;
+  std::from_chars(name.data(), name.data() + name.size(), file_index);
+  if (fmt::format("{:09}.tvl", file_index) != name) return std::nullopt;
+  return file_index;
+}
+
+std::optional<LedgerSummary> parse_ledger_summary(ByteView input) {
+  const std::optional<ByteView> body = read_record(input, kLedgerSummaryFormat);
+  return body ? decode<LedgerSummary>(*body) : std::nullopt;
+}
+
+std::optional<LedgerFile> parse_ledger_file(ByteView input, uint64_t file_index) {
+  ByteView remaining = input;
+  std::optional<ByteView> body = read_record(remaining, kLedgerSummaryFormat);
+  std::optional<LedgerSummary> summary = body ? decode<LedgerSummary>(*body) : std::nullopt;
+  if (!summary || summary->position.sequence != file_index * kLedgerFileEntries) {
+    return std::nullopt;
+  }
+  LedgerFile file{*summary, {}, summary->position, input.size() - remaining.size()};
+  while (file.entries.size() < kLedgerFileEntries) {
+    body = read_record(remaining, kLedgerEntryFormat);
+    if (!body || !is_successor(file.end, *body)) break;
+    file.entries.push_back(*body);
+    file.end = advance_position(file.end, *body);
+    file.valid_size = input.size() - remaining.size();
+  }
+  return file;
+}
+
+bool is_successor(LedgerPosition position, ByteView entry) {
+  Decoder decoder(entry);
+  uint16_t version = 0;
+  LedgerPosition previous;
+  return decoder.read(version) && is_known_ledger_version(version) && decoder.read(previous) &&
+         previous == position;
+}
+
+}  // namespace talvik

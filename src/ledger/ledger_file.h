@@ -1,0 +1,91 @@
+// The ledger archive of a storage node (docs/formats.md). File i holds the entries with sequence
+// numbers from i * kLedgerFileEntries + 1 to (i + 1) * kLedgerFileEntries:
+//
+//   a record with the LedgerSummary of all earlier entries, then one record for each entry.
+//
+// A file has the same bytes on every node, except that the last one may be shorter, or torn.
+#pragma once
+
+#include "ledger/records.h"
+
+namespace talvik {
+
+inline constexpr RecordFormat kLedgerSummaryFormat{0x48564c54, 1};  // "TLVH"
+inline constexpr RecordFormat kLedgerEntryFormat{0x4c564c54, 1};    // "TLVL"
+inline constexpr uint64_t kLedgerFileEntries = 1024;
+inline constexpr uint64_t kLedgerDirectoryFiles = 1000;
+inline constexpr const char* kLedgerDirectory = "ledger";
+
+struct EventInterval {
+  EventNumber first = 0;
+  EventNumber end = 0;  ///< Exclusive.
+  TALVIK_FIELDS(first, end)
+};
+
+struct StorageNodeSummary {
+  bool down = false;
+  uint64_t incarnation = 0;          ///< Of its latest StorageChange with `up`.
+  uint64_t relocation_sequence = 0;  ///< Of its latest Relocation as `kept_node`.
+  TALVIK_FIELDS(down, incarnation, relocation_sequence)
+};
+
+/// File `file_index` relocates batches of `run` with a `first_event` in this inclusive range.
+struct RelocationSpan {
+  uint64_t file_index = 0;
+  RunNumber run = 0;
+  EventNumber lowest_event = 0;
+  EventNumber highest_event = 0;
+  TALVIK_FIELDS(file_index, run, lowest_event, highest_event)
+};
+
+/// The state after a prefix of the ledger. It makes every file a checkpoint.
+struct LedgerSummary {
+  LedgerPosition position;
+  RunNumber run = 0;  ///< Of the latest RunStart.
+  RunState state = RunState::kReady;
+  std::vector<EventInterval> decided;  ///< Events of `run` with an outcome; sorted and merged.
+  uint64_t storage_change_sequence = 0;
+  std::vector<StorageNodeSummary>
+      storage_nodes;  ///< By node index, as far as the ledger names any.
+  std::vector<RunNumber> pruned_runs;
+  std::vector<RelocationSpan> relocations;  ///< In file order, without pruned runs.
+  TALVIK_FIELDS(position, run, state, decided, storage_change_sequence, storage_nodes, pruned_runs,
+                relocations)
+
+  /// Adds `entry`, which must follow `position`. `encoded` is its encoding.
+  void apply(const LedgerEntry& entry, ByteView encoded);
+  /// True if any of `events` has an outcome, or their run is over. Once true for a summary, it is
+  /// true for all later ones, so a binary search over the files finds the outcome of an event.
+  /// Likewise, the RunStart of run r is in the last file whose summary has `run` < r.
+  bool is_decided(RunNumber event_run, EventInterval events) const;
+  bool is_pruned(RunNumber queried_run) const;
+  StorageNodeSummary get_storage_node(uint16_t node) const;
+};
+
+/// `sequence` must be at least 1.
+constexpr uint64_t get_ledger_file_index(uint64_t sequence) {
+  return (sequence - 1) / kLedgerFileEntries;
+}
+/// Returns a path such as "ledger/000001", relative to the storage node's directory.
+std::string get_ledger_directory(uint64_t file_index);
+/// Returns a path such as "ledger/000001/000001234.tvl".
+std::string get_ledger_file_path(uint64_t file_index);
+/// Returns the index in a name such as "000001234.tvl".
+std::optional<uint64_t> parse_ledger_file_name(std::string_view name);
+
+struct LedgerFile {
+  LedgerSummary summary;          ///< Before the first entry.
+  std::vector<ByteView> entries;  ///< Encoded LedgerEntry values, as views into the input.
+  LedgerPosition end;             ///< After the last of `entries`.
+  size_t valid_size = 0;          ///< Less than the input size if the rest is torn or damaged.
+};
+
+/// Parses the summary at the start of `input` and reads nothing after it.
+[[nodiscard]] std::optional<LedgerSummary> parse_ledger_summary(ByteView input);
+/// Returns the entries up to the first that has a bad checksum or does not continue the hash
+/// chain, or `std::nullopt` if the summary is damaged or is not that of file `file_index`.
+[[nodiscard]] std::optional<LedgerFile> parse_ledger_file(ByteView input, uint64_t file_index);
+/// True if the encoded `entry` has a supported version and names `position` as its predecessor.
+bool is_successor(LedgerPosition position, ByteView entry);
+
+}  // namespace talvik

@@ -1,0 +1,175 @@
+#include "ledger/ledger_state.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+// Exceeds the length of the command queue, in which a repetition may wait behind other commands.
+constexpr size_t kRecentRequestCount = 2048;
+
+}  // namespace
+
+std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
+  uint16_t version = 0;
+  if (!Decoder(checkpoint).read(version) || !is_known_ledger_version(version)) return std::nullopt;
+  Bytes upgraded(checkpoint.begin(), checkpoint.end());
+  if (version == 1) Encoder(upgraded).write(TriggerReservation{});
+  std::optional<LedgerState> state = decode<LedgerState>(upgraded);
+  if (state) state->version = kLedgerVersion;
+  return state;
+}
+
+void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_position) {
+  position = next_position;
+  for (const LedgerRecord& record : entry.records) {
+    std::visit([this](const auto& alternative) { this->apply(alternative); }, record);
+    // The record that carries out a command follows its OperatorAction.
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change != nullptr && &record != entry.records.data() &&
+        std::holds_alternative<OperatorAction>(*(&record - 1))) {
+      recent_requests.back().event = change->event;
+    }
+  }
+  std::erase_if(masks, [this](const SourceMask& mask) { return mask.events.end <= decided_below; });
+}
+
+EventNumber LedgerState::get_decided_end() const {
+  return decided_above.empty() ? decided_below : decided_above.back().end;
+}
+
+EventInterval LedgerState::find_undecided(EventNumber event) const {
+  event = std::max(event, decided_below);
+  auto next = std::ranges::upper_bound(decided_above, event, {}, &EventInterval::end);
+  if (next != decided_above.end() && next->first <= event) event = (next++)->end;
+  return {event, next == decided_above.end() ? UINT64_MAX : next->first};
+}
+
+bool LedgerState::is_down(SourceId source) const {
+  return std::ranges::binary_search(down_sources, source);
+}
+
+bool LedgerState::is_masked(SourceId source, EventNumber event) const {
+  return std::ranges::any_of(masks, [&](const SourceMask& mask) {
+    return mask.source == source && mask.events.first <= event && event < mask.events.end;
+  });
+}
+
+std::vector<SourceId> LedgerState::get_masked_sources(EventNumber event) const {
+  std::vector<SourceId> sources;
+  for (const SourceMask& mask : masks) {
+    if (mask.events.first <= event && event < mask.events.end) sources.push_back(mask.source);
+  }
+  std::ranges::sort(sources);
+  return sources;
+}
+
+EventNumber LedgerState::find_mask_boundary(EventNumber event) const {
+  EventNumber boundary = UINT64_MAX;
+  for (const SourceMask& mask : masks) {
+    for (const EventNumber edge : {mask.events.first, mask.events.end}) {
+      if (edge > event) boundary = std::min(boundary, edge);
+    }
+  }
+  return boundary;
+}
+
+StorageState LedgerState::get_storage(uint16_t node) const {
+  return node < storage.size() ? storage[node] : StorageState{};
+}
+
+void LedgerState::apply(const BlockOutcome& outcome) {
+  const auto incomplete = std::ranges::count_if(
+      outcome.kept, [](const KeptEvent& event) { return (event.flags & kEventIncomplete) != 0; });
+  counts.incomplete += incomplete;
+  counts.accepted += outcome.kept.size() - incomplete;
+  counts.rejected += outcome.event_count - outcome.kept.size();
+  counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
+  counts.payload_bytes += outcome.payload_bytes;
+
+  EventInterval events{outcome.first_event, outcome.first_event + outcome.event_count};
+  auto next = std::ranges::upper_bound(decided_above, events.first, {}, &EventInterval::first);
+  if (next != decided_above.end() && next->first == events.end) {
+    events.end = next->end;
+    next = decided_above.erase(next);
+  }
+  if (events.first == decided_below) {
+    decided_below = events.end;
+  } else if (next != decided_above.begin() && std::prev(next)->end == events.first) {
+    std::prev(next)->end = events.end;
+  } else {
+    decided_above.insert(next, events);
+  }
+}
+
+void LedgerState::apply(const RunStart& start) {
+  run = start.run;
+  state = RunState::kRunning;
+  first_event = decided_below = start.first_event;
+  source_count = start.source_count;
+  run_duration = start.duration;
+  decided_above.clear();
+  counts = {};
+  luminosity = {.first_event = first_event, .end_event = first_event};
+  reservation = {run, 0, first_event, first_event};
+  gap_ends.assign(source_count, first_event);
+  std::erase_if(down_sources, [this](SourceId source) { return source >= source_count; });
+  std::erase_if(masks, [this](const SourceMask& mask) {
+    return mask.events.end != SourceMask::kOpen || mask.source >= source_count;
+  });
+  for (SourceMask& mask : masks) mask.events.first = first_event;
+}
+
+void LedgerState::apply(const RunStateChange& change) {
+  state = change.state;
+  if (state == RunState::kStopped) run_stop_sequence = position.sequence;
+}
+
+void LedgerState::apply(const LuminosityBlock& block) {
+  luminosity.extend(block.interval);
+  ++luminosity.luminosity_block;
+}
+
+void LedgerState::apply(const SourceChange& change) {
+  switch (change.kind) {
+    case SourceChange::kDown:
+      down_sources.insert(std::ranges::lower_bound(down_sources, change.source), change.source);
+      break;
+    case SourceChange::kUp:
+      std::erase(down_sources, change.source);
+      break;
+    case SourceChange::kGap:
+      if (change.source < gap_ends.size()) gap_ends[change.source] = change.event;
+      break;
+    case SourceChange::kMask:
+      masks.push_back({change.source, {change.event, SourceMask::kOpen}});
+      break;
+    case SourceChange::kUnmask:
+      for (SourceMask& mask : masks) {
+        if (mask.source == change.source) mask.events.end = std::min(mask.events.end, change.event);
+      }
+  }
+}
+
+void LedgerState::apply(const StorageChange& change) {
+  storage.resize(std::max<size_t>(storage.size(), change.node + 1));
+  storage[change.node] = {change.up, true, change.incarnation};
+  storage_change_sequence = position.sequence;
+}
+
+void LedgerState::apply(const Relocation& relocation) {
+  if (relocation.kept_node >= storage.size()) return;
+  storage[relocation.kept_node].relocation_sequence = position.sequence;
+}
+
+void LedgerState::apply(const FilterChange& change) {
+  std::erase(draining_filters, change.filter);
+  if (change.draining) draining_filters.push_back(change.filter);
+}
+
+void LedgerState::apply(const OperatorAction& action) {
+  if (recent_requests.size() >= kRecentRequestCount) recent_requests.erase(recent_requests.begin());
+  recent_requests.push_back({action.request_id, action.run});
+}
+
+}  // namespace talvik

@@ -1,0 +1,91 @@
+#pragma once
+
+#include "ledger/ledger_file.h"
+
+namespace talvik {
+
+struct SourceMask {
+  static constexpr EventNumber kOpen = UINT64_MAX;
+  SourceId source = 0;
+  EventInterval events;  ///< `end` is kOpen until the source is unmasked.
+  TALVIK_FIELDS(source, events)
+};
+
+struct StorageState {
+  bool up = false;
+  bool known = false;  ///< The ledger has a StorageChange for the node.
+  uint64_t incarnation = 0;
+  uint64_t relocation_sequence = 0;  ///< Of the last Relocation in which it kept its copy.
+  TALVIK_FIELDS(up, known, incarnation, relocation_sequence)
+};
+
+struct CommittedRequest {
+  uint64_t request_id = 0;
+  RunNumber run = 0;
+  EventNumber event = 0;
+  TALVIK_FIELDS(request_id, run, event)
+};
+
+/// Everything that a manager needs to know of a ledger prefix. Its size does not depend on the
+/// length of the prefix; its encoding is the checkpoint in the outcome log.
+struct LedgerState {
+  uint16_t version = kLedgerVersion;
+  LedgerPosition position;
+  RunNumber run = 0;
+  RunState state = RunState::kReady;
+  EventNumber first_event = 0;
+  uint16_t source_count = 0;
+  Duration run_duration{};
+  uint64_t run_stop_sequence = 0;
+  EventNumber decided_below = 0;
+  std::vector<EventInterval> decided_above;  ///< Sorted, with gaps before and between them.
+  OutcomeCounts counts;
+  /// The sum of the committed luminosity blocks; `luminosity_block` is their number.
+  TriggerInterval luminosity;
+  std::vector<SourceId> down_sources;  ///< Sorted.
+  std::vector<EventNumber> gap_ends;   ///< By source.
+  std::vector<SourceMask> masks;
+  std::vector<StorageState> storage;
+  uint64_t storage_change_sequence = 0;
+  std::vector<uint16_t> draining_filters;
+  std::vector<CommittedRequest> recent_requests;
+  TriggerReservation reservation;  ///< Since version 2.
+  TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
+                run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
+                gap_ends, masks, storage, storage_change_sequence, draining_filters,
+                recent_requests, reservation)
+
+  /// Applies the next entry, after which the ledger is at `next_position`.
+  void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
+
+  bool is_run_open() const { return state != RunState::kReady && state != RunState::kStopped; }
+  EventNumber get_decided_end() const;
+  /// Returns the first undecided interval that ends after `event`, clipped to start there.
+  EventInterval find_undecided(EventNumber event) const;
+  bool is_down(SourceId source) const;
+  bool is_masked(SourceId source, EventNumber event) const;
+  /// Returns the sources that are masked for `event`, sorted.
+  std::vector<SourceId> get_masked_sources(EventNumber event) const;
+  /// Returns the first event after `event` at which a mask begins or ends.
+  EventNumber find_mask_boundary(EventNumber event) const;
+  StorageState get_storage(uint16_t node) const;
+
+ private:
+  void apply(const BlockOutcome& outcome);
+  void apply(const RunStart& start);
+  void apply(const RunStateChange& change);
+  void apply(const LuminosityBlock& block);
+  void apply(const SourceChange& change);
+  void apply(const StorageChange& change);
+  void apply(const Relocation& relocation);
+  void apply(const RunPrune& /*prune*/) {}
+  void apply(const FilterChange& change);
+  void apply(const OperatorAction& action);
+  void apply(const TriggerReservation& next) { reservation = next; }
+  void apply(const TriggerRestart& /*restart*/) {}
+};
+
+/// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.
+std::optional<LedgerState> decode_checkpoint(ByteView checkpoint);
+
+}  // namespace talvik

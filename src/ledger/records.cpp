@@ -1,0 +1,50 @@
+#include "ledger/records.h"
+
+#include <algorithm>
+
+namespace talvik {
+
+std::string_view get_run_state_name(RunState state) {
+  constexpr std::array<std::string_view, 5> kNames = {"ready", "running", "paused", "draining",
+                                                      "stopped"};
+  const auto index = static_cast<size_t>(state);
+  return index < kNames.size() ? kNames[index] : "unknown";
+}
+
+size_t estimate_encoded_size(const BlockOutcome& outcome) {
+  return sizeof outcome + outcome.kept.size() * sizeof(KeptEvent) +
+         outcome.missing.size() * sizeof(MissingRange);
+}
+
+bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count) {
+  if (estimate_encoded_size(outcome) > kMaxOutcomeSize ||
+      (!outcome.kept.empty() && outcome.storage_nodes[0] == outcome.storage_nodes[1])) {
+    return false;
+  }
+  std::vector<bool> must_be_kept(outcome.event_count);
+  bool is_masked = false;
+  for (const MissingRange& range : outcome.missing) {
+    if (range.source >= source_count || range.reason > MissingReason::kMasked ||
+        uint64_t{range.first_index} + range.count > outcome.event_count) {
+      return false;
+    }
+    if (range.reason == MissingReason::kMasked) {
+      if (range.count != outcome.event_count) return false;
+      is_masked = true;
+    } else {
+      std::fill_n(must_be_kept.begin() + range.first_index, range.count, true);
+    }
+  }
+  uint32_t next_index = 0;
+  for (const KeptEvent& event : outcome.kept) {
+    if (event.index < next_index || event.index >= outcome.event_count ||
+        ((event.flags & kEventIncomplete) != 0) != (is_masked || must_be_kept[event.index])) {
+      return false;
+    }
+    must_be_kept[event.index] = false;
+    next_index = event.index + 1;
+  }
+  return outcome.missing.empty() || std::ranges::count(must_be_kept, true) == 0;
+}
+
+}  // namespace talvik

@@ -1,0 +1,214 @@
+// The ledger: one hash-chained sequence of entries over all runs of a cluster. The active manager
+// commits each entry to the outcome log, then streams it to every storage node, which archives it.
+#pragma once
+
+#include "format/event_batch.h"
+#include "format/trigger_record.h"
+
+namespace talvik {
+
+/// Of entries and checkpoints. Version 2 added TriggerReservation and TriggerRestart.
+inline constexpr uint16_t kLedgerVersion = 2;
+
+constexpr bool is_known_ledger_version(uint16_t version) {
+  return version >= 1 && version <= kLedgerVersion;
+}
+
+enum class RunState : uint8_t { kReady, kRunning, kPaused, kDraining, kStopped };
+std::string_view get_run_state_name(RunState state);
+
+struct RunStart {
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  uint16_t source_count = 0;
+  int64_t unix_time_ns = 0;
+  Duration duration{};        ///< 0 means until a stop command.
+  std::string configuration;  ///< TOML without secrets; see Config::text.
+  std::string plugins;        ///< JSON: names, versions and trigger paths.
+  TALVIK_FIELDS(run, first_event, source_count, unix_time_ns, duration, configuration, plugins)
+};
+
+/// kStopped is committed only after every outcome and luminosity block of the run.
+struct RunStateChange {
+  RunNumber run = 0;
+  RunState state = RunState::kRunning;
+  TALVIK_FIELDS(run, state)
+};
+
+/// Committed in order, each after all outcomes of its events.
+struct LuminosityBlock {
+  RunNumber run = 0;
+  TriggerInterval interval;
+  TALVIK_FIELDS(run, interval)
+};
+
+enum class MissingReason : uint8_t {
+  kLost,     ///< The readout answered that it does not hold the fragment.
+  kCorrupt,  ///< The checksum or stamp was bad twice.
+  kDown,     ///< A SourceChange::kDown record was committed.
+  kMasked,   ///< A SourceChange::kMask record covers the event.
+};
+
+/// `source` has no fragment for `count` events, from index `first_index` of the block.
+struct MissingRange {
+  SourceId source = 0;
+  MissingReason reason = MissingReason::kLost;
+  uint32_t first_index = 0;
+  uint32_t count = 0;
+  TALVIK_FIELDS(source, reason, first_index, count)
+};
+
+struct KeptEvent {
+  uint32_t index = 0;  ///< In the block.
+  uint16_t flags = 0;  ///< kEventIncomplete, kEventSelectionError.
+  uint64_t paths = 0;
+  TALVIK_FIELDS(index, flags, paths)
+};
+
+/// The final outcome of consecutive events. An event that is not in `kept` is rejected. A kept
+/// event is incomplete if it has kEventIncomplete, and accepted otherwise.
+struct BlockOutcome {
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  uint32_t event_count = 0;
+  uint16_t filter = 0;
+  uint16_t assignment_count = 0;
+  uint64_t payload_bytes = 0;  ///< Of all fragments of the block, without headers.
+  uint64_t batch_id = 0;       ///< This and `storage_nodes` are 0 if `kept` is empty.
+  std::array<uint16_t, 2> storage_nodes{};
+  std::vector<KeptEvent> kept;  ///< Sorted by index.
+  std::vector<MissingRange> missing;
+  TALVIK_FIELDS(run, first_event, event_count, filter, assignment_count, payload_bytes, batch_id,
+                storage_nodes, kept, missing)
+};
+
+struct OutcomeCounts {
+  uint64_t accepted = 0;
+  uint64_t rejected = 0;
+  uint64_t incomplete = 0;
+  uint64_t reassigned = 0;
+  uint64_t payload_bytes = 0;
+  TALVIK_FIELDS(accepted, rejected, incomplete, reassigned, payload_bytes)
+};
+
+/// The largest outcome that a filter reports; it splits a block whose outcome would be larger.
+inline constexpr size_t kMaxOutcomeSize = 384 << 10;
+
+/// Returns an upper bound of the encoded size.
+size_t estimate_encoded_size(const BlockOutcome& outcome);
+/// Checks the ranges of all indices, and that exactly the events that miss a source are incomplete
+/// or, if every missing source is masked, rejected.
+bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count);
+
+/// Down and masked sources stay so in later runs until kUp or kUnmask.
+struct SourceChange {
+  enum Kind : uint8_t {
+    kDown,    ///< Undecided events may be stored without it; `event` is the first undecided one.
+    kUp,      ///< Ends kDown; every event assigned from `event` on waits for it again.
+    kGap,     ///< The readout restarted or missed triggers, and may lack any event below `event`.
+    kMask,    ///< Masked from `event` on.
+    kUnmask,  ///< No longer masked from `event` on.
+  };
+  RunNumber run = 0;
+  SourceId source = 0;
+  Kind kind = kDown;
+  EventNumber event = 0;
+  TALVIK_FIELDS(run, source, kind, event)
+};
+
+/// With `up`, later outcomes cite only acknowledgements of this `incarnation`. Without, the node
+/// was silent for `storage.timeout` and its copies are to be restored on other nodes.
+struct StorageChange {
+  uint16_t node = 0;
+  bool up = true;
+  uint64_t incarnation = 0;
+  TALVIK_FIELDS(node, up, incarnation)
+};
+
+/// `batches` were on `kept_node` and `old_node`, and are now on `kept_node` and `new_node`.
+struct Relocation {
+  uint16_t kept_node = 0;
+  uint16_t old_node = 0;
+  uint16_t new_node = 0;
+  std::vector<BatchKey> batches;
+  TALVIK_FIELDS(kept_node, old_node, new_node, batches)
+};
+
+/// Storage nodes delete the event files of `run`. Its ledger entries stay.
+struct RunPrune {
+  RunNumber run = 0;
+  TALVIK_FIELDS(run)
+};
+
+/// A draining filter finishes its blocks and gets no more, also in later runs.
+struct FilterChange {
+  uint16_t filter = 0;
+  bool draining = false;
+  TALVIK_FIELDS(filter, draining)
+};
+
+struct OperatorAction {
+  RunNumber run = 0;
+  int64_t unix_time_ns = 0;
+  uint64_t request_id = 0;
+  std::string command;  ///< Such as "mask readout:17".
+  std::string user;
+  std::string comment;
+  TALVIK_FIELDS(run, unix_time_ns, request_id, command, user, comment)
+};
+
+/// Only the trigger process `incarnation` may send triggers, and only those below `reserved_end`.
+/// Only outcomes of blocks that were assigned under it may be committed.
+struct TriggerReservation {
+  RunNumber run = 0;
+  uint64_t incarnation = 0;
+  EventNumber issued_end = 0;  ///< Every lower event belongs to the run.
+  EventNumber reserved_end = 0;
+  TALVIK_FIELDS(run, incarnation, issued_end, reserved_end)
+};
+
+/// A restarted trigger has lost its record, or no node could confirm the end of it. No surviving
+/// node knows whether the events from `known_end` to `possible_end` were triggered.
+struct TriggerRestart {
+  RunNumber run = 0;
+  /// If set, those events count as triggered, and get outcomes. Otherwise nothing contradicts the
+  /// record, by which they were not triggered, and the run continues from `known_end`.
+  bool is_record_lost = false;
+  EventNumber recorded_end = 0;
+  EventNumber known_end = 0;
+  EventNumber possible_end = 0;
+  TALVIK_FIELDS(run, is_record_lost, recorded_end, known_end, possible_end)
+};
+
+/// The index of an alternative is its stored tag: add new ones at the end.
+using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
+                                  SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
+                                  FilterChange, TriggerReservation, TriggerRestart>;
+
+/// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
+struct LedgerPosition {
+  uint64_t sequence = 0;
+  uint64_t chain_hash = 0;  ///< compute_crc64 of the encoded entry `sequence`.
+  TALVIK_FIELDS(sequence, chain_hash)
+  bool operator==(const LedgerPosition&) const = default;
+};
+
+struct LedgerEntry {
+  uint16_t version = kLedgerVersion;
+  LedgerPosition previous;  ///< This entry's sequence number is `previous.sequence + 1`.
+  uint64_t epoch = 0;
+  uint16_t manager = 0;
+  /// A time on the trigger's run clock by which the previous entry was committed. The commit time
+  /// of an entry is this field of the first later entry that has it; that is only a loose upper
+  /// bound unless it is the next entry and has the same epoch.
+  std::optional<Duration> previous_commit_time;
+  std::vector<LedgerRecord> records;
+  TALVIK_FIELDS(version, previous, epoch, manager, previous_commit_time, records)
+};
+
+/// Returns the position after the encoded `entry`, which follows `previous`.
+inline LedgerPosition advance_position(LedgerPosition previous, ByteView entry) {
+  return {previous.sequence + 1, compute_crc64(entry)};
+}
+
+}  // namespace talvik

@@ -1,1 +1,0 @@
-talvik_add_library(net talvik_config OpenSSL::Crypto)

@@ -1,1 +1,0 @@
-talvik_add_library(offline talvik_audit talvik_control talvik_disk talvik_ledger talvik_manager)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "config/config.h"
+#include "offline/audit/manifest.h"
+#include "offline/reader/node_files.h"
+
+namespace talvik {
+
+/// A Dataset whose storage nodes can also scan their files.
+struct DataSource : Dataset {
+  std::map<uint16_t, std::shared_ptr<const NodeScanner>> scanners;
+  bool live = false;  ///< The nodes are running, so a run may be in progress.
+};
+
+/// Throws InputError if `directory` is not a data directory.
+DataSource open_local_source(const std::filesystem::path& directory);
+
+/// Reads through the DataServer of each node. Makes no request yet.
+DataSource open_cluster_source(const Config& cluster);
+
+}  // namespace talvik

@@ -1,0 +1,94 @@
+#include "offline/audit/recomputer.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "config/load.h"
+#include "plugin/loader.h"
+
+namespace talvik {
+namespace {
+
+talvik_trigger get_trigger(const FragmentHeader& fragment) {
+  return {fragment.event, fragment.trigger_time_ns, fragment.run};
+}
+
+/// Presents the sources without a fragment as masked.
+Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint16_t source_count,
+                         std::span<const FragmentHeader* const> fragments) {
+  std::vector<talvik_fragment> table(source_count);
+  for (const FragmentHeader* fragment : fragments) {
+    table.at(fragment->source) = {fragment + 1, fragment->payload_size};
+  }
+  return selector.select_event(
+      {trigger.event, trigger.time_ns, trigger.run, source_count, table.data()});
+}
+
+}  // namespace
+
+Config parse_run_config(const RunStart& start) {
+  const std::string name = fmt::format("the recorded configuration of run={}", start.run);
+  try {
+    Config config = parse_config(start.configuration, name);
+    if (config.cluster.readouts == start.source_count) return config;
+  } catch (const InputError& error) {
+    throw std::runtime_error(error.what());
+  }
+  throw std::runtime_error(fmt::format("{} contradicts source_count={}", name, start.source_count));
+}
+
+bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node) {
+  return std::ranges::count(select_nodes(config, fault.target), node) > 0;
+}
+
+RecomputationScope find_recomputation_scope(const Config& config, const RunStart& start) {
+  using nlohmann::json;
+  const json builtin = json::parse(describe_plugins(parse_config("")));
+  const json recorded = json::parse(start.plugins, nullptr, /*allow_exceptions=*/false);
+  const auto has_same_version = [&](const char* pointer) {
+    const json::json_pointer version(pointer);
+    return !recorded.contains(version) || recorded[version] == builtin.at(version);
+  };
+  return {uses_synthetic_source(config) && has_same_version("/source/version"),
+          uses_builtin_selection(config) && has_same_version("/selection/version")};
+}
+
+Recomputer::Recomputer(const Config& config, RecomputationScope scope)
+    : source_count_(config.cluster.readouts) {
+  if (scope.source) oracle_.emplace(config);
+  if (scope.selection) selector_.emplace(config);
+}
+
+const FragmentHeader* Recomputer::find_wrong_fragment(const StoredEventView& event) {
+  if (!oracle_) return nullptr;
+  for (const FragmentHeader* stored : event.fragments) {
+    const FragmentHeader& expected =
+        oracle_->generate_fragment(stored->source, get_trigger(*stored));
+    if (expected.payload_size != stored->payload_size ||
+        std::memcmp(&expected + 1, stored + 1, stored->payload_size) != 0) {
+      return stored;
+    }
+  }
+  return nullptr;
+}
+
+std::optional<Verdict> Recomputer::select_stored_event(const StoredEventView& event) {
+  if (!selector_ || event.fragments.empty()) return std::nullopt;
+  return select_fragments(*selector_, get_trigger(*event.fragments.front()), source_count_,
+                          event.fragments);
+}
+
+Verdict Recomputer::select_generated_event(const talvik_trigger& trigger,
+                                           std::span<const SourceId> masked_sources) {
+  std::vector<const FragmentHeader*> fragments;
+  for (SourceId source = 0; source < source_count_; ++source) {
+    if (std::ranges::find(masked_sources, source) == masked_sources.end()) {
+      fragments.push_back(&oracle_.value().generate_fragment(source, trigger));
+    }
+  }
+  return select_fragments(selector_.value(), trigger, source_count_, fragments);
+}
+
+}  // namespace talvik

@@ -1,0 +1,259 @@
+#include "offline/audit/statistics.h"
+
+#include <nlohmann/json.hpp>
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kLatencyLimit = 250ms;
+
+double divide(double numerator, double denominator) {
+  return denominator > 0 ? numerator / denominator : 0;
+}
+
+int64_t get_second(Duration time) { return time / 1s; }
+
+Duration sum_dead_times(const std::vector<DeadTime>& dead_times) {
+  Duration sum{};
+  for (const DeadTime& dead_time : dead_times) sum += dead_time.duration;
+  return sum;
+}
+
+std::array<Duration, 4> get_quantiles(const LatencyHistogram& histogram) {
+  return {histogram.get_quantile(500), histogram.get_quantile(990), histogram.get_quantile(999),
+          histogram.get_max()};
+}
+
+json format_quantiles(const std::array<Duration, 4>& quantiles) {
+  const auto get_milliseconds = [&](size_t index) {
+    return std::chrono::duration<double, std::milli>(quantiles[index]).count();
+  };
+  return {{"p50", get_milliseconds(0)},
+          {"p99", get_milliseconds(1)},
+          {"p999", get_milliseconds(2)},
+          {"max", get_milliseconds(3)}};
+}
+
+uint64_t count_unconfirmed_events(const RunIndex& run) {
+  uint64_t count = 0;
+  for (const TriggerRestart& restart : run.trigger_restarts) {
+    if (restart.is_record_lost) count += restart.possible_end - restart.known_end;
+  }
+  return count;
+}
+
+}  // namespace
+
+void Totals::add_interval(const TriggerInterval& interval) {
+  add_totals({.triggered = interval.end_event - interval.first_event,
+              .vetoed = interval.vetoed_count,
+              .active_time = interval.end_time - interval.start_time - interval.paused_time,
+              .dead_times = interval.dead_times});
+}
+
+void Totals::add_totals(const Totals& other) {
+  triggered += other.triggered;
+  vetoed += other.vetoed;
+  counts.accepted += other.counts.accepted;
+  counts.rejected += other.counts.rejected;
+  counts.incomplete += other.counts.incomplete;
+  counts.reassigned += other.counts.reassigned;
+  active_time += other.active_time;
+  for (const DeadTime& time : other.dead_times)
+    add_dead_time(dead_times, time.cause, time.duration);
+}
+
+json Totals::format_json() const {
+  json causes = json::object();
+  for (const DeadTime& dead_time : dead_times) {
+    causes[format_node_id(dead_time.cause)] = to_seconds(dead_time.duration);
+  }
+  return {{"offered", triggered + vetoed},
+          {"vetoed", vetoed},
+          {"triggered", triggered},
+          {"accepted", counts.accepted},
+          {"rejected", counts.rejected},
+          {"incomplete", counts.incomplete},
+          {"duration_s", to_seconds(active_time)},
+          {"dead_time_fraction",
+           divide(to_seconds(sum_dead_times(dead_times)), to_seconds(active_time))},
+          {"dead_time_by_cause", causes}};
+}
+
+json format_luminosity_block(const LuminositySummary& block) {
+  Totals totals{.counts = {block.accepted, block.rejected, block.incomplete}};
+  totals.add_interval(block.interval);
+  json result = totals.format_json();
+  result["luminosity_block"] = block.interval.luminosity_block;
+  result["start_s"] = to_seconds(block.interval.start_time);
+  result["end_s"] = to_seconds(block.interval.end_time);
+  result["first_event"] = block.interval.first_event;
+  return result;
+}
+
+json format_run_index(const RunIndex& run) {
+  Totals totals{.counts = run.counts};
+  json blocks = json::array();
+  for (const LuminositySummary& block : run.luminosity_blocks) {
+    totals.add_interval(block.interval);
+    blocks.push_back(format_luminosity_block(block));
+  }
+  json result = totals.format_json();
+  result["run"] = run.start.run;
+  result["state"] = get_run_state_name(run.state);
+  result["pruned"] = run.pruned;
+  result["first_event"] = run.start.first_event;
+  result["source_count"] = run.start.source_count;
+  result["unix_time_s"] = to_seconds(Duration(run.start.unix_time_ns));
+  const json plugins = json::parse(run.start.plugins, nullptr, /*allow_exceptions=*/false);
+  result["plugins"] = plugins.is_discarded() ? json() : plugins;
+  result["luminosity_blocks"] = std::move(blocks);
+  result["unconfirmed_triggers"] = count_unconfirmed_events(run);
+  json& restarts = result["trigger_restarts"] = json::array();
+  for (const TriggerRestart& restart : run.trigger_restarts) {
+    restarts.push_back({{"record_lost", restart.is_record_lost},
+                        {"recorded_end", restart.recorded_end},
+                        {"known_end", restart.known_end},
+                        {"possible_end", restart.possible_end}});
+  }
+  json& actions = result["operator_actions"] = json::array();
+  for (const OperatorAction& action : run.actions) {
+    actions.push_back({{"unix_time_s", to_seconds(Duration(action.unix_time_ns))},
+                       {"command", action.command},
+                       {"user", action.user},
+                       {"comment", action.comment}});
+  }
+  return result;
+}
+
+void Statistics::add_statistics(const Statistics& other) {
+  totals.add_totals(other.totals);
+  built_bytes += other.built_bytes;
+  late_count += other.late_count;
+  unknown_latency_count += other.unknown_latency_count;
+  selection_error_count += other.selection_error_count;
+  unconfirmed_count += other.unconfirmed_count;
+  latency.add_samples(other.latency);
+  accepted_latency.add_samples(other.accepted_latency);
+  for (const auto& [source, count] : other.missing_sources) missing_sources[source] += count;
+}
+
+json Statistics::format_json() const {
+  json result = totals.format_json();
+  result["built_gb_per_s"] =
+      divide(static_cast<double>(built_bytes) / 1e9, to_seconds(totals.active_time));
+  result["latency_ms"] = format_quantiles(get_quantiles(latency));
+  result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency));
+  result["late"] = late_count + unknown_latency_count;
+  result["unknown_latency"] = unknown_latency_count;
+  result["reassigned"] = totals.counts.reassigned;
+  result["selection_errors"] = selection_error_count;
+  result["unconfirmed_triggers"] = unconfirmed_count;
+  json& missing = result["missing_sources"] = json::object();
+  for (const auto& [source, count] : missing_sources) missing[std::to_string(source)] = count;
+  return result;
+}
+
+RunStatistics::RunStatistics(const RunIndex& run) : run_(run) {
+  statistics_.totals.counts = run.counts;
+  statistics_.unconfirmed_count = count_unconfirmed_events(run);
+}
+
+void RunStatistics::add_chunk(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  statistics_.totals.add_interval(interval);
+  const Duration length = interval.end_time - interval.start_time;
+  Duration start = interval.start_time;
+  do {
+    const Duration end = std::min<Duration>(interval.end_time, (get_second(start) + 1) * 1s);
+    const double share = length > 0ns ? to_seconds(end - start) / to_seconds(length) : 1;
+    Second& second = seconds_[get_second(start)];
+    second.triggered += share * static_cast<double>(interval.end_event - interval.first_event);
+    second.vetoed += share * static_cast<double>(interval.vetoed_count);
+    second.dead_seconds += share * to_seconds(sum_dead_times(interval.dead_times));
+    second.active_seconds += share * to_seconds(length - interval.paused_time);
+    start = end;
+  } while (start < interval.end_time);
+}
+
+void RunStatistics::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
+  const BlockOutcome& outcome = block.outcome;
+  if (block.commit.time) {
+    Second& second = seconds_[get_second(*block.commit.time)];
+    second.committed_events += outcome.event_count;
+    second.committed_bytes += outcome.payload_bytes;
+    const auto& blocks = run_.luminosity_blocks;
+    if (run_.state != RunState::kStopped ||
+        (!blocks.empty() && *block.commit.time <= blocks.back().interval.end_time)) {
+      statistics_.built_bytes += outcome.payload_bytes;
+    }
+  }
+  for_each_event(outcome, [&](uint32_t index, const KeptEvent* kept) {
+    const OutcomeKind kind = get_outcome_kind(kept);
+    if (kept != nullptr && (kept->flags & kEventSelectionError) != 0) {
+      ++statistics_.selection_error_count;
+    }
+    if (kind == OutcomeKind::kIncomplete) {
+      for (const MissingRange& range : block.get_missing_ranges(index)) {
+        ++statistics_.missing_sources[range.source];
+      }
+    }
+    const TriggerTime& time = times[index];
+    const std::optional<Duration> latency = block.get_latency(time);
+    if (!latency) {
+      ++statistics_.unknown_latency_count;
+      return;
+    }
+    if (get_second(time.time) != current_second_ || time.luminosity_block != current_block_) {
+      advance_periods(get_second(time.time), time.luminosity_block);
+    }
+    recent_latency_.add_sample(*latency);
+    if (kind == OutcomeKind::kAccepted) statistics_.accepted_latency.add_sample(*latency);
+    if (*latency > kLatencyLimit) ++statistics_.late_count;
+  });
+}
+
+void RunStatistics::advance_periods(int64_t second, uint32_t luminosity_block) {
+  for (LatencyHistogram* histogram : {&statistics_.latency, &second_latency_, &block_latency_}) {
+    histogram->add_samples(recent_latency_);
+  }
+  recent_latency_ = {};
+  if (second != current_second_ && second_latency_.get_sample_count() > 0) {
+    seconds_[current_second_].latency = get_quantiles(std::exchange(second_latency_, {}));
+  }
+  if (luminosity_block != current_block_) {
+    block_latencies_[current_block_] = get_quantiles(std::exchange(block_latency_, {}));
+  }
+  current_second_ = second;
+  current_block_ = luminosity_block;
+}
+
+void RunStatistics::finish_run() { advance_periods(current_second_ + 1, current_block_ + 1); }
+
+json RunStatistics::format_json() const {
+  json result = format_run_index(run_);
+  result.update(statistics_.format_json());
+  for (json& block : result["luminosity_blocks"]) {
+    const auto latency = block_latencies_.find(block["luminosity_block"]);
+    block["latency_ms"] =
+        format_quantiles(latency != block_latencies_.end() ? latency->second : Quantiles{});
+  }
+  return result;
+}
+
+void RunStatistics::append_series(json& series) const {
+  for (const auto& [index, second] : seconds_) {
+    series.push_back({{"run", run_.start.run},
+                      {"second", index},
+                      {"triggered", std::llround(second.triggered)},
+                      {"vetoed", std::llround(second.vetoed)},
+                      {"committed_events", second.committed_events},
+                      {"committed_bytes", second.committed_bytes},
+                      {"dead_time_fraction", divide(second.dead_seconds, second.active_seconds)},
+                      {"latency_ms", format_quantiles(second.latency)}});
+  }
+}
+
+}  // namespace talvik

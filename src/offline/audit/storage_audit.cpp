@@ -1,0 +1,158 @@
+#include "offline/audit/storage_audit.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <future>
+
+namespace talvik {
+namespace {
+
+/// The kept events of a window bound the manifests' memory; its bytes bound a request's duration.
+constexpr uint64_t kMaxWindowEvents = 100'000;
+constexpr uint64_t kMaxWindowBytes = 8'000'000'000;
+
+}  // namespace
+
+StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archives,
+                           const RunStart& run, Findings& findings)
+    : source_(source),
+      archives_(archives),
+      run_(run.run),
+      source_count_(run.source_count),
+      findings_(findings) {}
+
+void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
+  const BlockOutcome& outcome = block.outcome;
+  if (outcome.kept.empty()) return;
+  ExpectedBatch& batch = window_[outcome.first_event];
+  batch.block = block;
+  for (const KeptEvent& kept : outcome.kept) batch.kept_times.push_back(times[kept.index]);
+  window_event_count_ += outcome.kept.size();
+  window_bytes_ += estimate_batch_size(outcome, source_count_);
+  if (window_event_count_ >= kMaxWindowEvents || window_bytes_ >= kMaxWindowBytes) {
+    check_window(block.get_end_event() - 1);
+  }
+}
+
+void StorageAudit::check_window(EventNumber last_event) {
+  const ScanRequest request{run_, window_first_event_, last_event};
+  std::map<uint16_t, std::future<ScanManifest>> scans;
+  for (const auto& [node, scanner] : source_.scanners) {
+    if (!archives_.is_reachable(node)) continue;
+    scans[node] = std::async(std::launch::async, &NodeScanner::scan_events, scanner, request);
+  }
+  for (auto& [node, scan] : scans) {
+    ScanManifest manifest;
+    try {
+      manifest = scan.get();
+    } catch (const std::runtime_error& error) {
+      manifest.errors.add_error("{}", error.what());
+    }
+    add_copies(node, std::move(manifest));
+  }
+  for (const auto& [first_event, batch] : window_) check_batch(batch);
+  window_.clear();
+  window_first_event_ = last_event + 1;
+  window_event_count_ = 0;
+  window_bytes_ = 0;
+}
+
+void StorageAudit::add_copies(uint16_t node, ScanManifest manifest) {
+  // A node that is down cannot delete the copies that were relocated from it.
+  const bool down = archives_.get_index().is_storage_down(node);
+  ErrorList& errors = down ? findings_.warnings : findings_.errors;
+  const std::string name = format_node_id({Role::kStorage, node});
+  errors.add_errors(name, manifest.errors);
+  uint64_t stale_count = 0;
+  for (BatchManifest& stored : manifest.batches) {
+    const auto expected = window_.find(stored.first_event);
+    if (expected != window_.end() && expected->second.block.outcome.batch_id == stored.batch_id &&
+        std::ranges::count(expected->second.block.outcome.storage_nodes, node) > 0) {
+      expected->second.copies.push_back({node, std::move(stored)});
+    } else if (down) {
+      ++stale_count;
+    } else {
+      errors.add_error("{}: run={} first_event={} batch_id={} is published but not committed there",
+                       name, run_, stored.first_event, stored.batch_id);
+    }
+  }
+  if (stale_count > 0) {
+    errors.add_error("{} is down and holds {} stale batches of run={}", name, stale_count, run_);
+  }
+}
+
+void StorageAudit::check_batch(const ExpectedBatch& batch) {
+  const BlockOutcome& outcome = batch.block.outcome;
+  ErrorList& errors = findings_.errors;
+  const uint64_t initial_error_count = errors.count;
+  const auto add_error = [&](const std::string& text) {
+    errors.add_error("run={}: the batch at first_event={} {}", run_, outcome.first_event, text);
+  };
+  if (outcome.storage_nodes[0] == outcome.storage_nodes[1]) add_error("names one node twice");
+  for (const uint16_t node : outcome.storage_nodes) {
+    const auto count = std::ranges::count(batch.copies, node, &Copy::node);
+    if (count != 1) add_error(fmt::format("has {} copies on storage:{}; expected 1", count, node));
+  }
+  const BatchManifest* stored = nullptr;
+  for (const auto& [node, copy] : batch.copies) {
+    findings_.verified_bytes += copy.size;
+    if (!copy.defect.empty()) {
+      add_error(fmt::format("is damaged on storage:{}: {}", node, copy.defect));
+    } else if (stored == nullptr) {
+      stored = &copy;
+    } else if (copy.content_hash != stored->content_hash || copy.size != stored->size) {
+      add_error("has copies that differ");
+    }
+  }
+  if (stored == nullptr) return;
+  if (stored->event_count != outcome.event_count || stored->events.size() != outcome.kept.size()) {
+    add_error(fmt::format("stores {} of {} events, but the ledger keeps {} of {}",
+                          stored->events.size(), stored->event_count, outcome.kept.size(),
+                          outcome.event_count));
+    return;
+  }
+  for (size_t index = 0; index < outcome.kept.size(); ++index) {
+    check_event(batch, index, stored->events[index]);
+  }
+  if (errors.count == initial_error_count) findings_.verified_event_count += outcome.kept.size();
+}
+
+void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
+                               const EventManifest& stored) {
+  const KeptEvent& kept = batch.block.outcome.kept[kept_index];
+  const EventNumber event = batch.block.outcome.first_event + kept.index;
+  const auto add_error = [&](const std::string& text) {
+    findings_.errors.add_error("run={} event={}: {}", run_, event, text);
+  };
+  if (stored.event != event || stored.flags != kept.flags || stored.paths != kept.paths) {
+    add_error(fmt::format("the ledger has flags={} paths={}; stored are event={} flags={} paths={}",
+                          kept.flags, kept.paths, stored.event, stored.flags, stored.paths));
+    return;
+  }
+  const TriggerTime& trigger = batch.kept_times[kept_index];
+  if (trigger.accuracy == TriggerTime::kExact && stored.trigger_time &&
+      *stored.trigger_time != trigger.time) {
+    add_error(fmt::format("the stored trigger_time_ns={} differs from the trigger record's {}",
+                          stored.trigger_time->count(), trigger.time.count()));
+  }
+  const std::vector<MissingRange> missing = batch.block.get_missing_ranges(kept.index);
+  if (!std::ranges::equal(missing, stored.missing_sources, {}, &MissingRange::source)) {
+    add_error(fmt::format("the stored event lacks sources [{}], but the ledger lists [{}]",
+                          fmt::join(stored.missing_sources, " "),
+                          fmt::join(list_sources(missing), " ")));
+  }
+  if (!stored.verdict || !was_selection_run(missing)) return;
+  ++findings_.recomputed_kept_count;
+  if ((kept.flags & kEventSelectionError) != 0) {
+    // A timeout or a killed worker cannot be reproduced, and the event is stored whole.
+    if (!stored.verdict->error) {
+      findings_.warnings.add_error("run={} event={}: selection_error does not recur", run_, event);
+    }
+  } else if (stored.verdict->error || stored.verdict->paths != kept.paths || kept.paths == 0) {
+    add_error(fmt::format("kept with paths={}, but the recomputed verdict is paths={} error={}",
+                          kept.paths, stored.verdict->paths, stored.verdict->error));
+  }
+}
+
+}  // namespace talvik

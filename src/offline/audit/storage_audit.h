@@ -1,0 +1,48 @@
+#pragma once
+
+#include "offline/audit/archive_audit.h"
+#include "offline/reader/outcome_stream.h"
+
+namespace talvik {
+
+/// Compares the kept events of one run with the manifests of the storage nodes. It works through
+/// the run in windows of consecutive events, so its memory does not depend on the run's length.
+class StorageAudit {
+ public:
+  /// The arguments must outlive it.
+  StorageAudit(const DataSource& source, const ArchiveAudit& archives, const RunStart& run,
+               Findings& findings);
+
+  /// Blocks must be added in event order. `times` has one element for each event of `block`.
+  void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
+  /// Checks the last window, which extends to the highest event number.
+  void finish_audit() { check_window(UINT64_MAX); }
+
+ private:
+  struct Copy {
+    uint16_t node = 0;
+    BatchManifest manifest;
+  };
+  struct ExpectedBatch {
+    DecidedBlock block;
+    std::vector<TriggerTime> kept_times;
+    std::vector<Copy> copies;
+  };
+
+  void check_window(EventNumber last_event);
+  void add_copies(uint16_t node, ScanManifest manifest);
+  void check_batch(const ExpectedBatch& batch);
+  void check_event(const ExpectedBatch& batch, size_t kept_index, const EventManifest& stored);
+
+  const DataSource& source_;
+  const ArchiveAudit& archives_;
+  RunNumber run_;
+  uint16_t source_count_;
+  Findings& findings_;
+  EventNumber window_first_event_ = 0;
+  uint64_t window_event_count_ = 0;
+  uint64_t window_bytes_ = 0;
+  std::map<EventNumber, ExpectedBatch> window_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,47 @@
+#include "offline/export/event_dump.h"
+
+#include <fmt/ranges.h>
+
+#include "offline/reader/outcome_stream.h"
+
+namespace talvik {
+namespace {
+
+void print_event(const RunReader& run, const StoredEvent& event, std::FILE* output) {
+  size_t payload_size = 0;
+  for (const ByteView payload : event.fragments) payload_size += payload.size();
+  fmt::print(
+      output,
+      "run={} event={} outcome={} time_ns={} fragments={} payload_bytes={} paths=[{}] "
+      "streams=[{}] missing_sources=[{}]{}\n",
+      event.run, event.event, get_outcome_name(event.outcome), event.trigger_time_ns.value_or(-1),
+      event.fragments.size() - event.missing_sources.size(), payload_size,
+      fmt::join(run.list_paths(event.paths), " "), fmt::join(run.list_streams(event.paths), " "),
+      fmt::join(event.missing_sources, " "), event.selection_error ? " selection_error" : "");
+}
+
+void print_fragments(const StoredEvent& event, size_t byte_count, std::FILE* output) {
+  for (size_t source = 0; source < event.fragments.size(); ++source) {
+    const ByteView payload = event.fragments[source];
+    if (payload.data() == nullptr) continue;
+    fmt::print(output, "  source={} size={} payload={:02x}{}\n", source, payload.size(),
+               fmt::join(payload.first(std::min(byte_count, payload.size())), ""),
+               payload.size() > byte_count ? "..." : "");
+  }
+}
+
+}  // namespace
+
+uint64_t dump_events(const RunReader& run, const DumpOptions& options, std::FILE* output) {
+  const std::unique_ptr<EventReader> reader = run.open_events(options.span, options.stream);
+  uint64_t count = 0;
+  for (; count < options.max_event_count; ++count) {
+    const std::optional<StoredEvent> event = reader->read_event();
+    if (!event) break;
+    print_event(run, *event, output);
+    if (options.list_fragments) print_fragments(*event, options.payload_byte_count, output);
+  }
+  return count;
+}
+
+}  // namespace talvik

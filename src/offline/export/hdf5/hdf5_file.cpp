@@ -1,0 +1,118 @@
+#include "offline/export/hdf5/hdf5_file.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kChunkSize = 256 << 10;
+constexpr size_t kBufferSize = 4 << 20;
+
+void check_result(int64_t result, const char* operation) {
+  if (result >= 0) return;
+  std::string cause;
+  const auto keep_innermost = [](unsigned depth, const H5E_error2_t* error, void* text) -> herr_t {
+    if (depth == 0) *static_cast<std::string*>(text) = error->desc;
+    return 0;
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, keep_innermost, &cause);
+  throw std::runtime_error(fmt::format("{} failed: {}", operation, cause));
+}
+
+hid_t create_file(const std::filesystem::path& path) {
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
+  return H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+}
+
+int get_rank(hsize_t width) { return width == 0 ? 1 : 2; }
+
+size_t get_row_size(hid_t type, hsize_t width) {
+  return H5Tget_size(type) * std::max<hsize_t>(width, 1);
+}
+
+hid_t create_dataset(hid_t file, const char* path, hid_t type, hsize_t width) {
+  const std::array<hsize_t, 2> size = {0, width};
+  const std::array<hsize_t, 2> max_size = {H5S_UNLIMITED, width};
+  const std::array<hsize_t, 2> chunk = {kChunkSize / get_row_size(type, width), width};
+  const Hdf5Handle space(H5Screate_simple(get_rank(width), size.data(), max_size.data()),
+                         "H5Screate_simple");
+  const Hdf5Handle link(H5Pcreate(H5P_LINK_CREATE), "H5Pcreate");
+  const Hdf5Handle layout(H5Pcreate(H5P_DATASET_CREATE), "H5Pcreate");
+  check_result(H5Pset_create_intermediate_group(link.get(), 1), "H5Pset_create_intermediate_group");
+  check_result(H5Pset_chunk(layout.get(), get_rank(width), chunk.data()), "H5Pset_chunk");
+  return H5Dcreate2(file, path, type, space.get(), link.get(), layout.get(), H5P_DEFAULT);
+}
+
+void write_typed_attribute(hid_t file, const char* name, hid_t type, const Hdf5Handle& space,
+                           const void* data) {
+  const Hdf5Handle attribute(H5Acreate2(file, name, type, space.get(), H5P_DEFAULT, H5P_DEFAULT),
+                             "H5Acreate2");
+  if (data != nullptr) check_result(H5Awrite(attribute.get(), type, data), "H5Awrite");
+}
+
+}  // namespace
+
+Hdf5Handle::Hdf5Handle(hid_t id, const char* operation) : id_(id) { check_result(id, operation); }
+
+Hdf5File::Hdf5File(const std::filesystem::path& path) : file_(create_file(path), "H5Fcreate") {}
+
+void Hdf5File::write_attribute(const char* name, int64_t value) const {
+  write_typed_attribute(get(), name, H5T_NATIVE_INT64, {H5Screate(H5S_SCALAR), "H5Screate"},
+                        &value);
+}
+
+void Hdf5File::write_attribute(const char* name, const std::string& text) const {
+  const char* pointer = text.c_str();
+  write_texts(name, {H5Screate(H5S_SCALAR), "H5Screate"}, &pointer);
+}
+
+void Hdf5File::write_attribute(const char* name, const std::vector<std::string>& texts) const {
+  std::vector<const char*> pointers(texts.size());
+  std::ranges::transform(texts, pointers.begin(), &std::string::c_str);
+  const hsize_t count = texts.size();
+  write_texts(name, {H5Screate_simple(1, &count, nullptr), "H5Screate_simple"}, pointers.data());
+}
+
+void Hdf5File::write_texts(const char* name, const Hdf5Handle& space,
+                           const char* const* texts) const {
+  const Hdf5Handle type(H5Tcopy(H5T_C_S1), "H5Tcopy");
+  check_result(H5Tset_size(type.get(), H5T_VARIABLE), "H5Tset_size");
+  check_result(H5Tset_cset(type.get(), H5T_CSET_UTF8), "H5Tset_cset");
+  write_typed_attribute(get(), name, type.get(), space, texts);
+}
+
+void Hdf5File::flush_file() const { check_result(H5Fflush(get(), H5F_SCOPE_GLOBAL), "H5Fflush"); }
+
+Hdf5Column::Hdf5Column(const Hdf5File& file, const char* path, hid_t type, size_t width)
+    : type_(type),
+      width_(width),
+      dataset_(create_dataset(file.get(), path, type, width), "H5Dcreate2") {}
+
+void Hdf5Column::append_bytes(std::span<const std::byte> bytes) {
+  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+  if (buffer_.size() >= kBufferSize) flush_rows();
+}
+
+void Hdf5Column::flush_rows() {
+  if (buffer_.empty()) return;
+  const std::array<hsize_t, 2> start = {row_count_, 0};
+  const std::array<hsize_t, 2> count = {buffer_.size() / get_row_size(type_, width_), width_};
+  row_count_ += count[0];
+  const std::array<hsize_t, 2> size = {row_count_, width_};
+  check_result(H5Dset_extent(dataset_.get(), size.data()), "H5Dset_extent");
+  const Hdf5Handle memory(H5Screate_simple(get_rank(width_), count.data(), nullptr),
+                          "H5Screate_simple");
+  const Hdf5Handle target(H5Dget_space(dataset_.get()), "H5Dget_space");
+  check_result(H5Sselect_hyperslab(target.get(), H5S_SELECT_SET, start.data(), nullptr,
+                                   count.data(), nullptr),
+               "H5Sselect_hyperslab");
+  check_result(
+      H5Dwrite(dataset_.get(), type_, memory.get(), target.get(), H5P_DEFAULT, buffer_.data()),
+      "H5Dwrite");
+  buffer_.clear();
+}
+
+}  // namespace talvik

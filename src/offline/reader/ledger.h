@@ -1,0 +1,64 @@
+#pragma once
+
+#include "ledger/ledger_file.h"
+#include "offline/reader/ledger_index.h"
+#include "offline/reader/node_files.h"
+
+namespace talvik {
+
+/// A snapshot of the ledger. It reads each file from the most advanced archive in which that file
+/// is intact. The readers throw std::runtime_error if there is none. Thread-safe.
+class Ledger {
+ public:
+  /// Skips the archives that are empty or unreachable.
+  explicit Ledger(const std::vector<NodeFilesPointer>& archives);
+  explicit Ledger(const Dataset& dataset);
+
+  /// The state after the last entry.
+  const LedgerSummary& get_summary() const { return summary_; }
+  /// Returns the entries from `first_sequence` to the end of its file; at least one.
+  std::vector<Bytes> read_entries(uint64_t first_sequence) const;
+  /// Returns the first sequence number of the last file whose summary fails `is_reached`, a
+  /// predicate that never changes from true to false along the ledger.
+  uint64_t find_file(const std::function<bool(const LedgerSummary&)>& is_reached) const;
+
+  /// Returns the `start`, `start_sequence`, `state`, `pruned` and `moves` of `run`, without reading
+  /// its outcomes. With `event`, `moves` may lack those of other batches. Throws InputError if the
+  /// ledger has no such run.
+  RunIndex read_run_header(RunNumber run, std::optional<EventNumber> event = {}) const;
+  /// Returns the trigger process of the last TriggerReservation of `run`, or 0 if there is none.
+  uint64_t find_trigger_incarnation(RunNumber run) const;
+
+ private:
+  struct FileContent {
+    LedgerSummary summary;
+    std::vector<Bytes> entries;
+  };
+
+  static std::optional<FileContent> read_file(const NodeFiles& archive, uint64_t file_index);
+  /// Returns the longest valid prefix of the file, which has at least `min_entry_count` entries.
+  FileContent read_best_file(uint64_t file_index, size_t min_entry_count) const;
+  void read_moves(const RelocationSpan& span, RunIndex& run) const;
+
+  std::vector<NodeFilesPointer> archives_;  ///< The most advanced first.
+  LedgerSummary summary_;
+};
+
+/// Reads the entries of a Ledger, which must outlive it, one by one.
+class LedgerCursor {
+ public:
+  LedgerCursor(const Ledger& ledger, uint64_t first_sequence)
+      : ledger_(ledger), next_sequence_(first_sequence) {}
+
+  uint64_t get_next_sequence() const { return next_sequence_; }
+  /// The view is valid until the next call.
+  ByteView read_entry();
+
+ private:
+  const Ledger& ledger_;
+  uint64_t next_sequence_;
+  std::vector<Bytes> entries_;
+  size_t entry_index_ = 0;
+};
+
+}  // namespace talvik

@@ -1,0 +1,116 @@
+// What a reader must know about the whole ledger before it streams the outcomes of one run.
+#pragma once
+
+#include "wire/control.h"
+
+namespace talvik {
+
+/// Throws std::runtime_error if `encoded_entry` is malformed.
+LedgerEntry decode_entry(ByteView encoded_entry);
+
+struct LuminositySummary {
+  TriggerInterval interval;
+  /// Of the outcomes that precede the luminosity block's record in the ledger.
+  uint64_t accepted = 0;
+  uint64_t rejected = 0;
+  uint64_t incomplete = 0;
+  TALVIK_FIELDS(interval, accepted, rejected, incomplete)
+};
+
+/// The events that a SourceChange of kind kDown, kGap or kMask covers.
+struct SourceOutage {
+  static constexpr EventNumber kOpenEnd = UINT64_MAX;
+  SourceId source = 0;
+  SourceChange::Kind kind = SourceChange::kDown;
+  EventNumber first_event = 0;
+  EventNumber end_event = kOpenEnd;
+  TALVIK_FIELDS(source, kind, first_event, end_event)
+};
+
+struct BatchMove {
+  uint64_t batch_id = 0;
+  EventNumber first_event = 0;
+  uint16_t old_node = 0;
+  uint16_t new_node = 0;
+  TALVIK_FIELDS(batch_id, first_event, old_node, new_node)
+};
+
+inline BatchMove create_move(const Relocation& relocation, const BatchKey& key) {
+  return {key.batch_id, key.first_event, relocation.old_node, relocation.new_node};
+}
+
+struct RunIndex {
+  RunStart start;
+  RunState state = RunState::kRunning;
+  bool pruned = false;
+  uint64_t start_sequence = 0;
+  uint64_t end_sequence = 0;   ///< The last entry before the next run starts.
+  uint64_t last_sequence = 0;  ///< The last entry that changes its state, outcomes or locations.
+  OutcomeCounts counts;
+  std::vector<LuminositySummary> luminosity_blocks;
+  std::vector<SourceOutage> outages;
+  std::vector<BatchMove> moves;  ///< In ledger order.
+  std::vector<OperatorAction> actions;
+  std::vector<TriggerRestart> trigger_restarts;
+  TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
+                luminosity_blocks, outages, moves, actions, trigger_restarts)
+};
+
+struct LedgerIndex {
+  LedgerPosition position;
+  std::vector<RunIndex> runs;  ///< In ledger order.
+  std::vector<uint16_t> down_storage_nodes;
+  /// The outcomes and luminosity blocks of a run that is not the current one, or is stopped.
+  uint64_t misplaced_record_count = 0;
+  TALVIK_FIELDS(position, runs, down_storage_nodes, misplaced_record_count)
+
+  /// Returns null if the ledger has no such run.
+  const RunIndex* find_run(RunNumber run) const;
+  /// Throws InputError if the ledger has no such run.
+  const RunIndex& get_run(RunNumber run) const;
+  bool is_storage_down(uint16_t node) const;
+};
+
+/// Extends a LedgerIndex entry by entry. It holds the outcomes of one luminosity block at most.
+class LedgerIndexBuilder {
+ public:
+  /// Adds the next entry; `position` is the position after it.
+  void add_entry(const LedgerEntry& entry, LedgerPosition position);
+  const LedgerIndex& get_index() const { return index_; }
+
+ private:
+  void add_record(const BlockOutcome& outcome);
+  void add_record(const RunStart& start);
+  void add_record(const RunStateChange& change);
+  void add_record(const LuminosityBlock& block);
+  void add_record(const SourceChange& change);
+  void add_record(const StorageChange& change);
+  void add_record(const Relocation& relocation);
+  void add_record(const RunPrune& prune);
+  void add_record(const FilterChange& /*change*/) {}
+  void add_record(const OperatorAction& action);
+  void add_record(const TriggerReservation& /*reservation*/) {}
+  void add_record(const TriggerRestart& restart);
+
+  /// Returns null if there is no such run. Otherwise records that the current entry changes it.
+  RunIndex* update_run(RunNumber run);
+  /// Returns the run in progress if its number is `run`. Otherwise counts a misplaced record.
+  RunIndex* update_current_run(RunNumber run);
+
+  LedgerIndex index_;
+  std::vector<BlockOutcome> unclosed_outcomes_;  ///< With events after the last luminosity block.
+  std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
+};
+
+/// Applies the relocations of a run to its outcomes.
+class BatchLocator {
+ public:
+  explicit BatchLocator(const RunIndex& run);
+  /// Returns the two nodes that now hold the batch of `outcome`.
+  std::array<uint16_t, 2> get_holders(const BlockOutcome& outcome) const;
+
+ private:
+  std::vector<BatchMove> moves_;  ///< By first event, then in ledger order.
+};
+
+}  // namespace talvik

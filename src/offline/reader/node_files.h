@@ -1,0 +1,68 @@
+// Read-only access to the files of trigger and storage nodes, on this host or over HTTP.
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <memory>
+
+#include "format/segment_file.h"
+#include "ledger/records.h"
+
+namespace talvik {
+
+struct SegmentFile {
+  SegmentName name;
+  uint64_t size = 0;
+  TALVIK_FIELDS(name.lowest_event, name.highest_event, name.segment_id, size)
+};
+
+/// Thread-safe. Every method throws std::runtime_error on an I/O error or an unreachable node.
+class NodeFiles {
+ public:
+  virtual ~NodeFiles() = default;
+  /// Returns the sorted runs that have a trigger record or published events.
+  virtual std::vector<RunNumber> list_runs() const = 0;
+  /// Returns the highest index of a ledger file plus 1.
+  virtual uint64_t count_ledger_files() const = 0;
+  /// Returns `std::nullopt` if the file does not exist.
+  virtual std::optional<Bytes> read_ledger_file(uint64_t file_index) const = 0;
+  /// Returns the highest luminosity block of `run` that has a trigger record, plus 1. Omits the
+  /// blocks that `incarnation`, the result of Ledger::find_trigger_incarnation, has superseded.
+  virtual uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const = 0;
+  /// Returns `std::nullopt` if the file does not exist.
+  virtual std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const = 0;
+  /// Returns the published segments of `run`, sorted by their lowest event.
+  virtual std::vector<SegmentFile> list_segments(RunNumber run) const = 0;
+  /// Fills `buffer`. Throws if the segment does not exist or ends first.
+  virtual void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
+                            MutableByteView buffer) const = 0;
+};
+
+using NodeFilesPointer = std::shared_ptr<const NodeFiles>;
+
+/// A `directory` that does not exist reads like an empty one.
+NodeFilesPointer open_node_directory(const std::filesystem::path& directory, Role role);
+
+/// The nodes that hold the data of one cluster.
+struct Dataset {
+  NodeFilesPointer trigger;
+  std::map<uint16_t, NodeFilesPointer> storage_nodes;
+  /// Set if the directory is the copy of one run, and lacks the other runs in its ledger.
+  std::optional<RunNumber> only_run;
+
+  std::vector<NodeFilesPointer> list_archives() const;
+};
+
+/// The file in which a directory records Dataset::only_run.
+inline constexpr const char* kOnlyRunFile = "only-run";
+
+/// Returns the path of a segment, relative to the storage node's directory.
+std::string get_segment_path(RunNumber run, const SegmentName& name);
+
+/// Returns a name such as "storage-1".
+std::string get_node_directory_name(NodeId node);
+
+/// Throws InputError if `directory` has no "storage-N" subdirectory.
+Dataset open_data_directory(const std::filesystem::path& directory);
+
+}  // namespace talvik

@@ -1,0 +1,72 @@
+#include "offline/reader/outcome_stream.h"
+#include "offline/reader/run_state.h"
+
+namespace talvik {
+namespace {
+
+class LedgerOutcomeReader final : public OutcomeReader {
+ public:
+  LedgerOutcomeReader(RunStatePointer run, EventSpan span)
+      : run_(std::move(run)),
+        span_(span),
+        outcomes_(run_->ledger, run_->header, errors_, span.first_event),
+        triggers_(run_->dataset.trigger, run_->ledger, run_->info.run, errors_) {}
+
+  OutcomeColumns read_rows(size_t max_row_count) override {
+    OutcomeColumns columns;
+    while (columns.event.size() < max_row_count && span_.first_event < span_.end_event) {
+      if (!block_ || span_.first_event >= block_->get_end_event()) {
+        if (!read_block()) break;
+      } else {
+        append_row(columns, span_.first_event++);
+      }
+    }
+    return columns;
+  }
+
+ private:
+  bool read_block() {
+    block_ = outcomes_.read_block();
+    if (block_) {
+      span_.first_event = std::max(span_.first_event, block_->outcome.first_event);
+      times_ = triggers_.get_times(block_->outcome.first_event, block_->outcome.event_count);
+    }
+    errors_.throw_first_error();
+    return block_.has_value();
+  }
+
+  void append_row(OutcomeColumns& columns, EventNumber event) const {
+    const auto index = static_cast<uint32_t>(event - block_->outcome.first_event);
+    const KeptEvent* kept = find_kept_event(block_->outcome, index);
+    const TriggerTime& time = times_[index];
+    const std::optional<Duration> latency = block_->get_latency(time);
+    const bool error = kept != nullptr && (kept->flags & kEventSelectionError) != 0;
+    const bool bound = latency && !block_->is_latency_exact(time);
+    columns.event.push_back(event);
+    columns.outcome.push_back(static_cast<uint8_t>(get_outcome_kind(kept)));
+    columns.flags.push_back((error ? OutcomeColumns::kSelectionError : 0) |
+                            (bound ? OutcomeColumns::kLatencyBound : 0));
+    columns.paths.push_back(kept != nullptr ? kept->paths : 0);
+    columns.trigger_time_ns.push_back(time.accuracy == TriggerTime::kExact ? time.time.count()
+                                                                           : -1);
+    columns.latency_us.push_back(latency ? round_up_microseconds(*latency) : -1);
+    columns.luminosity_block.push_back(
+        time.accuracy == TriggerTime::kAbsent ? -1 : static_cast<int32_t>(time.luminosity_block));
+  }
+
+  RunStatePointer run_;
+  EventSpan span_;  ///< The rows that remain.
+  ErrorList errors_;
+  OutcomeStream outcomes_;
+  TriggerStream triggers_;
+  std::optional<DecidedBlock> block_;
+  std::vector<TriggerTime> times_;
+};
+
+}  // namespace
+
+std::unique_ptr<OutcomeReader> create_outcome_reader(RunStatePointer run, EventSpan span) {
+  return std::make_unique<LedgerOutcomeReader>(std::move(run), span);
+}
+
+}  // namespace talvik

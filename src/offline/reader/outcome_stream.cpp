@@ -1,0 +1,181 @@
+#include "offline/reader/outcome_stream.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+bool is_well_formed(const BlockOutcome& outcome) {
+  uint32_t next_index = 0;
+  for (const KeptEvent& kept : outcome.kept) {
+    if (kept.index < next_index || kept.index >= outcome.event_count) return false;
+    next_index = kept.index + 1;
+  }
+  const auto is_in_block = [&](const MissingRange& range) {
+    return uint64_t{range.first_index} + range.count <= outcome.event_count &&
+           range.reason <= MissingReason::kMasked;
+  };
+  return outcome.event_count > 0 && outcome.event_count <= kMaxBlockEvents &&
+         std::ranges::all_of(outcome.missing, is_in_block);
+}
+
+/// Returns a sequence number before which no entry decides any of `events`.
+uint64_t find_first_entry(const Ledger& ledger, const RunIndex& run, EventInterval events) {
+  if (events.first == 0) return run.start_sequence;
+  return std::max(run.start_sequence, ledger.find_file([&](const LedgerSummary& summary) {
+    return summary.is_decided(run.start.run, events);
+  }));
+}
+
+}  // namespace
+
+std::vector<MissingRange> DecidedBlock::get_missing_ranges(uint32_t index) const {
+  std::vector<MissingRange> ranges;
+  for (const MissingRange& range : outcome.missing) {
+    if (index >= range.first_index && index - range.first_index < range.count) {
+      ranges.push_back(range);
+    }
+  }
+  std::ranges::sort(ranges, {}, &MissingRange::source);
+  return ranges;
+}
+
+CommitStream::CommitStream(const Ledger& ledger, const RunIndex& run, uint64_t first_sequence)
+    : cursor_(ledger, first_sequence),
+      run_(run.start.run),
+      locator_(run),
+      end_sequence_(run.end_sequence) {}
+
+std::vector<DecidedBlock> CommitStream::read_blocks() {
+  std::vector<DecidedBlock> blocks;
+  while (blocks.empty() && cursor_.get_next_sequence() <= end_sequence_) {
+    LedgerEntry entry = decode_entry(cursor_.read_entry());
+    const auto starts_later_run = [this](const LedgerRecord& record) {
+      const auto* start = std::get_if<RunStart>(&record);
+      return start != nullptr && start->run > run_;
+    };
+    if (std::ranges::any_of(entry.records, starts_later_run)) end_sequence_ = 0;
+    if (entry.previous_commit_time) {
+      blocks = std::exchange(untimed_blocks_, {});
+      closed_below_ = pending_closed_below_;
+    }
+    for (DecidedBlock& block : blocks) {
+      block.commit = {entry.previous_commit_time,
+                      block.sequence == entry.previous.sequence && entry.epoch == previous_epoch_};
+    }
+    previous_epoch_ = entry.epoch;
+    for (LedgerRecord& record : entry.records) {
+      if (auto* outcome = std::get_if<BlockOutcome>(&record); outcome && outcome->run == run_) {
+        outcome->storage_nodes = locator_.get_holders(*outcome);
+        untimed_blocks_.push_back({std::move(*outcome), entry.previous.sequence + 1});
+      } else if (auto* block = std::get_if<LuminosityBlock>(&record); block && block->run == run_) {
+        pending_closed_below_ = block->interval.end_event;
+      }
+    }
+  }
+  return blocks.empty() ? std::exchange(untimed_blocks_, {}) : std::move(blocks);
+}
+
+OutcomeStream::OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors,
+                             EventNumber start_event)
+    : commits_(ledger, run, find_first_entry(ledger, run, {start_event, UINT64_MAX})),
+      run_(run.start.run),
+      stopped_(run.state == RunState::kStopped),
+      errors_(errors),
+      start_event_(start_event),
+      next_event_(std::max(start_event, run.start.first_event)) {}
+
+void OutcomeStream::fill_buffer() {
+  const auto is_ready = [this] {
+    return !buffer_.empty() &&
+           buffer_.begin()->first <= std::max(next_event_, commits_.get_closed_below());
+  };
+  while (!exhausted_ && !is_ready()) {
+    std::vector<DecidedBlock> blocks = commits_.read_blocks();
+    exhausted_ = blocks.empty();
+    for (DecidedBlock& block : blocks) {
+      const EventNumber first_event = block.outcome.first_event;
+      if (is_well_formed(block.outcome)) {
+        if (block.get_end_event() > start_event_) buffer_.emplace(first_event, std::move(block));
+      } else {
+        errors_.add_error("run={}: the outcome at first_event={} is malformed", run_, first_event);
+      }
+    }
+  }
+}
+
+std::optional<DecidedBlock> OutcomeStream::read_block() {
+  for (fill_buffer(); !buffer_.empty(); fill_buffer()) {
+    DecidedBlock block = std::move(buffer_.extract(buffer_.begin()).mapped());
+    const EventNumber first_event = block.outcome.first_event;
+    if (std::max(first_event, start_event_) < next_event_) {
+      errors_.add_error("run={}: events {} to {} have a duplicate outcome at sequence={}", run_,
+                        first_event, std::min(block.get_end_event(), next_event_) - 1,
+                        block.sequence);
+      continue;
+    }
+    if (first_event > next_event_ && stopped_) {
+      errors_.add_error("run={}: events {} to {} have no outcome", run_, next_event_,
+                        first_event - 1);
+    }
+    next_event_ = block.get_end_event();
+    return block;
+  }
+  return std::nullopt;
+}
+
+std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIndex& run,
+                                               EventNumber event) {
+  const EventInterval events{event, event + 1};
+  if (!ledger.get_summary().is_decided(run.start.run, events)) return std::nullopt;
+  CommitStream commits(ledger, run, find_first_entry(ledger, run, events));
+  for (auto blocks = commits.read_blocks(); !blocks.empty(); blocks = commits.read_blocks()) {
+    for (DecidedBlock& block : blocks) {
+      if (block.outcome.first_event <= event && event < block.get_end_event() &&
+          is_well_formed(block.outcome)) {
+        return std::move(block);
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+OutcomeKind get_outcome_kind(const KeptEvent* kept) {
+  if (kept == nullptr) return OutcomeKind::kRejected;
+  return (kept->flags & kEventIncomplete) != 0 ? OutcomeKind::kIncomplete : OutcomeKind::kAccepted;
+}
+
+std::string_view get_outcome_name(OutcomeKind kind) {
+  constexpr std::array<std::string_view, 3> kNames = {"rejected", "accepted", "incomplete"};
+  return kNames.at(static_cast<size_t>(kind));
+}
+
+std::string_view get_reason_name(MissingReason reason) {
+  constexpr std::array<std::string_view, 4> kNames = {"lost", "corrupt", "down", "masked"};
+  return kNames.at(static_cast<size_t>(reason));
+}
+
+const KeptEvent* find_kept_event(const BlockOutcome& outcome, uint32_t index) {
+  const auto kept = std::ranges::lower_bound(outcome.kept, index, {}, &KeptEvent::index);
+  return kept != outcome.kept.end() && kept->index == index ? &*kept : nullptr;
+}
+
+std::vector<SourceId> list_sources(const std::vector<MissingRange>& ranges) {
+  std::vector<SourceId> sources(ranges.size());
+  std::ranges::transform(ranges, sources.begin(), &MissingRange::source);
+  return sources;
+}
+
+bool was_selection_run(const std::vector<MissingRange>& missing) {
+  return std::ranges::all_of(
+      missing, [](const MissingRange& range) { return range.reason == MissingReason::kMasked; });
+}
+
+uint64_t estimate_batch_size(const BlockOutcome& outcome, uint16_t source_count) {
+  const uint64_t event_size =
+      outcome.payload_bytes / outcome.event_count + source_count * sizeof(FragmentHeader);
+  return event_size * outcome.kept.size();
+}
+
+}  // namespace talvik

@@ -1,0 +1,99 @@
+#include "offline/reader/trigger_stream.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+bool is_consistent(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  return interval.first_event <= interval.end_event && interval.start_time >= 0ns &&
+         interval.start_time <= interval.end_time &&
+         (chunk.time_offsets.empty() ||
+          chunk.time_offsets.size() == interval.end_event - interval.first_event);
+}
+
+}  // namespace
+
+std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, uint32_t block) {
+  std::vector<TriggerChunk> chunks;
+  for (ByteView rest = input; const auto body = read_record(rest, kTriggerRecordFormat);) {
+    std::optional<TriggerChunk> chunk = decode<TriggerChunk>(*body);
+    if (!chunk || chunk->run != run || chunk->interval.luminosity_block != block ||
+        !is_consistent(*chunk)) {
+      break;
+    }
+    chunks.push_back(std::move(*chunk));
+    input = rest;
+  }
+  return chunks;
+}
+
+TriggerStream::TriggerStream(NodeFilesPointer trigger, const Ledger& ledger, RunNumber run,
+                             ErrorList& errors, size_t min_block_count)
+    : trigger_(std::move(trigger)),
+      run_(run),
+      valid_block_count_(
+          trigger_->count_trigger_records(run, ledger.find_trigger_incarnation(run))),
+      block_count_(std::max(min_block_count, valid_block_count_)),
+      errors_(errors) {}
+
+std::vector<TriggerTime> TriggerStream::get_times(EventNumber first_event, uint32_t count) {
+  std::vector<TriggerTime> times(count);
+  const EventNumber end_event = first_event + count;
+  while (chunk_index_ < chunks_.size() || read_next_block()) {
+    for (; chunk_index_ < chunks_.size(); ++chunk_index_) {
+      const TriggerChunk& chunk = chunks_[chunk_index_];
+      const TriggerInterval& interval = chunk.interval;
+      const EventNumber end = std::min(end_event, interval.end_event);
+      for (EventNumber event = std::max(first_event, interval.first_event); event < end; ++event) {
+        times[event - first_event] = get_trigger_time(chunk, event);
+      }
+      if (interval.end_event >= end_event) return times;
+    }
+  }
+  return times;
+}
+
+void TriggerStream::read_remaining_chunks() {
+  while (read_next_block()) {
+  }
+}
+
+bool TriggerStream::read_next_block() {
+  if (next_block_ >= block_count_) return false;
+  const uint32_t block = next_block_++;
+  Bytes file;
+  if (block < valid_block_count_)
+    file = trigger_->read_trigger_record(run_, block).value_or(Bytes{});
+  ByteView input = file;
+  chunks_ = parse_trigger_chunks(input, run_, block);
+  chunk_index_ = 0;
+  bool closed = !chunks_.empty() && chunks_.back().ends_luminosity_block;
+  if (loss_handler_ && !(closed && input.empty())) {
+    if (std::optional<TriggerChunk> replacement = loss_handler_(block)) {
+      chunks_ = {std::move(*replacement)};
+      closed = true;
+    }
+  }
+  for (const TriggerChunk& chunk : chunks_) {
+    check_continuity(chunk);
+    if (observer_) observer_(chunk);
+  }
+  if (!closed) previous_.reset();
+  return true;
+}
+
+// Only events that the trigger recovered from its peers may follow the end of a run.
+void TriggerStream::check_continuity(const TriggerChunk& chunk) {
+  const TriggerInterval& interval = chunk.interval;
+  if (previous_ && ((previous_->ends_run && (!chunk.ends_run || !chunk.time_offsets.empty())) ||
+                    previous_->interval.end_event != interval.first_event ||
+                    previous_->interval.end_time != interval.start_time)) {
+    errors_.add_error("run={}: the trigger chunk at first_event={} does not follow end_event={}",
+                      run_, interval.first_event, previous_->interval.end_event);
+  }
+  previous_ = TriggerChunk{.interval = interval, .ends_run = chunk.ends_run};
+}
+
+}  // namespace talvik

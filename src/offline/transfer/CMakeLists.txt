@@ -1,0 +1,1 @@
+talvik_add_library(transfer talvik_audit talvik_control talvik_runtime talvik_etcd)

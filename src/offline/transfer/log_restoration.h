@@ -1,0 +1,19 @@
+#pragma once
+
+#include "ledger/records.h"
+#include "offline/reader/node_files.h"
+
+namespace talvik {
+
+struct LogRestoration {
+  LedgerPosition position;  ///< The end of the archived ledger.
+  RunNumber open_run = 0;   ///< The run that is not stopped there, or 0.
+};
+
+/// Rebuilds the outcome log from the ledger archives of `dataset`, and leaves it in each of
+/// `etcd_directories` for the next cold start. Throws InputError, before it changes any, if one is
+/// in use or holds a log that is not behind the archives.
+LogRestoration restore_log(const Dataset& dataset,
+                           const std::vector<std::filesystem::path>& etcd_directories);
+
+}  // namespace talvik

@@ -1,0 +1,131 @@
+#include "offline/transfer/run_copy.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "offline/audit/parallel.h"
+#include "offline/audit/report.h"
+#include "offline/reader/ledger.h"
+#include "offline/reader/segment_reader.h"
+#include "runtime/posix_disk.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr uint64_t kCopyChunkSize = 8 << 20;
+constexpr size_t kCopyThreadCount = 8;
+
+/// Writes the files of one node below the destination. Thread-safe.
+class NodeWriter {
+ public:
+  explicit NodeWriter(const fs::path& directory) : disk_(create_file_system(directory)) {}
+
+  /// Creates `path` durably with the content that `fill` writes.
+  void write_file(const fs::path& path, const std::function<void(File&)>& fill) const {
+    disk_->create_directories(path.parent_path());
+    const std::unique_ptr<File> file = disk_->open_file(path);
+    fill(*file);
+    file->sync();
+    disk_->sync_directory(path.parent_path());
+    // The audit must read what the disk holds, not the page cache.
+    file->drop_cache();
+  }
+
+  void write_bytes(const fs::path& path, ByteView content) const {
+    write_file(path, [&](File& file) { file.write(0, content); });
+  }
+
+ private:
+  std::unique_ptr<FileSystem> disk_;
+};
+
+NodeWriter create_writer(const fs::path& destination, NodeId node) {
+  return NodeWriter(destination / get_node_directory_name(node));
+}
+
+void copy_trigger_record(const NodeFiles& trigger, const Ledger& ledger, RunNumber run,
+                         const NodeWriter& writer) {
+  const uint32_t block_count =
+      trigger.count_trigger_records(run, ledger.find_trigger_incarnation(run));
+  for (uint32_t block = 0; block < block_count; ++block) {
+    const std::optional<Bytes> bytes = trigger.read_trigger_record(run, block);
+    if (bytes) writer.write_bytes(get_trigger_record_path(run, block), *bytes);
+  }
+}
+
+void copy_archive(const NodeFiles& node, const NodeWriter& writer) {
+  const uint64_t file_count = node.count_ledger_files();
+  for (uint64_t index = 0; index < file_count; ++index) {
+    const std::optional<Bytes> bytes = node.read_ledger_file(index);
+    if (bytes) writer.write_bytes(get_ledger_file_path(index), *bytes);
+  }
+}
+
+void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& writer) {
+  const std::vector<SegmentFile> segments = node.list_segments(run);
+  run_in_parallel(segments.size(), kCopyThreadCount, [&] {
+    return [&, buffer = ReadBuffer()](size_t index) mutable {
+      const SegmentFile& segment = segments[index];
+      writer.write_file(get_segment_path(run, segment.name), [&](File& file) {
+        for (uint64_t offset = 0; offset < segment.size; offset += kCopyChunkSize) {
+          const auto chunk = buffer.allocate_bytes(std::min(kCopyChunkSize, segment.size - offset));
+          node.read_segment(run, segment.name, offset, chunk);
+          file.write(offset, chunk);
+        }
+      });
+    };
+  });
+}
+
+void copy_run(const Dataset& source, const Ledger& ledger, RunNumber run,
+              const fs::path& destination) {
+  NodeWriter(destination).write_bytes(kOnlyRunFile, view_text(fmt::format("{}\n", run)));
+  std::multimap<uint64_t, uint16_t, std::greater<>> nodes_by_length;
+  for (const auto& [node, files] : source.storage_nodes) {
+    if (ledger.get_summary().get_storage_node(node).down) continue;
+    nodes_by_length.emplace(Ledger(std::vector{files}).get_summary().position.sequence, node);
+  }
+  size_t archive_count = 0;
+  for (const auto& [length, node] : nodes_by_length) {
+    const NodeWriter writer = create_writer(destination, {Role::kStorage, node});
+    if (++archive_count <= 2) copy_archive(*source.storage_nodes.at(node), writer);
+    copy_segments(*source.storage_nodes.at(node), run, writer);
+  }
+  copy_trigger_record(*source.trigger, ledger, run, create_writer(destination, kTriggerId));
+}
+
+/// Throws InputError unless `destination` is a copy of `run` from before any pruning.
+void check_destination(const RunStart& run, const fs::path& destination) {
+  if (fs::exists(destination / kOnlyRunFile)) {
+    const Dataset copy = open_data_directory(destination);
+    if (copy.only_run == run.run) {
+      const RunIndex header = Ledger(copy).read_run_header(run.run);
+      if (!header.pruned && encode(header.start) == encode(run)) return;
+    }
+  }
+  throw InputError(fmt::format("{} is neither empty nor a copy of run={} of this cluster",
+                               destination.string(), run.run));
+}
+
+}  // namespace
+
+nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs::path& destination,
+                                  bool allow_lost_trigger_record) {
+  const Ledger ledger(source);
+  const RunIndex header = ledger.read_run_header(run);
+  if (header.state != RunState::kStopped) {
+    throw InputError(fmt::format("run={} is not stopped", run));
+  }
+  if (!fs::exists(destination) || (fs::is_directory(destination) && fs::is_empty(destination))) {
+    if (header.pruned) throw InputError(fmt::format("run={} is already pruned", run));
+    copy_run(source, ledger, run, destination);
+  }
+  check_destination(header.start, destination);
+  return create_report(destination,
+                       {.runs = {run}, .allow_lost_trigger_record = allow_lost_trigger_record});
+}
+
+}  // namespace talvik

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "offline/reader/node_files.h"
+
+namespace talvik {
+
+/// Makes `destination` a data directory with the trigger record, the ledger and both event copies
+/// of `run`, syncs it and audits it. If it already is a copy of that run, only audits it.
+/// Returns the report of the audit. Throws InputError if the run is pruned or not stopped, or if
+/// `destination` holds anything else. See ReportOptions for `allow_lost_trigger_record`.
+nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run,
+                                  const std::filesystem::path& destination,
+                                  bool allow_lost_trigger_record = false);
+
+}  // namespace talvik

@@ -1,1 +1,0 @@
-talvik_add_library(protocol talvik_common)

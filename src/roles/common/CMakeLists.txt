@@ -1,0 +1,1 @@
+talvik_add_library(role_common talvik_config)

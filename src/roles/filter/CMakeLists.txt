@@ -1,0 +1,1 @@
+talvik_add_library(filter talvik_role_common)

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+
+#include "roles/filter/block_builder.h"
+#include "wire/filter_messages.h"
+
+namespace talvik {
+
+/// One filter's work on one block. The filter owns it; a transfer or a selection that uses its
+/// memory shares the ownership, so the memory outlives a cancellation.
+struct Attempt {
+  enum Phase : uint8_t {
+    kQueued,   ///< It has no memory yet.
+    kProbing,  ///< Only the slow sources have been asked.
+    kPulling,  ///< The memory for the whole block is reserved.
+    kSelecting,
+    kStoring,
+    kEnded,  ///< Reported, returned or cancelled.
+  };
+
+  Assignment assignment;
+  Phase phase = kQueued;
+  std::optional<BlockReturn::Reason> failure;  ///< Set if the block has to be returned.
+  std::optional<BlockBuilder> builder;
+  std::deque<SourceId> unrequested_sources;  ///< In the order of their requests.
+  std::vector<SourceId> probed_sources;      ///< The slow sources that have not answered.
+  std::vector<SourceId> parked_sources;      ///< Disconnected, or not ready yet.
+  Time phase_time;
+  Time transfer_time;  ///< Of its last request or response.
+  OutcomeReport report;
+
+  bool is_building() const { return (phase == kProbing || phase == kPulling) && !failure; }
+};
+
+using AttemptList = std::vector<std::shared_ptr<Attempt>>;
+
+}  // namespace talvik

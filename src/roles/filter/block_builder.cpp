@@ -1,0 +1,209 @@
+#include "roles/filter/block_builder.h"
+
+#include <algorithm>
+#include <memory>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMinSlabSize = 4 << 10;
+constexpr size_t kMaxSlabSize = 2 << 20;
+constexpr size_t kSlabsPerBlock = 16;
+constexpr size_t kResponseAlignment = 64;
+
+/// Why a location is absent. kMissing is followed by one value for each MissingReason.
+enum FragmentState : uint32_t { kUnresolved, kBadOnce, kMissing };
+
+bool is_present(FragmentLocation location) {
+  return location.word_offset != FragmentLocation::kAbsent;
+}
+
+bool is_resolved(FragmentLocation location) {
+  return is_present(location) || location.payload_size >= kMissing;
+}
+
+}  // namespace
+
+BlockBuilder::BlockBuilder(const Assignment& assignment, uint16_t source_count, EventMemory& memory)
+    : run_(assignment.run),
+      events_(assignment.events),
+      memory_(memory),
+      slab_size_(
+          std::clamp(assignment.estimated_bytes / kSlabsPerBlock, kMinSlabSize, kMaxSlabSize)),
+      next_indices_(source_count),
+      has_missing_(source_count),
+      unresolved_source_count_(source_count),
+      trigger_times_(events_.count, -1) {
+  const size_t location_count = size_t{source_count} * events_.count;
+  table_ = reinterpret_cast<FragmentLocation*>(
+      allocate_response(location_count * sizeof(FragmentLocation)));
+  if (table_ == nullptr) return;
+  std::uninitialized_fill_n(table_, location_count, FragmentLocation{});
+  for (const SourceId source : assignment.masked_sources) {
+    if (source < source_count) abandon_source(source, MissingReason::kMasked);
+  }
+}
+
+BlockBuilder::~BlockBuilder() {
+  for (const MutableByteView extent : extents_) memory_.release(extent);
+}
+
+EventRange BlockBuilder::get_unresolved_events(SourceId source) const {
+  return {events_.first + next_indices_[source], events_.count - next_indices_[source]};
+}
+
+uint8_t* BlockBuilder::allocate_response(size_t size) {
+  size = round_up(size, kResponseAlignment);
+  if (size > slab_.size()) {
+    MutableByteView extent =
+        size > slab_size_ / 4 ? MutableByteView() : memory_.allocate(slab_size_);
+    if (extent.empty()) extent = memory_.allocate(size);
+    if (extent.empty()) return nullptr;
+    extents_.push_back(extent);
+    allocated_bytes_ += extent.size();
+    if (extent.size() == size) return extent.data();
+    slab_ = extent;
+  }
+  return std::exchange(slab_, slab_.subspan(size)).data();
+}
+
+size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByteView response) {
+  FragmentLocation* row = get_row(source);
+  size_t bad_count = 0;
+  bool follows_bad_fragment = false;
+  for (EventNumber event = events.first; event < events.get_end(); ++event) {
+    const auto index = static_cast<uint32_t>(event - events_.first);
+    const auto* header = reinterpret_cast<const FragmentHeader*>(response.data());
+    const bool is_framed = response.size() >= sizeof *header && header->event == event &&
+                           header->run == run_ && header->source == source &&
+                           get_fragment_size(header->payload_size) <= response.size();
+    // The size in a bad fragment may be wrong; the next request starts after that fragment.
+    if (!is_framed && follows_bad_fragment) break;
+    follows_bad_fragment = !is_framed || header->checksum != compute_fragment_checksum(*header);
+    FragmentLocation& location = row[index];
+    if (is_resolved(location)) {
+      // It came in an earlier response.
+    } else if (follows_bad_fragment) {
+      ++bad_count;
+      if (location.payload_size++ == kBadOnce)
+        mark_missing(source, location, MissingReason::kCorrupt);
+    } else if (header->flags != 0) {
+      mark_missing(source, location, MissingReason::kLost);
+    } else {
+      accept_fragment(location, *header, index);
+    }
+    if (!is_framed) break;
+    response = response.subspan(get_fragment_size(header->payload_size));
+  }
+  skip_resolved_events(source);
+  return bad_count;
+}
+
+void BlockBuilder::abandon_source(SourceId source, MissingReason reason) {
+  for (FragmentLocation& location : std::span(get_row(source), events_.count)) {
+    if (!is_resolved(location)) mark_missing(source, location, reason);
+  }
+  skip_resolved_events(source);
+}
+
+BlockOutcome BlockBuilder::finish(SelectionJob& job) {
+  for (const uint32_t index : conflicting_indices_) resolve_time_conflict(index);
+  BlockOutcome outcome{.run = run_,
+                       .first_event = events_.first,
+                       .event_count = events_.count,
+                       .payload_bytes = payload_bytes_};
+  std::vector<bool> incomplete(events_.count);
+  for (SourceId source = 0; source < get_source_count(); ++source) {
+    if (has_missing_[source]) collect_missing_ranges(source, outcome, incomplete);
+  }
+  job = {run_, events_.first, events_.count, get_source_count(),
+         static_cast<size_t>(reinterpret_cast<uint8_t*>(table_) - memory_.get_base())};
+  for (uint32_t index = 0; index < events_.count; ++index) {
+    if (incomplete[index]) {
+      outcome.kept.push_back({index, kEventIncomplete});
+    } else {
+      job.event_indices.push_back(index);
+    }
+  }
+  return outcome;
+}
+
+ByteView BlockBuilder::get_fragment(SourceId source, uint32_t index) {
+  const FragmentLocation location = get_row(source)[index];
+  if (!is_present(location)) return {};
+  const MutableByteView fragment(reinterpret_cast<uint8_t*>(get_header(location)),
+                                 get_fragment_size(location.payload_size));
+  std::ranges::fill(fragment.subspan(sizeof(FragmentHeader) + location.payload_size), 0);
+  return fragment;
+}
+
+FragmentHeader* BlockBuilder::get_header(FragmentLocation location) const {
+  return reinterpret_cast<FragmentHeader*>(memory_.get_base() + size_t{location.word_offset} * 8);
+}
+
+void BlockBuilder::accept_fragment(FragmentLocation& location, const FragmentHeader& header,
+                                   uint32_t index) {
+  const ptrdiff_t offset = reinterpret_cast<const uint8_t*>(&header) - memory_.get_base();
+  location = {static_cast<uint32_t>(offset / 8), header.payload_size};
+  payload_bytes_ += header.payload_size;
+  int64_t& trigger_time = trigger_times_[index];
+  if (trigger_time < 0) trigger_time = header.trigger_time_ns;
+  if (trigger_time != header.trigger_time_ns &&
+      std::ranges::count(conflicting_indices_, index) == 0) {
+    conflicting_indices_.push_back(index);
+  }
+}
+
+void BlockBuilder::mark_missing(SourceId source, FragmentLocation& location, MissingReason reason) {
+  location = {FragmentLocation::kAbsent, kMissing + static_cast<uint32_t>(reason)};
+  has_missing_[source] = true;
+}
+
+void BlockBuilder::skip_resolved_events(SourceId source) {
+  uint32_t& index = next_indices_[source];
+  if (index == events_.count) return;
+  const FragmentLocation* row = get_row(source);
+  while (index < events_.count && is_resolved(row[index])) ++index;
+  if (index == events_.count) --unresolved_source_count_;
+}
+
+// Two triggers share an event number only if the trigger lost its record while the one readout that
+// had the first of them was down. The fragments of the majority make the event.
+void BlockBuilder::resolve_time_conflict(uint32_t index) {
+  std::map<int64_t, std::vector<SourceId>> sources_by_time;
+  for (SourceId source = 0; source < get_source_count(); ++source) {
+    const FragmentLocation location = get_row(source)[index];
+    if (is_present(location))
+      sources_by_time[get_header(location)->trigger_time_ns].push_back(source);
+  }
+  sources_by_time.erase(std::ranges::max_element(sources_by_time, {}, [](const auto& entry) {
+    return std::pair(entry.second.size(), entry.first);
+  }));
+  for (const auto& [time, sources] : sources_by_time) {
+    for (const SourceId source : sources) {
+      payload_bytes_ -= get_row(source)[index].payload_size;
+      mark_missing(source, get_row(source)[index], MissingReason::kCorrupt);
+    }
+  }
+}
+
+void BlockBuilder::collect_missing_ranges(SourceId source, BlockOutcome& outcome,
+                                          std::vector<bool>& incomplete) {
+  for (uint32_t index = 0; index < events_.count; ++index) {
+    FragmentLocation& location = get_row(source)[index];
+    if (is_present(location)) continue;
+    const auto reason =
+        static_cast<MissingReason>(std::exchange(location.payload_size, 0) - kMissing);
+    if (reason != MissingReason::kMasked) incomplete[index] = true;
+    MissingRange* last = outcome.missing.empty() ? nullptr : &outcome.missing.back();
+    if (last != nullptr && last->source == source && last->reason == reason &&
+        last->first_index + last->count == index) {
+      ++last->count;
+    } else {
+      outcome.missing.push_back({source, reason, index, 1});
+    }
+  }
+}
+
+}  // namespace talvik

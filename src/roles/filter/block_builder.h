@@ -1,0 +1,70 @@
+#pragma once
+
+#include "plugin/interface/selection_pool.h"
+#include "roles/filter/event_memory.h"
+#include "wire/filter_messages.h"
+
+namespace talvik {
+
+/// The fragments of one block in event memory, which it releases on destruction. For each source,
+/// every event is resolved to a verified fragment or to a reason why it is missing.
+class BlockBuilder {
+ public:
+  /// Check `has_table()` afterwards. `memory` must outlive the builder.
+  BlockBuilder(const Assignment& assignment, uint16_t source_count, EventMemory& memory);
+  BlockBuilder(const BlockBuilder&) = delete;
+  BlockBuilder& operator=(const BlockBuilder&) = delete;
+  ~BlockBuilder();
+
+  bool has_table() const { return table_ != nullptr; }
+  bool is_complete() const { return unresolved_source_count_ == 0; }
+  size_t get_unresolved_source_count() const { return unresolved_source_count_; }
+  uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
+  /// The events from the first one that is unresolved for `source`; empty if none is.
+  EventRange get_unresolved_events(SourceId source) const;
+  size_t get_allocated_bytes() const { return allocated_bytes_; }
+
+  /// Returns room for a response, or null if event memory is exhausted.
+  uint8_t* allocate_response(size_t size);
+  /// Verifies the fragments of `events`, which start at or before the first unresolved one. A bad
+  /// fragment stays unresolved the first time, and is missing the second. Returns the number of bad
+  /// ones.
+  size_t add_response(SourceId source, EventRange events, MutableByteView response);
+  /// Resolves the remaining events of `source` as missing.
+  void abandon_source(SourceId source, MissingReason reason);
+
+  /// Once complete: returns the outcome with its missing ranges and its incomplete events, and
+  /// fills `job` with the events that the selection decides.
+  BlockOutcome finish(SelectionJob& job);
+  /// After `finish`: returns the fragment with its padding, or an empty view if it is missing.
+  ByteView get_fragment(SourceId source, uint32_t index);
+
+ private:
+  FragmentLocation* get_row(SourceId source) { return table_ + size_t{source} * events_.count; }
+  FragmentHeader* get_header(FragmentLocation location) const;
+  void accept_fragment(FragmentLocation& location, const FragmentHeader& header, uint32_t index);
+  void mark_missing(SourceId source, FragmentLocation& location, MissingReason reason);
+  void skip_resolved_events(SourceId source);
+  void resolve_time_conflict(uint32_t index);
+  void collect_missing_ranges(SourceId source, BlockOutcome& outcome,
+                              std::vector<bool>& incomplete);
+
+  RunNumber run_;
+  EventRange events_;
+  EventMemory& memory_;
+  size_t slab_size_;
+  std::vector<MutableByteView> extents_;
+  MutableByteView slab_;  // The unused end of the last slab.
+  size_t allocated_bytes_ = 0;
+
+  // Until `finish`, the payload_size of an absent location is a FragmentState.
+  FragmentLocation* table_ = nullptr;
+  std::vector<uint32_t> next_indices_;  // By source: its first unresolved event.
+  std::vector<bool> has_missing_;       // By source.
+  size_t unresolved_source_count_;
+  std::vector<int64_t> trigger_times_;  // By event: the stamp of its first fragment, or -1.
+  std::vector<uint32_t> conflicting_indices_;
+  uint64_t payload_bytes_ = 0;
+};
+
+}  // namespace talvik

@@ -1,0 +1,44 @@
+#include "roles/filter/event_memory.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kAlignment = 64;
+
+}  // namespace
+
+EventMemory::EventMemory(MutableByteView memory)
+    : memory_(memory), free_extents_{{memory.data(), memory.size()}} {}
+
+MutableByteView EventMemory::allocate(size_t size) {
+  size = round_up(size, kAlignment);
+  const auto extent =
+      std::ranges::find_if(free_extents_, [&](const auto& entry) { return entry.second >= size; });
+  if (extent == free_extents_.end()) return {};
+  const auto [address, free_size] = *extent;
+  free_extents_.erase(extent);
+  if (free_size > size) free_extents_.emplace(address + size, free_size - size);
+  used_bytes_ += size;
+  peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+  return {address, size};
+}
+
+void EventMemory::release(MutableByteView extent) {
+  used_bytes_ -= extent.size();
+  size_t size = extent.size();
+  auto next = free_extents_.upper_bound(extent.data());
+  if (next != free_extents_.end() && next->first == extent.data() + size) {
+    size += next->second;
+    next = free_extents_.erase(next);
+  }
+  if (next != free_extents_.begin() &&
+      std::prev(next)->first + std::prev(next)->second == extent.data()) {
+    std::prev(next)->second += size;
+  } else {
+    free_extents_.emplace_hint(next, extent.data(), size);
+  }
+}
+
+}  // namespace talvik

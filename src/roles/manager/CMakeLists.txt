@@ -1,0 +1,1 @@
+talvik_add_library(manager talvik_role_common)

@@ -1,0 +1,338 @@
+#include "roles/manager/active_manager.h"
+
+#include <algorithm>
+#include <utility>
+#include "wire/filter_messages.h"
+#include "wire/storage_messages.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kCheckInterval = 10ms;
+constexpr Duration kStatusInterval = 50ms;
+constexpr size_t kStatusIntervalsPerFilterStatus = 20;
+constexpr Duration kProgressInterval = 1ms;
+// A new manager assigns nothing until the filters have had time to list their blocks.
+constexpr Duration kAdoptionTime = 20ms;
+// A gap this long between checks means that the manager itself was paused.
+constexpr Duration kPauseThreshold = 500ms;
+constexpr Duration kBacklogAge = 150ms;
+constexpr Duration kIsolationTimeout = 150ms;
+constexpr Duration kReadoutIsolationTimeout = 1s;
+constexpr Duration kMinTenure = 1s;
+
+}  // namespace
+
+ActiveManager::ActiveManager(const Config& config, const std::string& plugins, Transport& transport,
+                             LogReplica& replica, RunClock& clock, Time now)
+    : config_(config),
+      transport_(transport),
+      replica_(replica),
+      ledger_(replica.get_state()),
+      clock_(clock),
+      sources_(config, ledger_, now),
+      storage_(config, transport, replica.get_tail(), now),
+      scheduler_(config, transport, ledger_, sources_, replica.get_head().epoch),
+      commands_(config, plugins, ledger_),
+      reservations_(config, ledger_),
+      start_time_(now),
+      check_time_(now),
+      commit_time_(now) {}
+
+void ActiveManager::handle_connect(NodeId peer, Time now) {
+  transport_.send(peer, create_status(now));
+}
+
+void ActiveManager::handle_disconnect(NodeId peer, Time now) {
+  if (peer.role == Role::kTrigger) trigger_.connected = false;
+  if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
+  if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index, now);
+  if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
+}
+
+bool ActiveManager::handle_message(const Frame& frame, Time now) {
+  switch (frame.peer.role) {
+    case Role::kTrigger:
+      return dispatch_message<TriggerStatus>(
+          frame, [&](TriggerStatus& status) { handle_trigger_status(std::move(status), now); });
+    case Role::kReadout:
+      is_progress_stale_ = true;
+      return dispatch_message<ReadoutStatus>(frame, [&](const auto& status) {
+        sources_.handle_status(frame.peer.index, status, now);
+      });
+    case Role::kFilter:
+      return handle_filter_message(frame, now);
+    default:
+      return handle_storage_message(frame, now);
+  }
+}
+
+bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
+  const uint16_t filter = frame.peer.index;
+  const auto handle_status = [&](FilterStatus& status) {
+    const std::optional<NodeId> peer = status.blocked_on;
+    if ((peer && !config_.nodes.contains(*peer)) ||
+        status.slowest_source.value_or(0) >= config_.cluster.readouts) {
+      return false;
+    }
+    scheduler_.handle_status(filter, std::move(status), now);
+    return true;
+  };
+  const auto handle_report = [&](OutcomeReport& report) {
+    const BlockOutcome& outcome = report.outcome;
+    if (!is_current_run(outcome.run)) return true;
+    if (!EventRange{outcome.first_event, outcome.event_count}.is_valid() ||
+        !is_well_formed(outcome, ledger_.source_count)) {
+      return false;
+    }
+    scheduler_.handle_report(filter, std::move(report), now);
+    return true;
+  };
+  return dispatch_message<OutcomeReport>(frame, handle_report) ||
+         dispatch_message<FilterStatus>(frame, handle_status) ||
+         dispatch_message<BlockReturn>(frame, [&](const BlockReturn& block_return) {
+           if (is_current_run(block_return.run)) scheduler_.handle_return(filter, block_return);
+         });
+}
+
+bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
+  const uint16_t node = frame.peer.index;
+  return dispatch_message<StorageStatus>(
+             frame, [&](const auto& status) { storage_.handle_status(node, status, now); }) ||
+         dispatch_message<RelocationRequest>(
+             frame, [&](auto& request) { storage_.handle_request(node, std::move(request)); });
+}
+
+void ActiveManager::handle_trigger_status(TriggerStatus status, Time now) {
+  if (!is_current_run(status.run)) return;
+  clock_.handle_status(status, now);
+  trigger_.update(std::move(status), now);
+  is_progress_stale_ = true;
+}
+
+bool ActiveManager::is_current_run(RunNumber run) {
+  if (run != ledger_.run) ++other_run_messages_;
+  return run == ledger_.run;
+}
+
+void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
+  commit_time_ = now;
+  if (entry.previous_commit_time) has_untimed_outcomes_ = false;
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
+      has_untimed_outcomes_ = true;
+      const Duration latency = clock_.get_event_age(outcome->first_event, now);
+      latency_ = {latency_.sum + latency, std::max(latency_.max, latency), latency_.count + 1};
+    } else if (std::holds_alternative<RunStart>(record)) {
+      trigger_.status = {};
+    }
+  }
+  clock_.release_below(ledger_.decided_below);
+  scheduler_.handle_commit(entry);
+  storage_.stream_entries();
+  commands_.handle_commit();
+  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
+  broadcast_status(now);
+  // The trigger waits for this commit, and not for the next periodic status.
+  const TriggerStatus& trigger = trigger_.status;
+  if (trigger.incarnation == ledger_.reservation.incarnation &&
+      (trigger.claim || trigger.sendable_end < trigger.totals.end_event)) {
+    transport_.send(kTriggerId, create_status(now));
+  }
+}
+
+Time ActiveManager::advance(Time now) {
+  if (now >= check_time_ + kCheckInterval) run_periodic_checks(now);
+  Time deadline = check_time_ + kCheckInterval;
+  if (ledger_.is_run_open() && now >= start_time_ + kAdoptionTime) {
+    const EventNumber next_event = scheduler_.get_next_event();
+    if (is_progress_stale_ && now >= progress_time_ + kProgressInterval) {
+      progress_ = sources_.get_progress(next_event, trigger_.status, now);
+      progress_time_ = now;
+      is_progress_stale_ = false;
+    }
+    if (is_progress_stale_) deadline = std::min(deadline, progress_time_ + kProgressInterval);
+    const bool has_backlog = clock_.get_event_age(next_event, now) > kBacklogAge;
+    deadline = std::min(deadline, scheduler_.assign_blocks(progress_, has_backlog, now));
+  }
+  return std::min(deadline, write_entry_if_due(now));
+}
+
+// Returns the time at which a deferred entry is due.
+Time ActiveManager::write_entry_if_due(Time now) {
+  if (!replica_.is_writable()) return kNever;
+  if (!reservations_.is_entry_urgent(trigger_.status)) {
+    if (!replica_.is_entry_due(now) || now < entry_check_time_ + kProgressInterval) return kNever;
+    if (const Time time = reservations_.get_entry_time(now); time > now) return time;
+  }
+  write_entry(now);
+  return kNever;
+}
+
+void ActiveManager::run_periodic_checks(Time now) {
+  const Duration interval = now - std::exchange(check_time_, now);
+  if (interval > kPauseThreshold) {
+    sources_.restart_timeouts(now);
+    storage_.restart_timeouts(now);
+  }
+  sources_.update_times(trigger_, now);
+  // After a late check, the silence of the other nodes may be this process's own delay.
+  if (interval > 3 * kCheckInterval) {
+    listening_time_ = now;
+  } else {
+    scheduler_.find_stalled_blocks(storage_.is_congested(now), now);
+  }
+  if (now >= latency_time_ + 1s) {
+    latency_time_ = now;
+    previous_latency_ = std::exchange(latency_, {});
+  }
+  is_progress_stale_ = true;
+  broadcast_status(now);
+}
+
+bool ActiveManager::is_isolated(Time now) const {
+  if (now < start_time_ + kMinTenure || now < listening_time_ + kIsolationTimeout) return false;
+  bool hears_any = trigger_.has_reported_within(kIsolationTimeout, now);
+  for (uint16_t node = 0; node < config_.cluster.storage_nodes; ++node) {
+    hears_any |= storage_.get_peer(node).has_reported_within(kIsolationTimeout, now);
+  }
+  // Readouts are busy processes, which an overloaded host can delay for longer.
+  size_t heard_count = 0;
+  size_t silent_count = 0;
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    const PeerState<ReadoutStatus>& peer = sources_.get_peer(source);
+    hears_any |= peer.has_reported_within(kIsolationTimeout, now);
+    if (peer.has_reported_within(kReadoutIsolationTimeout, now)) {
+      ++heard_count;
+    } else if (peer.connected) {
+      ++silent_count;
+    }
+  }
+  return !hears_any || silent_count > heard_count;
+}
+
+// Every record is checked against the committed state only, so records that could invalidate each
+// other go in separate entries.
+void ActiveManager::write_entry(Time now) {
+  entry_check_time_ = now;
+  LedgerEntry entry;
+  std::vector<LedgerRecord>& records = entry.records;
+  if (!commands_.collect_records(trigger_.status.totals.end_event, records) &&
+      !reservations_.collect_claim(trigger_.status, get_triggered_end(), records)) {
+    sources_.collect_records(trigger_.status, records, now);
+    if (records.empty()) scheduler_.collect_outcomes(records);
+    collect_run_records(records);
+    storage_.collect_records(records, now);
+    reservations_.collect_extension(trigger_.status, records, now);
+  }
+  if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
+  if (records.empty() && !(has_untimed_outcomes_ && entry.previous_commit_time)) return;
+  replica_.write_entry(std::move(entry), storage_.get_trim_sequence(), now);
+}
+
+void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) const {
+  const TriggerStatus& trigger = trigger_.status;
+  if (!ledger_.is_run_open() || trigger.run != ledger_.run ||
+      trigger.incarnation != ledger_.reservation.incarnation) {
+    return;
+  }
+  const TriggerInterval& committed = ledger_.luminosity;
+  uint32_t next_block = committed.luminosity_block;
+  EventNumber next_event = committed.end_event;
+  for (TriggerInterval block : trigger.uncommitted_blocks) {
+    if (block.luminosity_block != next_block || block.end_event > ledger_.decided_below) continue;
+    block.first_event = next_event;  // It differs only if the trigger has lost its record.
+    next_event = block.end_event = std::max(block.end_event, next_event);
+    ++next_block;
+    records.emplace_back(LuminosityBlock{ledger_.run, std::move(block)});
+  }
+  if (!trigger.finished) return;
+  if (ledger_.state != RunState::kDraining) {
+    records.emplace_back(RunStateChange{ledger_.run, RunState::kDraining});
+  } else if (next_block >= trigger.luminosity_block_count &&
+             trigger.totals.end_event > next_event) {
+    // The trigger lost its record, and put these events in a block that was already committed.
+    if (!records.empty() || trigger.totals.end_event > ledger_.decided_below) return;
+    records.emplace_back(LuminosityBlock{ledger_.run,
+                                         {next_block, committed.end_time, committed.end_time,
+                                          next_event, trigger.totals.end_event}});
+  } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
+             committed.luminosity_block >= trigger.luminosity_block_count &&
+             committed.end_event >= std::max({ledger_.get_decided_end(), scheduler_.get_end_event(),
+                                              ledger_.reservation.issued_end}) &&
+             (clock_.get_upper_bound(commit_time_) || !trigger.run_time)) {
+    records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
+  }
+}
+
+EventNumber ActiveManager::get_triggered_end() const {
+  return std::max({trigger_.status.totals.end_event, ledger_.reservation.issued_end,
+                   ledger_.get_decided_end(), scheduler_.get_end_event(),
+                   sources_.get_highest_resolved()});
+}
+
+ManagerStatus ActiveManager::create_status(Time now) const {
+  const EventNumber next_trigger =
+      std::max(trigger_.status.totals.end_event, ledger_.decided_below);
+  std::vector<SourceId> masked_sources = ledger_.get_masked_sources(next_trigger);
+  // Until the trigger has reported, it may be beyond the end of any mask. It must not skip a
+  // readout that the events need again.
+  if (trigger_.status.run != ledger_.run) {
+    const std::vector<SourceId> still_masked = ledger_.get_masked_sources(SourceMask::kOpen - 1);
+    std::erase_if(masked_sources, [&](SourceId source) {
+      return !std::ranges::binary_search(still_masked, source);
+    });
+  }
+  return {.epoch = replica_.get_head().epoch,
+          .position = ledger_.position,
+          .send_time = now.time_since_epoch(),
+          .run = ledger_.run,
+          .state = ledger_.state,
+          .source_count = ledger_.source_count,
+          .run_duration = ledger_.run_duration,
+          .run_time = clock_.get_lower_bound(now),
+          .decided_below = ledger_.decided_below,
+          .triggered_end = get_triggered_end(),
+          .trigger_incarnation = ledger_.reservation.incarnation,
+          .reserved_end = ledger_.reservation.reserved_end,
+          .luminosity_block_count = ledger_.luminosity.luminosity_block,
+          .luminosity_end_event = ledger_.luminosity.end_event,
+          .luminosity_end_time = ledger_.luminosity.end_time,
+          .down_sources = ledger_.down_sources,
+          .masked_sources = std::move(masked_sources),
+          .writable_storage = storage_.get_writable_nodes(now),
+          .bottleneck = find_bottleneck(now)};
+}
+
+// Every node gets the status when the state changes, and otherwise in turn.
+void ActiveManager::broadcast_status(Time now) {
+  const ManagerStatus status = create_status(now);
+  Bytes state;
+  Encoder encoder(state);
+  encoder.write(status.run);
+  encoder.write(status.state);
+  encoder.write(status.down_sources);
+  encoder.write(status.masked_sources);
+  encoder.write(status.writable_storage);
+  const bool has_changed = state != broadcast_state_;
+  if (!has_changed && now < broadcast_time_ + kStatusInterval) return;
+  broadcast_state_ = std::move(state);
+  broadcast_time_ = now;
+  status_cursor_ = (status_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
+
+  const Bytes body = encode(status);
+  for (const auto& [id, node] : config_.nodes) {
+    if (id.role == Role::kManager) continue;
+    if (has_changed || is_status_due(id)) transport_.send_frame(id, ManagerStatus::kType, body, {});
+  }
+}
+
+bool ActiveManager::is_status_due(NodeId node) const {
+  if (node.role == Role::kFilter)
+    return node.index % kStatusIntervalsPerFilterStatus == status_cursor_;
+  if (node.role != Role::kReadout || !config_.manager.assign_ahead) return true;
+  // Consecutive readouts usually share a host, which then wakes once for all of them.
+  return 2U * node.index / config_.cluster.readouts == status_cursor_ % 2;
+}
+
+}  // namespace talvik

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "roles/manager/command_queue.h"
+#include "roles/manager/log_replica.h"
+#include "roles/manager/run_clock.h"
+#include "roles/manager/scheduler.h"
+#include "roles/manager/storage_monitor.h"
+#include "roles/manager/trigger_reservations.h"
+#include "wire/manager_messages.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+
+/// The work of the manager that holds the current epoch. It exists for one epoch.
+class ActiveManager {
+ public:
+  /// All arguments must outlive it.
+  ActiveManager(const Config& config, const std::string& plugins, Transport& transport,
+                LogReplica& replica, RunClock& clock, Time now);
+
+  void handle_connect(NodeId peer, Time now);
+  void handle_disconnect(NodeId peer, Time now);
+  [[nodiscard]] bool handle_message(const Frame& frame, Time now);
+  void handle_commit(const LedgerEntry& entry, Time now);
+  Time advance(Time now);
+
+  CommandQueue& get_commands() { return commands_; }
+  /// True if all nodes, or most readouts, have fallen silent, so that a standby may do better.
+  bool is_isolated(Time now) const;
+  void fill_cluster_status(ClusterStatus& status, Time now) const;
+
+ private:
+  struct LatencyWindow {
+    Duration sum{};
+    Duration max{};
+    int64_t count = 0;
+  };
+
+  bool handle_filter_message(const Frame& frame, Time now);
+  bool handle_storage_message(const Frame& frame, Time now);
+  void handle_trigger_status(TriggerStatus status, Time now);
+  bool is_current_run(RunNumber run);
+  void run_periodic_checks(Time now);
+  Time write_entry_if_due(Time now);
+  void write_entry(Time now);
+  void collect_run_records(std::vector<LedgerRecord>& records) const;
+  EventNumber get_triggered_end() const;
+  ManagerStatus create_status(Time now) const;
+  void broadcast_status(Time now);
+  bool is_status_due(NodeId node) const;
+
+  // In cluster_status.cpp.
+  NodeId find_bottleneck(Time now) const;
+  void fill_node_reports(ClusterStatus& status, Time now) const;
+
+  const Config& config_;
+  Transport& transport_;
+  LogReplica& replica_;
+  const LedgerState& ledger_;
+  RunClock& clock_;
+  PeerState<TriggerStatus> trigger_;  // `status` is of the current run, or empty.
+  SourceMonitor sources_;
+  StorageMonitor storage_;
+  Scheduler scheduler_;
+  CommandQueue commands_;
+  TriggerReservations reservations_;
+  uint64_t other_run_messages_ = 0;
+
+  Time start_time_;
+  Time check_time_;
+  Time listening_time_;  // Since when every check has been on time.
+  Time entry_check_time_;
+  Time commit_time_;
+  bool has_untimed_outcomes_ = true;
+  SourceMonitor::Progress progress_;
+  bool is_progress_stale_ = true;
+  Time progress_time_;
+
+  Bytes broadcast_state_;  // The encoded part of the last status that filters depend on.
+  Time broadcast_time_;
+  size_t status_cursor_ = 0;
+  LatencyWindow latency_;
+  LatencyWindow previous_latency_;
+  Time latency_time_;
+};
+
+}  // namespace talvik

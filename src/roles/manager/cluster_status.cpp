@@ -1,0 +1,123 @@
+// The active manager's diagnosis of the cluster. Nothing here affects an outcome.
+#include <algorithm>
+
+#include "roles/manager/active_manager.h"
+#include "wire/filter_messages.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kStallTime = 150ms;
+constexpr Duration kReportTimeout = 3s;
+
+/// The lag of the median readout comes from the ticks and the load, not from any one source.
+void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
+  std::vector<Duration> lags(readouts.size());
+  std::ranges::transform(readouts, lags.begin(), &ReadoutReport::fragment_lag);
+  const auto median = lags.begin() + (std::ssize(lags) - 1) / 2;
+  std::ranges::nth_element(lags, median);
+  for (ReadoutReport& readout : readouts) {
+    readout.fragment_lag = std::max(readout.fragment_lag - *median, 0ns);
+  }
+}
+
+}  // namespace
+
+NodeId ActiveManager::find_bottleneck(Time now) const {
+  if (now - replica_.get_write_time() > kStallTime) return {Role::kEtcd, 0};
+  const std::vector<uint16_t> writable = storage_.get_writable_nodes(now);
+  if (writable.size() < 2) {
+    return {Role::kStorage, static_cast<uint16_t>(!writable.empty() && writable[0] == 0 ? 1 : 0)};
+  }
+  for (const SourceId source : ledger_.down_sources) {
+    if (!ledger_.is_masked(source, ledger_.decided_below)) return {Role::kReadout, source};
+  }
+  const Duration source_lag = clock_.get_event_age(progress_.available_below, now);
+  if (2 * source_lag > std::max(clock_.get_event_age(ledger_.decided_below, now), kStallTime)) {
+    return {Role::kReadout, progress_.slowest_source};
+  }
+  const FilterPool& filters = scheduler_.get_filters();
+  const uint16_t holder = scheduler_.find_oldest_holder().value_or(0);
+  const FilterStatus& status = filters.get_filter(holder).status;
+  if (status.blocked_on) return *status.blocked_on;
+  if (status.slowest_source && status.slowest_source_lag > filters.get_mean_attempt_time() / 2) {
+    return {Role::kReadout, *status.slowest_source};
+  }
+  if (!filters.is_storage_bound()) return {Role::kFilter, holder};
+  return {Role::kStorage, std::ranges::max(writable, {}, [this](uint16_t node) {
+            return storage_.get_peer(node).status.unsynced_bytes;
+          })};
+}
+
+void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
+  const TriggerInterval& uncommitted = trigger_.status.totals;
+  TriggerInterval totals = ledger_.luminosity;
+  if (trigger_.status.run == ledger_.run &&
+      uncommitted.luminosity_block == totals.luminosity_block) {
+    totals.extend(uncommitted);
+  }
+  // Recorded triggers beyond the reservation have not been sent, and would vanish with the record.
+  const EventNumber sent_end = std::min(uncommitted.end_event, ledger_.reservation.reserved_end);
+  status.triggered = std::max({sent_end, scheduler_.get_next_event(), ledger_.get_decided_end(),
+                               ledger_.reservation.issued_end}) -
+                     ledger_.first_event;
+  status.vetoed = totals.vetoed_count;
+  status.run_time = std::max(totals.end_time, uncommitted.end_time);
+  status.dead_times = totals.dead_times;
+  status.busy_cause = trigger_.status.busy_cause;
+  status.bottleneck = find_bottleneck(now);
+  status.oldest_event_age = clock_.get_event_age(ledger_.decided_below, now);
+  status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
+  status.max_latency = previous_latency_.max;
+  status.commit_age = now - replica_.get_write_time();
+  status.hedge_count = scheduler_.get_hedge_count();
+  status.run_stop_sequence = ledger_.run_stop_sequence;
+  status.counters.other_run_messages += other_run_messages_;
+  fill_node_reports(status, now);
+
+  const auto is_reporting = [](const auto& node) {
+    return node.connected && node.age < kReportTimeout;
+  };
+  status.ready =
+      is_reporting(status.trigger) && storage_.get_writable_nodes(now).size() >= 2 &&
+      std::ranges::all_of(status.readouts,
+                          [&](const ReadoutReport& readout) {
+                            return readout.down || readout.masked || is_reporting(readout);
+                          }) &&
+      std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
+        return is_reporting(filter) && !filter.status.blocked_on;
+      });
+  status.settled = !ledger_.is_run_open() && storage_.is_settled(now) &&
+                   std::ranges::none_of(status.readouts, [&](const ReadoutReport& readout) {
+                     return is_reporting(readout) && readout.status.held_bytes > 0;
+                   });
+}
+
+void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
+  status.trigger = trigger_.get_report(now);
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    const Duration lag =
+        clock_.get_event_age(sources_.estimate_resolved_below(source, trigger_.status, now), now);
+    status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
+                               ledger_.is_masked(source, ledger_.first_event + status.triggered),
+                               ledger_.is_run_open() ? lag : 0ns});
+  }
+  subtract_common_lag(status.readouts);
+  for (uint16_t index = 0; index < config_.cluster.filters; ++index) {
+    const FilterPool::Filter& filter = scheduler_.get_filters().get_filter(index);
+    FilterReport& report = status.filters.emplace_back(
+        FilterReport{filter.get_report(now), filter.draining, 0, filter.decided_events});
+    for (const auto& attempt : filter.attempts) report.assigned_events += attempt.event_count;
+    if (const auto source = filter.status.slowest_source;
+        source && filter.connected && ledger_.is_run_open()) {
+      Duration& lag = status.readouts[*source].response_lag;
+      lag = std::max(lag, filter.status.slowest_source_lag);
+    }
+  }
+  for (uint16_t node = 0; node < config_.cluster.storage_nodes; ++node) {
+    status.storage_nodes.push_back(
+        {storage_.get_peer(node).get_report(now), ledger_.get_storage(node).up});
+  }
+}
+
+}  // namespace talvik

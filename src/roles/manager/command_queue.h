@@ -1,0 +1,48 @@
+#pragma once
+
+#include <deque>
+
+#include "config/config.h"
+#include "ledger/ledger_state.h"
+#include "wire/control.h"
+
+namespace talvik {
+
+/// Turns operator commands into ledger records, one command per entry.
+class CommandQueue {
+ public:
+  using Callback = std::function<void(CommandResult)>;
+
+  /// `plugins` is the description for RunStart; it must outlive the queue.
+  CommandQueue(const Config& config, const std::string& plugins, const LedgerState& ledger);
+
+  void submit(const Command& command, Callback callback);
+  /// Adds the records of the next valid command, which must be the only ones in their entry that
+  /// decide events or change masks or the run state. Returns false if there is no command.
+  bool collect_records(EventNumber triggered_end, std::vector<LedgerRecord>& records);
+  /// Confirms the command of the last collect_records call, if there was one.
+  void handle_commit();
+  /// Answers every command with CommandResult::kNotActive.
+  void abandon_commands();
+
+ private:
+  struct Pending {
+    Command command;
+    Callback callback;
+  };
+  /// The record that carries out a command, if it needs one; or the reason to refuse the command.
+  using Translation = std::variant<std::optional<LedgerRecord>, std::string>;
+
+  Translation translate_command(const Command& command, EventNumber triggered_end) const;
+  Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
+  Translation change_mask(const Command& command, EventNumber triggered_end) const;
+  void answer_first(const CommandResult& result);
+
+  const Config& config_;
+  const std::string& plugins_;
+  const LedgerState& ledger_;
+  std::deque<Pending> pending_;
+  bool is_first_in_flight_ = false;
+};
+
+}  // namespace talvik

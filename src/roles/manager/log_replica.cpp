@@ -1,0 +1,239 @@
+#include "roles/manager/log_replica.h"
+
+#include "base/log.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kPollInterval = 20ms;
+constexpr Duration kHeartbeatInterval = 20ms;
+constexpr Duration kRetryInterval = 5ms;
+constexpr Duration kCheckpointInterval = 1s;
+// A slow read shows that the store is stalled, not that the active manager is.
+constexpr Duration kMaxIdleStep = 35ms;
+// Added for each rank among the standbys, so that they rarely compete.
+constexpr Duration kRankDelay = 25ms;
+// Added for a manager that has just resigned or that few nodes can reach.
+constexpr Duration kUnfitDelay = 500ms;
+// After this time, a cold start needs only half of the storage nodes as witnesses.
+constexpr Duration kWitnessTimeout = 3s;
+constexpr Duration kRecentEpochTime = 4s;
+constexpr size_t kMaxRecentEpochs = 5;
+
+}  // namespace
+
+LogReplica::LogReplica(const Config& config, uint16_t manager, OutcomeLog& log, Listener& listener)
+    : config_(config), manager_(manager), log_(log), listener_(listener) {}
+
+void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) {
+  if (peer.role == Role::kStorage) storage_witnesses_.insert(peer.index);
+  if (tail_.may_contain(position) || (write_ && write_->next.position == position)) return;
+  new_witnesses_[peer] = position;
+  set_active(false, now);
+}
+
+// A connection also closes when only the path between two managers fails. That costs at most one
+// needless takeover, because the claim is a compare-and-swap like any other write.
+void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
+  if (manager == head_.manager) suspicion_end_ = now + config_.manager.failover_timeout;
+}
+
+Time LogReplica::follow(bool is_well_connected, Time now) {
+  if (!start_time_) start_time_ = now;
+  if (!refusal_.empty() || has_operation_) return kNever;
+  if (write_) return maintain(now);
+
+  const uint16_t manager_count = config_.cluster.managers;
+  const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
+  const bool is_unfit = !is_well_connected || (head_.resigned && head_.manager == manager_);
+  const bool is_vacant = head_.resigned || now < suspicion_end_;
+  const Duration timeout = (is_vacant ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
+                           (is_unfit ? kUnfitDelay : 0ns);
+  if (is_current_ && idle_time_ >= timeout && new_witnesses_.empty() &&
+      (has_seen_writer_ || has_storage_witnesses(now))) {
+    prepare_write(LedgerEntry{});
+    send_write(now);
+    return kNever;
+  }
+  const bool is_behind = read_time_ && *read_time_ >= operation_time_ && !is_current_;
+  if (now < operation_time_ + kPollInterval && !is_behind) return operation_time_ + kPollInterval;
+
+  has_operation_ = true;
+  operation_time_ = now;
+  for (const auto& [peer, position] : std::exchange(new_witnesses_, {})) {
+    checked_witnesses_[peer] = position;
+  }
+  log_.read(tail_.get_next_sequence(), needs_checkpoint_,
+            [this](std::optional<LogSnapshot> snapshot, Time time) {
+              has_operation_ = false;
+              if (snapshot) return handle_snapshot(std::move(*snapshot), time);
+              is_current_ = false;
+              idle_time_ = {};
+              read_time_.reset();
+            });
+  return kNever;
+}
+
+// A takeover makes every node report again. If that load outlasted a fixed timeout, each new
+// manager would be replaced in turn, so the timeout doubles with each further recent epoch.
+Duration LogReplica::get_failover_timeout(Time now) const {
+  const auto recent_count =
+      std::ranges::count_if(epoch_times_, [&](Time time) { return now - time < kRecentEpochTime; });
+  return config_.manager.failover_timeout * (1 << std::max<ptrdiff_t>(recent_count - 1, 0));
+}
+
+void LogReplica::set_head(const LogHead& head, Time now) {
+  if (head.epoch != head_.epoch) {
+    epoch_times_.push_back(now);
+    suspicion_end_ = {};
+  }
+  if (epoch_times_.size() > kMaxRecentEpochs) epoch_times_.pop_front();
+  head_ = head;
+}
+
+void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
+  if (read_time_ && snapshot.head == head_) {
+    idle_time_ += std::min(now - *read_time_, kMaxIdleStep);
+  } else {
+    has_seen_writer_ |= read_time_.has_value();
+    idle_time_ = {};
+  }
+  set_head(snapshot.head, now);
+  is_current_ = apply_snapshot(snapshot, now);
+  read_time_ = now;
+  if (is_current_) verify_witnesses();
+}
+
+// Returns true if the tail has reached the head.
+bool LogReplica::apply_snapshot(LogSnapshot& snapshot, Time now) {
+  if (head_.first_sequence > tail_.get_next_sequence()) {
+    if (!std::exchange(needs_checkpoint_, true)) return false;
+    if (!tail_.load_checkpoint(snapshot.checkpoint, head_.first_sequence)) {
+      refuse_log("its checkpoint is damaged or of an unknown version");
+      return false;
+    }
+  }
+  needs_checkpoint_ = false;
+  const bool is_recent = is_current_ && read_time_ && now - *read_time_ < kUnfitDelay;
+  for (Bytes& encoded : snapshot.entries) {
+    const std::optional<LedgerEntry> entry = tail_.add_entry(std::move(encoded));
+    if (!entry) {
+      refuse_log(fmt::format("entry {} breaks the hash chain", tail_.get_next_sequence()));
+      return false;
+    }
+    listener_.handle_entry(*entry, is_recent, now);
+  }
+  tail_.trim_below(head_.first_sequence);
+  if (tail_.get_next_sequence() <= head_.position.sequence) return false;
+  if (head_.position == get_state().position) return true;
+  refuse_log(fmt::format("it ends at entry {} and lacks entry {}, which this manager has read",
+                         head_.position.sequence, get_state().position.sequence));
+  return false;
+}
+
+void LogReplica::verify_witnesses() {
+  for (const auto& [peer, position] : std::exchange(checked_witnesses_, {})) {
+    if (tail_.may_contain(position)) continue;
+    refuse_log(fmt::format("it ends at entry {} and lacks entry {}, which {} has seen committed",
+                           head_.position.sequence, position.sequence, format_node_id(peer)));
+  }
+}
+
+bool LogReplica::has_storage_witnesses(Time now) const {
+  const size_t node_count = config_.cluster.storage_nodes;
+  return storage_witnesses_.size() >=
+         (now - start_time_.value_or(now) < kWitnessTimeout ? node_count : (node_count + 1) / 2);
+}
+
+bool LogReplica::is_entry_due(Time now) const {
+  return now >= entry_time_ + config_.manager.commit_interval;
+}
+
+void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
+  entry_time_ = now;
+  prepare_write(std::move(entry));
+  if (now >= checkpoint_time_ + kCheckpointInterval) {
+    checkpoint_time_ = now;
+    write_->checkpoint = encode(get_state());
+    write_->next.first_sequence =
+        std::clamp(trim_sequence, head_.first_sequence, get_state().position.sequence + 1);
+  }
+  send_write(now);
+}
+
+void LogReplica::resign(Time now) {
+  prepare_write(std::nullopt);
+  write_->next.resigned = true;
+  set_active(false, now);
+  send_write(now);
+}
+
+Time LogReplica::maintain(Time now) {
+  if (has_operation_) return kNever;
+  const Time write_time = operation_time_ + (write_ ? kRetryInterval : kHeartbeatInterval);
+  if (now < write_time) {
+    const Time entry_time = entry_time_ + config_.manager.commit_interval;
+    return now < entry_time ? std::min(write_time, entry_time) : write_time;
+  }
+  if (!write_) prepare_write(std::nullopt);
+  send_write(now);
+  return kNever;
+}
+
+// A standby's write claims the next epoch.
+void LogReplica::prepare_write(std::optional<LedgerEntry> entry) {
+  LogWrite& write = write_.emplace(LogWrite{head_, head_});
+  write.next.epoch += active_ ? 0 : 1;
+  write.next.manager = manager_;
+  write.next.resigned = false;
+  ++write.next.write_count;
+  if (!entry) return;
+  entry->previous = head_.position;
+  entry->epoch = write.next.epoch;
+  entry->manager = manager_;
+  write.entry = encode(*entry);
+  write.next.position = advance_position(head_.position, write.entry);
+}
+
+void LogReplica::send_write(Time now) {
+  has_operation_ = true;
+  operation_time_ = now;
+  log_.write(*write_, [this](auto head, Time time) { handle_write_result(head, time); });
+}
+
+void LogReplica::handle_write_result(std::optional<LogHead> head, Time now) {
+  has_operation_ = false;
+  if (!head) return;
+  LogWrite write = *std::exchange(write_, std::nullopt);
+  idle_time_ = {};
+  is_current_ = false;
+  read_time_.reset();
+  if (*head != write.next) return set_active(false, now);
+
+  set_head(write.next, now);
+  has_seen_writer_ = true;
+  write_time_ = now;
+  if (write.entry.empty()) return;
+  const LedgerEntry entry = tail_.add_entry(std::move(write.entry)).value();
+  tail_.trim_below(head_.first_sequence);
+  if (write.next.epoch != write.expected.epoch) set_active(new_witnesses_.empty(), now);
+  listener_.handle_entry(entry, true, now);
+}
+
+void LogReplica::set_active(bool active, Time now) {
+  if (std::exchange(active_, active) == active) return;
+  spdlog::info("{} in epoch={} at sequence={}", active ? "active" : "no longer active", head_.epoch,
+               head_.position.sequence);
+  listener_.handle_role_change(now);
+}
+
+void LogReplica::refuse_log(std::string reason) {
+  if (!refusal_.empty()) return;
+  refusal_ = "the outcome log is refused: " + std::move(reason);
+  spdlog::critical("{}", refusal_);
+}
+
+}  // namespace talvik

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "config/config.h"
+#include "roles/manager/ledger_tail.h"
+
+namespace talvik {
+
+/// Follows the outcome log as a standby, takes it over when the active manager stops writing, and
+/// then writes to it. At most one operation is in flight, so the state that a new entry is built
+/// from is always the committed one.
+class LogReplica {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    /// The replica has become active, or has stopped being so.
+    virtual void handle_role_change(Time now) = 0;
+    /// `is_recent` means that the entry was committed within about the last polling interval.
+    virtual void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) = 0;
+  };
+
+  LogReplica(const Config& config, uint16_t manager, OutcomeLog& log, Listener& listener);
+
+  bool is_active() const { return active_; }
+  const LogHead& get_head() const { return head_; }
+  const LedgerTail& get_tail() const { return tail_; }
+  const LedgerState& get_state() const { return tail_.get_state(); }
+  const std::string& get_refusal() const { return refusal_; }
+  /// When the last write of this replica was confirmed.
+  Time get_write_time() const { return write_time_; }
+
+  void handle_witness(NodeId peer, LedgerPosition position, Time now);
+  /// Standby: if `manager` is the active one, it has probably exited, so no timeout is awaited.
+  void handle_manager_disconnect(uint16_t manager, Time now);
+  /// Standby: polls the log. `is_well_connected` replicas take over sooner.
+  Time follow(bool is_well_connected, Time now);
+
+  /// True if this manager is active and has no unresolved write.
+  bool is_writable() const { return active_ && !write_; }
+  /// True if `manager.commit_interval` has passed since the last entry.
+  bool is_entry_due(Time now) const;
+  /// Writes an entry, and trims the log below `trim_sequence` as far as the checkpoint allows.
+  void write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now);
+  /// Invites a standby to take over. Requires is_writable.
+  void resign(Time now);
+  /// Active: repeats an unresolved write, or writes a heartbeat if one is due.
+  Time maintain(Time now);
+
+ private:
+  Duration get_failover_timeout(Time now) const;
+  void set_head(const LogHead& head, Time now);
+  void handle_snapshot(LogSnapshot snapshot, Time now);
+  bool apply_snapshot(LogSnapshot& snapshot, Time now);
+  void verify_witnesses();
+  bool has_storage_witnesses(Time now) const;
+  void prepare_write(std::optional<LedgerEntry> entry);
+  void send_write(Time now);
+  void handle_write_result(std::optional<LogHead> head, Time now);
+  void set_active(bool active, Time now);
+  void refuse_log(std::string reason);
+
+  const Config& config_;
+  uint16_t manager_;
+  OutcomeLog& log_;
+  Listener& listener_;
+  LedgerTail tail_;
+  LogHead head_;
+  bool active_ = false;
+  std::string refusal_;
+
+  bool has_operation_ = false;
+  Time operation_time_;            // The start of the last operation.
+  std::optional<LogWrite> write_;  // Repeated byte for byte until its result is known.
+  Time write_time_;
+  Time entry_time_;  // The start of the last write with an entry.
+  Time checkpoint_time_;
+
+  std::optional<Time> read_time_;  // The end of the last successful read.
+  bool is_current_ = false;        // The tail had reached the head at that time.
+  bool needs_checkpoint_ = true;
+  Duration idle_time_{};          // Observed time without a change of the head.
+  bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.
+  Time suspicion_end_;            // Until then, the manager of `head_` is presumed to have exited.
+  std::optional<Time> start_time_;
+  std::deque<Time> epoch_times_;  // When the last few epochs were first seen.
+
+  std::set<uint16_t> storage_witnesses_;
+  // A witness is judged only by a read that started after it arrived.
+  std::map<NodeId, LedgerPosition> new_witnesses_;
+  std::map<NodeId, LedgerPosition> checked_witnesses_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,117 @@
+#include "roles/manager/manager.h"
+
+#include "base/log.h"
+#include "wire/manager_messages.h"
+#include "wire/pull_messages.h"
+
+namespace talvik {
+
+Manager::Manager(const Config& config, uint16_t index, std::string plugins, Transport& transport,
+                 OutcomeLog& log)
+    : config_(config),
+      plugins_(std::move(plugins)),
+      transport_(transport),
+      relay_(config, transport),
+      replica_(config, index, log, *this),
+      connected_managers_{index} {}
+
+void Manager::handle_connect(NodeId peer, Time now) {
+  if (peer.role == Role::kManager) {
+    connected_managers_.insert(peer.index);
+    return;
+  }
+  ++connection_count_;
+  if (active_) active_->handle_connect(peer, now);
+}
+
+void Manager::handle_disconnect(NodeId peer, Time now) {
+  if (peer.role == Role::kManager) {
+    connected_managers_.erase(peer.index);
+    return replica_.handle_manager_disconnect(peer.index, now);
+  }
+  --connection_count_;
+  relay_.handle_disconnect(peer);
+  if (active_) active_->handle_disconnect(peer, now);
+}
+
+PayloadTarget Manager::get_payload_target(const Frame& frame, Time /*now*/) {
+  return relay_.get_payload_target(frame);
+}
+
+bool Manager::handle_message(const Frame& frame, Time now) {
+  if (frame.peer.role == Role::kManager) return false;  // That connection carries no messages.
+  if (frame.type == Witness::kType) {
+    return dispatch_message<Witness>(frame, [&](const Witness& witness) {
+      replica_.handle_witness(frame.peer, witness.position, now);
+    });
+  }
+  if (frame.type == RelayRequest::kType || frame.type == RelayResponse::kType) {
+    return relay_.forward_message(frame);
+  }
+  return !active_ || active_->handle_message(frame, now);
+}
+
+Time Manager::advance(Time now) {
+  if (active_ && config_.cluster.managers > 1 && replica_.is_writable() &&
+      now >= isolation_check_time_) {
+    isolation_check_time_ = now + 10ms;
+    if (active_->is_isolated(now)) {
+      spdlog::warn("resigning: most nodes are silent");
+      replica_.resign(now);
+    }
+  }
+  if (!active_) {
+    const ClusterConfig& cluster = config_.cluster;
+    const size_t peer_count = 1 + cluster.readouts + cluster.filters + cluster.storage_nodes;
+    return replica_.follow(2 * connection_count_ > peer_count, now);
+  }
+  const Time deadline = active_->advance(now);
+  return std::min(deadline, replica_.maintain(now));
+}
+
+ClusterStatus Manager::get_cluster_status(Time now) const {
+  const LedgerState& ledger = replica_.get_state();
+  ClusterStatus status{.active = active_ != nullptr,
+                       .active_manager = replica_.get_head().manager,
+                       .epoch = replica_.get_head().epoch,
+                       .sequence = ledger.position.sequence,
+                       .refusal = replica_.get_refusal(),
+                       .run = ledger.run,
+                       .state = ledger.state,
+                       .first_event = ledger.first_event,
+                       .decided_below = ledger.decided_below,
+                       .luminosity_block_count = ledger.luminosity.luminosity_block,
+                       .counts = ledger.counts};
+  status.counters.malformed_frames = transport_.get_malformed_frame_count();
+  for (uint16_t index = 0; index < config_.cluster.managers; ++index) {
+    if (!connected_managers_.contains(index)) status.disconnected_managers.push_back(index);
+  }
+  if (active_) active_->fill_cluster_status(status, now);
+  return status;
+}
+
+void Manager::submit_command(const Command& command, std::function<void(CommandResult)> callback,
+                             Time /*now*/) {
+  if (!active_) return callback({CommandResult::kNotActive, "this manager is a standby"});
+  active_->get_commands().submit(command, std::move(callback));
+}
+
+void Manager::handle_role_change(Time now) {
+  if (replica_.is_active()) {
+    active_ = std::make_unique<ActiveManager>(config_, plugins_, transport_, replica_, clock_, now);
+  } else {
+    std::exchange(active_, nullptr)->get_commands().abandon_commands();
+  }
+}
+
+void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
+  const LedgerState& ledger = replica_.get_state();
+  if (std::exchange(clock_run_, ledger.run) != ledger.run) clock_ = {};
+  if (active_) {
+    active_->handle_commit(entry, now);
+  } else {
+    clock_.handle_entry(entry, is_recent, now);
+  }
+}
+
+}  // namespace talvik

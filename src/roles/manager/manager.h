@@ -1,0 +1,44 @@
+#pragma once
+
+#include <memory>
+
+#include "roles/manager/active_manager.h"
+#include "roles/manager/fragment_relay.h"
+
+namespace talvik {
+
+/// One manager process: a standby until its LogReplica wins an epoch.
+class Manager final : public Node, public ControlTarget, private LogReplica::Listener {
+ public:
+  /// `plugins` is recorded in each RunStart. The references must outlive the manager.
+  Manager(const Config& config, uint16_t index, std::string plugins, Transport& transport,
+          OutcomeLog& log);
+
+  void handle_connect(NodeId peer, Time now) override;
+  void handle_disconnect(NodeId peer, Time now) override;
+  PayloadTarget get_payload_target(const Frame& frame, Time now) override;
+  bool handle_message(const Frame& frame, Time now) override;
+  Time advance(Time now) override;
+
+  ClusterStatus get_cluster_status(Time now) const override;
+  void submit_command(const Command& command, std::function<void(CommandResult)> callback,
+                      Time now) override;
+
+ private:
+  void handle_role_change(Time now) override;
+  void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
+
+  const Config& config_;
+  std::string plugins_;
+  Transport& transport_;
+  FragmentRelay relay_;
+  LogReplica replica_;
+  RunClock clock_;
+  RunNumber clock_run_ = 0;
+  size_t connection_count_ = 0;
+  std::set<uint16_t> connected_managers_;  // Includes this one.
+  Time isolation_check_time_;
+  std::unique_ptr<ActiveManager> active_;
+};
+
+}  // namespace talvik

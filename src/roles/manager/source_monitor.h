@@ -1,0 +1,56 @@
+#pragma once
+
+#include "config/config.h"
+#include "ledger/ledger_state.h"
+#include "roles/manager/peer_state.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+
+/// Tracks the progress of the readouts, and decides when one is down or up again.
+class SourceMonitor {
+ public:
+  struct Progress {
+    EventNumber available_below = 0;  ///< Every required source has resolved the lower events.
+    SourceId slowest_source = 0;
+    uint64_t mean_event_bytes = 0;
+    EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
+  };
+
+  SourceMonitor(const Config& config, const LedgerState& ledger, Time now);
+
+  void handle_status(SourceId source, const ReadoutStatus& status, Time now);
+  void handle_disconnect(SourceId source) { sources_[source].connected = false; }
+  /// Starts every timeout again, after a time in which the manager itself could not listen.
+  void restart_timeouts(Time now);
+  /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
+  void update_times(const PeerState<TriggerStatus>& trigger, Time now);
+
+  /// The progress from `next_event` on, up to the first mask boundary.
+  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now) const;
+  void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
+
+  const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
+  /// False once a report of `source` is later than `manager.hedge_timeout` allows.
+  bool is_audible(SourceId source, Time now) const;
+  EventNumber get_resolved_below(SourceId source) const;
+  /// The same, or the trigger's count if the source is prompt and in contact.
+  EventNumber estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
+                                      Time now) const;
+  EventNumber get_highest_resolved() const;
+
+ private:
+  struct Source : PeerState<ReadoutStatus> {
+    Time reachable_time;  // When it last reached both the manager and the trigger.
+    Time progress_time;   // When it last advanced, or had nothing to resolve.
+    std::optional<Time> down_time;
+  };
+
+  std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
+
+  const Config& config_;
+  const LedgerState& ledger_;
+  std::vector<Source> sources_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,150 @@
+#include "roles/manager/storage_monitor.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kSilenceTimeout = 300ms;
+constexpr Duration kCongestionLifetime = 500ms;
+constexpr size_t kMaxMessageSize = 1 << 20;
+constexpr uint64_t kMaxUnconfirmedEntries = 2000;
+// The log keeps this many entries for a connected node that is behind the two most advanced ones.
+constexpr uint64_t kSlackEntries = 1000;
+
+}  // namespace
+
+StorageMonitor::StorageMonitor(const Config& config, Transport& transport, const LedgerTail& tail,
+                               Time now)
+    : config_(config),
+      transport_(transport),
+      tail_(tail),
+      ledger_(tail.get_state()),
+      nodes_(config.cluster.storage_nodes) {
+  restart_timeouts(now);
+}
+
+void StorageMonitor::handle_status(uint16_t node, const StorageStatus& status, Time now) {
+  StorageNode& state = nodes_[node];
+  if (!state.connected) state.sent_sequence = status.received_sequence;
+  state.update(status, now);
+  state.timeout_start = now;
+  if (status.unsynced_bytes > config_.storage.max_unsynced_size)
+    state.congestion_end = now + kCongestionLifetime;
+  stream_entries();
+}
+
+void StorageMonitor::handle_request(uint16_t node, RelocationRequest request) {
+  if (request.relocation.kept_node == node) nodes_[node].request = std::move(request);
+}
+
+void StorageMonitor::handle_disconnect(uint16_t node) { nodes_[node].connected = false; }
+
+void StorageMonitor::restart_timeouts(Time now) {
+  for (StorageNode& node : nodes_) node.timeout_start = now;
+}
+
+bool StorageMonitor::is_congested(Time now) const {
+  const auto is_node_congested = [now](const StorageNode& node) {
+    return now < node.congestion_end;
+  };
+  return 2 * std::ranges::count_if(nodes_, is_node_congested) >= std::ssize(nodes_);
+}
+
+void StorageMonitor::stream_entries() {
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    StorageNode& node = nodes_[index];
+    const uint64_t confirmed = std::max(node.status.received_sequence, tail_.get_first_sequence());
+    const uint64_t end = std::min(tail_.get_next_sequence(), confirmed + kMaxUnconfirmedEntries);
+    uint64_t next = std::max(node.sent_sequence + 1, tail_.get_first_sequence());
+    while (node.connected && next < end) {
+      LedgerEntries message{.first_sequence = next};
+      for (size_t size = 0; next < end && size < kMaxMessageSize; ++next) {
+        size += message.entries.emplace_back(tail_.get_entry(next)).size();
+      }
+      transport_.send({Role::kStorage, static_cast<uint16_t>(index)}, message);
+      node.sent_sequence = next - 1;
+    }
+  }
+}
+
+void StorageMonitor::collect_records(std::vector<LedgerRecord>& records, Time now) {
+  const size_t initial_count = records.size();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const auto id = static_cast<uint16_t>(index);
+    const StorageNode& node = nodes_[id];
+    const StorageState committed = ledger_.get_storage(id);
+    if (now - node.timeout_start > config_.storage.timeout) {
+      if (committed.up || !committed.known) {
+        records.emplace_back(StorageChange{id, false, committed.incarnation});
+      }
+    } else if (node.has_reported_within(kSilenceTimeout, now) && !is_committed_incarnation(id)) {
+      records.emplace_back(StorageChange{id, true, node.status.incarnation});
+    }
+  }
+  for (StorageNode& node : nodes_) {
+    // One relocation per entry bounds the entry's size.
+    if (!node.request || records.size() > initial_count) continue;
+    if (is_valid_request(*node.request)) records.emplace_back(std::move(node.request->relocation));
+    node.request.reset();
+  }
+}
+
+std::vector<uint16_t> StorageMonitor::get_writable_nodes(Time now) const {
+  std::vector<uint16_t> writable;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const StorageNode& node = nodes_[index];
+    // Until a new manager hears from a node, it trusts the ledger.
+    const bool is_writable =
+        node.status_time ? node.connected && node.status.writable && is_committed_incarnation(index)
+                         : ledger_.get_storage(index).up;
+    if (is_writable && now - node.timeout_start <= kSilenceTimeout) writable.push_back(index);
+  }
+  return writable;
+}
+
+uint64_t StorageMonitor::get_trim_sequence() const {
+  std::vector<uint64_t> sequences;
+  for (const StorageNode& node : nodes_) {
+    if (node.connected) sequences.push_back(node.status.archived.sequence);
+  }
+  if (sequences.size() < 2) return 0;
+  std::ranges::sort(sequences, std::greater());
+  return std::max(sequences.back(), sequences[1] - std::min(sequences[1], kSlackEntries)) + 1;
+}
+
+bool StorageMonitor::is_settled(Time now) const {
+  size_t settled_count = 0;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    const StorageNode& node = nodes_[index];
+    const StorageStatus& status = node.status;
+    if (!node.has_reported_within(kSilenceTimeout, now)) {
+      if (ledger_.get_storage(index).up) return false;
+    } else if (is_committed_incarnation(index) && status.archived == ledger_.position &&
+               status.published_sequence == ledger_.position.sequence &&
+               status.missing_batch_count == 0 && status.single_copy_batch_count == 0) {
+      ++settled_count;
+    } else {
+      return false;
+    }
+  }
+  return settled_count >= 2;
+}
+
+bool StorageMonitor::is_committed_incarnation(uint16_t node) const {
+  const StorageState committed = ledger_.get_storage(node);
+  return committed.up && committed.incarnation == nodes_[node].status.incarnation;
+}
+
+bool StorageMonitor::is_valid_request(const RelocationRequest& request) const {
+  const Relocation& relocation = request.relocation;
+  const StorageState kept = ledger_.get_storage(relocation.kept_node);
+  const StorageState target = ledger_.get_storage(relocation.new_node);
+  return kept.up && target.up && !ledger_.get_storage(relocation.old_node).up &&
+         relocation.kept_node != relocation.new_node &&
+         target.incarnation == request.new_incarnation &&
+         request.basis_sequence >= ledger_.storage_change_sequence &&
+         request.basis_sequence >= kept.relocation_sequence;
+}
+
+}  // namespace talvik

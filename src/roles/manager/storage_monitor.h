@@ -1,0 +1,51 @@
+#pragma once
+
+#include "config/config.h"
+#include "roles/manager/ledger_tail.h"
+#include "roles/manager/peer_state.h"
+#include "wire/storage_messages.h"
+
+namespace talvik {
+
+/// Tracks the storage nodes, streams the ledger to them, and commits their membership changes.
+class StorageMonitor {
+ public:
+  StorageMonitor(const Config& config, Transport& transport, const LedgerTail& tail, Time now);
+
+  void handle_status(uint16_t node, const StorageStatus& status, Time now);
+  void handle_request(uint16_t node, RelocationRequest request);
+  void handle_disconnect(uint16_t node);
+  void restart_timeouts(Time now);
+
+  void stream_entries();
+  void collect_records(std::vector<LedgerRecord>& records, Time now);
+
+  std::vector<uint16_t> get_writable_nodes(Time now) const;
+  /// True if at least half of the nodes have recently held more than they write between two syncs.
+  bool is_congested(Time now) const;
+  /// The entries below this one are archived on two nodes, and no connected node is about to ask
+  /// for them.
+  uint64_t get_trim_sequence() const;
+  /// See ClusterStatus::settled.
+  bool is_settled(Time now) const;
+  const PeerState<StorageStatus>& get_peer(uint16_t node) const { return nodes_[node]; }
+
+ private:
+  struct StorageNode : PeerState<StorageStatus> {
+    Time timeout_start;
+    Time congestion_end;
+    uint64_t sent_sequence = 0;
+    std::optional<RelocationRequest> request;
+  };
+
+  bool is_committed_incarnation(uint16_t node) const;
+  bool is_valid_request(const RelocationRequest& request) const;
+
+  const Config& config_;
+  Transport& transport_;
+  const LedgerTail& tail_;
+  const LedgerState& ledger_;
+  std::vector<StorageNode> nodes_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,1 @@
+talvik_add_library(readout talvik_role_common)

@@ -1,0 +1,1 @@
+talvik_add_library(storage talvik_role_common)

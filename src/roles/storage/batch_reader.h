@@ -1,0 +1,28 @@
+#pragma once
+
+#include "roles/storage/staging_area.h"
+
+namespace talvik::storage {
+
+/// Reads and verifies staged or published batches for other nodes. A copy that turns out to be
+/// damaged is taken out of service, and `report_loss` is called.
+class BatchReader {
+ public:
+  /// `batch` is empty if the node has no synced and intact copy.
+  using Completion = std::function<void(ByteView batch, Time now)>;
+
+  BatchReader(StagingArea& staging, DiskQueue& maintenance_queue, std::function<void()> report_loss)
+      : staging_(staging), queue_(maintenance_queue), report_loss_(std::move(report_loss)) {}
+
+  void read(const BatchKey& key, Completion completion);
+
+ private:
+  StagingArea& staging_;
+  DiskQueue& queue_;
+  std::function<void()> report_loss_;
+  /// The segment of the previous read, which usually holds the next batch too. It saves listing
+  /// the run's directory. Only disk jobs use it.
+  std::shared_ptr<SegmentPath> recent_segment_ = std::make_shared<SegmentPath>();
+};
+
+}  // namespace talvik::storage

@@ -1,0 +1,64 @@
+// What the parts of a storage node share.
+#pragma once
+
+#include <set>
+
+#include "base/disk.h"
+#include "config/storage_config.h"
+#include "ledger/ledger_file.h"
+#include "roles/common/manager_follower.h"
+
+namespace talvik::storage {
+
+/// The wait before a failed disk job or an unanswerable request is repeated.
+inline constexpr Duration kRetryInterval = 200ms;
+
+/// Returns the time that `size_bytes` take at `bytes_per_second`. A rate of 0 means no limit.
+inline Duration get_transfer_time(uint64_t size_bytes, double bytes_per_second) {
+  return bytes_per_second > 0 ? from_seconds(static_cast<double>(size_bytes) / bytes_per_second)
+                              : Duration{};
+}
+
+/// Returns the time after which an unfinished transfer of `size_bytes` counts as stalled.
+inline Duration get_transfer_timeout(uint64_t size_bytes) {
+  constexpr double kMinBytesPerSecond = 5e6;
+  return 2s + get_transfer_time(size_bytes, kMinBytesPerSecond);
+}
+
+inline NodeId get_storage_id(uint16_t index) { return {Role::kStorage, index}; }
+
+/// Returns the sequence number of the latest entry that invalidated all earlier RelocationRequest
+/// messages of `kept_node`.
+inline uint64_t get_relocation_term(const LedgerSummary& ledger, uint16_t kept_node) {
+  return std::max(ledger.storage_change_sequence,
+                  ledger.get_storage_node(kept_node).relocation_sequence);
+}
+
+struct Context {
+  StorageConfig config;
+  uint16_t index = 0;
+  uint64_t incarnation = 0;
+  Transport& transport;
+  ManagerFollower follower;
+  std::set<uint16_t> peers;  ///< The connected storage nodes.
+  LedgerSummary ledger;      ///< Of the synced archive. Only LedgerArchive changes it.
+
+  /// True once the archive holds this process's StorageChange. No later entry can cite an
+  /// acknowledgement of an earlier process, so the archive then explains every file on the disk.
+  bool is_registered() const { return ledger.get_storage_node(index).incarnation == incarnation; }
+  bool is_down(uint16_t node) const { return ledger.get_storage_node(node).down; }
+};
+
+/// Runs `job` on `queue`, then `completion(std::optional<Result>& result, Time now)` on the state
+/// machine's thread. `result` is what `job` returned, or `std::nullopt` after a disk error.
+template <class Job, class Completion>
+void submit_job(DiskQueue& queue, Job job, Completion completion) {
+  auto result = std::make_shared<std::optional<std::invoke_result_t<Job, FileSystem&>>>();
+  queue.submit([job = std::move(job), result](FileSystem& disk) { *result = job(disk); },
+               [completion = std::move(completion), result](std::error_code error, Time now) {
+                 if (error) result->reset();
+                 completion(*result, now);
+               });
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,31 @@
+#include "roles/storage/file_io.h"
+
+namespace talvik::storage {
+
+std::unique_ptr<File> open_existing_file(FileSystem& disk, const std::string& path) {
+  try {
+    return disk.open_file(path, OpenMode::kExisting);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;
+    return nullptr;
+  }
+}
+
+Bytes read_ledger_file(FileSystem& disk, uint64_t file_index) {
+  const std::unique_ptr<File> file = open_existing_file(disk, get_ledger_file_path(file_index));
+  return file ? read_range(*file, 0, UINT64_MAX) : Bytes{};
+}
+
+void replace_ledger_file(FileSystem& disk, uint64_t file_index, ByteView contents) {
+  const std::string directory = get_ledger_directory(file_index);
+  const std::string temporary_path = directory + "/replacement.tmp";
+  disk.create_directories(directory);
+  disk.remove_file(temporary_path);
+  const std::unique_ptr<File> file = disk.open_file(temporary_path);
+  file->write(0, contents);
+  file->sync();
+  disk.rename_file(temporary_path, get_ledger_file_path(file_index));
+  disk.sync_directory(directory);
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,257 @@
+#include "roles/storage/ledger_archive.h"
+
+#include "base/log.h"
+
+#include <algorithm>
+
+#include "roles/storage/file_io.h"
+
+namespace talvik::storage {
+namespace {
+
+/// No event waits for the archive, so its syncs are grouped to leave the disk to those that do.
+constexpr Duration kSyncInterval = 50ms;
+/// Peers are asked if the stream lags the manager's status and makes no progress for this long.
+constexpr Duration kStreamTimeout = 200ms;
+constexpr Duration kRequestInterval = 20ms;
+constexpr uint64_t kMaxBufferedBytes = 64 << 20;
+constexpr size_t kMaxUnsyncedEntries = 2 * kLedgerFileEntries;
+
+struct LastFile {
+  uint64_t file_index = 0;
+  Bytes contents;  ///< Its valid part, with at least one entry. Empty if there is no such file.
+};
+
+LastFile find_last_file(FileSystem& disk) {
+  std::vector<std::string> directories = disk.list_directory(kLedgerDirectory);
+  for (; !directories.empty(); directories.pop_back()) {
+    auto names = disk.list_directory(std::string(kLedgerDirectory) + "/" + directories.back());
+    for (; !names.empty(); names.pop_back()) {
+      const std::optional<uint64_t> file_index = parse_ledger_file_name(names.back());
+      if (!file_index) continue;
+      Bytes contents = read_ledger_file(disk, *file_index);
+      const std::optional<LedgerFile> file = parse_ledger_file(contents, *file_index);
+      if (!file || file->entries.empty()) continue;
+      contents.resize(file->valid_size);
+      replace_ledger_file(disk, *file_index, contents);
+      return {*file_index, std::move(contents)};
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+LedgerArchive::LedgerArchive(Context& context, DiskQueue& queue, EntryHandler handle_entry)
+    : context_(context), queue_(queue), handle_entry_(std::move(handle_entry)) {}
+
+void LedgerArchive::load_last_file() {
+  job_running_ = true;
+  submit_job(queue_, find_last_file, [this](std::optional<LastFile>& last, Time now) {
+    job_running_ = false;
+    if (!last) {
+      next_job_time_ = now + kRetryInterval;
+      return;
+    }
+    file_index_ = last->file_index;
+    file_ = std::move(last->contents);
+    if (const std::optional<LedgerFile> file = parse_ledger_file(file_, file_index_)) {
+      context_.ledger = file->summary;
+      for (const ByteView encoded : file->entries) {
+        context_.ledger.apply(decode<LedgerEntry>(encoded).value_or(LedgerEntry{}), encoded);
+      }
+    }
+    received_ = context_.ledger.position;
+    loaded_ = true;
+  });
+}
+
+void LedgerArchive::add_entries(LedgerEntries& message) {
+  uint64_t sequence = message.first_sequence;
+  for (Bytes& encoded : message.entries) {
+    const size_t size = encoded.size();
+    if (buffered_bytes_ > kMaxBufferedBytes) {
+      stream_truncated_ = true;
+    } else if (buffered_.try_emplace(sequence, std::move(encoded)).second) {
+      buffered_bytes_ += size;
+    }
+    ++sequence;
+  }
+}
+
+void LedgerArchive::accept_buffered_entries() {
+  while (!buffered_.empty() && buffered_.begin()->first <= received_.sequence + 1 &&
+         unsynced_.size() < kMaxUnsyncedEntries) {
+    auto node = buffered_.extract(buffered_.begin());
+    Bytes& encoded = node.mapped();
+    buffered_bytes_ -= encoded.size();
+    if (node.key() <= received_.sequence) continue;
+    std::optional<LedgerEntry> entry = decode<LedgerEntry>(encoded);
+    if (!entry || !is_successor(received_, encoded)) {
+      if (!diverged_) spdlog::error("ledger entry {} does not continue this archive", node.key());
+      diverged_ = true;
+      continue;
+    }
+    diverged_ = false;
+    received_ = advance_position(received_, encoded);
+    unsynced_.push_back({std::move(encoded), std::move(*entry)});
+  }
+  if (stream_truncated_ && buffered_.empty() && context_.follower.is_connected()) {
+    // The manager streams each entry once per connection.
+    stream_truncated_ = false;
+    context_.transport.disconnect(context_.follower.get_manager());
+  }
+}
+
+void LedgerArchive::write_entries(Time now) {
+  const uint64_t sequence = context_.ledger.position.sequence;
+  const bool starts_file = sequence % kLedgerFileEntries == 0 && !rewrite_needed_;
+  const uint64_t file_index = starts_file ? sequence / kLedgerFileEntries : file_index_;
+  const size_t entry_count =
+      std::min<size_t>(unsynced_.size(), (file_index + 1) * kLedgerFileEntries - sequence);
+  const uint64_t offset = starts_file || rewrite_needed_ ? 0 : file_.size();
+  auto data = std::make_shared<Bytes>(rewrite_needed_ ? file_ : Bytes{});
+  if (starts_file) append_record(*data, kLedgerSummaryFormat, encode(context_.ledger));
+  for (size_t index = 0; index < entry_count; ++index) {
+    append_record(*data, kLedgerEntryFormat, unsynced_[index].encoded);
+  }
+  job_running_ = true;
+  rewrite_needed_ = false;
+  next_job_time_ = entry_count < unsynced_.size() ? now : now + kSyncInterval;
+  queue_.submit(
+      [=](FileSystem& disk) {
+        if (offset == 0) return replace_ledger_file(disk, file_index, *data);
+        const auto file = disk.open_file(get_ledger_file_path(file_index), OpenMode::kExisting);
+        file->write(offset, *data);
+        file->sync();
+      },
+      [=, this](std::error_code error, Time completion_time) {
+        job_running_ = false;
+        failing_ = static_cast<bool>(error);
+        if (failing_) {
+          rewrite_needed_ |= !starts_file;
+          next_job_time_ = completion_time + kRetryInterval;
+          return;
+        }
+        file_index_ = file_index;
+        file_.resize(offset);
+        file_.insert(file_.end(), data->begin(), data->end());
+        apply_entries(entry_count);
+      });
+}
+
+void LedgerArchive::apply_entries(size_t entry_count) {
+  for (; entry_count > 0; --entry_count, unsynced_.pop_front()) {
+    context_.ledger.apply(unsynced_.front().entry, unsynced_.front().encoded);
+    handle_entry_(unsynced_.front().entry);
+  }
+}
+
+void LedgerArchive::repair_file(uint64_t file_index) {
+  if (file_index == file_index_) {
+    rewrite_needed_ = true;
+  } else if (damaged_files_.insert(file_index).second) {
+    spdlog::warn("{} is missing or damaged", get_ledger_file_path(file_index));
+  }
+}
+
+void LedgerArchive::serve_file(NodeId peer, uint64_t file_index) {
+  submit_job(
+      queue_,
+      [file_index](FileSystem& disk) {
+        Bytes contents = read_ledger_file(disk, file_index);
+        const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
+        contents.resize(file && file->valid_size <= kMaxPayloadSize ? file->valid_size : 0);
+        return contents;
+      },
+      [=, this](std::optional<Bytes>& contents, Time /*now*/) {
+        const ByteView payload = contents ? ByteView(*contents) : ByteView{};
+        context_.transport.send(peer, LedgerFileResponse{file_index}, {&payload, 1});
+      });
+}
+
+void LedgerArchive::handle_file(NodeId peer, uint64_t file_index, Bytes contents, Time now) {
+  if (requested_peer_ != peer.index) return;
+  requested_peer_.reset();
+  request_time_ = now;
+  const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
+  const uint64_t first_sequence = file_index * kLedgerFileEntries + 1;
+  if (file && first_sequence <= received_.sequence + 1 && file->end.sequence > received_.sequence &&
+      is_successor(received_, file->entries[received_.sequence + 1 - first_sequence])) {
+    for (uint64_t sequence = received_.sequence + 1; sequence <= file->end.sequence; ++sequence) {
+      const ByteView encoded = file->entries[sequence - first_sequence];
+      if (buffered_.try_emplace(sequence, encoded.begin(), encoded.end()).second) {
+        buffered_bytes_ += encoded.size();
+      }
+    }
+    progress_time_ = {};  // The next file is requested without waiting for the stream.
+    progress_sequence_ = file->end.sequence;
+    return;
+  }
+  if (file && file->entries.size() == kLedgerFileEntries && damaged_files_.erase(file_index) > 0) {
+    install_file(file_index, std::move(contents));
+  } else {
+    request_time_ = now + kRequestInterval;
+  }
+  preferred_peer_ = peer.index + 1;
+}
+
+void LedgerArchive::install_file(uint64_t file_index, Bytes contents) {
+  queue_.submit(
+      [file_index, contents = std::move(contents)](FileSystem& disk) {
+        // The next file's summary authenticates the chain. Files are repaired newest first.
+        const auto next = parse_ledger_summary(read_ledger_file(disk, file_index + 1));
+        const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
+        if (next && file && next->position == file->end) {
+          replace_ledger_file(disk, file_index, contents);
+        }
+      },
+      [](std::error_code /*error*/, Time /*now*/) {});  // The reconciler checks the file again.
+}
+
+void LedgerArchive::handle_payload_start(NodeId peer, uint64_t size_bytes, Time now) {
+  if (requested_peer_ == peer.index) request_time_ = now + get_transfer_timeout(size_bytes);
+}
+
+void LedgerArchive::handle_disconnect(NodeId peer) {
+  if (requested_peer_ != peer.index) return;
+  requested_peer_.reset();
+  preferred_peer_ = peer.index + 1;
+  request_time_ = {};
+}
+
+Time LedgerArchive::request_file(Time now) {
+  const bool behind = context_.follower.get_status().position.sequence > received_.sequence;
+  if (!behind || received_.sequence > progress_sequence_) progress_time_ = now;
+  progress_sequence_ = std::max(progress_sequence_, received_.sequence);
+  if (now < request_time_) return request_time_;
+  if (requested_peer_) {
+    context_.transport.disconnect(get_storage_id(*requested_peer_));
+    return request_time_ = now + kRetryInterval;
+  }
+  if (context_.peers.empty()) return kNever;
+  const bool has_gap = unsynced_.size() < kLedgerFileEntries &&
+                       (!buffered_.empty() || now >= progress_time_ + kStreamTimeout);
+  if (!has_gap && damaged_files_.empty()) return kNever;  // Each ManagerStatus repeats this check.
+  const auto peer = context_.peers.lower_bound(preferred_peer_);
+  requested_peer_ = peer != context_.peers.end() ? *peer : *context_.peers.begin();
+  const uint64_t file_index =
+      has_gap ? get_ledger_file_index(received_.sequence + 1) : *damaged_files_.rbegin();
+  context_.transport.send(get_storage_id(*requested_peer_), LedgerFileRequest{file_index});
+  return request_time_ = now + get_transfer_timeout(0);
+}
+
+Time LedgerArchive::advance(Time now) {
+  if (loaded_) accept_buffered_entries();
+  Time wake_time = loaded_ ? request_file(now) : kNever;
+  if (job_running_ || (loaded_ && unsynced_.empty() && !rewrite_needed_)) return wake_time;
+  if (now < next_job_time_) return std::min(wake_time, next_job_time_);
+  if (loaded_) {
+    write_entries(now);
+  } else {
+    load_last_file();
+  }
+  return wake_time;
+}
+
+}  // namespace talvik::storage

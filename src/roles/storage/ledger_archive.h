@@ -1,0 +1,79 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "roles/storage/context.h"
+#include "roles/storage/peer_messages.h"
+#include "wire/storage_messages.h"
+
+namespace talvik::storage {
+
+/// Appends the ledger to the node's disk, and keeps Context::ledger at the synced position. It
+/// fetches from peers what the manager no longer streams, and the files that are damaged here.
+class LedgerArchive {
+ public:
+  /// Called for each entry once it is synced and Context::ledger includes it.
+  using EntryHandler = std::function<void(const LedgerEntry&)>;
+
+  LedgerArchive(Context& context, DiskQueue& queue, EntryHandler handle_entry);
+
+  bool is_loaded() const { return loaded_; }
+  /// False while appends fail, or if the manager's ledger is not a continuation of this one.
+  bool is_healthy() const { return loaded_ && !failing_ && !diverged_; }
+  uint64_t get_received_sequence() const { return received_.sequence; }
+
+  void add_entries(LedgerEntries& message);
+  /// Replaces file `file_index`, which is missing or damaged on this node.
+  void repair_file(uint64_t file_index);
+  void serve_file(NodeId peer, uint64_t file_index);
+  void handle_file(NodeId peer, uint64_t file_index, Bytes contents, Time now);
+  /// Extends the timeout of the outstanding request: `size_bytes` from `peer` begin to arrive.
+  void handle_payload_start(NodeId peer, uint64_t size_bytes, Time now);
+  void handle_disconnect(NodeId peer);
+  Time advance(Time now);
+
+ private:
+  struct ReceivedEntry {
+    Bytes encoded;
+    LedgerEntry entry;
+  };
+
+  void load_last_file();
+  void accept_buffered_entries();
+  void write_entries(Time now);
+  void apply_entries(size_t entry_count);
+  void install_file(uint64_t file_index, Bytes contents);
+  Time request_file(Time now);
+
+  Context& context_;
+  DiskQueue& queue_;
+  EntryHandler handle_entry_;
+
+  bool loaded_ = false;
+  bool job_running_ = false;
+  bool failing_ = false;
+  bool diverged_ = false;
+  Time next_job_time_;
+
+  /// The synced contents of the last file. After a start or a failed sync, the page cache may hold
+  /// bytes that are not on the disk, so the file is written anew from this copy.
+  Bytes file_;
+  uint64_t file_index_ = 0;
+  bool rewrite_needed_ = false;
+
+  LedgerPosition received_;
+  std::deque<ReceivedEntry> unsynced_;  // The entries up to `received_`.
+  std::map<uint64_t, Bytes> buffered_;  // By sequence number; not yet verified.
+  uint64_t buffered_bytes_ = 0;
+  bool stream_truncated_ = false;  // Entries from the manager exceeded the buffer.
+
+  std::set<uint64_t> damaged_files_;
+  std::optional<uint16_t> requested_peer_;
+  uint16_t preferred_peer_ = 0;
+  Time request_time_;  // The timeout of the outstanding request, or the earliest next one.
+  uint64_t progress_sequence_ = 0;
+  Time progress_time_;
+};
+
+}  // namespace talvik::storage

@@ -1,0 +1,112 @@
+#include "roles/storage/placement.h"
+
+#include "roles/storage/file_io.h"
+
+namespace talvik::storage {
+namespace {
+
+void add_outcome(const BlockOutcome& outcome, uint16_t node, uint64_t sequence,
+                 Placements& placements) {
+  const auto [first, second] = outcome.storage_nodes;
+  if (outcome.kept.empty() || (first != node && second != node)) return;
+  placements[{outcome.run, outcome.first_event, outcome.batch_id}] = {
+      first == node ? second : first, sequence};
+}
+
+void add_relocation(const Relocation& relocation, uint16_t node, uint64_t sequence,
+                    Placements& placements) {
+  Placement placement{std::nullopt, sequence};
+  if (node == relocation.kept_node) {
+    placement.other_holder = relocation.new_node;
+  } else if (node == relocation.new_node) {
+    placement.other_holder = relocation.kept_node;
+  } else if (node != relocation.old_node) {
+    return;
+  }
+  for (const BatchKey& key : relocation.batches) placements[key] = placement;
+}
+
+/// Returns nothing, and sets `inventory.damaged_ledger_file`, if the file is damaged.
+Placements read_placements(FileSystem& disk, uint64_t end_sequence, uint64_t file_index,
+                           uint16_t node, Inventory& inventory) {
+  const Bytes contents = read_ledger_file(disk, file_index);
+  inventory.read_bytes += contents.size();
+  const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
+  const uint64_t entry_count =
+      std::min(kLedgerFileEntries, end_sequence - file_index * kLedgerFileEntries);
+  if (!file || file->entries.size() < entry_count) {
+    inventory.damaged_ledger_file = file_index;
+    return {};
+  }
+  Placements placements;
+  for (const ByteView encoded : std::span(file->entries).first(entry_count)) {
+    if (const auto entry = decode<LedgerEntry>(encoded)) add_placements(*entry, node, placements);
+  }
+  return placements;
+}
+
+std::set<uint64_t> find_later_relocation_files(const LedgerSummary& ledger, uint64_t file_index,
+                                               const Placements& placements) {
+  std::set<uint64_t> file_indexes;
+  for (const RelocationSpan& span : ledger.relocations) {
+    const auto first = placements.lower_bound({span.run, span.lowest_event, 0});
+    if (span.file_index > file_index && first != placements.end() && first->first.run == span.run &&
+        first->first.first_event <= span.highest_event) {
+      file_indexes.insert(span.file_index);
+    }
+  }
+  return file_indexes;
+}
+
+}  // namespace
+
+void add_placements(const LedgerEntry& entry, uint16_t node, Placements& placements) {
+  const uint64_t sequence = entry.previous.sequence + 1;
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
+      add_outcome(*outcome, node, sequence, placements);
+    } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
+      add_relocation(*relocation, node, sequence, placements);
+    }
+  }
+}
+
+Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
+                         uint16_t node, SegmentFinder& finder) {
+  Inventory inventory;
+  const uint64_t end_sequence = ledger.position.sequence;
+  Placements& placements = inventory.placements;
+  placements = read_placements(disk, end_sequence, file_index, node, inventory);
+  std::erase_if(placements, [&](const auto& pair) { return ledger.is_pruned(pair.first.run); });
+  for (const uint64_t later_index : find_later_relocation_files(ledger, file_index, placements)) {
+    for (const auto& later : read_placements(disk, end_sequence, later_index, node, inventory)) {
+      placements.erase(later.first);
+    }
+  }
+  if (inventory.damaged_ledger_file) return inventory;
+
+  std::set<BatchKey> keys;
+  for (const auto& [key, placement] : placements) keys.insert(keys.end(), key);
+  SegmentSearch search = finder.find_batches(disk, keys);
+  if (!search.damaged.empty()) {
+    for (const SegmentPath& path : search.damaged) rewrite_segment(disk, path, {});
+    inventory.found_damaged_segment = true;
+    search = find_published_batches(disk, keys);
+  }
+  for (const PublishedBatch& batch : search.batches) inventory.published.insert(batch.key);
+
+  std::erase_if(keys, [&](const BatchKey& key) {
+    return inventory.published.contains(key) || !placements.at(key).other_holder;
+  });
+  restore_quarantined_batches(disk, keys);
+  for (const PublishedBatch& batch : find_published_batches(disk, keys).batches) {
+    inventory.published.insert(batch.key);
+  }
+  // A restored or rewritten file whose directory sync failed is not yet a durable copy.
+  std::set<RunNumber> runs;
+  for (const BatchKey& key : inventory.published) runs.insert(key.run);
+  for (const RunNumber run : runs) disk.sync_directory(get_event_directory(run));
+  return inventory;
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,205 @@
+#include "roles/storage/reconciler.h"
+
+#include <algorithm>
+
+namespace talvik::storage {
+namespace {
+
+/// The wait before a file with batches that could not be fetched or relocated is checked again.
+constexpr Duration kBacklogInterval = 1s;
+/// The shortest time between checks for the backlog, which bounds their cost when a long outage
+/// of other nodes leaves every file with one.
+constexpr Duration kCheckInterval = 20ms;
+
+}  // namespace
+
+uint64_t Reconciler::get_reconciled_sequence() const {
+  uint64_t sequence = recovery_finished_ ? sweep_sequence_.value_or(UINT64_MAX) : 0;
+  if (check_ && check_->limits_sequence) {
+    sequence = std::min(sequence, check_->file_index * kLedgerFileEntries);
+  }
+  for (const auto& [file_index, backlog] : backlogs_) {
+    if (backlog.unchecked || backlog.missing_count > 0) {
+      return std::min(sequence, file_index * kLedgerFileEntries);
+    }
+  }
+  return sequence;
+}
+
+uint64_t Reconciler::get_missing_count() const {
+  uint64_t count = 0;
+  for (const auto& [file_index, backlog] : backlogs_) count += backlog.missing_count;
+  return std::max<uint64_t>(count, parts_.fetcher.get_pending_count());
+}
+
+uint64_t Reconciler::get_single_copy_count() const {
+  uint64_t count = 0;
+  for (const auto& [file_index, backlog] : backlogs_) count += backlog.single_copy_count;
+  return std::max(count, check_ ? check_->result.single_copy_count : 0);
+}
+
+void Reconciler::handle_entry(const LedgerEntry& entry) {
+  const LedgerSummary& ledger = context_.ledger;
+  const uint64_t sequence = ledger.position.sequence;
+  Placements placements;
+  add_placements(entry, context_.index, placements);
+  for (const auto& [key, placement] : placements) {
+    if (check_ && check_->job_running) check_->superseded.insert(key);
+    if (!placement.other_holder) parts_.staging.unplace_batch(key);
+    if (!placement.other_holder || !parts_.staging.place_batch(key, sequence) ||
+        context_.is_down(*placement.other_holder)) {
+      schedule_check(get_ledger_file_index(sequence));
+    }
+  }
+  if (ledger.storage_change_sequence == sequence && started_ &&
+      (!backlogs_.empty() ||
+       std::ranges::any_of(ledger.storage_nodes, &StorageNodeSummary::down))) {
+    start_sweep(sequence - 1);
+  }
+}
+
+void Reconciler::start_sweep(uint64_t reconciled_sequence) {
+  if (!started_) return;
+  sweep_end_ = get_ledger_file_index(context_.ledger.position.sequence) + 1;
+  sweep_sequence_ = std::min(reconciled_sequence, sweep_sequence_.value_or(UINT64_MAX));
+}
+
+void Reconciler::schedule_check(uint64_t file_index) {
+  if (!started_) return;  // The first sweep covers the file.
+  backlogs_[file_index].unchecked = true;
+  backlogs_[file_index].due_time = backlog_time_ = Time{};
+}
+
+void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
+  if (const auto backlog = backlogs_.find(file_index); backlog != backlogs_.end()) {
+    limits_sequence |= std::exchange(backlog->second.unchecked, false);
+  }
+  check_ = Check{.file_index = file_index, .limits_sequence = limits_sequence};
+  submit_job(
+      parts_.maintenance_queue,
+      [ledger = context_.ledger, file_index, node = context_.index, finder = finder_](
+          FileSystem& disk) { return take_inventory(disk, ledger, file_index, node, *finder); },
+      [this](std::optional<Inventory>& inventory, Time now) {
+        check_->job_running = false;
+        if (inventory && inventory->damaged_ledger_file) {
+          parts_.archive.repair_file(*inventory->damaged_ledger_file);
+        }
+        if (!inventory || inventory->damaged_ledger_file) {
+          check_->result.unchecked = true;
+          return;
+        }
+        if (!sweep_sequence_ && !check_->limits_sequence) {
+          next_scrub_time_ =
+              std::max(next_scrub_time_,
+                       now + get_transfer_time(inventory->read_bytes, context_.config.scrub_rate));
+        }
+        if (inventory->found_damaged_segment) start_sweep();
+        apply_inventory(*inventory);
+      });
+}
+
+void Reconciler::apply_inventory(Inventory& inventory) {
+  std::set<BatchKey> removed;
+  std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder that is down.
+  for (const auto& [key, placement] : inventory.placements) {
+    if (check_->superseded.contains(key) || context_.ledger.is_pruned(key.run)) continue;
+    const bool published = inventory.published.contains(key);
+    if (!placement.other_holder) {
+      check_->result.unchecked |= !parts_.staging.unplace_batch(key);
+      if (published) removed.insert(key);
+    } else if (!parts_.staging.place_batch(key, placement.sequence) && !published) {
+      parts_.fetcher.add_batch(key, placement);
+      check_->limits_sequence = true;
+      // The fetched copy may be the only one; the next check relocates it.
+      check_->result.single_copy_count += context_.is_down(*placement.other_holder) ? 1 : 0;
+    } else if (context_.is_down(*placement.other_holder)) {
+      single_copies[*placement.other_holder].push_back(key);
+      ++check_->result.single_copy_count;
+    }
+  }
+  if (!removed.empty()) remove_batches(std::move(removed));
+  if (!single_copies.empty()) {
+    parts_.relocator.start_group(single_copies.begin()->first, single_copies.begin()->second);
+    check_->term = get_relocation_term(context_.ledger, context_.index);
+  }
+}
+
+void Reconciler::remove_batches(std::set<BatchKey> keys) {
+  // A copy that is relocated back later is staged anew, and published after this job.
+  check_->job_running = check_->limits_sequence = true;
+  submit_job(
+      parts_.maintenance_queue,
+      [keys = std::move(keys)](FileSystem& disk) { return remove_published_batches(disk, keys); },
+      [this](std::optional<bool> found_damage, Time /*now*/) {
+        check_->job_running = false;
+        check_->result.unchecked |= !found_damage;
+        removed_batches_ = true;
+        if (found_damage.value_or(false)) start_sweep();
+      });
+}
+
+void Reconciler::finish_check(Time now) {
+  Backlog result = check_->result;
+  result.missing_count = parts_.fetcher.take_failure_count();
+  result.due_time = now + (result.unchecked ? kRetryInterval : kBacklogInterval);
+  const auto previous = backlogs_.extract(check_->file_index);
+  const bool has_new_entries = previous && previous.mapped().unchecked;
+  const bool term_ended =
+      check_->term && *check_->term != get_relocation_term(context_.ledger, context_.index);
+  if (has_new_entries || term_ended) result.due_time = now;
+  if (std::exchange(backlog_checked_, false) && !term_ended)
+    next_check_time_ = now + kCheckInterval;
+  result.unchecked |= has_new_entries;
+  if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0) {
+    backlogs_[check_->file_index] = result;
+    backlog_time_ = std::min(backlog_time_, result.due_time);
+  }
+  check_.reset();
+}
+
+Time Reconciler::start_next_check(Time now) {
+  if (now >= std::max(backlog_time_, next_check_time_)) {
+    const auto oldest = std::ranges::min_element(
+        backlogs_, {}, [](const auto& pair) { return pair.second.due_time; });
+    backlog_time_ = oldest == backlogs_.end() ? kNever : oldest->second.due_time;
+    if (now >= backlog_time_) {
+      start_check(oldest->first, false);
+      backlog_checked_ = true;
+      return kNever;
+    }
+  }
+  if (sweep_end_ == 0 && sweep_sequence_) {
+    sweep_sequence_.reset();
+    next_scrub_time_ = now + context_.config.scrub_interval;
+  }
+  if (sweep_sequence_ || now >= next_scrub_time_) {
+    if (sweep_end_ == 0) sweep_end_ = get_ledger_file_index(context_.ledger.position.sequence) + 1;
+    start_check(--sweep_end_, false);
+    if (sweep_end_ == 0) next_scrub_time_ = now + context_.config.scrub_interval;
+    return kNever;
+  }
+  return std::min(next_scrub_time_, std::max(backlog_time_, next_check_time_));
+}
+
+Time Reconciler::advance(Time now) {
+  if (!started_) {
+    if (!context_.is_registered() || !parts_.staging.is_loaded()) return kNever;
+    started_ = true;
+    start_sweep();
+  }
+  if (check_) {
+    if (check_->job_running || parts_.fetcher.get_pending_count() > 0 ||
+        parts_.relocator.is_active()) {
+      return kNever;
+    }
+    finish_check(now);
+  }
+  if (!recovery_finished_ && sweep_end_ == 0 &&
+      std::ranges::none_of(backlogs_, [](const auto& pair) { return pair.second.unchecked; })) {
+    recovery_finished_ = true;
+    parts_.staging.release_recovered_batches();
+  }
+  return start_next_check(now);
+}
+
+}  // namespace talvik::storage

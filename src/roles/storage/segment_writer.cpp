@@ -1,0 +1,127 @@
+#include "roles/storage/segment_writer.h"
+
+#include "base/log.h"
+
+#include "roles/storage/segment_io.h"
+
+namespace talvik::storage {
+namespace {
+
+static_assert(kSegmentAlignment % kDirectIoAlignment == 0);
+
+struct Extent {
+  uint64_t offset = 0;
+  std::shared_ptr<BufferPool::Buffer> buffer;
+};
+
+void write_extents(FileSystem& disk, const StorageConfig& config, uint64_t segment_id,
+                   const std::vector<Extent>& extents) {
+  const bool is_new = extents.front().offset == kSegmentAlignment;
+  const std::unique_ptr<File> file = disk.open_file(
+      get_staging_path(segment_id), config.direct_io ? OpenMode::kCreateDirect : OpenMode::kCreate);
+  if (is_new && config.preallocate) file->allocate(config.segment_size);
+  const uint64_t sync_bytes = round_up(config.max_unsynced_size, kSegmentAlignment);
+  const uint64_t write_bytes = round_up(config.max_write_size, kSegmentAlignment);
+  uint64_t unsynced_bytes = 0;
+  for (const Extent& extent : extents) {
+    const ByteView data = extent.buffer->get_padded_view();
+    for (size_t written = 0; written < data.size();) {
+      if (unsynced_bytes == sync_bytes) {
+        file->sync();
+        unsynced_bytes = 0;
+      }
+      const size_t size =
+          std::min({data.size() - written, write_bytes, sync_bytes - unsynced_bytes});
+      file->write(extent.offset + written, data.subspan(written, size));
+      written += size;
+      unsynced_bytes += size;
+    }
+  }
+  file->sync();
+  if (is_new) disk.sync_directory(kStagingDirectory);
+}
+
+void write_probe_file(FileSystem& disk) {
+  const std::string path = std::string(kStagingDirectory) + "/probe.tmp";
+  disk.create_directories(kStagingDirectory);
+  const std::unique_ptr<File> file = disk.open_file(path);
+  disk.remove_file(path);
+  file->write(0, Bytes(kSegmentAlignment));
+  file->sync();
+}
+
+}  // namespace
+
+bool SegmentWriter::is_writable() const {
+  return !failing_ && free_bytes_ >= config_.reserved_space + unsynced_bytes_;
+}
+
+void SegmentWriter::add_write(Write write) {
+  unsynced_bytes_ += write.buffer->size;
+  writes_.push_back(std::move(write));
+}
+
+void SegmentWriter::write_group(Time now) {
+  std::map<uint64_t, std::vector<Extent>> group;
+  uint64_t group_bytes = 0;
+  for (const Write& write : writes_) {
+    if (group_bytes > 0 && group_bytes + write.buffer->size > config_.max_unsynced_size) break;
+    group[write.segment_id].push_back({write.offset, write.buffer});
+    group_bytes += write.buffer->size;
+    ++submitted_count_;
+  }
+  next_write_time_ = now + get_transfer_time(group_bytes, config_.max_write_rate);
+  job_running_ = true;
+  submit_job(
+      queue_,
+      [config = config_, group = std::move(group)](FileSystem& disk) {
+        for (const auto& [segment_id, extents] : group) {
+          write_extents(disk, config, segment_id, extents);
+        }
+        return disk.get_free_bytes();
+      },
+      [this](std::optional<uint64_t> free_bytes, Time time) { finish_job(free_bytes, time); });
+}
+
+void SegmentWriter::probe_disk() {
+  job_running_ = true;
+  submit_job(
+      queue_,
+      [failing = failing_](FileSystem& disk) {
+        if (failing) write_probe_file(disk);
+        return disk.get_free_bytes();
+      },
+      [this](std::optional<uint64_t> free_bytes, Time now) { finish_job(free_bytes, now); });
+}
+
+void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
+  const bool was_writable = is_writable();
+  job_running_ = false;
+  failing_ = !free_bytes;
+  free_bytes_ = free_bytes.value_or(free_bytes_);
+  next_probe_time_ = now + kRetryInterval;
+  // Linux marks pages clean when their write-back fails, so a repeated sync would prove nothing.
+  if (failing_) submitted_count_ = writes_.size();
+  for (; submitted_count_ > 0; --submitted_count_, writes_.pop_front()) {
+    unsynced_bytes_ -= writes_.front().buffer->size;
+    writes_.front().completion(!failing_, now);
+  }
+  if (is_writable() != was_writable) {
+    spdlog::info("writable={}: failing={} free_bytes={} reserved_space={}", !was_writable, failing_,
+                 free_bytes_, config_.reserved_space);
+  }
+}
+
+Time SegmentWriter::advance(Time now) {
+  if (job_running_) return kNever;
+  const Time due_time = writes_.empty() ? next_probe_time_ : next_write_time_;
+  if (now < due_time) return due_time;
+  if (writes_.empty()) {
+    probe_disk();
+  } else {
+    write_group(now);
+  }
+  return kNever;
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "format/segment_file.h"
+#include "roles/storage/buffer_pool.h"
+#include "roles/storage/context.h"
+
+namespace talvik::storage {
+
+/// Appends to staging segments. All writes that arrive during one sync share the next.
+class SegmentWriter {
+ public:
+  struct Write {
+    uint64_t segment_id = 0;
+    uint64_t offset = 0;
+    std::shared_ptr<BufferPool::Buffer> buffer;
+    /// With `synced`, the data and the file's name are durable. Without, the contents of the
+    /// segment from `offset` on are unknown, and every queued write fails too.
+    std::function<void(bool synced, Time now)> completion;
+  };
+
+  SegmentWriter(const StorageConfig& config, DiskQueue& queue) : config_(config), queue_(queue) {}
+
+  /// False until the first probe, after a failure until a probe succeeds, and while the free space
+  /// is within `reserved_space`.
+  bool is_writable() const;
+  uint64_t get_free_bytes() const { return free_bytes_; }
+  uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
+
+  /// The first write to a segment must have the offset kSegmentAlignment.
+  void add_write(Write write);
+  Time advance(Time now);
+
+ private:
+  void write_group(Time now);
+  void probe_disk();
+  void finish_job(std::optional<uint64_t> free_bytes, Time now);
+
+  const StorageConfig& config_;
+  DiskQueue& queue_;
+  std::deque<Write> writes_;
+  size_t submitted_count_ = 0;  // The first elements of `writes_`.
+  uint64_t unsynced_bytes_ = 0;
+  uint64_t free_bytes_ = 0;
+  bool job_running_ = false;
+  bool failing_ = true;
+  Time next_write_time_;
+  Time next_probe_time_;
+};
+
+}  // namespace talvik::storage

@@ -1,0 +1,251 @@
+#include "roles/storage/staging_area.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+#include "roles/storage/file_io.h"
+
+namespace talvik::storage {
+namespace {
+
+/// Repairs arrive back to back, so a short silence means that no more follow.
+constexpr Duration kRepairIdleTime = 100ms;
+
+using RecoveredSegments = std::map<uint64_t, std::vector<ScannedBatch>>;
+
+RecoveredSegments scan_staging_directory(FileSystem& disk) {
+  RecoveredSegments segments;
+  disk.create_directories(kStagingDirectory);
+  disk.remove_file(kRewritePath);
+  disk.sync_directory(kStagingDirectory);
+  for (const std::string& name : disk.list_directory(kStagingDirectory)) {
+    const std::optional<uint64_t> segment_id = parse_staging_name(name);
+    if (!segment_id) continue;
+    const auto file = disk.open_file(get_staging_path(*segment_id), OpenMode::kExisting);
+    // The page cache may hold batches whose sync failed in the previous process.
+    file->sync();
+    file->drop_cache();
+    segments[*segment_id] = scan_batches(*file);
+  }
+  return segments;
+}
+
+BatchKey get_key(const BatchHeader& header) {
+  return {header.run, header.first_event, header.batch_id};
+}
+
+}  // namespace
+
+StagingArea::StagingArea(const Context& context, SegmentWriter& writer,
+                         DiskQueue& maintenance_queue, std::function<void()> report_loss)
+    : context_(context),
+      writer_(writer),
+      queue_(maintenance_queue),
+      report_loss_(std::move(report_loss)) {}
+
+void StagingArea::load_segments() {
+  job_running_ = true;
+  submit_job(queue_, scan_staging_directory, [this](auto& recovered, Time now) {
+    job_running_ = false;
+    loaded_ = recovered.has_value();
+    if (!loaded_) {
+      load_time_ = now + kRetryInterval;
+      return;
+    }
+    for (const auto& [segment_id, batches] : *recovered) {
+      const RunNumber run = batches.empty() ? 0 : batches.front().header.run;
+      segments_[segment_id] = {.run = run, .open = false, .may_duplicate = true};
+      for (const auto& [header, entry] : batches) {
+        if (header.run != run || batches_.contains(get_key(header))) continue;
+        insert_batch(header, {.location = {segment_id, entry}, .synced = true, .recovered = true});
+      }
+    }
+  });
+}
+
+void StagingArea::insert_batch(const BatchHeader& header, Batch batch) {
+  const BatchKey key = get_key(header);
+  Segment& segment = segments_.at(batch.location.segment_id);
+  segment.keys.insert(key);
+  segment.unplaced_keys.insert(key);
+  batch.events = {header.first_event, header.first_event + header.event_count};
+  batches_[key] = std::move(batch);
+}
+
+uint64_t StagingArea::select_segment(const Arrival& arrival, Time now) {
+  for (const auto& [segment_id, segment] : segments_) {
+    if (segment.open && segment.run == arrival.header.run &&
+        segment.from_peer == arrival.from_peer) {
+      return segment_id;
+    }
+  }
+  const uint64_t segment_id = combine_seeds(context_.incarnation, segment_count_++);
+  segments_[segment_id] = {
+      .run = arrival.header.run, .from_peer = arrival.from_peer, .open_time = now};
+  return segment_id;
+}
+
+void StagingArea::add_batch(Arrival arrival, Time now) {
+  const BatchHeader& header = arrival.header;
+  const BatchKey key = get_key(header);
+  if (!batches_.contains(key)) {
+    if (!writer_.is_writable()) return arrival.acknowledge(false);
+    const uint64_t segment_id = select_segment(arrival, now);
+    Segment& segment = segments_.at(segment_id);
+    const Location location{segment_id, {key.first_event, key.batch_id, segment.size, header.size}};
+    segment.size = location.entry.get_padded_end();
+    segment.open = segment.size < context_.config.segment_size;
+    segment.may_duplicate |= arrival.from_peer || !context_.is_registered();
+    segment.write_time = now;
+    ++segment.unsynced_count;
+    insert_batch(header, {.location = location});
+    writer_.add_write({segment_id, location.entry.offset, std::move(arrival.buffer),
+                       [=, this](bool synced, Time) { finish_write(key, location, synced); }});
+  }
+  Batch& batch = batches_.at(key);
+  if (arrival.claim) {
+    // A claim cannot protect a published copy, which the reconciler may be about to remove.
+    if (segments_.at(batch.location.segment_id).frozen) return arrival.acknowledge(false);
+    std::erase_if(batch.claims,
+                  [&](const auto& claim) { return claim.kept_node == arrival.claim->kept_node; });
+    batch.claims.push_back(*arrival.claim);
+  }
+  if (batch.synced) return arrival.acknowledge(true);
+  batch.acknowledgements.push_back(std::move(arrival.acknowledge));
+}
+
+void StagingArea::finish_write(const BatchKey& key, const Location& location, bool synced) {
+  Segment& segment = segments_.at(location.segment_id);
+  --segment.unsynced_count;
+  segment.open &= synced;
+  Batch& batch = batches_.at(key);  // Nothing else erases an unsynced batch.
+  batch.synced = synced;
+  for (const auto& acknowledge : std::exchange(batch.acknowledgements, {})) acknowledge(synced);
+  if (synced) return;
+  if (!segment.unplaced_keys.contains(key)) report_loss_();
+  erase_batch(key);
+}
+
+void StagingArea::erase_batch(const BatchKey& key) {
+  const auto batch = batches_.extract(key);
+  Segment& segment = segments_.at(batch.mapped().location.segment_id);
+  segment.keys.erase(batch.key());
+  segment.unplaced_keys.erase(batch.key());
+}
+
+bool StagingArea::place_batch(const BatchKey& key, uint64_t sequence) {
+  const auto batch = batches_.find(key);
+  if (batch == batches_.end()) return false;
+  Segment& segment = segments_.at(batch->second.location.segment_id);
+  if (segment.unplaced_keys.erase(key) > 0) {
+    segment.first_sequence = std::min(segment.first_sequence, sequence);
+  }
+  return true;
+}
+
+bool StagingArea::unplace_batch(const BatchKey& key) {
+  const auto batch = batches_.find(key);
+  if (batch == batches_.end()) return true;
+  Segment& segment = segments_.at(batch->second.location.segment_id);
+  if (!segment.frozen) segment.unplaced_keys.insert(key);
+  return !segment.frozen;
+}
+
+void StagingArea::discard_damaged_batch(const BatchKey& key, uint64_t segment_id) {
+  const std::optional<Location> location = find_batch(key);
+  if (!location || location->segment_id != segment_id || segments_.at(segment_id).frozen) return;
+  erase_batch(key);
+  report_loss_();
+}
+
+std::optional<StagingArea::Location> StagingArea::find_batch(const BatchKey& key) const {
+  const auto batch = batches_.find(key);
+  if (batch == batches_.end() || !batch->second.synced) return std::nullopt;
+  return batch->second.location;
+}
+
+uint64_t StagingArea::get_published_sequence() const {
+  uint64_t sequence = UINT64_MAX;
+  for (const auto& [segment_id, segment] : segments_) {
+    sequence = std::min(sequence, segment.first_sequence - 1);
+  }
+  return sequence;
+}
+
+bool StagingArea::may_be_placed(const BatchKey& key) const {
+  const Batch& batch = batches_.at(key);
+  const LedgerSummary& ledger = context_.ledger;
+  if (!batch.synced) return true;
+  if (ledger.is_pruned(key.run)) return false;
+  return (batch.recovered && keep_recovered_) || !ledger.is_decided(key.run, batch.events) ||
+         std::ranges::any_of(batch.claims, [&](const CopyClaim& claim) {
+           return claim.term == get_relocation_term(ledger, claim.kept_node);
+         });
+}
+
+Time StagingArea::get_close_time(const Segment& segment) const {
+  const StorageConfig& config = context_.config;
+  const bool run_stopped = context_.ledger.is_decided(segment.run, {0, 0});
+  const Duration idle_time = segment.from_peer ? kRepairIdleTime
+                             : run_stopped     ? Duration{}
+                                               : config.segment_idle_time;
+  return std::min(segment.write_time + idle_time, segment.open_time + config.segment_max_age);
+}
+
+void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
+  std::vector<SegmentEntry> entries;
+  if (!context_.ledger.is_pruned(segment.run)) {
+    for (const BatchKey& key : segment.keys) entries.push_back(batches_.at(key).location.entry);
+  }
+  std::ranges::sort(entries, {}, &SegmentEntry::offset);
+  segment.frozen = true;
+  job_running_ = true;
+  submit_job(
+      queue_,
+      [segment_id, entries, run = segment.run,
+       duplicates = segment.may_duplicate ? segment.keys : std::set<BatchKey>{}](FileSystem& disk) {
+        // After a failure that followed the rename, the published copy is the only one.
+        const bool found_damage = open_existing_file(disk, get_staging_path(segment_id)) &&
+                                  remove_published_batches(disk, duplicates);
+        publish_segment(disk, run, segment_id, entries);
+        return found_damage;
+      },
+      [this, segment_id](std::optional<bool> found_damage, Time now) {
+        job_running_ = false;
+        if (!found_damage) {
+          segments_.at(segment_id).retry_time = now + kRetryInterval;
+          return;
+        }
+        if (*found_damage) report_loss_();
+        const auto published = segments_.extract(segment_id);
+        for (const BatchKey& key : published.mapped().keys) {
+          published_bytes_ += batches_.extract(key).mapped().location.entry.size;
+        }
+      });
+}
+
+Time StagingArea::advance(Time now) {
+  if (now < load_time_) return load_time_;
+  if (!loaded_ && !job_running_) load_segments();
+  Time wake_time = kNever;
+  for (auto& [segment_id, segment] : segments_) {
+    for (auto key = segment.unplaced_keys.begin(); key != segment.unplaced_keys.end();) {
+      const BatchKey current = *key++;
+      if (!may_be_placed(current)) erase_batch(current);
+    }
+    if (segment.open) {
+      const Time close_time = get_close_time(segment);
+      segment.open = now < close_time;
+      if (segment.open) wake_time = std::min(wake_time, close_time);
+    }
+    if (now < segment.retry_time) {
+      wake_time = std::min(wake_time, segment.retry_time);
+    } else if (!segment.open && segment.unsynced_count == 0 && segment.unplaced_keys.empty() &&
+               !job_running_) {
+      submit_publication(segment_id, segment);
+    }
+  }
+  return wake_time;
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <utility>
+
+#include "roles/storage/segment_io.h"
+#include "roles/storage/segment_writer.h"
+
+namespace talvik::storage {
+
+/// Holds batches from their arrival until the ledger places them here or rules that out, and
+/// publishes each segment once that is known for all of its batches.
+class StagingArea {
+ public:
+  /// A RelocationRequest of `kept_node` may name the batch while `term` is that node's term.
+  struct CopyClaim {
+    uint16_t kept_node = 0;
+    uint64_t term = 0;
+  };
+  struct Arrival {
+    BatchHeader header;
+    std::shared_ptr<BufferPool::Buffer> buffer;  ///< Verified.
+    bool from_peer = false;
+    std::optional<CopyClaim> claim;
+    std::function<void(bool synced)> acknowledge;
+  };
+  struct Location {
+    uint64_t segment_id = 0;
+    SegmentEntry entry;
+  };
+
+  /// `report_loss` is called when a batch that the ledger places here may have been lost.
+  StagingArea(const Context& context, SegmentWriter& writer, DiskQueue& maintenance_queue,
+              std::function<void()> report_loss);
+
+  /// True once the segments of earlier processes have been read.
+  bool is_loaded() const { return loaded_; }
+  /// Returns the highest sequence number up to which no placed batch awaits publication.
+  uint64_t get_published_sequence() const;
+  /// Returns the location of a synced batch.
+  std::optional<Location> find_batch(const BatchKey& key) const;
+  /// Returns the bytes published since the last call.
+  uint64_t take_published_bytes() { return std::exchange(published_bytes_, 0); }
+
+  void add_batch(Arrival arrival, Time now);
+  /// Records that entry `sequence` places the batch here. Returns false if it is not staged.
+  bool place_batch(const BatchKey& key, uint64_t sequence);
+  /// Records that the batch was relocated away. Returns false if it is already being published.
+  bool unplace_batch(const BatchKey& key);
+  /// Called once place_batch has been called for every recovered batch that belongs here.
+  void release_recovered_batches() { keep_recovered_ = false; }
+  /// Forgets a batch whose staged copy turned out to be damaged.
+  void discard_damaged_batch(const BatchKey& key, uint64_t segment_id);
+  Time advance(Time now);
+
+ private:
+  struct Batch {
+    Location location;
+    EventInterval events;
+    bool synced = false;
+    bool recovered = false;
+    std::vector<CopyClaim> claims;
+    std::vector<std::function<void(bool)>> acknowledgements;
+  };
+  struct Segment {
+    RunNumber run = 0;
+    bool from_peer = false;
+    bool open = true;
+    bool frozen = false;  ///< A publication job has been submitted, so its batches are fixed.
+    bool may_duplicate = false;  ///< Its batches may be in a published segment too.
+    uint64_t size = kSegmentAlignment;
+    size_t unsynced_count = 0;
+    std::set<BatchKey> keys;
+    std::set<BatchKey> unplaced_keys;      ///< A subset of `keys`.
+    uint64_t first_sequence = UINT64_MAX;  ///< Of the earliest entry that placed one of `keys`.
+    Time open_time;
+    Time write_time;
+    Time retry_time;  ///< After a failed publication, which must not hold up other segments.
+  };
+
+  void load_segments();
+  uint64_t select_segment(const Arrival& arrival, Time now);
+  void insert_batch(const BatchHeader& header, Batch batch);
+  void finish_write(const BatchKey& key, const Location& location, bool synced);
+  void erase_batch(const BatchKey& key);
+  bool may_be_placed(const BatchKey& key) const;
+  Time get_close_time(const Segment& segment) const;
+  void submit_publication(uint64_t segment_id, Segment& segment);
+
+  const Context& context_;
+  SegmentWriter& writer_;
+  DiskQueue& queue_;
+  std::function<void()> report_loss_;
+  std::map<BatchKey, Batch> batches_;
+  std::map<uint64_t, Segment> segments_;
+  uint64_t segment_count_ = 0;
+  uint64_t published_bytes_ = 0;
+  bool loaded_ = false;
+  bool keep_recovered_ = true;
+  bool job_running_ = false;
+  Time load_time_;
+};
+
+}  // namespace talvik::storage

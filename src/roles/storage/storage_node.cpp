@@ -1,0 +1,251 @@
+#include "roles/storage/storage_node.h"
+
+#include "base/log.h"
+
+#include "config/config.h"
+#include "roles/storage/payload_receiver.h"
+#include "roles/storage/reconciler.h"
+#include "roles/storage/scrubber.h"
+#include "roles/storage/space_manager.h"
+#include "wire/manager_messages.h"
+#include "wire/storage_messages.h"
+
+namespace talvik::storage {
+namespace {
+
+/// Routes messages to the parts of the role, and reports their state to the manager.
+class StorageNode final : public Node {
+ public:
+  StorageNode(const StorageConfig& config, uint16_t index, uint64_t incarnation,
+              Transport& transport, const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
+      : context_{config, index, incarnation, transport, ManagerFollower(transport)},
+        write_queue_(create_queue()),
+        ledger_queue_(create_queue()),
+        maintenance_queue_(create_queue()) {}
+
+  /// A running job shares buffers with `writer_`, so it must end first.
+  ~StorageNode() override { write_queue_.reset(); }
+
+  void handle_connect(NodeId peer, Time /*now*/) override {
+    if (peer.role == Role::kStorage) context_.peers.insert(peer.index);
+    if (peer.role == Role::kManager) managers_without_witness_.insert(peer);
+  }
+
+  void handle_disconnect(NodeId peer, Time /*now*/) override {
+    context_.follower.handle_disconnect(peer);
+    managers_without_witness_.erase(peer);
+    receiver_.handle_disconnect(peer);
+    if (peer.role != Role::kStorage) return;
+    context_.peers.erase(peer.index);
+    archive_.handle_disconnect(peer);
+    fetcher_.handle_disconnect(peer);
+    relocator_.handle_disconnect(peer);
+  }
+
+  PayloadTarget get_payload_target(const Frame& frame, Time now) override {
+    if (frame.peer.role == Role::kFilter && frame.type == BatchWrite::kType) {
+      if (!is_writable()) return receiver_.discard_payload(frame.peer);
+      return receiver_.get_target(frame, now);
+    }
+    if (frame.peer.role != Role::kStorage ||
+        (frame.type != LedgerFileResponse::kType && frame.type != FetchResponse::kType &&
+         frame.type != CopyRequest::kType)) {
+      return {PayloadTarget::kReject};
+    }
+    archive_.handle_payload_start(frame.peer, frame.payload_size, now);
+    fetcher_.handle_payload_start(frame.peer, frame.payload_size, now);
+    return receiver_.get_target(frame, now);
+  }
+
+  bool handle_message(const Frame& frame, Time now) override {
+    switch (frame.peer.role) {
+      case Role::kManager:
+        return route<ManagerStatus, LedgerEntries>(frame, now);
+      case Role::kFilter:
+        return frame.payload_size > 0 && route<BatchWrite>(frame, now);
+      case Role::kStorage:
+        return route<LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse,
+                     CopyRequest, CopyResponse>(frame, now);
+      default:
+        return false;
+    }
+  }
+
+  Time advance(Time now) override {
+    Time wake_time =
+        std::min({archive_.advance(now), writer_.advance(now), receiver_.advance(now)});
+    if (!archive_.is_loaded()) return wake_time;
+    send_witnesses();
+    space_.add_stored_bytes(staging_.take_published_bytes());
+    if (reconciler_.take_removal_flag()) space_.invalidate_stored_bytes();
+    // In this order, each part sees what the earlier ones have just finished.
+    wake_time = std::min({wake_time, fetcher_.advance(now), relocator_.advance(now),
+                          reconciler_.advance(now), staging_.advance(now), space_.advance(now),
+                          scrubber_.advance(now)});
+    if (status_requested_ && staging_.is_loaded()) send_status();
+    return wake_time;
+  }
+
+ private:
+  template <class... Message>
+  bool route(const Frame& frame, Time now) {
+    const auto handler = [&](auto& message) { return handle(frame.peer, message, now); };
+    return ((frame.type == Message::kType && dispatch_message<Message>(frame, handler)) || ...);
+  }
+
+  bool is_writable() const {
+    return archive_.is_healthy() && staging_.is_loaded() && writer_.is_writable();
+  }
+
+  void send_witnesses() {
+    const LedgerPosition archived = context_.ledger.position;
+    const LedgerPosition announced = context_.follower.get_status().position;
+    for (const NodeId manager : std::exchange(managers_without_witness_, {})) {
+      context_.transport.send(
+          manager, Witness{archived.sequence >= announced.sequence ? archived : announced});
+    }
+  }
+
+  void send_status() {
+    status_requested_ = false;
+    const LedgerPosition archived = context_.ledger.position;
+    context_.follower.send(StorageStatus{
+        .incarnation = context_.incarnation,
+        .received_sequence = archive_.get_received_sequence(),
+        .archived = archived,
+        .writable = is_writable(),
+        .published_sequence =
+            std::min({space_.is_pruning() ? 0 : archived.sequence,
+                      staging_.get_published_sequence(), reconciler_.get_reconciled_sequence()}),
+        .missing_batch_count = reconciler_.get_missing_count(),
+        .single_copy_batch_count = reconciler_.get_single_copy_count(),
+        .free_bytes = writer_.get_free_bytes(),
+        .stored_bytes = space_.get_stored_bytes(),
+        .unsynced_bytes = writer_.get_unsynced_bytes(),
+        .counters = {.malformed_frames =
+                         context_.transport.get_malformed_frame_count() + invalid_batch_count_,
+                     .other_run_messages = other_run_message_count_}});
+  }
+
+  /// Returns the payload that `peer` has just sent, if it is an intact batch with `key`.
+  std::optional<StagingArea::Arrival> take_batch(NodeId peer, const BatchKey& key) {
+    std::shared_ptr<BufferPool::Buffer> buffer = receiver_.take_payload(peer);
+    if (!buffer) return std::nullopt;
+    const auto parsed = parse_segment_batch(buffer->get_view(), key.run,
+                                            {key.first_event, key.batch_id, 0, buffer->size});
+    if (const auto* defect = std::get_if<std::string>(&parsed)) {
+      spdlog::warn("refused a batch from {}: {}", format_node_id(peer), *defect);
+      ++invalid_batch_count_;
+      return std::nullopt;
+    }
+    return StagingArea::Arrival{std::get<BatchView>(parsed).header, std::move(buffer),
+                                peer.role == Role::kStorage};
+  }
+
+  void handle(NodeId peer, const ManagerStatus& status, Time now) {
+    status_requested_ |=
+        context_.follower.handle_status(peer, status, now) != ManagerFollower::kStale;
+  }
+
+  void handle(NodeId /*peer*/, LedgerEntries& message, Time /*now*/) {
+    archive_.add_entries(message);  // A replaced manager, too, sends only committed entries.
+  }
+
+  void handle(NodeId peer, const BatchWrite& write, Time now) {
+    const BatchKey key = write.key;
+    const auto acknowledge = [this, peer, key](bool synced) {
+      context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation});
+    };
+    std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
+    if (!arrival) return acknowledge(false);
+    const EventInterval events{key.first_event, key.first_event + arrival->header.event_count};
+    if (context_.ledger.is_decided(key.run, events)) {
+      // No later outcome can cite this acknowledgement, and a winner is here or being restored.
+      if (key.run != context_.ledger.run) ++other_run_message_count_;
+      return acknowledge(true);
+    }
+    arrival->acknowledge = acknowledge;
+    staging_.add_batch(std::move(*arrival), now);
+  }
+
+  void handle(NodeId peer, const CopyRequest& request, Time now) {
+    const auto acknowledge = [this, peer, request](bool synced) {
+      context_.transport.send(
+          peer, CopyResponse{request.key, request.term, synced, context_.incarnation});
+    };
+    std::optional<StagingArea::Arrival> arrival = take_batch(peer, request.key);
+    if (!arrival || !is_writable() || !context_.is_registered() ||
+        request.term != get_relocation_term(context_.ledger, peer.index)) {
+      return acknowledge(false);
+    }
+    arrival->claim = {peer.index, request.term};
+    arrival->acknowledge = acknowledge;
+    staging_.add_batch(std::move(*arrival), now);
+  }
+
+  void handle(NodeId peer, const CopyResponse& response, Time now) {
+    relocator_.handle_response(peer, response, now);
+  }
+
+  void handle(NodeId peer, const FetchRequest& request, Time /*now*/) {
+    reader_.read(request.key, [this, peer, key = request.key](ByteView batch, Time /*now*/) {
+      context_.transport.send(peer, FetchResponse{key}, {&batch, 1});
+    });
+  }
+
+  void handle(NodeId peer, const FetchResponse& response, Time now) {
+    fetcher_.handle_response(peer, response.key, take_batch(peer, response.key), now);
+  }
+
+  void handle(NodeId peer, const LedgerFileRequest& request, Time /*now*/) {
+    archive_.serve_file(peer, request.file_index);
+  }
+
+  void handle(NodeId peer, const LedgerFileResponse& response, Time now) {
+    const std::shared_ptr<BufferPool::Buffer> buffer = receiver_.take_payload(peer);
+    const ByteView contents = buffer ? buffer->get_view() : ByteView{};
+    archive_.handle_file(peer, response.file_index, {contents.begin(), contents.end()}, now);
+  }
+
+  Context context_;
+  // Acknowledgements wait only for the first queue. Jobs hold no reference into this object.
+  std::unique_ptr<DiskQueue> write_queue_;
+  std::unique_ptr<DiskQueue> ledger_queue_;
+  std::unique_ptr<DiskQueue> maintenance_queue_;
+
+  std::function<void()> report_loss_ = [this] {
+    reconciler_.start_sweep();
+    space_.invalidate_stored_bytes();
+  };
+  PayloadReceiver receiver_{context_.transport, context_.config.memory,
+                            context_.config.resident_memory};
+  LedgerArchive archive_{context_, *ledger_queue_,
+                         [this](const LedgerEntry& entry) { reconciler_.handle_entry(entry); }};
+  SegmentWriter writer_{context_.config, *write_queue_};
+  StagingArea staging_{context_, writer_, *maintenance_queue_, report_loss_};
+  BatchReader reader_{staging_, *maintenance_queue_, report_loss_};
+  BatchFetcher fetcher_{context_, writer_, staging_};
+  Relocator relocator_{context_, reader_};
+  Reconciler reconciler_{context_, {archive_, staging_, fetcher_, relocator_, *maintenance_queue_}};
+  Scrubber scrubber_{context_.config, *maintenance_queue_, report_loss_};
+  SpaceManager space_{context_, *maintenance_queue_};
+
+  std::set<NodeId> managers_without_witness_;
+  bool status_requested_ = false;
+  uint64_t invalid_batch_count_ = 0;
+  uint64_t other_run_message_count_ = 0;
+};
+
+}  // namespace
+}  // namespace talvik::storage
+
+namespace talvik {
+
+std::unique_ptr<Node> create_storage_node(
+    const Config& config, uint16_t index, uint64_t incarnation, Transport& transport,
+    const std::function<std::unique_ptr<DiskQueue>()>& create_queue) {
+  return std::make_unique<storage::StorageNode>(config.storage, index, incarnation, transport,
+                                                create_queue);
+}
+
+}  // namespace talvik

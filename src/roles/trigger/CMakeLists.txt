@@ -1,0 +1,1 @@
+talvik_add_library(trigger talvik_role_common)

@@ -1,0 +1,165 @@
+#include "roles/trigger/record_recovery.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+struct RecordFile {
+  Bytes contents;
+  std::vector<TriggerChunk> chunks;
+};
+
+Bytes read_contents(FileSystem& file_system, const std::string& path) {
+  return read_range(*file_system.open_file(path), 0, UINT64_MAX);
+}
+
+/// Returns the intact chunks, also those after damaged bytes.
+std::vector<TriggerChunk> scan_chunks(ByteView input) {
+  std::vector<TriggerChunk> chunks;
+  while (!input.empty()) {
+    if (const std::optional<ByteView> body = read_record(input, kTriggerRecordFormat)) {
+      if (auto chunk = decode<TriggerChunk>(*body)) chunks.push_back(std::move(*chunk));
+    } else {
+      input = input.subspan(1);
+    }
+  }
+  return chunks;
+}
+
+bool is_at_or_after(const TriggerInterval& interval, const TriggerInterval& position) {
+  return interval.luminosity_block >= position.luminosity_block &&
+         interval.first_event >= position.end_event && interval.start_time >= position.end_time &&
+         interval.end_time >= interval.start_time;
+}
+
+/// Returns the chunk from `position` to the start of `next`. Its live time is unknown, so all of it
+/// is dead time.
+TriggerChunk create_gap_chunk(RunNumber run, TriggerInterval position,
+                              const TriggerInterval& next) {
+  position.end_event = next.first_event;
+  position.end_time = next.start_time;
+  add_dead_time(position.dead_times, kTriggerId, position.end_time - position.start_time);
+  const bool ends_luminosity_block = position.luminosity_block < next.luminosity_block;
+  return {run, std::move(position), {}, ends_luminosity_block};
+}
+
+/// Inserts chunks where `files` have a gap, and returns the span of the gaps.
+std::optional<EventInterval> fill_gaps(RunNumber run, TriggerInterval position,
+                                       std::map<uint32_t, RecordFile>& files) {
+  std::optional<EventInterval> gaps;
+  for (auto& [block, file] : files) {
+    for (TriggerChunk& chunk : std::exchange(file.chunks, {})) {
+      const TriggerInterval& interval = chunk.interval;
+      // A chunk before `position` is from an old disk; the trigger skips it.
+      if (interval.luminosity_block == block && is_at_or_after(interval, position)) {
+        while (position.luminosity_block < block || position.end_event < interval.first_event ||
+               position.end_time < interval.start_time) {
+          gaps = {gaps ? gaps->first : position.end_event, interval.first_event};
+          const TriggerChunk gap = create_gap_chunk(run, position, interval);
+          files.at(position.luminosity_block).chunks.push_back(gap);
+          position = gap.interval.start_next(gap.ends_luminosity_block);
+        }
+        position = interval.start_next(chunk.ends_luminosity_block);
+      }
+      file.chunks.push_back(std::move(chunk));
+    }
+  }
+  return gaps;
+}
+
+void write_contents(FileSystem& file_system, const std::string& path, ByteView contents) {
+  const std::unique_ptr<File> file = file_system.open_file(path);
+  file->write(0, contents);
+  file->truncate(contents.size());
+  file->sync();
+}
+
+void replace_file(FileSystem& file_system, const std::string& path, ByteView contents) {
+  write_contents(file_system, path + ".tmp", contents);
+  file_system.rename_file(path + ".tmp", path);
+}
+
+// Valid records may be only in the page cache, even after a failed sync, so all are written again.
+// A file in which records move is replaced atomically.
+uint64_t write_file(FileSystem& file_system, const std::string& path, const RecordFile& file) {
+  Bytes records;
+  for (const TriggerChunk& chunk : file.chunks) {
+    append_record(records, kTriggerRecordFormat, encode(chunk));
+  }
+  const bool is_prefix = std::ranges::mismatch(records, file.contents).in1 == records.end();
+  (is_prefix ? write_contents : replace_file)(file_system, path, records);
+  return records.size();
+}
+
+/// Hides the files from `first_block` on from every reader. They keep times that exist nowhere
+/// else.
+void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin,
+                             uint32_t first_block) {
+  const std::string directory = get_run_directory_name(origin.run);
+  const std::string first_path = get_trigger_record_path(origin.run, first_block);
+  for (const std::string& name : file_system.list_directory(directory)) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    if (path < first_path || !path.ends_with(".tvt")) continue;
+    file_system.rename_file(path, fmt::format("{}.superseded-{:016x}", path, origin.incarnation));
+  }
+  file_system.sync_directory(directory);
+}
+
+void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {
+  TriggerLineage& lineage = record.lineage;
+  lineage = parse_lineage_file(read_contents(file_system, get_trigger_lineage_path(origin.run)));
+  if (lineage.is_superseded_by(origin.previous_incarnation)) {
+    rename_superseded_files(file_system, origin, lineage.confirmed_block_count);
+    record.is_new = true;
+  }
+  if (origin.is_stopped) return;
+  for (const uint64_t incarnation : {origin.previous_incarnation, origin.incarnation}) {
+    if (incarnation != 0 && std::ranges::count(lineage.incarnations, incarnation) == 0) {
+      lineage.incarnations.push_back(incarnation);
+    }
+  }
+  lineage.confirmed_block_count =
+      std::max(lineage.confirmed_block_count, origin.interval.luminosity_block);
+  write_lineage(file_system, origin.run, lineage);
+}
+
+}  // namespace
+
+void write_lineage(FileSystem& file_system, RunNumber run, const TriggerLineage& lineage) {
+  replace_file(file_system, get_trigger_lineage_path(run), encode_lineage_file(lineage));
+}
+
+RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin) {
+  const RunNumber run = origin.run;
+  const uint32_t first_block = origin.interval.luminosity_block;
+  const std::string directory = get_run_directory_name(run);
+  RecoveredRecord record;
+  record.is_new = !std::ranges::binary_search(file_system.list_directory(""), directory);
+  file_system.create_directories(directory);
+  recover_lineage(file_system, origin, record);
+  const std::vector<std::string> names = file_system.list_directory(directory);
+  std::map<uint32_t, RecordFile> files;
+  for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
+    const std::string path = get_trigger_record_path(run, block);
+    if (std::ranges::binary_search(names, path.substr(directory.size() + 1))) {
+      Bytes contents = read_contents(file_system, path);
+      (block < first_block ? record.chunks : files[block].chunks) = scan_chunks(contents);
+      if (block >= first_block) files[block].contents = std::move(contents);
+    } else if (block >= first_block) {
+      break;
+    }
+  }
+  record.damaged_events = fill_gaps(run, origin.interval, files);
+  for (auto& [block, file] : files) {
+    record.file_sizes[block] = write_file(file_system, get_trigger_record_path(run, block), file);
+    std::ranges::move(file.chunks, std::back_inserter(record.chunks));
+  }
+  file_system.sync_directory(directory);
+  return record;
+}
+
+}  // namespace talvik

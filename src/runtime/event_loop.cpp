@@ -1,0 +1,108 @@
+#include "runtime/event_loop.h"
+
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+#include <array>
+#include <thread>
+
+namespace talvik {
+namespace {
+
+// Bounds the time between two runs of the pollers, which send the heartbeats.
+constexpr int kMaxBatchSize = 64;
+
+int get_timeout_ms(Time deadline) {
+  if (deadline == kNever) return -1;
+  const auto timeout =
+      std::chrono::ceil<std::chrono::milliseconds>(deadline - get_monotonic_time());
+  return static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, 60'000));
+}
+
+}  // namespace
+
+EventLoop::EventLoop()
+    : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  check_system_call(epoll_ && wakeup_, "create the event loop");
+  watch(wakeup_.get(), EPOLLIN, [this](uint32_t, Time now) { run_tasks(now); });
+}
+
+void EventLoop::watch(int descriptor, uint32_t epoll_events, Handler handler) {
+  handlers_.resize(std::max<size_t>(handlers_.size(), descriptor + 1));
+  handlers_[descriptor] = std::make_unique<Handler>(std::move(handler));
+  epoll_event event{epoll_events, {.fd = descriptor}};
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0, "epoll_ctl");
+}
+
+void EventLoop::modify(int descriptor, uint32_t epoll_events) {
+  epoll_event event{epoll_events, {.fd = descriptor}};
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event) == 0, "epoll_ctl");
+}
+
+void EventLoop::unwatch(int descriptor) {
+  epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  removed_handlers_.push_back(std::move(handlers_[descriptor]));
+}
+
+void EventLoop::add_poller(Poller poller) { pollers_.push_back(std::move(poller)); }
+
+void EventLoop::post(Task task) {
+  const std::lock_guard lock(task_mutex_);
+  tasks_.push_back(std::move(task));
+  has_tasks_ = true;
+  if (tasks_.size() == 1) eventfd_write(wakeup_.get(), 1);
+}
+
+void EventLoop::stop() {
+  stopped_ = true;
+  eventfd_write(wakeup_.get(), 1);
+}
+
+void EventLoop::run_tasks(Time now) {
+  std::vector<Task> tasks;
+  {
+    const std::lock_guard lock(task_mutex_);
+    eventfd_t count = 0;
+    eventfd_read(wakeup_.get(), &count);
+    tasks.swap(tasks_);
+    has_tasks_ = false;
+  }
+  for (const Task& task : tasks) task(now);
+}
+
+Time EventLoop::run_pollers() {
+  Time deadline = kNever;
+  const Time now = get_monotonic_time();
+  for (const Poller& poller : pollers_) deadline = std::min(deadline, poller(now));
+  return deadline;
+}
+
+void EventLoop::run() {
+  std::array<epoll_event, kMaxBatchSize> events{};
+  Time batch_time;
+  bool should_coalesce = false;
+  while (!stopped_) {
+    const Time deadline = run_pollers();
+    if (stopped_) break;
+    if (should_coalesce)
+      std::this_thread::sleep_until(std::min(deadline, batch_time + coalescing_interval_));
+    const Time wait_time = get_monotonic_time();
+    const int count =
+        epoll_wait(epoll_.get(), events.data(), events.size(), get_timeout_ms(deadline));
+    batch_time = get_monotonic_time();
+    should_coalesce =
+        count > 0 && count < kMaxBatchSize && batch_time - wait_time < coalescing_interval_ / 2;
+    check_system_call(count >= 0 || errno == EINTR, "epoll_wait");
+    for (int index = 0; index < count; ++index) {
+      if (const Handler* handler = handlers_[events[index].data.fd].get()) {
+        (*handler)(events[index].events, get_monotonic_time());
+      }
+    }
+    // epoll returns ready descriptors in turn. A commit must not wait behind thousands of sockets.
+    if (has_tasks_) run_tasks(get_monotonic_time());
+    removed_handlers_.clear();
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,117 @@
+#include "service/control/archive_query.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/system.h"
+#include "service/control/status_summary.h"
+#include "service/http/client.h"
+#include "service/http/server.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kQueryTimeout = 4s;
+constexpr Duration kNodeTimeout = 2s;
+constexpr Duration kTriggerTimeout = 500ms;
+constexpr Duration kRetryInterval = 20ms;
+
+/// Returns the reporting storage nodes, the most advanced archive first.
+std::vector<uint16_t> rank_storage_nodes(const ClusterStatus& status) {
+  std::vector<uint16_t> indices;
+  for (size_t index = 0; index < status.storage_nodes.size(); ++index) {
+    if (is_reporting(status.storage_nodes[index])) indices.push_back(index);
+  }
+  std::ranges::stable_sort(indices, std::greater(), [&](uint16_t index) {
+    return status.storage_nodes[index].status.archived.sequence;
+  });
+  return indices;
+}
+
+/// Gets `path` from a storage node whose archive holds every entry that `status` covers. Returns
+/// `std::nullopt` if that node has no such resource.
+std::optional<json> query_archive(const Config& config, const ClusterStatus& status,
+                                  const std::string& path) {
+  const std::string target = fmt::format("{}?min_sequence={}", path, status.sequence);
+  const std::vector<uint16_t> indices = rank_storage_nodes(status);
+  const Time deadline = get_monotonic_time() + kQueryTimeout;
+  std::string failure = "none is reporting";
+  for (size_t attempt = 0; !indices.empty() && get_monotonic_time() < deadline; ++attempt) {
+    const NodeId node{Role::kStorage, indices[attempt % indices.size()]};
+    const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
+    if (result && result->status == 200) return json::parse(result->body);
+    if (result && result->status == 404) return std::nullopt;
+    failure = describe_http_failure(config, node, result);
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+  throw HttpError(502, "no storage node with an up-to-date ledger archive answers: " + failure);
+}
+
+/// Names the state of an event that has no committed outcome.
+const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
+                                     EventNumber event) {
+  if (status.commit_age > kReportTimeout) {
+    throw HttpError(503, "the manager cannot reach the outcome log, so its view may be outdated");
+  }
+  if (run != status.run || !is_run_in_progress(status) || event < status.first_event) {
+    return "not_triggered";
+  }
+  if (event < status.decided_below) {
+    throw HttpError(502, fmt::format("event={} is below decided_below={} but not in the archive",
+                                     event, status.decided_below));
+  }
+  if (event - status.first_event < status.triggered) return "in_flight";
+  if (!is_reporting(status.trigger)) {
+    throw HttpError(502, fmt::format("event={} has no outcome, and the trigger does not report "
+                                     "whether it has issued it",
+                                     event));
+  }
+  return "not_triggered";
+}
+
+}  // namespace
+
+uint64_t extract_trigger_incarnation(json& outcome) {
+  const auto incarnation = outcome.value<uint64_t>("trigger_incarnation", 0);
+  outcome.erase("trigger_incarnation");
+  return incarnation;
+}
+
+void add_trigger_members(json& outcome, const json& trigger) {
+  const json& time = trigger.at("time_s");
+  const json commit_time = outcome.at("commit_time_s");
+  outcome["luminosity_block"] = trigger.at("luminosity_block");
+  outcome["trigger_time_s"] = time;
+  if (time.is_null() || commit_time.is_null()) return;
+  outcome["latency_s"] = commit_time.get<double>() - time.get<double>();
+}
+
+json query_event(const Config& config, const ClusterStatus& status, RunNumber run,
+                 EventNumber event) {
+  const std::string path = fmt::format("/v1/runs/{}/events/{}", run, event);
+  std::optional<json> outcome;
+  if (run != 0 && run <= status.run) outcome = query_archive(config, status, path);
+  if (!outcome) {
+    return {
+        {"run", run}, {"event", event}, {"outcome", classify_undecided_event(status, run, event)}};
+  }
+  const std::string target =
+      fmt::format("{}?incarnation={}", path, extract_trigger_incarnation(*outcome));
+  if (is_reporting(status.trigger)) {
+    const httplib::Result result = send_http_request(config, kTriggerId, target, kTriggerTimeout);
+    if (result && result->status == 200) add_trigger_members(*outcome, json::parse(result->body));
+  }
+  return std::move(*outcome);
+}
+
+json query_run_summary(const Config& config, const ClusterStatus& status, RunNumber run) {
+  auto summary = query_archive(config, status, fmt::format("/v1/runs/{}/summary", run));
+  if (!summary) {
+    throw HttpError(404, fmt::format("run={} does not exist; the last run is {}", run, status.run));
+  }
+  return std::move(*summary);
+}
+
+}  // namespace talvik

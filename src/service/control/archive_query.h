@@ -1,0 +1,27 @@
+// Answers about events and runs, from the ledger archives of the storage nodes.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "config/config.h"
+#include "wire/control.h"
+
+namespace talvik {
+
+/// Returns what happened to `event` as of `status`, which is from the active manager. "outcome" may
+/// also be "in_flight" or "not_triggered". Throws HttpError if the answer is not known.
+nlohmann::json query_event(const Config& config, const ClusterStatus& status, RunNumber run,
+                           EventNumber event);
+
+/// Removes from the result of query_outcome the member that only query_trigger needs, and returns
+/// it.
+uint64_t extract_trigger_incarnation(nlohmann::json& outcome);
+
+/// Adds the trigger time, the luminosity block and the latency to the `outcome` of an event, from
+/// the result of query_trigger for it.
+void add_trigger_members(nlohmann::json& outcome, const nlohmann::json& trigger);
+
+/// Returns the counts and dead time of `run` by luminosity block. Throws HttpError.
+nlohmann::json query_run_summary(const Config& config, const ClusterStatus& status, RunNumber run);
+
+}  // namespace talvik

@@ -1,0 +1,141 @@
+#include "service/control/client.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include "base/system.h"
+#include "service/control/command_json.h"
+#include "service/control/routes.h"
+#include "service/control/status_json.h"
+#include "service/http/client.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kFirstAttemptTimeout = 300ms;
+constexpr Duration kMaxAttemptTimeout = 5s;
+constexpr Duration kRoundInterval = 20ms;
+
+bool is_from_active_manager(int status) { return status != 307 && status != 421 && status != 503; }
+
+}  // namespace
+
+class ControlClient::Implementation {
+ public:
+  explicit Implementation(const Config& config)
+      : config_(config), failures_(config.cluster.managers) {}
+
+  /// Asks the managers in turn until one answers as the active one. A paused manager accepts the
+  /// connection and stays silent, so attempts start with a short timeout, which grows in case the
+  /// active manager is merely slow.
+  std::optional<ApiResponse> send_request(const std::string& path, const std::string& body,
+                                          Time deadline, Duration attempt_timeout) {
+    attempt_timeout_ = attempt_timeout;
+    while (true) {
+      if (auto response = ask_each_manager(path, body, deadline)) return response;
+      if (get_monotonic_time() + kRoundInterval >= deadline) return std::nullopt;
+      std::this_thread::sleep_for(kRoundInterval);
+    }
+  }
+
+  std::string describe_failure() const {
+    std::string text = "no active manager answered";
+    for (const std::string& failure : failures_) {
+      if (!failure.empty()) text += "\n  " + failure;
+    }
+    return text;
+  }
+
+ private:
+  /// Prefers a manager that commits; otherwise returns the active one with the highest epoch.
+  std::optional<ApiResponse> ask_each_manager(const std::string& path, const std::string& body,
+                                              Time deadline) {
+    std::optional<ApiResponse> best_response;
+    uint64_t best_epoch = 0;
+    for (size_t count = 0; count < failures_.size(); ++count) {
+      if (count > 0 && get_monotonic_time() >= deadline) break;
+      if (const httplib::Result result = ask_manager(path, body, deadline);
+          result && is_from_active_manager(result->status)) {
+        ApiResponse response{result->status, result->body};
+        if (!result->has_header(kUnconfirmedEpochHeader)) return response;
+        if (const auto epoch = result->get_header_value<uint64_t>(kUnconfirmedEpochHeader);
+            epoch >= best_epoch) {
+          best_epoch = epoch;
+          best_response = std::move(response);
+        }
+      }
+      manager_ = (manager_ + 1) % failures_.size();
+    }
+    return best_response;
+  }
+
+  httplib::Result ask_manager(const std::string& path, const std::string& body, Time deadline) {
+    const NodeId node{Role::kManager, manager_};
+    const Time start = get_monotonic_time();
+    const Duration timeout = std::clamp<Duration>(deadline - start, 50ms, attempt_timeout_);
+    httplib::Result result = send_http_request(config_, node, path, timeout, body);
+    failures_[manager_] = describe_http_failure(config_, node, result);
+    if (result && (result->status == 401 || result->status == 403)) {
+      throw InputError(failures_[manager_]);
+    }
+    if (!result && get_monotonic_time() - start >= timeout) {
+      attempt_timeout_ = std::min(attempt_timeout_ * 3 / 2, kMaxAttemptTimeout);
+    }
+    return result;
+  }
+
+  Config config_;
+  std::vector<std::string> failures_;  // Indexed by manager.
+  uint16_t manager_ = 0;               // The next one to ask.
+  Duration attempt_timeout_{};
+};
+
+ControlClient::ControlClient(const Config& config)
+    : implementation_(std::make_unique<Implementation>(config)) {}
+
+ControlClient::~ControlClient() = default;
+
+std::optional<ClusterStatus> ControlClient::get_status(Duration timeout, StatusDetail detail) {
+  const auto document = get_status_document(timeout, detail);
+  if (!document) return std::nullopt;
+  return decode_status(nlohmann::json::parse(*document));
+}
+
+std::optional<std::string> ControlClient::get_status_document(Duration timeout,
+                                                              StatusDetail detail) {
+  const std::string path =
+      std::string(kStatusPath) + (detail == StatusDetail::kNodes ? "?nodes=all" : "");
+  std::optional<ApiResponse> response =
+      implementation_->send_request(path, {}, get_monotonic_time() + timeout, kFirstAttemptTimeout);
+  if (!response || response->status != 200) return std::nullopt;
+  return std::move(response->body);
+}
+
+CommandResult ControlClient::submit_command(Command command, Duration timeout) {
+  if (command.request_id == 0) command.request_id = draw_system_random() | 1;
+  const Time deadline = get_monotonic_time() + timeout;
+  const std::string body = encode_command(command);
+  // A command that is left in the socket of a paused manager could run at any later time, so it
+  // is sent first to a manager that has just answered.
+  std::optional<ApiResponse> response;
+  if (get_status_document(timeout)) {
+    response = implementation_->send_request(kCommandsPath, body, deadline, kFirstAttemptTimeout);
+  }
+  if (!response) return {CommandResult::kNotActive, describe_failure()};
+  if (response->status != 200) {
+    return {CommandResult::kRefused, get_error_message(response->status, response->body)};
+  }
+  const auto result = nlohmann::json::parse(response->body);
+  return {CommandResult::kCommitted, result.at("message"), result.at("run"), result.at("event")};
+}
+
+std::optional<ApiResponse> ControlClient::get_resource(const std::string& path, Duration timeout) {
+  const Time deadline = get_monotonic_time() + timeout;
+  // The resource may be slow, so the active manager is located with a fast request first.
+  if (!get_status_document(timeout)) return std::nullopt;
+  return implementation_->send_request(path, {}, deadline, kMaxAttemptTimeout);
+}
+
+std::string ControlClient::describe_failure() const { return implementation_->describe_failure(); }
+
+}  // namespace talvik

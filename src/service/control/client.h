@@ -1,0 +1,50 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+#include "wire/control.h"
+
+namespace talvik {
+
+enum class StatusDetail : uint8_t {
+  kSummary,  ///< Without `readouts`, `filters` and `storage_nodes`.
+  kNodes,
+};
+
+struct ApiResponse {
+  int status = 0;  ///< The HTTP status code.
+  std::string body;
+};
+
+/// A client of the HTTP API that finds the active manager and follows a failover, also from a
+/// manager that is paused or cut off. Each call blocks for about `timeout` at most, and throws
+/// InputError if the token is refused. Not thread-safe.
+class ControlClient {
+ public:
+  explicit ControlClient(const Config& config);
+  ~ControlClient();
+
+  /// Returns `std::nullopt` if no active manager answers within `timeout`.
+  std::optional<ClusterStatus> get_status(Duration timeout,
+                                          StatusDetail detail = StatusDetail::kSummary);
+  /// Like get_status, but returns the JSON text, which also has rates, the diagnosis and alarms.
+  std::optional<std::string> get_status_document(Duration timeout,
+                                                 StatusDetail detail = StatusDetail::kSummary);
+
+  /// Repeats `command` with one `request_id` (drawn if 0) until it is committed or refused. After
+  /// `timeout` the result is kNotActive, and the command may still take effect.
+  CommandResult submit_command(Command command, Duration timeout);
+
+  /// Sends GET `path` to the active manager. Returns `std::nullopt` after `timeout`.
+  std::optional<ApiResponse> get_resource(const std::string& path, Duration timeout);
+
+  /// Describes what each manager answered during the last call that timed out.
+  std::string describe_failure() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,160 @@
+#include "service/control/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include "service/control/diagnosis.h"
+#include "service/control/status_summary.h"
+#include "wire/storage_messages.h"
+
+namespace talvik {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricSet {
+ public:
+  /// Starts the family "talvik_" + `name`: a counter if `name` ends with "_total", else a gauge.
+  MetricSet& add_family(const std::string& name, const char* help) {
+    using prometheus::MetricType;
+    families_.push_back({"talvik_" + name, help,
+                         name.ends_with("_total") ? MetricType::Counter : MetricType::Gauge});
+    return *this;
+  }
+
+  /// Adds a sample to the latest family.
+  template <class Value>
+  MetricSet& add_value(Value value, Labels labels = {}) {
+    prometheus::ClientMetric& metric = families_.back().metric.emplace_back();
+    metric.label = std::move(labels);
+    if constexpr (std::same_as<Value, Duration>) {
+      metric.gauge.value = to_seconds(value);
+    } else {
+      metric.gauge.value = static_cast<double>(value);
+    }
+    metric.counter.value = metric.gauge.value;
+    return *this;
+  }
+
+  /// Leaves out the nodes that do not report, whose values would be out of date.
+  template <class Report, class Function>
+  void add_node_values(Role role, const std::vector<Report>& reports, Function get_value) {
+    for (size_t index = 0; index < reports.size(); ++index) {
+      if (!is_reporting(reports[index])) continue;
+      add_value(get_value(reports[index]),
+                {{"node", format_node_id({role, static_cast<uint16_t>(index)})}});
+    }
+  }
+
+  template <class Report>
+  void add_state_counts(Role role, const std::vector<Report>& reports,
+                        std::initializer_list<const char*> states) {
+    for (const char* state : states) {
+      add_value(find_nodes(reports, state).size(),
+                {{"role", std::string(get_role_name(role))}, {"state", state}});
+    }
+  }
+
+  std::string serialize() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  metrics.add_family("run", "Number of the current or last run.").add_value(status.run);
+  metrics.add_family("run_state", "1 for the current run state.");
+  for (const RunState state : kRunStates) {
+    metrics.add_value(state == status.state, {{"state", std::string(get_run_state_name(state))}});
+  }
+  metrics.add_family("triggers_total", "Events triggered in this run.").add_value(status.triggered);
+  metrics.add_family("vetoes_total", "Triggers vetoed in this run.").add_value(status.vetoed);
+  metrics.add_family("outcomes_total", "Outcomes committed in this run.")
+      .add_value(status.counts.accepted, {{"outcome", "accepted"}})
+      .add_value(status.counts.rejected, {{"outcome", "rejected"}})
+      .add_value(status.counts.incomplete, {{"outcome", "incomplete"}});
+  metrics.add_family("events_in_flight", "Triggered events without an outcome.")
+      .add_value(count_events_in_flight(status));
+  metrics.add_family("reassigned_events_total", "Events assigned more than once in this run.")
+      .add_value(status.counts.reassigned);
+  metrics.add_family("built_bytes_total", "Payload bytes of the events decided in this run.")
+      .add_value(status.counts.payload_bytes);
+}
+
+void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  Duration total_dead_time{};
+  metrics.add_family("node_dead_time_seconds_total", "Dead time in this run, by its cause.");
+  for (const DeadTime& part : status.dead_times) {
+    metrics.add_value(part.duration, {{"node", format_node_id(part.cause)}});
+    total_dead_time += part.duration;
+  }
+  metrics.add_family("dead_time_seconds_total", "Dead time in this run.")
+      .add_value(total_dead_time);
+  metrics.add_family("latency_mean_seconds", "Mean latency of the blocks of the last second.")
+      .add_value(status.mean_latency);
+  metrics.add_family("latency_max_seconds", "Largest latency of the last second.")
+      .add_value(status.max_latency);
+  metrics.add_family("oldest_event_age_seconds", "Age of the oldest event without an outcome.")
+      .add_value(status.oldest_event_age);
+  metrics.add_family("commit_age_seconds", "Time since the last write to the outcome log.")
+      .add_value(status.commit_age);
+}
+
+void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  metrics.add_family("nodes", "Nodes by role and state.");
+  metrics.add_state_counts(Role::kReadout, status.readouts,
+                           {"ok", "unreachable", "down", "masked"});
+  metrics.add_state_counts(Role::kFilter, status.filters, {"ok", "unreachable", "draining"});
+  metrics.add_state_counts(Role::kStorage, status.storage_nodes,
+                           {"ok", "unreachable", "down", "unwritable"});
+  metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
+      .add_node_values(Role::kReadout, status.readouts, get_lag);
+  metrics.add_family("readout_occupancy_ratio", "Used fraction of the readout buffer.")
+      .add_node_values(Role::kReadout, status.readouts, get_occupancy);
+  metrics.add_family("filter_held_bytes", "Event memory in use.")
+      .add_node_values(Role::kFilter, status.filters,
+                       [](const auto& filter) { return filter.status.held_bytes; });
+  metrics.add_family("filter_decided_events_total", "Events that the filter has decided.")
+      .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::decided_events));
+}
+
+void add_storage_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  const auto add_member = [&](const char* name, const char* help, uint64_t StorageStatus::*member) {
+    metrics.add_family(name, help)
+        .add_node_values(Role::kStorage, status.storage_nodes,
+                         [member](const StorageReport& storage) { return storage.status.*member; });
+  };
+  add_member("storage_free_bytes", "Free disk space.", &StorageStatus::free_bytes);
+  add_member("storage_stored_bytes", "Size of the stored data.", &StorageStatus::stored_bytes);
+  add_member("storage_single_copy_batches", "Batches held here whose other holder is down.",
+             &StorageStatus::single_copy_batch_count);
+  add_member("storage_missing_batches", "Batches that belong here and are not yet restored.",
+             &StorageStatus::missing_batch_count);
+}
+
+void add_alarm_metrics(const ClusterStatus& status, const RecentActivity& activity,
+                       MetricSet& metrics) {
+  metrics.add_family("alarm", "1 for each alarm that the console shows.");
+  for (const Finding& alarm : find_alarms(status, activity)) {
+    metrics.add_value(1, {{"code", std::string(alarm.code)},
+                          {"severity", std::string(get_severity_name(alarm.severity))}});
+  }
+}
+
+}  // namespace
+
+std::string format_metrics(const ClusterStatus& status, const RecentActivity& activity) {
+  MetricSet metrics;
+  metrics.add_family("manager_active", "1 on the active manager.").add_value(status.active);
+  metrics.add_family("manager_epoch", "Increases at each failover.").add_value(status.epoch);
+  if (status.active) {
+    add_run_metrics(status, metrics);
+    add_timing_metrics(status, metrics);
+    add_node_metrics(status, metrics);
+    add_storage_metrics(status, metrics);
+    add_alarm_metrics(status, activity, metrics);
+  }
+  return metrics.serialize();
+}
+
+}  // namespace talvik

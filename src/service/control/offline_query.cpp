@@ -1,0 +1,50 @@
+#include "service/control/offline_query.h"
+
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "offline/audit/data_source.h"
+#include "offline/audit/queries.h"
+#include "service/control/archive_query.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+/// The queries of offline/audit/queries.h throw InputError for an event that is not in their files.
+std::optional<json> find_record(const std::function<json()>& query) {
+  try {
+    return query();
+  } catch (const InputError&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+std::string query_event_offline(const std::filesystem::path& data_directory, RunNumber run,
+                                EventNumber event) {
+  const DataSource source = open_local_source(data_directory);
+  const Ledger ledger(source);
+  std::optional<json> outcome = find_record([&] { return query_outcome(ledger, run, event); });
+  std::optional<json> trigger;
+  const uint64_t incarnation = outcome ? extract_trigger_incarnation(*outcome) : 0;
+  if (source.trigger) {
+    trigger = find_record([&] { return query_trigger(*source.trigger, run, event, incarnation); });
+  }
+  if (outcome) {
+    if (trigger) add_trigger_members(*outcome, *trigger);
+    return outcome->dump() + "\n";
+  }
+  if (trigger || !source.trigger || source.only_run.value_or(run) != run) {
+    throw std::runtime_error(fmt::format(
+        "{} has no outcome for run={} event={}, which {}; start the cluster and ask again",
+        data_directory.string(), run, event,
+        trigger ? "was triggered" : "may have been triggered"));
+  }
+  return json{{"run", run}, {"event", event}, {"outcome", "not_triggered"}}.dump() + "\n";
+}
+
+}  // namespace talvik

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+#include "runtime/event_loop.h"
+#include "wire/control.h"
+
+namespace talvik {
+
+/// Serves the HTTP API, the console and the metrics of one manager on its `second_port`, from its
+/// own threads. It calls `target` only in tasks that it posts to `loop`. The arguments must outlive
+/// it. Destroy it on the thread of `loop`, or after `loop` has stopped.
+class ControlServer {
+ public:
+  /// Called on the server's threads.
+  using MemberQuery = std::function<std::vector<uint16_t>()>;
+
+  /// Throws InputError if the port cannot be bound, or if it is off loopback without a token.
+  ControlServer(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target,
+                MemberQuery get_absent_etcd_members);
+  ~ControlServer();
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,105 @@
+#include "service/control/status_document.h"
+
+#include <nlohmann/json.hpp>
+
+#include "service/control/diagnosis.h"
+#include "service/control/status_json.h"
+#include "service/control/status_summary.h"
+#include "service/http/access_policy.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+json encode_node(std::optional<NodeId> node) { return node ? json(format_node_id(*node)) : json(); }
+
+json encode_finding(const Finding& finding) {
+  return {{"severity", get_severity_name(finding.severity)},
+          {"code", finding.code},
+          {"node", encode_node(finding.node)},
+          {"message", finding.message},
+          {"advice", finding.advice}};
+}
+
+json encode_sample(const ActivitySample& sample) {
+  return {{"unix_time_s", sample.unix_time_s},
+          {"trigger_rate_hz", sample.trigger_rate_hz},
+          {"decision_rate_hz", sample.decision_rate_hz},
+          {"accept_rate_hz", sample.accept_rate_hz},
+          {"built_bytes_per_s", sample.built_bytes_per_s},
+          {"dead_time_fraction", sample.dead_time_fraction},
+          {"dead_time_cause", encode_node(sample.dead_time_cause)},
+          {"mean_latency_s", to_seconds(sample.mean_latency)},
+          {"max_latency_s", to_seconds(sample.max_latency)}};
+}
+
+template <class Element, class Function>
+json encode_each(const std::vector<Element>& elements, Function encode_element) {
+  json values = json::array();
+  for (const Element& element : elements) values.push_back(encode_element(element));
+  return values;
+}
+
+template <class Report>
+json count_states(const std::vector<Report>& reports) {
+  std::map<std::string, size_t> counts{{"total", reports.size()}, {"ok", 0}};
+  for (const Report& report : reports) ++counts[std::string(get_node_state(report))];
+  return counts;
+}
+
+json create_node_map(const ClusterStatus& status) {
+  const auto get_state = [](const auto& report) { return get_node_state(report); };
+  const auto get_lag_ms = [](const auto& readout) {
+    return std::chrono::round<std::chrono::milliseconds>(get_lag(readout)).count();
+  };
+  const auto get_percent = [](const auto& readout) {
+    return std::lround(get_occupancy(readout) * 100);
+  };
+  return {{"readout_state", encode_each(status.readouts, get_state)},
+          {"readout_lag_ms", encode_each(status.readouts, get_lag_ms)},
+          {"readout_occupancy_percent", encode_each(status.readouts, get_percent)},
+          {"filter_state", encode_each(status.filters, get_state)},
+          {"filter_assigned_events",
+           encode_each(status.filters, std::mem_fn(&FilterReport::assigned_events))},
+          {"storage_state", encode_each(status.storage_nodes, get_state)}};
+}
+
+json derive_members(const ClusterStatus& status, const RecentActivity& activity) {
+  const std::vector<Finding> alarms = find_alarms(status, activity);
+  return {{"in_flight", count_events_in_flight(status)},
+          {"dead_time_fraction", get_dead_time_fraction(status)},
+          {"recent", activity.sample ? encode_sample(*activity.sample) : json()},
+          {"diagnosis", encode_finding(diagnose_cluster(status, activity, alarms))},
+          {"alarms", encode_each(alarms, encode_finding)},
+          {"node_counts",
+           {{"readouts", count_states(status.readouts)},
+            {"filters", count_states(status.filters)},
+            {"storage_nodes", count_states(status.storage_nodes)}}}};
+}
+
+}  // namespace
+
+json create_status_document(const Config& config, ClusterStatus status,
+                            const RecentActivity& activity, NodeDetail detail) {
+  json document = status.active ? derive_members(status, activity) : json::object();
+  document["cluster"] = config.cluster.name;
+  for (uint16_t index = 0; index < config.cluster.managers; ++index) {
+    document["managers"].push_back(get_http_origin(config, {Role::kManager, index}));
+  }
+  if (detail == NodeDetail::kMap) document["map"] = create_node_map(status);
+  if (detail == NodeDetail::kNone) status.storage_nodes.clear();
+  if (detail != NodeDetail::kAll) {
+    status.readouts.clear();
+    status.filters.clear();
+  }
+  json members = encode_status(status);
+  document.get_ref<json::object_t&>().merge(members.get_ref<json::object_t&>());
+  return document;
+}
+
+json create_history_document(const std::vector<ActivitySample>& samples) {
+  return {{"samples", encode_each(samples, encode_sample)}};
+}
+
+}  // namespace talvik

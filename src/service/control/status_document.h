@@ -1,0 +1,22 @@
+// The bodies of GET /v1/status and GET /v1/history; see docs/api.md.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "config/config.h"
+#include "service/control/activity_history.h"
+
+namespace talvik {
+
+enum class NodeDetail : uint8_t {
+  kNone,
+  kMap,  ///< Storage nodes in full; readouts and filters as a few columns.
+  kAll,
+};
+
+nlohmann::json create_status_document(const Config& config, ClusterStatus status,
+                                      const RecentActivity& activity, NodeDetail detail);
+
+nlohmann::json create_history_document(const std::vector<ActivitySample>& samples);
+
+}  // namespace talvik

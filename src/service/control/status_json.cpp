@@ -1,0 +1,195 @@
+#include "service/control/status_json.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include <charconv>
+
+#include "service/control/status_summary.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+// Each visit_members overload lists the JSON members of a type once, for both directions.
+template <class Value, class Type>
+concept Of = std::same_as<std::remove_const_t<Value>, Type>;
+
+void visit_members(Of<NodeCounters> auto& counters, auto& visit) {
+  visit("malformed_frames", counters.malformed_frames);
+  visit("other_run_messages", counters.other_run_messages);
+  visit("discarded_fragments", counters.discarded_fragments);
+}
+
+void visit_members(Of<DeadTime> auto& dead_time, auto& visit) {
+  visit("cause", dead_time.cause);
+  visit("duration_s", dead_time.duration);
+}
+
+void visit_report_members(auto& report, auto& visit) {
+  visit("connected", report.connected);
+  visit("age_s", report.age);
+  visit_members(report.status.counters, visit);
+}
+
+void visit_members(Of<NodeReport<TriggerStatus>> auto& trigger, auto& visit) {
+  visit_report_members(trigger, visit);
+  visit("run", trigger.status.run);
+  visit("finished", trigger.status.finished);
+  visit("paused_time_s", trigger.status.totals.paused_time);
+  visit("silent_sources", trigger.status.silent_sources);
+}
+
+void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
+  visit_report_members(readout, visit);
+  visit("down", readout.down);
+  visit("masked", readout.masked);
+  visit("fragment_lag_s", readout.fragment_lag);
+  visit("response_lag_s", readout.response_lag);
+  visit("resolved_below", readout.status.resolved_below);
+  visit("held_bytes", readout.status.held_bytes);
+  visit("capacity_bytes", readout.status.capacity_bytes);
+}
+
+void visit_members(Of<FilterReport> auto& filter, auto& visit) {
+  visit_report_members(filter, visit);
+  visit("draining", filter.draining);
+  visit("assigned_events", filter.assigned_events);
+  visit("decided_events", filter.decided_events);
+  visit("block_credits", filter.status.block_credits);
+  visit("byte_credits", filter.status.byte_credits);
+  visit("blocked_on", filter.status.blocked_on);
+  visit("held_bytes", filter.status.held_bytes);
+  visit("peak_bytes", filter.status.peak_bytes);
+}
+
+void visit_members(Of<StorageReport> auto& storage, auto& visit) {
+  visit_report_members(storage, visit);
+  visit("up", storage.up);
+  visit("writable", storage.status.writable);
+  visit("archived_sequence", storage.status.archived.sequence);
+  visit("published_sequence", storage.status.published_sequence);
+  visit("missing_batches", storage.status.missing_batch_count);
+  visit("single_copy_batches", storage.status.single_copy_batch_count);
+  visit("free_bytes", storage.status.free_bytes);
+  visit("stored_bytes", storage.status.stored_bytes);
+  visit("unsynced_bytes", storage.status.unsynced_bytes);
+}
+
+void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
+  visit("active", status.active);
+  visit("active_manager", status.active_manager);
+  visit("epoch", status.epoch);
+  visit("sequence", status.sequence);
+  visit("refusal", status.refusal);
+  visit("run", status.run);
+  visit("state", status.state);
+  visit("first_event", status.first_event);
+  visit("decided_below", status.decided_below);
+  visit("luminosity_blocks", status.luminosity_block_count);
+  visit("accepted", status.counts.accepted);
+  visit("rejected", status.counts.rejected);
+  visit("incomplete", status.counts.incomplete);
+  visit("reassigned", status.counts.reassigned);
+  visit("payload_bytes", status.counts.payload_bytes);
+  visit("triggered", status.triggered);
+  visit("vetoed", status.vetoed);
+  visit("run_time_s", status.run_time);
+  visit("dead_times", status.dead_times);
+  visit("busy_cause", status.busy_cause);
+  visit("bottleneck", status.bottleneck);
+  visit("oldest_event_age_s", status.oldest_event_age);
+  visit("mean_latency_s", status.mean_latency);
+  visit("max_latency_s", status.max_latency);
+  visit("commit_age_s", status.commit_age);
+  visit("hedges", status.hedge_count);
+  visit("run_stop_sequence", status.run_stop_sequence);
+  visit("ready", status.ready);
+  visit("settled", status.settled);
+  visit_members(status.counters, visit);
+  visit("trigger", status.trigger);
+  visit("readouts", status.readouts);
+  visit("filters", status.filters);
+  visit("storage_nodes", status.storage_nodes);
+}
+
+RunState parse_run_state(const std::string& name) {
+  for (const RunState state : kRunStates) {
+    if (get_run_state_name(state) == name) return state;
+  }
+  throw InputError(fmt::format("state=\"{}\" is not a run state", name));
+}
+
+template <class T>
+concept Optional = std::same_as<T, std::optional<typename T::value_type>>;
+
+template <class T>
+json encode_value(const T& value) {
+  if constexpr (std::is_arithmetic_v<T> || std::same_as<T, std::string>) {
+    return value;
+  } else if constexpr (std::same_as<T, Duration>) {
+    return to_seconds(value);
+  } else if constexpr (std::same_as<T, NodeId>) {
+    return format_node_id(value);
+  } else if constexpr (std::same_as<T, RunState>) {
+    return get_run_state_name(value);
+  } else if constexpr (Optional<T>) {
+    return value ? encode_value(*value) : json();
+  } else if constexpr (Sequence<T>) {
+    json elements = json::array();
+    for (const auto& element : value) elements.push_back(encode_value(element));
+    return elements;
+  } else {
+    json object;
+    auto add_member = [&](const char* key, const auto& member) {
+      object[key] = encode_value(member);
+    };
+    visit_members(value, add_member);
+    return object;
+  }
+}
+
+template <class T>
+void decode_value(const json& source, T& value) {
+  if constexpr (std::is_arithmetic_v<T> || std::same_as<T, std::string>) {
+    source.get_to(value);
+  } else if constexpr (std::same_as<T, Duration>) {
+    value = std::chrono::round<Duration>(std::chrono::duration<double>(source.get<double>()));
+  } else if constexpr (std::same_as<T, NodeId>) {
+    value = parse_node_name(source.get<std::string>());
+  } else if constexpr (std::same_as<T, RunState>) {
+    value = parse_run_state(source.get<std::string>());
+  } else if constexpr (Optional<T>) {
+    if (!source.is_null()) decode_value(source, value.emplace());
+  } else if constexpr (Sequence<T>) {
+    for (const json& element : source) decode_value(element, value.emplace_back());
+  } else {
+    auto read_member = [&](const char* key, auto& member) { decode_value(source.at(key), member); };
+    visit_members(value, read_member);
+  }
+}
+
+}  // namespace
+
+json encode_status(const ClusterStatus& status) { return encode_value(status); }
+
+ClusterStatus decode_status(const json& document) {
+  ClusterStatus status;
+  decode_value(document, status);
+  return status;
+}
+
+NodeId parse_node_name(std::string_view name) {
+  const size_t separator = name.find(':');
+  if (const auto role = parse_role(name.substr(0, separator));
+      role && separator != std::string_view::npos) {
+    NodeId node{*role};
+    const auto [end, error] = std::from_chars(name.begin() + separator + 1, name.end(), node.index);
+    if (error == std::errc() && end == name.end()) return node;
+  }
+  throw InputError(fmt::format("\"{}\" is not a node name such as readout:17 or filter:3", name));
+}
+
+}  // namespace talvik

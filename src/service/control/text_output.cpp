@@ -1,0 +1,120 @@
+#include "service/control/text_output.h"
+
+#include <fmt/format.h>
+#include <nlohmann/json.hpp>
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+std::string get_text(const json& value) {
+  return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+std::string format_row(std::string_view label, std::string_view text) {
+  return fmt::format("  {:<10}{}\n", label, text);
+}
+
+std::string format_finding(const json& finding) {
+  std::string severity = finding.at("severity");
+  std::ranges::transform(severity, severity.begin(), toupper);
+  const std::string advice = finding.at("advice");
+  return fmt::format("{}: {}.{}{}\n", severity, get_text(finding.at("message")),
+                     advice.empty() ? "" : " ", advice);
+}
+
+std::string format_state_counts(json counts) {
+  std::string text = fmt::format("{} of {} ok", counts.at("ok").dump(), counts.at("total").dump());
+  counts.erase("ok");
+  counts.erase("total");
+  for (const auto& [state, count] : counts.items()) {
+    text += fmt::format(", {} {}", count.dump(), state);
+  }
+  return text;
+}
+
+std::string format_run_rows(const json& status) {
+  const auto get = [&](const char* key) { return get_text(status.at(key)); };
+  return format_row("run",
+                    fmt::format("{}, {}, {:.1f} s, {} luminosity blocks", get("run"), get("state"),
+                                status.at("run_time_s").get<double>(), get("luminosity_blocks"))) +
+         format_row("events", fmt::format("{} triggered = {} accepted + {} rejected + {} "
+                                          "incomplete + {} in flight",
+                                          get("triggered"), get("accepted"), get("rejected"),
+                                          get("incomplete"), get("in_flight"))) +
+         format_row("dead time", fmt::format("{:.3f}%, {} triggers vetoed",
+                                             status.at("dead_time_fraction").get<double>() * 100,
+                                             get("vetoed")));
+}
+
+std::string format_recent_rows(const json& sample) {
+  const auto get = [&](const char* key) { return sample.at(key).get<double>(); };
+  return format_row("rate", fmt::format("{:.0f} Hz triggered, {:.0f} Hz accepted, {:.3f} GB/s",
+                                        get("trigger_rate_hz"), get("accept_rate_hz"),
+                                        get("built_bytes_per_s") / 1e9)) +
+         format_row("latency",
+                    fmt::format("{:.0f} ms mean, {:.0f} ms max", get("mean_latency_s") * 1e3,
+                                get("max_latency_s") * 1e3));
+}
+
+/// Returns an empty string if `object` has no elements at `key`.
+template <class Function>
+std::string format_list_row(const char* label, const json& object, const char* key,
+                            Function format_element) {
+  std::vector<std::string> texts;
+  for (const json& element : object.value(key, json::array())) {
+    texts.push_back(format_element(element));
+  }
+  return texts.empty() ? "" : format_row(label, fmt::to_string(fmt::join(texts, ", ")));
+}
+
+}  // namespace
+
+std::string format_status_text(const std::string& document) {
+  const json status = json::parse(document);
+  std::string text = format_finding(status.at("diagnosis"));
+  for (const json& alarm : status.at("alarms")) {
+    if (alarm != status.at("diagnosis")) text += format_finding(alarm);
+  }
+  if (status.at("run") != 0) text += format_run_rows(status);
+  if (!status.at("recent").is_null()) text += format_recent_rows(status.at("recent"));
+  const json& counts = status.at("node_counts");
+  const size_t manager = status.at("active_manager");
+  return text + format_row("readouts", format_state_counts(counts.at("readouts"))) +
+         format_row("filters", format_state_counts(counts.at("filters"))) +
+         format_row("storage", format_state_counts(counts.at("storage_nodes"))) +
+         format_row("manager",
+                    fmt::format("manager:{}, epoch {}", manager, status.at("epoch").dump())) +
+         format_row("console", get_text(status.at("managers").at(manager)) + "/");
+}
+
+std::string format_event_text(const std::string& document) {
+  const json event = json::parse(document);
+  std::string outcome = event.at("outcome");
+  std::ranges::replace(outcome, '_', ' ');
+  std::string text = fmt::format("run {}, event {}: {}\n", event.at("run").dump(),
+                                 event.at("event").dump(), outcome);
+  if (event.contains("latency_s")) {
+    text += format_row("triggered", fmt::format("at {:.6f} s, in luminosity block {}",
+                                                event["trigger_time_s"].get<double>(),
+                                                event["luminosity_block"].dump()));
+    text += format_row("latency", fmt::format("{:.1f} ms", event["latency_s"].get<double>() * 1e3));
+  }
+  if (event.contains("filter")) text += format_row("built by", "filter:" + event["filter"].dump());
+  if (event.value("pruned", false))
+    text += format_row("pruned", "the run's event files are deleted");
+  text += format_list_row("stored on", event, "storage_nodes",
+                          [](const json& node) { return "storage:" + node.dump(); });
+  text += format_list_row("missing", event, "missing_sources", [](const json& missing) {
+    return fmt::format("readout:{} ({})", missing.at("source").dump(),
+                       get_text(missing.at("reason")));
+  });
+  return text + format_list_row("paths", event, "paths", get_text) +
+         format_list_row("streams", event, "streams", get_text) +
+         format_list_row("flags", event, "flags", get_text);
+}
+
+}  // namespace talvik

@@ -1,0 +1,1 @@
+talvik_add_library(data_service talvik_audit talvik_http)

@@ -1,0 +1,202 @@
+#include "service/data/data_server.h"
+
+#include <sys/resource.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "offline/audit/data_routes.h"
+#include "offline/audit/local_scanner.h"
+#include "offline/audit/parallel.h"
+#include "offline/audit/queries.h"
+#include "service/http/server.h"
+
+namespace talvik {
+namespace {
+
+using httplib::Request;
+using httplib::Response;
+using nlohmann::json;
+
+constexpr size_t kServerThreadCount = 8;
+constexpr int kScanNiceness = 19;
+
+template <class Number>
+Number parse_number(const std::string& text, std::string_view name) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc{} || end != text.data() + text.size()) {
+    throw HttpError(400, fmt::format("{}='{}' must be an integer from 0 to {}", name, text,
+                                     std::numeric_limits<Number>::max()));
+  }
+  return number;
+}
+
+uint64_t get_parameter(const Request& request, const char* name) {
+  return parse_number<uint64_t>(request.get_param_value(name), name);
+}
+
+RunNumber get_run(const Request& request) {
+  return parse_number<RunNumber>(request.matches[1], "run");
+}
+
+EventNumber get_event(const Request& request) {
+  return parse_number<EventNumber>(request.matches[2], "event");
+}
+
+uint64_t get_incarnation(const Request& request) {
+  return request.has_param("incarnation") ? get_parameter(request, "incarnation") : 0;
+}
+
+void set_binary_body(Response& response, const std::optional<Bytes>& body) {
+  if (!body) {
+    response.status = kNoContentStatus;
+    return;
+  }
+  response.set_content(reinterpret_cast<const char*>(body->data()), body->size(),
+                       "application/octet-stream");
+}
+
+/// Runs `scan` on a new thread, whose own threads inherit a priority below that of data taking.
+Bytes run_at_low_priority(const std::function<Bytes()>& scan) {
+  return std::async(std::launch::async,
+                    [&] {
+                      setpriority(PRIO_PROCESS, gettid(), kScanNiceness);
+                      return scan();
+                    })
+      .get();
+}
+
+/// Answers 404 if `query` finds no such run or event.
+json run_query(const std::function<json()>& query) {
+  try {
+    return query();
+  } catch (const InputError& error) {
+    throw HttpError(404, error.what());
+  }
+}
+
+}  // namespace
+
+class DataServer::Implementation {
+ public:
+  Implementation(const Config& config, NodeId node)
+      : files_(open_node_directory(config.nodes.at(node).data_directory, node.role)),
+        scanner_(files_, {files_}, count_usable_cpus()),
+        server_(config, node, kServerThreadCount) {
+    add_binary_route("/v1/files/runs", [this](auto&) { return encode(files_->list_runs()); });
+    if (node.role == Role::kTrigger) {
+      add_trigger_routes();
+    } else {
+      add_file_routes();
+      add_scan_routes();
+      add_query_routes();
+    }
+    server_.start();
+  }
+  ~Implementation() { scanner_.cancel_scans(); }
+
+ private:
+  void add_binary_route(const char* pattern,
+                        std::function<std::optional<Bytes>(const Request&)> handler) {
+    server_.Get(pattern,
+                [handler = std::move(handler)](const Request& request, Response& response) {
+                  set_binary_body(response, handler(request));
+                });
+  }
+
+  void add_trigger_routes() {
+    add_binary_route(R"(/v1/files/runs/(\d+)/triggers)", [this](const Request& request) {
+      return encode(files_->count_trigger_records(get_run(request), get_incarnation(request)));
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/triggers/(\d+))", [this](const Request& request) {
+      return files_->read_trigger_record(get_run(request),
+                                         parse_number<uint32_t>(request.matches[2], "block"));
+    });
+    server_.Get(
+        R"(/v1/runs/(\d+)/events/(\d+))", [this](const Request& request, Response& response) {
+          set_json_body(response, run_query([&] {
+                          return query_trigger(*files_, get_run(request), get_event(request),
+                                               get_incarnation(request));
+                        }));
+        });
+  }
+
+  void add_file_routes() {
+    add_binary_route("/v1/files/ledger",
+                     [this](auto&) { return encode(files_->count_ledger_files()); });
+    add_binary_route(R"(/v1/files/ledger/(\d+))", [this](const Request& request) {
+      return files_->read_ledger_file(parse_number<uint64_t>(request.matches[1], "file_index"));
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/segments)", [this](const Request& request) {
+      return encode(files_->list_segments(get_run(request)));
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/segments/([0-9a-f-]{1,64}\.tve))",
+                     [this](const Request& request) { return read_segment(request); });
+  }
+
+  Bytes read_segment(const Request& request) const {
+    const std::optional<SegmentName> name = parse_segment_name(request.matches[2].str());
+    const uint64_t size = get_parameter(request, "size");
+    if (!name) throw InputError("the segment name is malformed");
+    if (size > kMaxSegmentReadSize) {
+      throw InputError(fmt::format("size={} exceeds the limit of {}", size, kMaxSegmentReadSize));
+    }
+    Bytes bytes(size);
+    files_->read_segment(get_run(request), *name, get_parameter(request, "offset"), bytes);
+    return bytes;
+  }
+
+  void add_scan_routes() {
+    add_binary_route("/v1/scans/ledger", [this](auto&) {
+      return run_at_low_priority([this] { return encode(scanner_.scan_archive()); });
+    });
+    add_binary_route(R"(/v1/scans/runs/(\d+))", [this](const Request& request) {
+      const ScanRequest scan{get_run(request), get_parameter(request, "first_event"),
+                             get_parameter(request, "last_event")};
+      return run_at_low_priority([&] { return encode(scanner_.scan_events(scan)); });
+    });
+  }
+
+  void add_query_routes() {
+    add_ledger_query(R"(/v1/runs/(\d+)/events/(\d+))", [](const Request& request, auto& ledger) {
+      return query_outcome(ledger, get_run(request), get_event(request));
+    });
+    add_ledger_query(R"(/v1/runs/(\d+)/summary)", [this](const Request& request, auto& ledger) {
+      const std::lock_guard lock(summary_mutex_);
+      return summary_cache_.query_summary(ledger, get_run(request));
+    });
+  }
+
+  /// A node cannot tell from its own files that it is behind, so the caller states the last entry
+  /// that the answer must reflect.
+  void add_ledger_query(const char* pattern,
+                        std::function<json(const Request&, const Ledger&)> query) {
+    server_.Get(
+        pattern, [this, query = std::move(query)](const Request& request, Response& response) {
+          const uint64_t min_sequence = get_parameter(request, "min_sequence");
+          const Ledger ledger(std::vector{files_});
+          const uint64_t sequence = ledger.get_summary().position.sequence;
+          if (sequence < min_sequence) {
+            throw HttpError(503, fmt::format("archived_sequence={} is behind min_sequence={}",
+                                             sequence, min_sequence));
+          }
+          json answer = run_query([&] { return query(request, ledger); });
+          answer["archived_sequence"] = sequence;
+          set_json_body(response, answer);
+        });
+  }
+
+  NodeFilesPointer files_;
+  LocalScanner scanner_;
+  std::mutex summary_mutex_;
+  RunSummaryCache summary_cache_;  ///< Guarded by `summary_mutex_`.
+  HttpServer server_;
+};
+
+DataServer::DataServer(const Config& config, NodeId node)
+    : implementation_(std::make_unique<Implementation>(config, node)) {}
+
+DataServer::~DataServer() = default;
+
+}  // namespace talvik

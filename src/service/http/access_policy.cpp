@@ -1,0 +1,72 @@
+#include "service/http/access_policy.h"
+
+#include <arpa/inet.h>
+#include <fmt/core.h>
+#include <httplib.h>
+#include <openssl/crypto.h>
+#include <openssl/sha.h>
+
+#include "base/checksum.h"
+
+namespace talvik {
+namespace {
+
+bool is_loopback_name(const std::string& name) {
+  in_addr address{};
+  return name == "localhost" || name == "[::1]" ||
+         (inet_pton(AF_INET, name.c_str(), &address) == 1 &&
+          ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
+}
+
+std::array<uint8_t, SHA256_DIGEST_LENGTH> compute_digest(std::string_view text) {
+  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(view_text(text).data(), text.size(), digest.data());
+  return digest;
+}
+
+}  // namespace
+
+std::string get_http_origin(const Config& config, NodeId node) {
+  const NodeConfig& settings = config.nodes.at(node);
+  return fmt::format("http://{}:{}", settings.endpoint.host, settings.second_port);
+}
+
+std::string compute_cluster_tag(const Config& config) {
+  return fmt::format("{:016x}", compute_crc64(view_text(config.cluster.name)));
+}
+
+AccessPolicy::AccessPolicy(const Config& config, NodeId node)
+    // cpp-httplib percent-decodes header values, so the expected token is decoded too.
+    : token_(httplib::detail::decode_url(config.security.api_token, false)),
+      host_(config.nodes.at(node).endpoint.host) {
+  for (uint16_t index = 0; index < config.cluster.managers; ++index) {
+    const NodeId manager{Role::kManager, index};
+    manager_origins_.insert(get_http_origin(config, manager));
+    if (const NodeConfig& settings = config.nodes.at(manager);
+        settings.endpoint.host == "127.0.0.1") {
+      manager_origins_.insert(fmt::format("http://localhost:{}", settings.second_port));
+    }
+  }
+}
+
+bool AccessPolicy::allows_host(std::string_view host_header) const {
+  const std::string name(
+      host_header.ends_with(']') ? host_header : host_header.substr(0, host_header.rfind(':')));
+  return !token_.empty() || name == host_ || is_loopback_name(name);
+}
+
+bool AccessPolicy::allows_origin(const std::string& origin_header,
+                                 const std::string& host_header) const {
+  return origin_header == "http://" + host_header || origin_header == "https://" + host_header ||
+         manager_origins_.contains(origin_header);
+}
+
+bool AccessPolicy::allows_authorization(std::string_view authorization_header) const {
+  if (token_.empty()) return true;
+  // Digests have equal sizes, so that the time does not reveal the size of the token either.
+  const auto expected = compute_digest("Bearer " + token_);
+  const auto actual = compute_digest(authorization_header);
+  return CRYPTO_memcmp(expected.data(), actual.data(), expected.size()) == 0;
+}
+
+}  // namespace talvik

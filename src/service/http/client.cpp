@@ -1,0 +1,43 @@
+#include "service/http/client.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "service/http/access_policy.h"
+
+namespace talvik {
+
+httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,
+                                  Duration timeout, const std::string& json_body) {
+  // The library sends without MSG_NOSIGNAL, and only its server ignores the signal.
+  std::signal(SIGPIPE, SIG_IGN);
+  const NodeConfig& settings = config.nodes.at(node);
+  httplib::Client client(settings.endpoint.host, settings.second_port);
+  client.set_address_family(AF_INET);
+  client.set_tcp_nodelay(true);
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+  client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
+  if (!config.security.api_token.empty()) client.set_bearer_token_auth(config.security.api_token);
+  return json_body.empty() ? client.Get(path) : client.Post(path, json_body, "application/json");
+}
+
+std::string get_error_message(int status, const std::string& body) {
+  const auto document = nlohmann::json::parse(body, nullptr, false);
+  if (document.contains("error") && document["error"].is_string()) return document["error"];
+  return fmt::format("HTTP status {}", status);
+}
+
+std::string describe_http_failure(const Config& config, NodeId node,
+                                  const httplib::Result& result) {
+  std::string reason = "no response";
+  if (result) {
+    reason = get_error_message(result->status, result->body);
+  } else if (result.error() == httplib::Error::Connection) {
+    reason = "no connection";
+  }
+  return fmt::format("{} ({}): {}", format_node_id(node), get_http_origin(config, node), reason);
+}
+
+}  // namespace talvik

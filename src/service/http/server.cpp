@@ -1,0 +1,179 @@
+#include "service/http/server.h"
+
+#include <fmt/core.h>
+#include <nlohmann/json.hpp>
+
+#include "base/system.h"
+#include "service/http/bounded_stream.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxRequestBodySize = 16 << 10;
+
+void set_error(httplib::Response& response, int status, const std::string& message) {
+  response.status = status;
+  set_json_body(response, {{"error", message}});
+}
+
+void describe_exception(const httplib::Request& /*request*/, httplib::Response& response,
+                        const std::exception_ptr& exception) {
+  try {
+    std::rethrow_exception(exception);
+  } catch (const HttpError& error) {
+    set_error(response, error.status, error.what());
+  } catch (const InputError& error) {
+    set_error(response, 400, error.what());
+  } catch (const std::exception& error) {
+    set_error(response, 500, error.what());
+  }
+}
+
+void describe_library_error(const httplib::Request& request, httplib::Response& response) {
+  if (!response.body.empty()) return;
+  set_error(response, response.status,
+            response.status == 404 ? fmt::format("no route for {} {}", request.method, request.path)
+                                   : fmt::format("the request is malformed or larger than {} bytes",
+                                                 BoundedStream::kMaxRequestSize));
+}
+
+// The library would answer a browser with Brotli at its slowest setting.
+void disable_compression_and_ranges(httplib::Request& request) {
+  request.headers.erase("Accept-Encoding");
+  request.ranges.clear();
+}
+
+void check_body_headers(const httplib::Request& request) {
+  if (request.has_header("Content-Encoding")) {
+    throw HttpError(415, "Content-Encoding is not supported");
+  }
+  if (const auto size = request.get_header_value<uint64_t>("Content-Length");
+      size > kMaxRequestBodySize) {
+    throw HttpError(413, fmt::format("Content-Length={} exceeds the limit of {} bytes", size,
+                                     kMaxRequestBodySize));
+  }
+}
+
+std::string create_content_security_policy(const Config& config) {
+  std::string policy =
+      "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+      "connect-src 'self'";
+  for (uint16_t index = 0; index < config.cluster.managers; ++index) {
+    policy += " " + get_http_origin(config, {Role::kManager, index});
+  }
+  return policy;
+}
+
+}  // namespace
+
+void set_json_body(httplib::Response& response, const nlohmann::json& body) {
+  response.set_content(body.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + "\n",
+                       "application/json");
+}
+
+HttpServer::HttpServer(const Config& config, NodeId node, size_t thread_count)
+    : policy_(config, node), cluster_tag_(compute_cluster_tag(config)) {
+  new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
+  set_default_headers({{"Cache-Control", "no-store"},
+                       {"X-Content-Type-Options", "nosniff"},
+                       {"Content-Security-Policy", create_content_security_policy(config)}});
+  set_pre_routing_handler(
+      [this](const auto& request, auto& response) { return screen_request(request, response); });
+  set_exception_handler(describe_exception);
+  set_error_handler(Handler(describe_library_error));
+  set_tcp_nodelay(true);
+  bind_port(config, node);
+}
+
+HttpServer::~HttpServer() {
+  stopping_ = true;
+  // httplib::Server::stop does nothing if the listener thread has not begun to accept.
+  const FileDescriptor listening_socket(svr_sock_.exchange(INVALID_SOCKET));
+  shutdown(listening_socket.get(), SHUT_RDWR);
+  if (listener_.joinable()) listener_.join();
+}
+
+void HttpServer::bind_port(const Config& config, NodeId node) {
+  // The library's default, SO_REUSEPORT, would let two clusters share the port.
+  set_socket_options([](socket_t descriptor) {
+    const int enabled = 1;
+    setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
+  });
+  set_address_family(AF_INET);
+  const NodeConfig& settings = config.nodes.at(node);
+  if (!bind_to_port(settings.endpoint.host, settings.second_port)) {
+    throw InputError(fmt::format("{} cannot listen on {}: {}", format_node_id(node),
+                                 get_http_origin(config, node),
+                                 std::generic_category().message(errno)));
+  }
+  sockaddr_in address{};
+  socklen_t address_size = sizeof address;
+  getsockname(svr_sock_, reinterpret_cast<sockaddr*>(&address), &address_size);
+  if (config.security.api_token.empty() &&
+      ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+    close(svr_sock_);
+    throw InputError(
+        fmt::format("{} listens off loopback on {}, which requires security.api_token_file",
+                    format_node_id(node), settings.endpoint.host));
+  }
+  ::listen(svr_sock_, SOMAXCONN);  // The library's backlog is 5.
+}
+
+void HttpServer::add_public_file(const std::string& path, std::string_view content,
+                                 const char* content_type) {
+  public_files_[path] = {content, content_type};
+}
+
+void HttpServer::start() {
+  listener_ = std::thread([this] { listen_after_bind(); });
+}
+
+HttpServer::HandlerResponse HttpServer::screen_request(const httplib::Request& request,
+                                                       httplib::Response& response) const {
+  const std::string host = request.get_header_value("Host");
+  if (!policy_.allows_host(host)) {
+    throw HttpError(403, fmt::format("Host={} is not a loopback name", host));
+  }
+  if (request.has_header(kClusterHeader) &&
+      request.get_header_value(kClusterHeader) != cluster_tag_) {
+    throw HttpError(421, "the port belongs to a cluster with another cluster.name");
+  }
+  if (request.has_header("Origin")) {
+    const std::string origin = request.get_header_value("Origin");
+    if (!policy_.allows_origin(origin, host)) {
+      throw HttpError(403, fmt::format("Origin={} is not a manager of this cluster", origin));
+    }
+    response.set_header("Access-Control-Allow-Origin", origin);
+  }
+  if (request.method == "OPTIONS") {
+    response.status = 204;
+    response.set_header("Access-Control-Allow-Headers", "Authorization, Content-Type");
+    response.set_header("Access-Control-Max-Age", "600");
+    return HandlerResponse::Handled;
+  }
+  if (const auto file = public_files_.find(request.path);
+      file != public_files_.end() && request.method == "GET") {
+    response.set_content(file->second.content.data(), file->second.content.size(),
+                         file->second.content_type);
+    return HandlerResponse::Handled;
+  }
+  if (!policy_.allows_authorization(request.get_header_value("Authorization"))) {
+    response.set_header("WWW-Authenticate", "Bearer");
+    throw HttpError(401, "the API token is missing or wrong; see security.api_token_file");
+  }
+  check_body_headers(request);
+  return HandlerResponse::Unhandled;
+}
+
+// A second request on a connection could be the unread body of a refused one, without its Origin.
+bool HttpServer::process_and_close_socket(socket_t descriptor) {
+  const FileDescriptor connection(descriptor);
+  BoundedStream stream(descriptor, stopping_);
+  bool closed_by_peer = false;
+  const bool succeeded =
+      process_request(stream, true, closed_by_peer, disable_compression_and_ranges);
+  stream.finish_response();
+  return succeeded;
+}
+
+}  // namespace talvik

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <httplib.h>
+#include <nlohmann/json_fwd.hpp>
+
+#include <thread>
+
+#include "service/http/access_policy.h"
+
+namespace talvik {
+
+/// Thrown by a handler to answer with `status` and the body {"error": message}.
+struct HttpError : std::runtime_error {
+  HttpError(int status, const std::string& message) : runtime_error(message), status(status) {}
+  int status;
+};
+
+/// Replaces invalid UTF-8 in the strings of `body`.
+void set_json_body(httplib::Response& response, const nlohmann::json& body);
+
+/// The HTTP server on the `second_port` of a node. It applies the AccessPolicy, limits the size and
+/// duration of requests, and serves one request per connection. Every error has a JSON body; an
+/// InputError from a handler has status 400. Declare it after the data that its handlers use.
+class HttpServer : public httplib::Server {
+ public:
+  /// Throws InputError if the port cannot be bound, or if it is off loopback without a token.
+  HttpServer(const Config& config, NodeId node, size_t thread_count = 16);
+  /// Waits for the running handlers.
+  ~HttpServer() override;
+
+  /// Serves `content`, which must outlive the server, at `path` without requiring the token.
+  void add_public_file(const std::string& path, std::string_view content, const char* content_type);
+  /// Starts the threads. Add every handler first.
+  void start();
+
+ private:
+  struct PublicFile {
+    std::string_view content;
+    const char* content_type;
+  };
+
+  void bind_port(const Config& config, NodeId node);
+  HandlerResponse screen_request(const httplib::Request& request,
+                                 httplib::Response& response) const;
+  bool process_and_close_socket(socket_t descriptor) override;
+
+  AccessPolicy policy_;
+  std::string cluster_tag_;
+  std::map<std::string, PublicFile> public_files_;
+  std::atomic<bool> stopping_ = false;
+  std::thread listener_;
+};
+
+}  // namespace talvik

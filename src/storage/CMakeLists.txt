@@ -1,1 +1,0 @@
-talvik_add_library(storage talvik_config)

@@ -1,0 +1,1 @@
+talvik_add_library(testbed_bench talvik_testbed_scenario)

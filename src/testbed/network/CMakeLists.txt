@@ -1,0 +1,1 @@
+talvik_add_library(testbed_network talvik_transport nlohmann_json::nlohmann_json)

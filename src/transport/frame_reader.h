@@ -1,0 +1,40 @@
+#pragma once
+
+#include "wire/frame_header.h"
+
+namespace talvik {
+
+/// Receives the frames of one connection.
+class FrameHandler {
+ public:
+  virtual ~FrameHandler() = default;
+  virtual size_t get_max_body_size() const = 0;
+  /// After this returns true, the reader calls nothing and writes to no payload buffer.
+  virtual bool is_closing() const = 0;
+  virtual PayloadTarget get_payload_target(const FrameHeader& header, ByteView body) = 0;
+  virtual bool handle_frame(const FrameHeader& header, ByteView body) = 0;
+};
+
+/// The receiving half of a non-blocking socket. A payload goes straight from the socket to the
+/// buffer that the handler names, except for the bytes that arrive in the read of its header.
+class FrameReader {
+ public:
+  enum Result : uint8_t { kOpen, kDeferred, kClosed, kMalformed };
+
+  explicit FrameReader(int socket) : socket_(socket) {}
+
+  /// Reads at most `scratch.size()` bytes of headers and bodies, and delivers the complete frames.
+  [[nodiscard]] Result read_frames(FrameHandler& handler, MutableByteView scratch);
+
+ private:
+  Result parse_frames(FrameHandler& handler, ByteView& input);
+  Result read_payload(FrameHandler& handler, MutableByteView scratch);
+
+  int socket_;
+  Bytes partial_;  // The start of the next frame; or, during a payload, the body of its frame.
+  FrameHeader header_;
+  uint8_t* payload_cursor_ = nullptr;  // Null while a payload is discarded.
+  size_t payload_remaining_ = 0;
+};
+
+}  // namespace talvik

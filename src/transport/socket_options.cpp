@@ -1,0 +1,83 @@
+#include "transport/socket_options.h"
+
+#include <fmt/core.h>
+#include <linux/tcp.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <cstring>
+
+namespace talvik {
+namespace {
+
+constexpr int kTcpRtoMinUs = 45;  // TCP_RTO_MIN_US, Linux 6.15 and later.
+// Closing and redialling recovers from a partition sooner than TCP's exponential backoff does.
+constexpr int kUserTimeoutMs = 1500;
+// Triggers stop soon after one readout falls silent, and its control messages are few and small.
+constexpr int kReadoutControlUserTimeoutMs = 150;
+// A storage node applies back-pressure with a zero window, which the user timeout also limits.
+constexpr int kStorageUserTimeoutMs = 10'000;
+// Below 2 s, one lost keepalive probe closes an idle connection. Between managers, which send each
+// other nothing, a standby would take that for the exit of the active one.
+constexpr int kManagerPairUserTimeoutMs = 10'000;
+
+bool set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
+
+int get_user_timeout_ms(Role local, Role remote) {
+  const auto involves = [&](Role role) { return local == role || remote == role; };
+  if (local == Role::kManager && remote == Role::kManager) return kManagerPairUserTimeoutMs;
+  if (involves(Role::kStorage) && !involves(Role::kManager)) return kStorageUserTimeoutMs;
+  if (involves(Role::kReadout) && !involves(Role::kFilter)) return kReadoutControlUserTimeoutMs;
+  return kUserTimeoutMs;
+}
+
+}  // namespace
+
+void set_common_options(int socket, const TcpConfig& config) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  const std::string& algorithm = config.congestion_control;
+  if (!algorithm.empty() &&
+      setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) != 0) {
+    throw InputError(fmt::format("tcp.congestion_control={}: {}", algorithm, std::strerror(errno)));
+  }
+  const auto timeout_us = static_cast<int>(config.min_retransmission_timeout / 1us);
+  if (timeout_us > 0 && !set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, timeout_us) &&
+      config.requires_retransmission_timeout) {
+    throw InputError(fmt::format("tcp.min_retransmission_timeout={}us needs TCP_RTO_MIN_US: {}",
+                                 timeout_us, std::strerror(errno)));
+  }
+}
+
+void set_peer_options(int socket, const TcpConfig& config, Role local, Role remote) {
+  const auto involves = [&](Role role) { return local == role || remote == role; };
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));
+  if (local == Role::kFilter && remote == Role::kReadout && config.min_receive_buffer > 0) {
+    // Linux grows the buffer to fit the low-water mark. SO_RCVBUF would disable autotuning, and is
+    // capped by net.core.rmem_max, which may be only 208 KiB.
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(config.min_receive_buffer));
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
+  }
+  // The filter times out its own requests; probes on readouts x filters connections would be
+  // costly.
+  if (involves(Role::kReadout) && involves(Role::kFilter)) return;
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
+}
+
+// A receiver cannot see the peer's retransmissions. But if a part of a response is lost, the rest
+// arrives out of order; and if all of it is lost, so is the acknowledgement of the request.
+LossCounts read_loss_counts(int socket) {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {.suspected = info.tcpi_rcv_ooopack + info.tcpi_total_retrans,
+          .confirmed =
+              info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans),
+          .received_per_sent = 1 + info.tcpi_data_segs_in / std::max(info.tcpi_data_segs_out, 1U)};
+}
+
+}  // namespace talvik

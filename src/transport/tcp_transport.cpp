@@ -1,0 +1,359 @@
+#include "transport/tcp_transport.h"
+
+#include <sys/epoll.h>
+#include "base/log.h"
+
+#include <cstring>
+
+#include "transport/frame_reader.h"
+#include "transport/frame_writer.h"
+#include "transport/handshake.h"
+#include "transport/socket_options.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kConnectTimeout = 250ms;
+// TCP repeats a lost SYN only after 1 s. A readout that has lost a connection makes this many dials
+// with a short timeout and no backoff, so that it finds the end of a brief partition at once.
+constexpr int kQuickDialCount = 15;
+constexpr Duration kQuickConnectTimeout = 20ms;
+constexpr Duration kHandshakeTimeout = 20s;
+constexpr Duration kHandshakeCheckInterval = 50ms;
+constexpr Duration kMinRedialDelay = 10ms;
+constexpr Duration kMaxRedialDelay = 100ms;
+constexpr Duration kRedialDelayPerPeer = 2ms;  // Bounds the dial rate when many peers are down.
+constexpr Duration kAcceptRetryDelay = 50ms;
+// Accepted connections in their handshake are limited to this many plus one per node.
+constexpr size_t kSpareHandshakeCount = 256;
+constexpr size_t kScratchSize = 64 << 10;
+// A short first read keeps the copy of payload bytes out of the scratch buffer small.
+constexpr size_t kResponseHeadSize = 256;
+// A peer that leaves this much unread is disconnected.
+constexpr size_t kMaxQueuedSize = 64 << 20;
+constexpr size_t kMaxQueuedBatchSize = 2 * kMaxPayloadSize;
+
+}  // namespace
+
+/// One socket, from its creation through the handshake to its removal.
+class TcpTransport::Connection final : public FrameHandler {
+ public:
+  Connection(TcpTransport& owner, FileDescriptor socket, std::optional<NodeId> dialed_peer,
+             Time now)
+      : owner_(owner),
+        socket_(std::move(socket)),
+        reader_(socket_.get()),
+        writer_(socket_.get(), owner.zero_copy_memory_),
+        handshake_(std::make_unique<Handshake>(owner.config_, owner.self_, dialed_peer)),
+        peer_(dialed_peer.value_or(NodeId{})),
+        dialed_(dialed_peer.has_value()),
+        connecting_(dialed_),
+        watched_events_(dialed_ ? EPOLLOUT : EPOLLIN),
+        now_(now),
+        start_time_(now) {
+    ++owner_.handshake_count_;
+    if (!dialed_) owner_.unauthenticated_.push_back(this);
+    owner_.loop_.watch(socket_.get(), watched_events_,
+                       [this](uint32_t events, Time time) { handle_events(events, time); });
+  }
+
+  ~Connection() override { owner_.loop_.unwatch(socket_.get()); }
+
+  void handle_events(uint32_t events, Time now) {
+    now_ = now;
+    if (closing_) return;
+    if (connecting_) {
+      connecting_ = false;
+      // A partition that begins during the handshake must not be prolonged by TCP's backoff.
+      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
+      send(MessageType::kHello, handshake_->create_greeting(), {});
+    } else if ((events & EPOLLOUT) != 0) {
+      schedule_flush();
+    }
+    if (deferred_ && (events & (EPOLLERR | EPOLLHUP)) != 0) {
+      close();
+    } else if (!deferred_ && (events & ~EPOLLOUT) != 0) {
+      receive();
+    }
+    owner_.flush_connections();
+  }
+
+  void send(MessageType type, ByteView body, std::span<const ByteView> payload) {
+    const size_t limit = peer_.role == Role::kStorage ? kMaxQueuedBatchSize : kMaxQueuedSize;
+    if (writer_.get_queued_size() > limit || !writer_.write_frame(type, body, payload)) close();
+    schedule_flush();
+  }
+
+  void flush() {
+    unflushed_ = false;
+    if (closing_) return;
+    if (!writer_.flush()) close();
+    const uint32_t events =
+        (deferred_ ? 0U : EPOLLIN) | (writer_.get_queued_size() > 0 ? EPOLLOUT : 0U);
+    if (events != watched_events_) owner_.loop_.modify(socket_.get(), events);
+    watched_events_ = events;
+  }
+
+  void resume(Time now) {
+    if (!std::exchange(deferred_, false)) return;
+    schedule_flush();
+    handle_events(EPOLLIN, now);
+  }
+
+  void close() {
+    if (!std::exchange(closing_, true)) owner_.closing_.push_back(this);
+  }
+
+  void expire_handshake(Time now) {
+    if (!handshake_) return;
+    const bool is_quick = connecting_ && owner_.find_peer(peer_)->quick_dial_count > 0;
+    const Duration connect_timeout = is_quick ? kQuickConnectTimeout : kConnectTimeout;
+    if (now - start_time_ > (connecting_ ? connect_timeout : kHandshakeTimeout)) close();
+  }
+
+  /// Tells the node of the disconnection, and returns the key of this connection.
+  int detach(Time now) {
+    if (handshake_) {
+      finish_handshake();
+    } else if (Peer& peer = *owner_.find_peer(peer_); peer.connection == this) {
+      peer.connection = nullptr;
+      owner_.node_->handle_disconnect(peer_, now);
+    }
+    if (dialed_) owner_.schedule_dial(peer_, now);
+    return socket_.get();
+  }
+
+  int get_socket() const { return socket_.get(); }
+  size_t get_max_body_size() const override { return handshake_ ? kMaxHelloSize : kMaxBodySize; }
+  bool is_closing() const override { return closing_; }
+
+  PayloadTarget get_payload_target(const FrameHeader& header, ByteView body) override {
+    if (handshake_) return {};
+    return owner_.node_->get_payload_target({peer_, header.type, body, header.payload_size}, now_);
+  }
+
+  bool handle_frame(const FrameHeader& header, ByteView body) override {
+    if (!handshake_) {
+      return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
+    }
+    Bytes reply;
+    if (header.type != MessageType::kHello || !handshake_->handle_hello(body, reply)) return false;
+    if (!reply.empty()) send(MessageType::kHello, reply, {});
+    if (handshake_->is_complete()) establish();
+    return true;
+  }
+
+ private:
+  void schedule_flush() {
+    if (!std::exchange(unflushed_, true)) owner_.unflushed_.push_back(this);
+  }
+
+  void receive() {
+    const bool carries_fragments = dialed_ && peer_.role == Role::kReadout;
+    const MutableByteView scratch(owner_.scratch_.data(),
+                                  carries_fragments ? kResponseHeadSize : kScratchSize);
+    switch (reader_.read_frames(*this, scratch)) {
+      case FrameReader::kOpen:
+        break;
+      case FrameReader::kDeferred:
+        deferred_ = true;
+        schedule_flush();
+        break;
+      case FrameReader::kMalformed:
+        if (std::has_single_bit(++owner_.malformed_frame_count_)) {
+          spdlog::warn("closed the connection to {} after a malformed frame (count={})",
+                       handshake_ ? "an unauthenticated peer" : format_node_id(peer_),
+                       owner_.malformed_frame_count_);
+        }
+        [[fallthrough]];
+      case FrameReader::kClosed:
+        close();
+    }
+  }
+
+  void finish_handshake() {
+    handshake_.reset();
+    --owner_.handshake_count_;
+    if (!dialed_) std::erase(owner_.unauthenticated_, this);
+  }
+
+  void establish() {
+    peer_ = handshake_->get_peer();
+    finish_handshake();
+    if (!dialed_)
+      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
+    Peer& peer = *owner_.find_peer(peer_);
+    if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
+      replaced->close();
+      owner_.node_->handle_disconnect(peer_, now_);
+    }
+    peer.connection = this;
+    peer.redial_delay = {};
+    peer.quick_dial_count = owner_.self_.role == Role::kReadout ? kQuickDialCount : 0;
+    owner_.node_->handle_connect(peer_, now_);
+  }
+
+  TcpTransport& owner_;
+  FileDescriptor socket_;
+  FrameReader reader_;
+  FrameWriter writer_;
+  std::unique_ptr<Handshake> handshake_;  // Null once the connection is established.
+  NodeId peer_;
+  bool dialed_;
+  bool connecting_;
+  bool deferred_ = false;
+  bool unflushed_ = false;
+  bool closing_ = false;
+  uint32_t watched_events_;
+  Time now_;
+  Time start_time_;
+};
+
+TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
+    : config_(config),
+      self_(self),
+      loop_(loop),
+      local_address_(resolve_endpoint(config.nodes.at(self).endpoint)),
+      scratch_(kScratchSize) {
+  // Debian's installer maps a machine's own name to 127.0.1.1 in /etc/hosts.
+  const std::string& host = config.nodes.at(self).endpoint.host;
+  if (ntohl(local_address_.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET &&
+      !host.starts_with("127.") && host != "localhost") {
+    spdlog::warn("host={} resolves to a loopback address, which other machines cannot reach", host);
+  }
+  if (local_address_.sin_port != 0) {
+    listener_ = open_listener(config.nodes.at(self).endpoint, config.tcp);
+  }
+  for (const auto& [id, node] : config.nodes) {
+    std::vector<Peer>& peers = peers_.at(static_cast<size_t>(id.role));
+    peers.resize(id.index + 1);
+    if (should_dial(self, id)) dial_times_.emplace(Time{}, id);
+  }
+}
+
+TcpTransport::~TcpTransport() = default;
+
+void TcpTransport::attach(Node& node) {
+  node_ = &node;
+  if (listener_) {
+    loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t, Time now) { accept_connections(now); });
+  }
+  loop_.add_poller([this](Time now) { return poll(now); });
+}
+
+void TcpTransport::send_frame(NodeId peer, MessageType type, ByteView body,
+                              std::span<const ByteView> payload) {
+  if (Connection* connection = find_connection(peer)) connection->send(type, body, payload);
+}
+
+void TcpTransport::disconnect(NodeId peer) {
+  if (Connection* connection = find_connection(peer)) connection->close();
+}
+
+void TcpTransport::resume_receive(NodeId peer) {
+  if (Connection* connection = find_connection(peer)) resumed_.push_back(connection);
+}
+
+LossCounts TcpTransport::count_lost_packets(NodeId peer) {
+  const Connection* connection = find_connection(peer);
+  return connection != nullptr ? read_loss_counts(connection->get_socket()) : LossCounts{};
+}
+
+TcpTransport::Peer* TcpTransport::find_peer(NodeId peer) {
+  std::vector<Peer>& peers = peers_.at(static_cast<size_t>(peer.role));
+  return peer.index < peers.size() ? &peers[peer.index] : nullptr;
+}
+
+TcpTransport::Connection* TcpTransport::find_connection(NodeId peer) {
+  const Peer* entry = find_peer(peer);
+  Connection* connection = entry != nullptr ? entry->connection : nullptr;
+  return connection != nullptr && !connection->is_closing() ? connection : nullptr;
+}
+
+Time TcpTransport::poll(Time now) {
+  while (!dial_times_.empty() && dial_times_.begin()->first <= now) {
+    dial(dial_times_.extract(dial_times_.begin()).mapped(), now);
+  }
+  if (now >= accept_retry_time_) {
+    accept_retry_time_ = kNever;
+    loop_.modify(listener_.get(), EPOLLIN);
+  }
+  if (handshake_count_ > 0 && now >= handshake_check_time_) expire_handshakes(now);
+  for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
+  remove_closed_connections(now);
+
+  Time deadline = std::min(node_->advance(now), accept_retry_time_);
+  flush_connections();
+  if (!closing_.empty() || !resumed_.empty()) return now;
+  if (!dial_times_.empty()) deadline = std::min(deadline, dial_times_.begin()->first);
+  return handshake_count_ > 0 ? std::min(deadline, handshake_check_time_) : deadline;
+}
+
+void TcpTransport::accept_connections(Time now) {
+  while (FileDescriptor socket{
+      accept4(listener_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC)}) {
+    add_connection(std::move(socket), std::nullopt, now);
+    if (unauthenticated_.size() > config_.nodes.size() + kSpareHandshakeCount) {
+      unauthenticated_.front()->close();
+      return;  // The next poll releases its descriptor.
+    }
+  }
+  const int error = errno;
+  if (error != EMFILE && error != ENFILE && error != ENOBUFS && error != ENOMEM) return;
+  // The connection stays in the backlog, so the level-triggered listener would stay ready.
+  loop_.modify(listener_.get(), 0);
+  accept_retry_time_ = now + kAcceptRetryDelay;
+  if (std::has_single_bit(++accept_failure_count_)) {
+    spdlog::warn("accept failed: {} (count={})", std::strerror(error), accept_failure_count_);
+  }
+}
+
+void TcpTransport::dial(NodeId peer, Time now) {
+  const auto address = resolver_.find_address(config_.nodes.at(peer).endpoint, now);
+  if (auto socket =
+          address ? start_connection(local_address_, *address, config_.tcp) : FileDescriptor()) {
+    add_connection(std::move(socket), peer, get_monotonic_time());
+  } else {
+    schedule_dial(peer, now);
+  }
+}
+
+void TcpTransport::schedule_dial(NodeId peer, Time now) {
+  Peer& state = *find_peer(peer);
+  Duration& delay = state.redial_delay;
+  if (state.quick_dial_count > 0 && --state.quick_dial_count > 0) delay = {};
+  const Duration max_delay = kMaxRedialDelay + kRedialDelayPerPeer * std::ssize(dial_times_);
+  delay = std::clamp(2 * delay, kMinRedialDelay, max_delay);
+  dial_times_.emplace(now + delay, peer);
+}
+
+void TcpTransport::add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer,
+                                  Time now) {
+  // The loop sees the results of a burst of dials before their timeouts are checked.
+  if (handshake_count_ == 0) handshake_check_time_ = now + kHandshakeCheckInterval;
+  const int key = socket.get();
+  connections_[key] = std::make_unique<Connection>(*this, std::move(socket), dialed_peer, now);
+}
+
+void TcpTransport::expire_handshakes(Time now) {
+  handshake_check_time_ = now + kHandshakeCheckInterval;
+  for (const auto& [key, connection] : connections_) connection->expire_handshake(now);
+}
+
+void TcpTransport::flush_connections() {
+  for (Connection* connection : unflushed_) connection->flush();
+  unflushed_.clear();
+}
+
+void TcpTransport::remove_closed_connections(Time now) {
+  while (!closing_.empty()) {
+    Connection* connection = closing_.back();
+    closing_.pop_back();
+    const int key = connection->detach(now);
+    flush_connections();
+    std::erase(resumed_, connection);
+    connections_.erase(key);
+  }
+}
+
+}  // namespace talvik

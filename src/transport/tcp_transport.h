@@ -1,0 +1,77 @@
+#pragma once
+
+#include <map>
+#include <unordered_map>
+
+#include "base/shared_memory.h"
+#include "runtime/event_loop.h"
+#include "transport/host_resolver.h"
+#include "transport/sockets.h"
+#include "wire/node.h"
+
+namespace talvik {
+
+/// Runs one Node on TCP sockets.
+class TcpTransport final : public Transport {
+ public:
+  /// Opens the node's listener, if it has a port. `config` and `loop` must outlive the transport.
+  TcpTransport(const Config& config, NodeId self, EventLoop& loop);
+  ~TcpTransport() override;
+
+  /// Starts to drive `node` from the loop. Call it once.
+  void attach(Node& node);
+
+  /// Sends large payloads that lie in `memory` by reference. The peer then reads whatever `memory`
+  /// holds when the bytes leave the kernel, so it must be able to detect a change.
+  void enable_zero_copy(const SharedMemory& memory) { zero_copy_memory_ = &memory; }
+
+  void send_frame(NodeId peer, MessageType type, ByteView body,
+                  std::span<const ByteView> payload) override;
+  void disconnect(NodeId peer) override;
+  void resume_receive(NodeId peer) override;
+  uint64_t get_malformed_frame_count() const override { return malformed_frame_count_; }
+  LossCounts count_lost_packets(NodeId peer) override;
+
+ private:
+  class Connection;
+  struct Peer {
+    Connection* connection = nullptr;  // Set from the end of the handshake.
+    Duration redial_delay{};
+    int quick_dial_count = 0;  // That remain.
+  };
+
+  Peer* find_peer(NodeId peer);
+  Connection* find_connection(NodeId peer);
+  Time poll(Time now);
+  void accept_connections(Time now);
+  void dial(NodeId peer, Time now);
+  void schedule_dial(NodeId peer, Time now);
+  void add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
+  void expire_handshakes(Time now);
+  void flush_connections();
+  void remove_closed_connections(Time now);
+
+  const Config& config_;
+  NodeId self_;
+  EventLoop& loop_;
+  Node* node_ = nullptr;
+  sockaddr_in local_address_;
+  HostResolver resolver_{resolve_endpoint};
+  FileDescriptor listener_;
+  std::array<std::vector<Peer>, kRoleCount> peers_;
+  std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
+  std::multimap<Time, NodeId> dial_times_;
+  size_t handshake_count_ = 0;
+  Time handshake_check_time_;
+  Time accept_retry_time_ = kNever;
+  uint64_t accept_failure_count_ = 0;
+  std::vector<Connection*> unauthenticated_;  // Accepted and in their handshake; oldest first.
+  std::vector<Connection*> unflushed_;
+  std::vector<Connection*> resumed_;
+  std::vector<Connection*> closing_;
+  const SharedMemory* zero_copy_memory_ = nullptr;
+  Bytes scratch_;
+  uint64_t malformed_frame_count_ = 0;
+};
+
+}  // namespace talvik

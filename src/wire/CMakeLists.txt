@@ -1,0 +1,1 @@
+talvik_add_library(wire talvik_ledger)

@@ -1,0 +1,28 @@
+// The framing of a TCP connection: FrameHeader, body, payload.
+#pragma once
+
+#include "base/checksum.h"
+#include "wire/message_types.h"
+
+namespace talvik {
+
+inline constexpr uint16_t kWireVersion = 2;
+
+struct FrameHeader {
+  uint32_t checksum = 0;  ///< CRC32C of the rest of this header, then the body.
+  uint16_t version = kWireVersion;
+  MessageType type{};
+  uint32_t body_size = 0;
+  uint32_t payload_size = 0;  ///< A payload carries its own checksums.
+};
+static_assert(sizeof(FrameHeader) == 16);
+
+FrameHeader make_frame_header(MessageType type, ByteView body, size_t payload_size);
+
+enum class FrameStatus : uint8_t { kComplete, kIncomplete, kMalformed };
+
+/// Reads the header and checks the body of the frame at the start of `input`. An oversized frame
+/// is malformed as soon as its header is present.
+[[nodiscard]] FrameStatus parse_frame(ByteView input, size_t max_body_size, FrameHeader& header);
+
+}  // namespace talvik

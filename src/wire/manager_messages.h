@@ -1,0 +1,46 @@
+// The messages between a manager and every other node.
+#pragma once
+
+#include "ledger/ledger_file.h"
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// Active manager to every other node, on connection, on each change of state and periodically.
+/// It states only committed facts. A node follows the sender with the highest epoch.
+struct ManagerStatus {
+  static constexpr MessageType kType = MessageType::kManagerStatus;
+  uint64_t epoch = 0;
+  LedgerPosition position;
+  Duration send_time{};  ///< On the manager's clock; the trigger echoes it.
+  RunNumber run = 0;
+  RunState state = RunState::kReady;
+  uint16_t source_count = 0;
+  Duration run_duration{};
+  std::optional<Duration> run_time;  ///< A lower bound of the trigger's run clock.
+  EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
+  EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
+  uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation, or 0.
+  EventNumber reserved_end = 0;      ///< Likewise.
+  uint32_t luminosity_block_count = 0;
+  EventNumber luminosity_end_event = 0;
+  Duration luminosity_end_time{};
+  std::vector<SourceId> down_sources;
+  std::vector<SourceId> masked_sources;  ///< Masked for the events that are triggered now.
+  std::vector<uint16_t> writable_storage;
+  NodeId bottleneck;  ///< The node to which the trigger charges dead time.
+  TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
+                decided_below, triggered_end, trigger_incarnation, reserved_end,
+                luminosity_block_count, luminosity_end_event, luminosity_end_time, down_sources,
+                masked_sources, writable_storage, bottleneck)
+};
+
+/// Any node to each manager, active or not, on connection: the latest commit that it has seen.
+/// A storage node sends it once it has read its archive.
+struct Witness {
+  static constexpr MessageType kType = MessageType::kWitness;
+  LedgerPosition position;
+  TALVIK_FIELDS(position)
+};
+
+}  // namespace talvik

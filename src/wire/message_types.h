@@ -1,0 +1,53 @@
+// The list of message types, and the structures that several messages share.
+#pragma once
+
+#include "wire/node.h"
+
+namespace talvik {
+
+enum class MessageType : uint16_t {
+  kHello = 1,  // The transport's handshake.
+  kManagerStatus,
+  kWitness,
+  kTriggerBatch,
+  kTriggerCredit,
+  kTriggerStatus,
+  kReadoutStatus,
+  kFragmentRequest,
+  kFragmentResponse,
+  kFilterStatus,
+  kAssignment,
+  kCancellation,
+  kOutcomeReport,
+  kBlockReturn,
+  kBatchWrite,
+  kBatchWriteResult,
+  kStorageStatus,
+  kLedgerEntries,
+  kRelocationRequest,
+  kRelayRequest,
+  kRelayResponse,
+  kFirstStoragePeerMessage = 100,
+};
+
+/// The largest block.
+inline constexpr uint32_t kMaxBlockEvents = 16384;
+
+struct EventRange {
+  EventNumber first = 0;
+  uint32_t count = 0;
+  TALVIK_FIELDS(first, count)
+  EventNumber get_end() const { return first + count; }
+  bool is_valid() const { return count > 0 && count <= kMaxBlockEvents && get_end() > first; }
+  bool operator==(const EventRange&) const = default;
+};
+
+/// Counters of the current process.
+struct NodeCounters {
+  uint64_t malformed_frames = 0;
+  uint64_t other_run_messages = 0;
+  uint64_t discarded_fragments = 0;
+  TALVIK_FIELDS(malformed_frames, other_run_messages, discarded_fragments)
+};
+
+}  // namespace talvik

@@ -1,0 +1,87 @@
+// The messages from and to the trigger, and the status of a readout.
+#pragma once
+
+#include "ledger/ledger_file.h"
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// Trigger to readout. The readout has missed the events between its last one and `first_event`.
+struct TriggerBatch {
+  static constexpr MessageType kType = MessageType::kTriggerBatch;
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  /// The first message of a connection or run. It has no times and requests a TriggerCredit; only
+  /// a readout that has no position in the run yet moves to `first_event`.
+  bool query = false;
+  std::vector<Duration> times;
+  TALVIK_FIELDS(run, first_event, query, times)
+};
+
+/// Readout to trigger: it expects `next_event` and has room for the events below `limit`.
+struct TriggerCredit {
+  static constexpr MessageType kType = MessageType::kTriggerCredit;
+  RunNumber run = 0;
+  EventNumber next_event = 0;
+  EventNumber limit = 0;
+  /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
+  std::optional<Duration> run_time;
+  EventNumber gap_end = 0;  ///< See ReadoutStatus.
+  TALVIK_FIELDS(run, next_event, limit, run_time, gap_end)
+};
+
+/// A trigger process's request for its first TriggerReservation of a run.
+struct TriggerClaim {
+  uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
+  EventNumber highest_position = 0;   ///< Of any readout.
+  /// Every readout has reported a position that follows all triggers that it has ever received.
+  bool has_all_positions = false;
+  bool is_record_missing = false;  ///< The disk lacks the run, or its last committed block.
+  std::optional<EventInterval> damaged_events;  ///< Inside the record; their times are lost.
+  TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing,
+                damaged_events)
+};
+
+/// Trigger to the active manager, on each tick and in answer to each ManagerStatus.
+struct TriggerStatus {
+  static constexpr MessageType kType = MessageType::kTriggerStatus;
+  RunNumber run = 0;
+  uint64_t incarnation = 0;
+  std::optional<Duration> run_time;  ///< Unset with `finished` if the run clock is lost.
+  std::optional<Duration> echoed_send_time;
+  TriggerInterval totals;  ///< Synced so far, from the first uncommitted luminosity block.
+  std::optional<NodeId> busy_cause;
+  bool finished = false;  ///< It will issue nothing more, and has synced that.
+  RunState seen_state = RunState::kReady;
+  uint32_t luminosity_block_count = 0;  ///< Closed and synced.
+  std::vector<TriggerInterval> uncommitted_blocks;
+  std::vector<SourceId> silent_sources;
+  NodeCounters counters;
+  EventNumber sendable_end = 0;  ///< The lower events are synced, reserved and have credit.
+  std::optional<TriggerClaim> claim;
+  TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
+                seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
+                sendable_end, claim)
+};
+
+/// A readout answers a ManagerStatus unless it has reported within this time.
+inline constexpr Duration kReadoutAnswerInterval = 25ms;
+
+/// Readout to the active manager, on progress and as a heartbeat.
+struct ReadoutStatus {
+  static constexpr MessageType kType = MessageType::kReadoutStatus;
+  RunNumber run = 0;               ///< 0 until the trigger has given it a position.
+  EventNumber resolved_below = 0;  ///< Each lower event is held, lost or released.
+  EventNumber gap_end = 0;         ///< It may have missed the triggers below this event.
+  uint32_t mean_fragment_bytes = 0;
+  uint64_t held_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  NodeCounters counters;
+  /// It has room for the lower events and resolves them as their triggers arrive, so it reports
+  /// no progress below this. 0 while it lags.
+  EventNumber prompt_below = 0;
+  TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
+                counters, prompt_below)
+};
+
+}  // namespace talvik

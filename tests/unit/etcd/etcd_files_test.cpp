@@ -1,0 +1,100 @@
+// tests/cluster/test_etcd.py covers the files that etcd itself writes.
+#include "etcd/etcd_files.h"
+
+#include <gtest/gtest.h>
+
+#include "etcd/restored_keys.h"
+#include "support/wal_builder.h"
+
+namespace talvik {
+namespace {
+
+std::string encode_head(uint64_t write_count) {
+  return to_text(encode(LogHead{.write_count = write_count}));
+}
+
+MemberContents replay_from(uint64_t applied_index, const std::vector<ByteView>& files) {
+  MemberContents contents{.index = applied_index, .keys = {{kHeadKey, encode_head(applied_index)}}};
+  replay_wal(files, contents);
+  EXPECT_EQ(contents.keys.at(kHeadKey), encode_head(contents.index));
+  return contents;
+}
+
+TEST(EtcdWal, replace_the_entries_that_a_later_leader_overwrote) {
+  WalBuilder wal;
+  for (uint64_t index = 1; index <= 5; ++index) wal.add_write(2, index, "old");
+  wal.add_write(3, 3, "new");
+  const MemberContents contents = replay_from(1, {wal.file});
+  EXPECT_EQ(contents.index, 3);
+  EXPECT_EQ(contents.term, 3);
+  EXPECT_EQ(contents.keys.at("checkpoint"), "new");
+}
+
+TEST(EtcdWal, continue_across_files_and_after_purged_ones) {
+  WalBuilder wal;
+  wal.add_write(2, 1);
+  Bytes first = std::exchange(wal.file, {});
+  first.resize(first.size() + 100);
+  wal.add_record(etcd::WalRecord::CRC_SEED, "");
+  wal.add_write(2, 2);
+  EXPECT_EQ(replay_from(0, {first, wal.file}).index, 2);
+  EXPECT_EQ(replay_from(1, {wal.file}).index, 2);
+  EXPECT_EQ(replay_from(0, {wal.file}).index, 0);
+}
+
+TEST(EtcdWal, take_the_term_of_a_received_snapshot) {
+  WalBuilder wal;
+  for (uint64_t index = 1; index <= 6; ++index) wal.add_write(2, index);
+  wal.add_snapshot(4, 5);
+  const MemberContents contents = replay_from(5, {wal.file});
+  EXPECT_EQ(contents.index, 5);
+  EXPECT_EQ(contents.term, 4);
+}
+
+TEST(EtcdWal, end_before_a_torn_or_corrupt_record) {
+  WalBuilder wal;
+  wal.add_write(2, 1);
+  const size_t intact_size = wal.file.size();
+  wal.add_write(2, 2);
+  for (size_t size = intact_size; size < wal.file.size(); ++size) {
+    EXPECT_EQ(replay_from(0, {ByteView(wal.file).first(size)}).index, 1);
+  }
+  wal.add_write(2, 3);
+  wal.file[intact_size + 50] ^= 1;
+  EXPECT_EQ(replay_from(0, {wal.file}).index, 1);
+}
+
+TEST(EtcdDatabase, refuse_a_file_without_valid_metadata) {
+  for (const size_t size : {0, 10, 16384}) {
+    EXPECT_THROW(parse_database(Bytes(size, 0xED)), std::runtime_error);
+  }
+}
+
+TEST(RestoredKeys, order_logs_by_length_and_refuse_a_torn_file) {
+  const auto encode_log = [](uint64_t sequence) {
+    return encode_restored_keys({{kHeadKey, to_text(encode(LogHead{.position = {sequence}}))}});
+  };
+  Bytes file = encode_log(8);
+  EXPECT_GT(parse_restored_keys(file).index, parse_restored_keys(encode_log(7)).index);
+  file.pop_back();
+  EXPECT_THROW(parse_restored_keys(file), std::runtime_error);
+}
+
+TEST(LogTransactions, seed_the_head_last_and_ignore_delayed_duplicates) {
+  KeyValueMap source{{kHeadKey, encode_head(9)}};
+  for (int index = 0; index < 250; ++index) source["entry/" + std::to_string(index)] = "value";
+  const std::vector<etcd::Transaction> seed = build_seed_transactions(source);
+  ASSERT_EQ(seed.size(), 3);
+  KeyValueMap copy;
+  for (const etcd::Transaction& transaction : seed) {
+    EXPECT_FALSE(copy.contains(kHeadKey));
+    apply_transaction(transaction, copy);
+  }
+  EXPECT_EQ(copy, source);
+  copy.erase("entry/0");
+  apply_transaction(seed.front(), copy);
+  EXPECT_FALSE(copy.contains("entry/0"));
+}
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,106 @@
+#include "etcd/recovery_policy.h"
+
+#include <gtest/gtest.h>
+
+namespace talvik {
+namespace {
+
+const GenerationPlan kPlan{.generation = 7, .founder = 1, .nonces = {11, 13, 15}};
+
+ClusterView create_stopped_view(const std::vector<LogPosition>& positions) {
+  ClusterView view;
+  for (const LogPosition& position : positions) {
+    view.push_back(SupervisorStatus{.nonce = kPlan.nonces.at(view.size()),
+                                    .position = position,
+                                    .highest_generation = position.generation});
+  }
+  return view;
+}
+
+SupervisorStatus create_voter(bool seeded, bool has_quorum = false) {
+  return {
+      .plan = kPlan, .started = true, .voter = true, .seeded = seeded, .has_quorum = has_quorum};
+}
+
+/// Returns the members that would start etcd as initial voters.
+std::vector<size_t> list_forming_members(const ClusterView& view) {
+  std::vector<size_t> members;
+  for (size_t member = 0; member < view.size(); ++member) {
+    const std::optional<SupervisorStatus>& status = view[member];
+    if (status && !status->plan && std::holds_alternative<Form>(decide_start(view, member, 1))) {
+      members.push_back(member);
+    }
+  }
+  return members;
+}
+
+using Members = std::vector<size_t>;
+
+TEST(RecoveryPolicy, order_logs_by_generation_then_term_then_index) {
+  EXPECT_EQ(list_forming_members(create_stopped_view({{}, {}, {}})), Members{0});
+  EXPECT_EQ(list_forming_members(create_stopped_view({{1, 9, 900}, {2, 2, 5}, {}})), Members{1});
+  EXPECT_EQ(list_forming_members(create_stopped_view({{1, 2, 900}, {}, {1, 3, 5}})), Members{2});
+  EXPECT_EQ(list_forming_members(create_stopped_view({{}, {1, 2, 6}, {1, 2, 5}})), Members{1});
+}
+
+TEST(RecoveryPolicy, number_a_generation_above_every_known_one) {
+  ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
+  view[2] = SupervisorStatus{.nonce = 15, .highest_generation = 40, .timeout_level = 2};
+  const GenerationPlan expected{.generation = 41, .nonces = kPlan.nonces, .timeout_level = 2};
+  EXPECT_EQ(std::get<Form>(decide_start(view, 0, 1)).plan, expected);
+  EXPECT_EQ(std::get<Form>(decide_start(view, 0, 100)).plan.generation, 100);
+}
+
+TEST(RecoveryPolicy, found_nothing_until_every_member_has_reported_its_position) {
+  ClusterView view = create_stopped_view({{1, 2, 9}, {1, 2, 9}, {}});
+  view[2].reset();
+  EXPECT_EQ(list_forming_members(view), Members{});
+  view[2] = SupervisorStatus{};
+  EXPECT_EQ(list_forming_members(view), Members{});
+}
+
+TEST(RecoveryPolicy, bootstrap_only_without_a_damaged_directory) {
+  ClusterView view = create_stopped_view({{}, {}, {}});
+  view[2] = SupervisorStatus{.nonce = 15, .damaged = true};
+  EXPECT_EQ(list_forming_members(view), Members{});
+  view[1] = SupervisorStatus{.nonce = 13, .position = {1, 2, 3}};
+  EXPECT_EQ(list_forming_members(view), Members{1});
+}
+
+TEST(RecoveryPolicy, adopt_a_plan_in_order_and_only_with_the_current_nonce) {
+  ClusterView view = create_stopped_view({{}, {}, {}});
+  view[1] = create_voter(false);
+  EXPECT_EQ(list_forming_members(view), Members{0});
+  EXPECT_FALSE(find_stop_reason(view, 1));
+  view[0] = create_voter(false);
+  EXPECT_EQ(list_forming_members(view), Members{2});
+  EXPECT_FALSE(is_adopted(view, kPlan));
+  view[2] = SupervisorStatus{.nonce = 17};
+  EXPECT_EQ(list_forming_members(view), Members{});
+  EXPECT_TRUE(find_stop_reason(view, 1));
+}
+
+TEST(RecoveryPolicy, rejoin_a_quorum_even_with_a_more_advanced_directory) {
+  const ClusterView view{SupervisorStatus{.nonce = 3, .position = {7, 9, 900}}, std::nullopt,
+                         create_voter(true, true)};
+  EXPECT_EQ(std::get<Rejoin>(decide_start(view, 0, 1)).contact, 2);
+}
+
+TEST(RecoveryPolicy, stop_a_survivor_only_if_a_cold_start_is_needed_and_possible) {
+  const SupervisorStatus stopped{.nonce = 3};
+  const SupervisorStatus learner{.plan = kPlan, .started = true, .seeded = true};
+  EXPECT_TRUE(find_stop_reason({create_voter(true), stopped, stopped}, 0));
+  EXPECT_TRUE(find_stop_reason({create_voter(true), learner, stopped}, 0));
+  EXPECT_FALSE(find_stop_reason({create_voter(true), stopped, std::nullopt}, 0));
+  EXPECT_FALSE(find_stop_reason({create_voter(true), create_voter(true), stopped}, 0));
+}
+
+TEST(RecoveryPolicy, abandon_a_plan_if_another_generation_has_a_quorum) {
+  SupervisorStatus other = create_voter(true, true);
+  EXPECT_FALSE(find_stop_reason({create_voter(false), other, other}, 0));
+  other.plan = GenerationPlan{.generation = 6};
+  EXPECT_TRUE(find_stop_reason({create_voter(false), other, other}, 0));
+}
+
+}  // namespace
+}  // namespace talvik

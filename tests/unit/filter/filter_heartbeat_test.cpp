@@ -1,0 +1,23 @@
+#include "roles/common/filter_heartbeat.h"
+
+#include <gtest/gtest.h>
+
+#include "config/load.h"
+
+namespace talvik {
+namespace {
+
+TEST(FilterHeartbeatTest, defer_only_a_plain_heartbeat_after_other_contact) {
+  FilterHeartbeat heartbeat(parse_config("cluster.filters = 1500"));
+  const Time start{1h};
+  heartbeat.record_status(start);
+  heartbeat.record_contact(start + 30ms);
+  EXPECT_EQ(heartbeat.get_due_time(true, false), start + 75ms);
+  EXPECT_EQ(heartbeat.get_due_time(true, true), start + 45ms);
+  EXPECT_EQ(heartbeat.get_due_time(false, false), start + 1s);
+  heartbeat.record_contact(start + 990ms);
+  EXPECT_EQ(heartbeat.get_due_time(true, false), start + 1s);
+}
+
+}  // namespace
+}  // namespace talvik

@@ -1,0 +1,476 @@
+#include "transport/tcp_transport.h"
+
+#include <gmock/gmock.h>
+#include <linux/filter.h>
+#include <netinet/tcp.h>
+#include <poll.h>
+#include <sys/resource.h>
+
+#include "base/random.h"
+#include "support/reserved_port.h"
+#include "transport/handshake.h"
+#include "transport/socket_options.h"
+#include "wire/frame_header.h"
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId kListenerId{Role::kReadout, 0};
+constexpr NodeId kDialerId{Role::kFilter, 0};
+constexpr MessageType kType = MessageType::kBatchWrite;
+constexpr size_t kLargePayloadSize = 24 << 20;  // Exceeds both socket buffers.
+
+Bytes create_bytes(size_t size, uint64_t seed = 1) {
+  Bytes bytes(size);
+  Random random(seed);
+  for (uint8_t& byte : bytes) byte = static_cast<uint8_t>(random.draw_bits());
+  return bytes;
+}
+
+Bytes encode_frame(MessageType type, ByteView body, ByteView payload = {}) {
+  const FrameHeader header = make_frame_header(type, body, payload.size());
+  Bytes frame;
+  for (const ByteView part : {view_object(header), body, payload}) Encoder(frame).write_bytes(part);
+  return frame;
+}
+
+/// Makes the creation of any descriptor fail with EMFILE during its lifetime.
+class DescriptorExhaustion {
+ public:
+  DescriptorExhaustion() {
+    getrlimit(RLIMIT_NOFILE, &original_limit_);
+    const rlimit limit{0, original_limit_.rlim_max};
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  ~DescriptorExhaustion() { setrlimit(RLIMIT_NOFILE, &original_limit_); }
+
+ private:
+  rlimit original_limit_{};
+};
+
+/// Drops every packet that arrives at `socket` during its lifetime.
+class PacketLoss {
+ public:
+  explicit PacketLoss(const FileDescriptor& socket) : socket_(socket.get()) {
+    sock_filter drop{BPF_RET | BPF_K};
+    const sock_fprog program{1, &drop};
+    EXPECT_EQ(setsockopt(socket_, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+  }
+  ~PacketLoss() { setsockopt(socket_, SOL_SOCKET, SO_DETACH_FILTER, &socket_, sizeof socket_); }
+
+ private:
+  int socket_;
+};
+
+/// Records every call of its transport.
+struct RecordingNode final : Node {
+  RecordingNode(Config initial_config, NodeId id, EventLoop& loop)
+      : config(std::move(initial_config)), transport(config, id, loop) {
+    transport.attach(*this);
+  }
+
+  void handle_connect(NodeId /*peer*/, Time /*now*/) override { calls.emplace_back("connect"); }
+  void handle_disconnect(NodeId /*peer*/, Time /*now*/) override {
+    calls.emplace_back("disconnect");
+  }
+  PayloadTarget get_payload_target(const Frame& frame, Time /*now*/) override {
+    ++target_count;
+    buffer.assign(frame.payload_size, 0);
+    return {action, buffer.data()};
+  }
+  bool handle_message(const Frame& frame, Time /*now*/) override {
+    bodies.emplace_back(frame.body.begin(), frame.body.end());
+    payloads.push_back(std::exchange(buffer, {}));
+    return frame.type == kType;
+  }
+  Time advance(Time /*now*/) override { return kNever; }
+
+  Config config;
+  TcpTransport transport;
+  PayloadTarget::Action action = PayloadTarget::kReceive;
+  size_t target_count = 0;
+  Bytes buffer;
+  std::vector<std::string> calls;
+  std::vector<Bytes> bodies;
+  std::vector<Bytes> payloads;
+};
+
+class TcpTransportTest : public testing::Test {
+ protected:
+  TcpTransportTest() {
+    config.nodes[kListenerId].endpoint = {"127.0.0.1", port_.get_port()};
+    config.nodes[kDialerId].endpoint = {"127.0.0.1", 0};
+    loop_.add_poller([this](Time now) {
+      if (is_done_(now)) throw LoopExit();  // EventLoop::stop would be permanent.
+      return now + 1ms;
+    });
+  }
+
+  /// Runs the loop for at least one iteration. Throws if `predicate` is false for 20 s.
+  void wait_until(const std::function<bool()>& predicate) {
+    is_done_ = [&, deadline = get_monotonic_time() + 20s, count = 0](Time now) mutable {
+      if (now > deadline) throw std::runtime_error("wait_until exceeded timeout=20s");
+      return count++ > 0 && predicate();
+    };
+    EXPECT_THROW(loop_.run(), LoopExit);
+  }
+
+  void start_listener() { listener.emplace(config, kListenerId, loop_); }
+  void start_dialer(NodeId id = kDialerId) { dialer.emplace(config, id, loop_); }
+  void wait_for_calls(size_t count) {
+    wait_until([&] { return listener->calls.size() >= count && dialer->calls.size() >= count; });
+  }
+  void connect_nodes() {
+    start_listener();
+    start_dialer();
+    wait_for_calls(1);
+  }
+
+  FileDescriptor open_socket() {
+    FileDescriptor client(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+    const int enabled = 1;
+    setsockopt(client.get(), IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+    const sockaddr_in address = resolve_endpoint(config.nodes.at(kListenerId).endpoint);
+    EXPECT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+              0);
+    return client;
+  }
+
+  FileDescriptor accept_connection(const FileDescriptor& server) {
+    FileDescriptor connection;
+    wait_until([&] {
+      connection = FileDescriptor(accept4(server.get(), nullptr, nullptr, SOCK_CLOEXEC));
+      return static_cast<bool>(connection);
+    });
+    return connection;
+  }
+
+  /// Without a secret, the dialer's two Hello messages are equal.
+  FileDescriptor open_connection(NodeId id = kDialerId) {
+    FileDescriptor client = open_socket();
+    const size_t call_count = listener->calls.size();
+    const Bytes hello =
+        encode_frame(MessageType::kHello, Handshake(config, id, kListenerId).create_greeting());
+    write_bytes(client, hello);
+    write_bytes(client, hello);
+    wait_until([&] { return listener->calls.size() > call_count; });
+    return client;
+  }
+
+  static void write_bytes(const FileDescriptor& client, ByteView bytes) {
+    ASSERT_EQ(send(client.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL), std::ssize(bytes));
+  }
+
+  void wait_for_close(const FileDescriptor& client) {
+    wait_until([&] {
+      std::array<uint8_t, 256> bytes{};
+      const ssize_t size = recv(client.get(), bytes.data(), bytes.size(), MSG_DONTWAIT);
+      return size == 0 || (size < 0 && errno != EAGAIN);
+    });
+  }
+
+  /// Sends `parts` and a further frame to the dialer, and checks that both arrive intact.
+  void expect_delivery(const std::vector<ByteView>& parts) {
+    Bytes expected;
+    for (const ByteView part : parts) Encoder(expected).write_bytes(part);
+    dialer->payloads.clear();
+    listener->transport.send_frame(kDialerId, kType, {}, parts);
+    listener->transport.send_frame(kDialerId, kType, Bytes{7}, {});
+    wait_until([&] { return dialer->payloads.size() == 2; });
+    EXPECT_TRUE(dialer->payloads[0] == expected);
+    EXPECT_EQ(dialer->bodies.back(), Bytes{7});
+  }
+
+ private:
+  struct LoopExit : std::exception {};
+  ReservedPort port_;
+  EventLoop loop_;
+  std::function<bool(Time)> is_done_;
+
+ protected:
+  Config config;
+  std::optional<RecordingNode> listener;
+  std::optional<RecordingNode> dialer;
+};
+
+TEST_F(TcpTransportTest, close_and_count_only_the_connection_with_a_malformed_frame) {
+  constexpr NodeId kOtherId{Role::kFilter, 1};
+  config.nodes[kOtherId] = config.nodes[kDialerId];
+  connect_nodes();
+  listener->action = PayloadTarget::kReject;
+  const auto encode_header = [](const FrameHeader& header) {
+    return Bytes(view_object(header).begin(), view_object(header).end());
+  };
+  Bytes corrupt = encode_frame(kType, Bytes{1, 2, 3});
+  corrupt.back() ^= 1;
+  uint64_t expected_count = 0;
+  for (const Bytes& frame :
+       {corrupt, encode_header({.version = kWireVersion + 1}),
+        encode_header({.body_size = kMaxBodySize + 1}),
+        encode_header({.body_size = 1, .payload_size = kMaxPayloadSize + 1}),
+        encode_frame(MessageType::kWitness, {}), encode_frame(kType, {}, Bytes{1})}) {
+    const FileDescriptor client = open_connection(kOtherId);
+    write_bytes(client, frame);
+    wait_for_close(client);
+    EXPECT_EQ(listener->transport.get_malformed_frame_count(), ++expected_count);
+    EXPECT_EQ(listener->calls.back(), "disconnect");
+  }
+  expect_delivery({});
+  EXPECT_THAT(dialer->calls, ElementsAre("connect"));
+}
+
+TEST_F(TcpTransportTest, refuse_invalid_first_frame) {
+  start_listener();
+  const auto encode_hello = [&](NodeId sender, NodeId receiver) {
+    return encode_frame(MessageType::kHello, Handshake(config, sender, receiver).create_greeting());
+  };
+  for (const Bytes& frame :
+       {encode_frame(kType, {}), encode_frame(MessageType::kHello, Bytes(kMaxHelloSize + 1)),
+        encode_hello({Role::kFilter, 9}, kListenerId), encode_hello(kListenerId, kListenerId),
+        encode_hello(kDialerId, {Role::kReadout, 1})}) {
+    const FileDescriptor client = open_socket();
+    write_bytes(client, frame);
+    wait_for_close(client);
+  }
+  EXPECT_EQ(listener->transport.get_malformed_frame_count(), 5);
+  EXPECT_THAT(listener->calls, ElementsAre());
+}
+
+TEST_F(TcpTransportTest, refuse_other_cluster_name) {
+  start_listener();
+  config.cluster.name = "other";
+  start_dialer();
+  wait_until([&] { return listener->transport.get_malformed_frame_count() >= 2; });
+  EXPECT_EQ(listener->calls.size() + dialer->calls.size(), 0);
+}
+
+TEST_F(TcpTransportTest, connect_only_with_the_same_secret) {
+  config.cluster.secret = "the secret of the listener";
+  start_listener();
+  config.cluster.secret = "the secret of the dialer";
+  start_dialer();
+  wait_until([&] { return dialer->transport.get_malformed_frame_count() >= 2; });
+  EXPECT_EQ(listener->calls.size() + dialer->calls.size(), 0);
+  dialer->config.cluster.secret = listener->config.cluster.secret;
+  wait_for_calls(1);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, refuse_dialer_that_sends_no_proof) {
+  config.cluster.secret = "the secret of the listener";
+  start_listener();
+  const FileDescriptor client = open_socket();
+  const Bytes hello = Handshake(config, kDialerId, kListenerId).create_greeting();
+  write_bytes(client, encode_frame(MessageType::kHello, hello));
+  write_bytes(client, encode_frame(MessageType::kHello, hello));
+  wait_for_close(client);
+  EXPECT_EQ(listener->transport.get_malformed_frame_count(), 1);
+  EXPECT_THAT(listener->calls, ElementsAre());
+}
+
+TEST_F(TcpTransportTest, redial_late_listener_and_closed_connection) {
+  start_dialer();
+  wait_until([] { return true; });
+  start_listener();
+  wait_for_calls(1);
+  listener->transport.disconnect(kDialerId);
+  wait_for_calls(3);
+  EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect", "connect"));
+  EXPECT_EQ(dialer->calls, listener->calls);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, redial_if_partition_begins_during_the_handshake) {
+  config.nodes[kTriggerId] = std::exchange(config.nodes[kListenerId], config.nodes[kDialerId]);
+  const FileDescriptor server = open_listener(config.nodes[kTriggerId].endpoint, config.tcp);
+  start_dialer({Role::kReadout, 0});
+  const FileDescriptor connection = accept_connection(server);
+  const PacketLoss loss(connection);
+  const Time start_time = get_monotonic_time();
+  accept_connection(server);
+  EXPECT_LT(get_monotonic_time() - start_time, 10s);  // Half of the handshake timeout.
+}
+
+TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive_probe) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  const FileDescriptor standby = open_socket();
+  const FileDescriptor active = accept_connection(server);
+  set_peer_options(standby.get(), {}, Role::kManager, Role::kManager);
+  pollfd events{standby.get(), POLLIN};
+  {
+    const PacketLoss loss(active);
+    EXPECT_EQ(poll(&events, 1, 1500), 0);
+  }
+  EXPECT_EQ(poll(&events, 1, 1000), 0);
+}
+
+TEST(SocketOptions, grow_receive_buffer_without_delaying_small_frames) {
+  const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+  set_peer_options(connection.get(), {.min_receive_buffer = 1'000'000}, Role::kFilter,
+                   Role::kReadout);
+  const auto get_option = [&](int name) {
+    int value = 0;
+    socklen_t size = sizeof value;
+    getsockopt(connection.get(), SOL_SOCKET, name, &value, &size);
+    return value;
+  };
+  EXPECT_GE(get_option(SO_RCVBUF), 1'000'000);
+  EXPECT_EQ(get_option(SO_RCVLOWAT), 1);
+}
+
+TEST_F(TcpTransportTest, disconnect_peer_that_leaves_64_mib_unread) {
+  start_listener();
+  const FileDescriptor client = open_connection();
+  const Bytes payload(kLargePayloadSize);
+  for (int count = 0; count < 5; ++count) {
+    listener->transport.send_frame(kDialerId, kType, {}, std::array{ByteView(payload)});
+  }
+  wait_until([] { return true; });
+  EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect"));
+}
+
+TEST_F(TcpTransportTest, replace_older_connection_of_the_same_peer) {
+  start_listener();
+  const FileDescriptor older = open_connection();
+  const FileDescriptor newer = open_connection();
+  wait_for_close(older);
+  write_bytes(newer, encode_frame(kType, Bytes{1}));
+  wait_until([&] { return listener->bodies.size() == 1; });
+  EXPECT_THAT(listener->calls, ElementsAre("connect", "disconnect", "connect"));
+}
+
+TEST_F(TcpTransportTest, back_off_and_recover_without_descriptors) {
+  start_listener();
+  const FileDescriptor client = open_socket();
+  start_dialer();
+  {
+    const DescriptorExhaustion exhaustion;
+    const Time end_time = get_monotonic_time() + 100ms;
+    size_t iteration_count = 0;
+    wait_until([&] {
+      ++iteration_count;
+      return get_monotonic_time() > end_time;
+    });
+    // The fixture's poller wakes the loop every millisecond. Load only lowers the count.
+    EXPECT_LT(iteration_count, 200);
+    EXPECT_THAT(dialer->calls, ElementsAre());
+  }
+  wait_for_calls(1);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, close_oldest_unauthenticated_connection_above_the_limit) {
+  connect_nodes();
+  std::vector<FileDescriptor> clients(300);
+  for (FileDescriptor& client : clients) client = open_socket();
+  // 256 spare handshakes and 2 nodes leave the last 258 open.
+  wait_for_close(clients[41]);
+  uint8_t byte = 0;
+  EXPECT_EQ(recv(clients[42].get(), &byte, 1, MSG_DONTWAIT), -1);
+  EXPECT_THAT(listener->calls, ElementsAre("connect"));
+  dialer->transport.disconnect(kListenerId);
+  wait_for_calls(3);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, listen_on_the_source_port_of_an_outgoing_connection) {
+  start_listener();
+  const std::string host = "127.0.0.77";  // No other socket shares a source port on this address.
+  const FileDescriptor client =
+      start_connection(resolve_endpoint({host, 0}),
+                       resolve_endpoint(config.nodes.at(kListenerId).endpoint), config.tcp);
+  sockaddr_in source{};
+  socklen_t size = sizeof source;
+  ASSERT_EQ(getsockname(client.get(), reinterpret_cast<sockaddr*>(&source), &size), 0);
+  EXPECT_NO_THROW(open_listener({host, ntohs(source.sin_port)}, config.tcp));
+}
+
+TEST_F(TcpTransportTest, connect_by_name_although_another_host_has_no_address) {
+  config.nodes[kListenerId].endpoint.host = "localhost";
+  config.nodes[{Role::kReadout, 1}].endpoint = {"::1", 1};  // Fails without a DNS query.
+  connect_nodes();
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, deliver_split_and_coalesced_frames) {
+  start_listener();
+  const FileDescriptor client = open_connection();
+  const std::vector<Bytes> bodies = {create_bytes(5), {}, create_bytes(40), {}};
+  const std::vector<Bytes> payloads = {create_bytes(33), {}, {}, create_bytes(9)};
+  Bytes stream;
+  for (size_t index = 0; index < bodies.size(); ++index) {
+    Encoder(stream).write_bytes(encode_frame(kType, bodies[index], payloads[index]));
+  }
+  for (const size_t write_size : {1, 3, 16, 22, 50, 1000}) {
+    for (size_t offset = 0; offset < stream.size(); offset += write_size) {
+      write_bytes(client, {&stream[offset], std::min(write_size, stream.size() - offset)});
+      wait_until([] { return true; });
+    }
+    wait_until([&] { return listener->bodies.size() == bodies.size(); });
+    EXPECT_EQ(std::exchange(listener->bodies, {}), bodies) << "write_size=" << write_size;
+    EXPECT_EQ(std::exchange(listener->payloads, {}), payloads) << "write_size=" << write_size;
+  }
+}
+
+TEST_F(TcpTransportTest, deliver_nothing_between_defer_and_resume) {
+  start_listener();
+  const FileDescriptor client = open_connection();
+  listener->action = PayloadTarget::kDefer;
+  write_bytes(client, encode_frame(kType, Bytes{1}, create_bytes(100)));
+  wait_until([&] { return listener->target_count == 1; });
+  listener->action = PayloadTarget::kReceive;
+  write_bytes(client, encode_frame(kType, Bytes{2}));
+  wait_until([count = 0]() mutable { return ++count == 10; });
+  EXPECT_THAT(listener->bodies, ElementsAre());
+  listener->transport.resume_receive(kDialerId);
+  wait_until([&] { return listener->bodies.size() == 2; });
+  EXPECT_THAT(listener->bodies, ElementsAre(Bytes{1}, Bytes{2}));
+  EXPECT_EQ(listener->payloads[0], create_bytes(100));
+}
+
+TEST_F(TcpTransportTest, discard_payload_and_keep_framing) {
+  connect_nodes();
+  dialer->action = PayloadTarget::kDiscard;
+  const Bytes payload = create_bytes(1 << 20);
+  listener->transport.send_frame(kDialerId, kType, Bytes{1}, std::array{ByteView(payload)});
+  wait_until([&] { return dialer->bodies.size() == 1; });
+  EXPECT_EQ(dialer->bodies[0], Bytes{1});
+  EXPECT_TRUE(dialer->payloads[0] == Bytes(payload.size()));
+  dialer->action = PayloadTarget::kReceive;
+  expect_delivery({payload});
+}
+
+TEST_F(TcpTransportTest, deliver_large_payload_of_many_parts_through_a_full_socket) {
+  connect_nodes();
+  const Bytes payload = create_bytes(kLargePayloadSize);
+  std::vector<ByteView> parts;  // More than IOV_MAX, and not in memory order.
+  for (size_t end = payload.size(); end > 0; end -= 1024) {
+    parts.emplace_back(&payload[end - 1024], 1024);
+  }
+  expect_delivery(parts);
+}
+
+TEST_F(TcpTransportTest, send_shared_memory_by_reference) {
+  const auto memory = SharedMemory::create_memory("test", kLargePayloadSize);
+  const MutableByteView bytes = memory.get_bytes();
+  std::ranges::copy(create_bytes(bytes.size()), bytes.begin());
+  start_listener();
+  listener->transport.enable_zero_copy(memory);
+  start_dialer();
+  wait_for_calls(1);
+
+  // Only a send by reference lets the peer see a later change.
+  listener->transport.send_frame(kDialerId, kType, {}, std::array{ByteView(bytes.first(16 << 10))});
+  bytes[100] ^= 0xff;
+  wait_until([&] { return dialer->payloads.size() == 1; });
+  EXPECT_EQ(dialer->payloads[0][100], bytes[100]);
+
+  expect_delivery({bytes.subspan(70'008), bytes.first(70'008)});
+  const Bytes outside = create_bytes(64 << 10);
+  expect_delivery({bytes.first(64 << 10), outside});
+}
+
+}  // namespace
+}  // namespace talvik
