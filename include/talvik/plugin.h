@@ -1,5 +1,10 @@
-/* The C ABI of source and selection plug-ins. A plug-in is a shared library that exports
- * talvik_get_source_plugin or talvik_get_selection_plugin. */
+/* The types that all plug-ins share, and the tables of ABI 1. A plug-in is a shared library that
+ * exports a function which returns its table. source.h, trigger.h and selection.h declare the
+ * tables of ABI 2.
+ *
+ * A struct of ABI 2 that has `struct_size` grows only at its end. The side that allocates it sets
+ * `struct_size` to its sizeof. The other side treats a field beyond that size as 0 or NULL, and
+ * does not write it. */
 #ifndef TALVIK_PLUGIN_H
 #define TALVIK_PLUGIN_H
 
@@ -11,7 +16,50 @@ extern "C" {
 #endif
 
 #define TALVIK_ABI_VERSION 1
+#define TALVIK_ABI_VERSION_2 2
 #define TALVIK_EXPORT __attribute__((visibility("default")))
+
+/* True if `*pointer`, a sized struct of `type`, is large enough to contain `field`. */
+#define TALVIK_HAS_FIELD(type, pointer, field) \
+  ((pointer)->struct_size >= offsetof(type, field) + sizeof((pointer)->field))
+
+/* The results of a function of ABI 2 that may fail or take time. */
+enum {
+  TALVIK_FAILED = -1, /* `error` holds a NUL-terminated message. */
+  TALVIK_OK = 0,
+  TALVIK_PENDING = 1 /* Not complete yet. The host repeats the call within a few milliseconds. */
+};
+
+enum {
+  TALVIK_TRANSITION_START = 1, /* A run begins. No trigger of it has fired. */
+  TALVIK_TRANSITION_JOIN = 2,  /* This process enters a run that has begun: reset no hardware. */
+  TALVIK_TRANSITION_PAUSE = 3,
+  TALVIK_TRANSITION_RESUME = 4,
+  TALVIK_TRANSITION_RESYNC = 5, /* Triggers are held and drained: reset the hardware's counters. */
+  TALVIK_TRANSITION_STOP = 6
+};
+
+/* A change of the run's state. A plug-in returns TALVIK_OK for a `kind` that it does not know. */
+typedef struct talvik_transition {
+  uint32_t struct_size;
+  uint32_t kind; /* TALVIK_TRANSITION_*. */
+  uint32_t run;
+  uint32_t resync_count; /* The number of resyncs in this run, including this one. */
+  /* The event number of the first trigger after the run's start or its latest resync. */
+  uint64_t first_event;
+  /* Every lower event has fired. Equals `first_event` with START and RESYNC. */
+  uint64_t next_event;
+} talvik_transition;
+
+enum { TALVIK_HEALTH_OK = 0, TALVIK_HEALTH_WARNING = 1, TALVIK_HEALTH_ERROR = 2 };
+
+/* The state of a plug-in's hardware. The host zeroes all fields but `struct_size` before the call,
+ * and raises an alarm with `message` while `level` is not TALVIK_HEALTH_OK. */
+typedef struct talvik_health {
+  uint32_t struct_size;
+  uint32_t level;    /* TALVIK_HEALTH_*. */
+  char message[248]; /* NUL-terminated UTF-8. */
+} talvik_health;
 
 /* Precedes each payload in readout buffers, on the wire and in event files. Little-endian. */
 typedef struct talvik_fragment_header {
@@ -29,6 +77,8 @@ typedef struct talvik_trigger {
   int64_t time_ns; /* Scheduled time since the start of the run. */
   uint32_t run;
 } talvik_trigger;
+
+/* ABI 1. */
 
 typedef struct talvik_plugin_context {
   const char* parameters; /* A JSON object. Valid only during `create`. */

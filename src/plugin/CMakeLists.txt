@@ -9,6 +9,5 @@ target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed)
 set_target_properties(talvik-selection-worker PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)
 install(TARGETS talvik-selection-worker RUNTIME DESTINATION lib/talvik)
-install(FILES ${PROJECT_SOURCE_DIR}/include/talvik/plugin.h
-              ${PROJECT_SOURCE_DIR}/include/talvik/plugin.hpp
-        DESTINATION include/talvik COMPONENT plugin_headers)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/include/talvik DESTINATION include
+        COMPONENT plugin_headers PATTERN reader.h EXCLUDE)
