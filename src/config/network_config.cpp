@@ -62,14 +62,12 @@ void read_tcp(TableReader& table, Config& config) {
 void read_pull(TableReader& table, Config& config) {
   PullConfig& pull = config.pull;
   pull.rotation = config.filter.shaping;
-  pull.pacing = pull.split_requests = pull.relay =
-      config.filter.shaping && !shares_one_address(config);
+  pull.pacing = pull.split_requests = config.filter.shaping && !shares_one_address(config);
   table.read_size("window", pull.window, 1000, 1'000'000'000'000);
   table.read_size("initial_window", pull.initial_window, 32'000, 32 << 20);
   table.read_boolean("rotation", pull.rotation);
   table.read_boolean("pacing", pull.pacing);
   table.read_boolean("split_requests", pull.split_requests);
-  table.read_boolean("relay", pull.relay);
   if (pull.window && !config.filter.shaping) table.fail("window", "requires filter.shaping = true");
 }
 

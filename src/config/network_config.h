@@ -48,7 +48,6 @@ struct PullConfig {
   bool rotation = true;                    ///< Each block starts at a random source.
   bool pacing = true;                      ///< Spreads a window of requests over a round trip.
   bool split_requests = true;              ///< Limits a response to a part of the window.
-  bool relay = true;                       ///< Repeats a stalled request through a standby manager.
 };
 
 }  // namespace talvik

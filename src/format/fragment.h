@@ -10,6 +10,8 @@ static_assert(sizeof(FragmentHeader) == 32);
 
 /// Marks the empty placeholder that a readout sends for a fragment that it does not hold.
 inline constexpr uint16_t kFragmentLost = 1;
+/// Marks the empty placeholder of an event whose outcome is committed. It is no missing source.
+inline constexpr uint16_t kFragmentReleased = 2;
 
 /// The bytes that a fragment occupies: its header and its payload, padded to a multiple of 8.
 constexpr size_t get_fragment_size(size_t payload_size) {

@@ -25,8 +25,6 @@ enum class MessageType : uint16_t {
   kStorageStatus,
   kLedgerEntries,
   kRelocationRequest,
-  kRelayRequest,
-  kRelayResponse,
   kFirstStoragePeerMessage = 100,
 };
 

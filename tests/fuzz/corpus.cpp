@@ -37,7 +37,7 @@ Bytes create_handshake_stream() {
   return stream;
 }
 
-// The faults add the messages and ledger records of relays, a lost trigger record, repair and
+// The faults add the messages and ledger records of hedges, a lost trigger record, repair and
 // relocation.
 void take_run(Cluster& cluster) {
   Simulator& simulator = cluster.get_simulator();
@@ -95,7 +95,6 @@ void add_messages(const SimulatedRun& run, Corpus& corpus) {
   };
   std::map<NodeId, History> histories;
   Bytes stream = create_handshake_stream();
-  bool has_relayed_data = false;
   for (const auto& [time, message] : run.messages) {
     History& history = histories[message.receiver];
     if (history.input.empty()) history.input = encode(message.receiver);
@@ -108,14 +107,11 @@ void add_messages(const SimulatedRun& run, Corpus& corpus) {
         std::bit_width(history.input.size()) > std::bit_width(previous_size)) {
       corpus.emplace("node", history.input);
     }
-    has_relayed_data |=
-        message.type == RelayResponse::kType && message.receiver.role == Role::kFilter;
     if (message.type != BatchWrite::kType || stream.size() > 1000) continue;
     append_frame(stream, message.type, message.body, message.payload);
     corpus.emplace("event_file", message.payload);
   }
   corpus.emplace("wire", stream);
-  check_coverage(has_relayed_data, "RelayResponse");
 }
 
 // A filter once divided by the source count of the second status.

@@ -20,7 +20,7 @@ struct Step {
 };
 
 inline simulation::ClusterSettings get_settings() {
-  return {{"cluster.readouts=2", "cluster.managers=2", "pull.relay=true", "trigger.rate=100Hz",
+  return {{"cluster.readouts=2", "cluster.managers=2", "trigger.rate=100Hz",
            "readout.buffer_size=4kB", "storage.timeout=200ms"},
           {.max_payload_size = 16, .accept_fraction = 0.1}};
 }

@@ -2,7 +2,6 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/fuzz_input.h"
-#include "wire/pull_messages.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -41,17 +40,7 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
     return get_config().nodes.contains(peer) && (should_dial(id_, peer) || should_dial(peer, id_));
   }
 
-  // The tag of a request is random, so no input would repeat it.
-  void insert_relay_tag(Step& step) {
-    auto response =
-        step.type == RelayResponse::kType ? decode<RelayResponse>(step.body) : std::nullopt;
-    if (!response) return;
-    response->tag = relay_tags_[response->node];
-    step.body = encode(*response);
-  }
-
-  void deliver_message(Step step, Time now) {
-    insert_relay_tag(step);
+  void deliver_message(const Step& step, Time now) {
     Node& node = host_.process.get_node();
     const Frame frame{step.peer, step.type, step.body, step.payload.size()};
     const PayloadTarget target = frame.payload_size > 0 ? node.get_payload_target(frame, now)
@@ -70,12 +59,7 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
     }
   }
 
-  void send_frame(NodeId, MessageType type, ByteView body,
-                  std::span<const ByteView> payload) override {
-    if (type == RelayRequest::kType) {
-      const auto request = decode<RelayRequest>(body).value();
-      relay_tags_[request.node] = request.tag;
-    }
+  void send_frame(NodeId, MessageType, ByteView, std::span<const ByteView> payload) override {
     for (const ByteView part : payload) compute_crc32c(part);
   }
   void disconnect(NodeId) override {}
@@ -86,7 +70,6 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
   void check_event(RunNumber, EventNumber, std::span<const FragmentHeader* const>) override {}
 
   NodeId id_;
-  std::map<uint16_t, uint64_t> relay_tags_;  // Of the last request, by readout.
   Simulator simulator_{0, false};
   Workload workload_ = get_settings().workload;
   LogModel log_{simulator_, 100us};

@@ -82,7 +82,7 @@ class ProfileDrawer(FaultDrawer):
         self.add_incidents(self.draw_readout_lag, 2 * self.duration)
 
     def draw_path_stall(self):
-        """A filter loses one readout, whose fragments may be corrupt on the relayed path too."""
+        """A filter loses one readout, whose fragments may be corrupt too."""
         readout = self.pick_node("readout")
         peers = self.random.choice(["filter", self.pick_index_node("filter")])
         incident = [(0, self.create_fault("partition", readout, 0.05, 0.3, peers=peers,
@@ -95,7 +95,7 @@ class ProfileDrawer(FaultDrawer):
                 self.random.choice([readout, self.pick_index_node("manager")]), longest=0.3)))
         return incident
 
-    def apply_relay(self):
+    def apply_path_stall(self):
         self.keep_faults(0.3)
         self.scenario["network"] = {"loss": self.random.choice([0, 0.002, 0.02])}
         self.scenario["tcp"] = {"min_retransmission_timeout": self.random.choice(["10ms", "0s"])}

@@ -44,7 +44,7 @@ def test_random_faults_keep_every_promise(seed, tmp_path):
     check_fault_scenario(draw_scenario(seed, 2, 4), tmp_path)
 
 
-@pytest.mark.parametrize("profile", ["trigger_disk", "relay", "options"])
+@pytest.mark.parametrize("profile", ["trigger_disk", "path_stall", "options"])
 def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 

@@ -136,11 +136,9 @@ void Cluster::probe_readout(NodeId readout) {
   const RunHistory& run = get_run();
   if (run.state == RunState::kStopped) return;
   const FragmentRequest request{checker_.get_events().get_run(), {run.decided_below, 1}, 1};
-  // A relayed request is answered at once, whatever the filters have requested.
-  network_.probe_node({{Role::kManager, 0},
-                       readout,
-                       RelayRequest::kType,
-                       encode(RelayRequest{.request = request})});
+  // No request of a real filter may wait behind it.
+  network_.probe_node(
+      {{Role::kFilter, UINT16_MAX}, readout, FragmentRequest::kType, encode(request)});
 }
 
 void Cluster::sample_outages() {

@@ -126,14 +126,13 @@ void EventChecker::observe_record_loss() {
 
 void EventChecker::check_response(SourceId source, const FragmentResponse& response,
                                   ByteView payload) {
-  simulator_.require(response.status != FragmentResponse::kReleased ||
-                         is_decided(response.run, response.events.first),
-                     "release before commit: source={} released run={} event={}", source,
-                     response.run, response.events.first);
   for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
        ++event) {
     const auto& fragment = *reinterpret_cast<const FragmentHeader*>(payload.data());
     payload = payload.subspan(std::min(payload.size(), get_fragment_size(fragment.payload_size)));
+    simulator_.require(fragment.flags != kFragmentReleased || is_decided(response.run, event),
+                       "release before commit: source={} released run={} event={}", source,
+                       response.run, event);
     if (is_decided(response.run, event) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
       continue;

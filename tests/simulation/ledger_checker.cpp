@@ -23,9 +23,6 @@ void LedgerChecker::check_message(const Message& message) {
   const uint16_t sender = message.sender.index;
   if (const auto response = message.decode_as<FragmentResponse>()) {
     events_.check_response(sender, *response, message.payload);
-  } else if (const auto relayed = message.decode_as<RelayResponse>();
-             relayed && message.sender.role == Role::kReadout) {
-    events_.check_response(sender, relayed->response, message.payload);
   } else if (const auto status = message.decode_as<ManagerStatus>()) {
     check_status(sender, *status);
   } else if (const auto credit = message.decode_as<TriggerCredit>()) {

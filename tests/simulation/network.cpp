@@ -113,6 +113,7 @@ void Network::probe_node(const Message& message) {
   is_probing_ = true;
   const bool is_valid = process.get_node().handle_message(
       {message.sender, message.type, message.body}, process.get_local_time());
+  process.get_node().handle_disconnect(message.sender, process.get_local_time());
   is_probing_ = false;
   simulator_.require(is_valid, "a node refused a probe");
 }

@@ -509,17 +509,6 @@ TEST_P(Race, RecordCommitTimeInLaterEntry) {
   }
 }
 
-TEST_P(Race, build_through_standby_while_path_stalls) {
-  start_cluster({"cluster.filters=1", "cluster.managers=2", "pull.relay=true"});
-  cluster->get_network().should_delay = [](const Message& message) {
-    return message.sender == kReadout0 && message.receiver == kFilter0;
-  };
-  const EventNumber seen_end = get_seen_end();
-  EXPECT_TRUE(
-      wait_for("a relayed block", [&] { return cluster->get_run().decided_below > seen_end; }));
-  finish_test();
-}
-
 INSTANTIATE_TEST_SUITE_P(Timing, Race, testing::Range<uint64_t>(0, 5));
 
 }  // namespace

@@ -58,7 +58,6 @@ ClusterSettings draw_settings(Simulator& simulator) {
             draw_size(source_count * fragment_size, {2, 8, 100}, 4096 + 256 * source_count));
   draw_value("manager.assign_ahead", {"true", "false"});
   draw_value("manager.flush_timeout", {"0ms", "20ms"});
-  draw_value("pull.relay", {"true", "false"});
   draw_value("filter.blocks", {"1", "2", "4"});
   draw_value("filter.straggler_mitigation", {"true", "true", "false"});
   draw_value("storage.timeout", {"400ms", "400ms", "10s"});

@@ -72,9 +72,9 @@ std::string describe_message(const Message& message) {
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
                     ReadoutStatus, FragmentRequest, FragmentResponse, FilterStatus, Assignment,
                     Cancellation, OutcomeReport, BlockReturn, BatchWrite, BatchWriteResult,
-                    StorageStatus, LedgerEntries, RelocationRequest, RelayRequest, RelayResponse,
-                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
-                    CopyResponse>(message));
+                    StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
+                    LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest, CopyResponse>(
+          message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

@@ -89,6 +89,10 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
       if (location.payload_size++ == kBadOnce)
         mark_missing(source, location, MissingReason::kCorrupt);
     } else if (header->flags != 0) {
+      if (header->flags == kFragmentReleased) {
+        is_released_.resize(events_.count);
+        is_released_[index] = true;
+      }
       mark_missing(source, location, MissingReason::kLost);
     } else {
       accept_fragment(location, *header, index);
@@ -109,6 +113,7 @@ void BlockBuilder::abandon_source(SourceId source, MissingReason reason) {
 
 BlockOutcome BlockBuilder::finish(SelectionJob& job) {
   for (const uint32_t index : conflicting_indices_) resolve_time_conflict(index);
+  if (has_released_events()) drop_released_events();
   BlockOutcome outcome{.run = run_,
                        .first_event = events_.first,
                        .event_count = events_.count,
@@ -122,7 +127,7 @@ BlockOutcome BlockBuilder::finish(SelectionJob& job) {
   for (uint32_t index = 0; index < events_.count; ++index) {
     if (incomplete[index]) {
       outcome.kept.push_back({index, kEventIncomplete});
-    } else {
+    } else if (!is_released(index)) {
       job.event_indices.push_back(index);
     }
   }
@@ -160,6 +165,15 @@ void BlockBuilder::mark_missing(SourceId source, FragmentLocation& location, Mis
   has_missing_[source] = true;
 }
 
+void BlockBuilder::drop_released_events() {
+  for (uint32_t index = 0; index < events_.count; ++index) {
+    for (SourceId source = 0; is_released_[index] && source < get_source_count(); ++source) {
+      const FragmentLocation location = std::exchange(get_row(source)[index], {});
+      if (is_present(location)) payload_bytes_ -= location.payload_size;
+    }
+  }
+}
+
 void BlockBuilder::skip_resolved_events(SourceId source) {
   uint32_t& index = next_indices_[source];
   if (index == events_.count) return;
@@ -192,7 +206,7 @@ void BlockBuilder::collect_missing_ranges(SourceId source, BlockOutcome& outcome
                                           std::vector<bool>& incomplete) {
   for (uint32_t index = 0; index < events_.count; ++index) {
     FragmentLocation& location = get_row(source)[index];
-    if (is_present(location)) continue;
+    if (is_present(location) || is_released(index)) continue;
     const auto reason =
         static_cast<MissingReason>(std::exchange(location.payload_size, 0) - kMissing);
     if (reason != MissingReason::kMasked) incomplete[index] = true;

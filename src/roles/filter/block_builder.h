@@ -22,6 +22,10 @@ class BlockBuilder {
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
+  /// True if a readout has said that the outcome of the event is committed. Such an event is in no
+  /// missing range, kept list or selection job, and not in `payload_bytes`.
+  bool is_released(uint32_t index) const { return has_released_events() && is_released_[index]; }
+  bool has_released_events() const { return !is_released_.empty(); }
   size_t get_allocated_bytes() const { return allocated_bytes_; }
 
   /// Returns room for a response, or null if event memory is exhausted.
@@ -44,6 +48,7 @@ class BlockBuilder {
   FragmentHeader* get_header(FragmentLocation location) const;
   void accept_fragment(FragmentLocation& location, const FragmentHeader& header, uint32_t index);
   void mark_missing(SourceId source, FragmentLocation& location, MissingReason reason);
+  void drop_released_events();
   void skip_resolved_events(SourceId source);
   void resolve_time_conflict(uint32_t index);
   void collect_missing_ranges(SourceId source, BlockOutcome& outcome,
@@ -61,6 +66,7 @@ class BlockBuilder {
   FragmentLocation* table_ = nullptr;
   std::vector<uint32_t> next_indices_;  // By source: its first unresolved event.
   std::vector<bool> has_missing_;       // By source.
+  std::vector<bool> is_released_;       // By event; empty if none is.
   size_t unresolved_source_count_;
   std::vector<int64_t> trigger_times_;  // By event: the stamp of its first fragment, or -1.
   std::vector<uint32_t> conflicting_indices_;

@@ -34,7 +34,6 @@ Filter::Filter(const Config& config, uint64_t seed, Transport& transport, Select
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
   if (peer.role == Role::kReadout) puller_.handle_connect(peer.index);
-  if (peer.role == Role::kManager) puller_.get_relay().handle_connect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_connect(peer.index);
   needs_status_ = true;
 }
@@ -42,14 +41,11 @@ void Filter::handle_connect(NodeId peer, Time /*now*/) {
 void Filter::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer.role == Role::kReadout) puller_.handle_disconnect(peer.index);
-  if (peer.role == Role::kManager) puller_.get_relay().handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) writer_.handle_disconnect(peer.index);
   needs_status_ = true;
 }
 
 PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
-  if (frame.peer.role == Role::kManager)
-    return puller_.get_relay().get_buffers().get_payload_target(frame);
   return frame.peer.role == Role::kReadout ? puller_.get_payload_target(frame) : PayloadTarget{};
 }
 
@@ -59,7 +55,6 @@ bool Filter::handle_message(const Frame& frame, Time now) {
     return dispatch_message<BatchWriteResult>(
         frame, [&](const auto& result) { writer_.handle_result(frame.peer.index, result, now); });
   }
-  if (frame.type == RelayResponse::kType) return puller_.handle_relay_response(frame);
   return dispatch_message<Assignment>(frame,
                                       [&](const Assignment& assignment) {
                                         if (!assignment.events.is_valid()) return false;
@@ -77,11 +72,9 @@ bool Filter::handle_message(const Frame& frame, Time now) {
 }
 
 Time Filter::advance(Time now) {
-  Time deadline = puller_.check_timeouts(now);
+  Time deadline = puller_.advance(now);
   const bool has_checked = std::exchange(check_time_, deadline) != deadline;
   if (has_checked && find_blocking_node() != blocked_on_) send_status(now);
-  puller_.send_requests(now);
-  deadline = std::min(deadline, puller_.get_window().get_pacing_time(now));
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->is_building() && attempt->builder->is_complete()) start_selection(attempt, now);
   }
@@ -119,7 +112,6 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   }
   release_below(status.decided_below);
   puller_.handle_status(status);
-  puller_.get_relay().set_active_manager(peer.index);
   writer_.handle_status(status);
   if (result == ManagerFollower::kNewManager) {
     send_status(now);
@@ -171,6 +163,10 @@ void Filter::end_attempts(Predicate&& predicate) {
 }
 
 void Filter::start_selection(const std::shared_ptr<Attempt>& attempt, Time now) {
+  if (attempt->builder->has_released_events()) {
+    attempt->failure = BlockReturn::kStale;
+    return;
+  }
   SelectionJob job;
   attempt->report.outcome = attempt->builder->finish(job);
   attempt->report.build_time =

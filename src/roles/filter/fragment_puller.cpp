@@ -10,15 +10,8 @@ namespace {
 constexpr Duration kCheckInterval = 10ms;
 constexpr int kOverdueFactor = 8;
 // Across a network, one path can stall while another filter would get an answer at once. The last
-// responses of a block take about twice the typical time, and relayed ones three times.
+// responses of a block take about twice the typical time.
 constexpr int kNetworkOverdueFactor = 4;
-// A block's requests are relayed after this silence, if at most this share of its sources is
-// missing (journal/scale-out.md).
-constexpr Duration kRelayTimeout = 25ms;
-constexpr unsigned kRelayedSourceDivisor = 8;
-// If the direct response wins, the readout was slow, not the path, and a relay only adds to its
-// load.
-constexpr Duration kRelayBackoff = 2s;
 constexpr unsigned kOverlapDivisor = 4;
 constexpr uint32_t kMaxWaitingAttempts = 16;
 // An unanswered request stops counting against the window after this time.
@@ -53,7 +46,6 @@ FragmentPuller::FragmentPuller(const Config& config, Transport& transport, Event
       random_(seed),
       window_(config),
       latency_(config),
-      relay_(config, transport, combine_seeds(seed, 0)),
       links_(config.cluster.readouts) {}
 
 void FragmentPuller::handle_connect(SourceId source) {
@@ -128,46 +120,22 @@ bool FragmentPuller::handle_response(const Frame& frame, Time now) {
   Link& link = links_[source];
   Request request = link.requests.front();
   link.requests.erase(link.requests.begin());
-  if (request.relay_tag && !request.is_superseded) link.relay_time = now + kRelayBackoff;
   link.overdue = false;
   link.receiver.reset();
   --request_count_;
   adapt_window(source, request, *response, now);
   window_.release_share(request.share);
-  if (!request.is_superseded) latency_.add_sample(source, now - request.time);
+  latency_.add_sample(source, now - request.time);
 
   const std::shared_ptr<Attempt> attempt = request.attempt.lock();
   if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, source)) return true;
   attempt->transfer_time = now;
   if (response->status == FragmentResponse::kNotYet) {
     attempt->parked_sources.push_back(source);
-  } else if (response->status == FragmentResponse::kData) {
+  } else {
     add_response(*attempt, source, *response, {link.buffer, frame.payload_size});
     if (is_unresolved(*attempt, source)) continue_source(*attempt, source);
-  } else {
-    attempt->failure = BlockReturn::kStale;
   }
-  return true;
-}
-
-bool FragmentPuller::handle_relay_response(const Frame& frame) {
-  const Bytes payload = relay_.get_buffers().take_payload(frame.peer);
-  const std::optional<RelayResponse> message = decode<RelayResponse>(frame.body);
-  if (!message || message->node >= links_.size()) return false;
-  Link& link = links_[message->node];
-  const auto request = std::ranges::find(link.requests, message->tag, &Request::relay_tag);
-  if (request == link.requests.end() || payload.empty()) return true;
-  const FragmentResponse& response = message->response;
-  if (response.status != FragmentResponse::kData || !is_prefix(response.events, request->events))
-    return false;
-  const std::shared_ptr<Attempt> attempt = request->attempt.lock();
-  if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, message->node)) return true;
-  uint8_t* buffer = attempt->builder->allocate_response(payload.size());
-  if (buffer == nullptr) return true;
-  std::ranges::copy(payload, buffer);
-  add_response(*attempt, message->node, response, {buffer, payload.size()});
-  request->is_superseded = !is_unresolved(*attempt, message->node);
-  link.overdue &= !request->is_superseded;
   return true;
 }
 
@@ -319,27 +287,10 @@ size_t FragmentPuller::estimate_response_bytes(const Attempt& attempt, SourceId 
                             : attempt.assignment.estimated_bytes / source_count_;
 }
 
-// A few sources that fall silent after the others have answered have probably lost a packet, and
-// wait for a retransmission timer. Another path is faster than that, and cheaper than a hedge.
-void FragmentPuller::relay_stalled_requests(const Attempt& attempt, Time now) {
-  if (attempt.phase != Attempt::kPulling || now - attempt.transfer_time < kRelayTimeout ||
-      !is_nearly_complete(attempt, kRelayedSourceDivisor)) {
-    return;
-  }
-  for (SourceId source = 0; source < attempt.builder->get_source_count(); ++source) {
-    if (!is_unresolved(attempt, source) || latency_.is_slow(source) ||
-        now < links_[source].relay_time)
-      continue;
-    for (Request& request : links_[source].requests) {
-      if (request.relay_tag || request.attempt.lock().get() != &attempt) continue;
-      const RelayRequest message{
-          source, random_.draw_bits(), {attempt.assignment.run, request.events, kMaxRelayedBytes}};
-      if (relay_.send_request(message, estimate_response_bytes(attempt, source, request.events),
-                              now)) {
-        request.relay_tag = message.tag;
-      }
-    }
-  }
+Time FragmentPuller::advance(Time now) {
+  const Time check_time = check_timeouts(now);
+  send_requests(now);
+  return std::min(check_time, window_.get_pacing_time(now));
 }
 
 Time FragmentPuller::check_timeouts(Time now) {
@@ -351,7 +302,6 @@ Time FragmentPuller::check_timeouts(Time now) {
   for (size_t source = 0; is_on_time && source < links_.size(); ++source) check_link(source, now);
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (!attempt->is_building()) continue;
-    if (is_on_time && config_.pull.relay) relay_stalled_requests(*attempt, now);
     for (const SourceId source : std::exchange(attempt->parked_sources, {})) {
       if (!request_source(attempt, source, attempt->phase == Attempt::kProbing, now)) {
         attempt->unrequested_sources.push_front(source);
@@ -368,11 +318,7 @@ void FragmentPuller::check_link(SourceId source, Time now) {
   const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
   const Duration overdue_time =
       window_.is_adaptive() ? kNetworkOverdueFactor * latency_.get_typical_time() : typical_time;
-  // A stalled path is left to the relay, and a hedge would only add to the load of a slow readout.
-  const Duration timeout = config_.manager.hedge_timeout * (config_.pull.relay ? 2 : 1);
-  const auto needed = std::ranges::find(link.requests, false, &Request::is_superseded);
-  link.overdue |=
-      needed != link.requests.end() && now - needed->time >= std::max(timeout, overdue_time);
+  link.overdue |= wait_time >= std::max(config_.manager.hedge_timeout, overdue_time);
   if (wait_time < std::max(kShareTimeout, typical_time)) return;
   for (Request& request : link.requests) window_.release_share(request.share);
   if (wait_time > std::max(kReconnectTimeout, typical_time)) {

@@ -3,7 +3,6 @@
 #include "base/random.h"
 #include "roles/filter/attempt.h"
 #include "roles/filter/pull_window.h"
-#include "roles/filter/relay_client.h"
 #include "roles/filter/source_latency.h"
 #include "wire/manager_messages.h"
 #include "wire/pull_messages.h"
@@ -23,12 +22,10 @@ class FragmentPuller {
   void handle_status(const ManagerStatus& status);
   PayloadTarget get_payload_target(const Frame& frame);
   [[nodiscard]] bool handle_response(const Frame& frame, Time now);
-  [[nodiscard]] bool handle_relay_response(const Frame& frame);
 
-  /// Starts the attempts for which there is memory, and sends the requests that the window allows.
-  void send_requests(Time now);
-  /// Retries parked sources and finds overdue ones. Returns the time of the next check.
-  Time check_timeouts(Time now);
+  /// Starts the attempts for which there is memory, sends the requests that the window allows, and
+  /// checks the timeouts. Returns the time by which it must be called again.
+  Time advance(Time now);
 
   /// A required readout that is disconnected or whose answer is overdue.
   std::optional<SourceId> find_blocking_source() const;
@@ -36,7 +33,6 @@ class FragmentPuller {
   uint32_t count_waiting_attempts() const;
   bool has_requests() const { return request_count_ > 0; }
   const PullWindow& get_window() const { return window_; }
-  RelayClient& get_relay() { return relay_; }
   const SourceLatency& get_latency() const { return latency_; }
 
  private:
@@ -45,8 +41,6 @@ class FragmentPuller {
     EventRange events;
     PullWindow::Share share;
     Time time;
-    std::optional<uint64_t> relay_tag;  // Set once it has been repeated through the relay.
-    bool is_superseded = false;         // The relayed response has arrived.
   };
   struct LossCounter {
     uint32_t reported_count = 0;
@@ -60,7 +54,6 @@ class FragmentPuller {
     bool masked = false;
     bool overdue = false;
     double mean_fragment_bytes = 0;
-    Time relay_time;  // No request is relayed before this.
     uint32_t suspected_losses = 0;
     LossCounter request_losses;
     LossCounter response_losses;
@@ -69,6 +62,8 @@ class FragmentPuller {
     uint8_t* buffer = nullptr;
   };
 
+  void send_requests(Time now);
+  Time check_timeouts(Time now);
   std::optional<FragmentResponse> decode_response(const Frame& frame) const;
   void start_attempt(const std::shared_ptr<Attempt>& attempt, Time now);
   bool has_credit(const Attempt& attempt) const;
@@ -78,7 +73,6 @@ class FragmentPuller {
   size_t estimate_response_bytes(const Attempt& attempt, SourceId source, EventRange events) const;
   void add_response(Attempt& attempt, SourceId source, const FragmentResponse& response,
                     MutableByteView payload);
-  void relay_stalled_requests(const Attempt& attempt, Time now);
   void continue_source(Attempt& attempt, SourceId source);
   void adapt_window(SourceId source, const Request& request, const FragmentResponse& response,
                     Time now);
@@ -92,7 +86,6 @@ class FragmentPuller {
   Random random_;
   PullWindow window_;
   SourceLatency latency_;
-  RelayClient relay_;
   std::vector<Link> links_;
   uint16_t source_count_ = 0;  // Of the current run.
   size_t request_count_ = 0;

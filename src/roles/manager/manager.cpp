@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 #include "wire/manager_messages.h"
-#include "wire/pull_messages.h"
 
 namespace talvik {
 
@@ -11,7 +10,6 @@ Manager::Manager(const Config& config, uint16_t index, std::string plugins, Tran
     : config_(config),
       plugins_(std::move(plugins)),
       transport_(transport),
-      relay_(config, transport),
       replica_(config, index, log, *this),
       connected_managers_{index} {}
 
@@ -30,12 +28,7 @@ void Manager::handle_disconnect(NodeId peer, Time now) {
     return replica_.handle_manager_disconnect(peer.index, now);
   }
   --connection_count_;
-  relay_.handle_disconnect(peer);
   if (active_) active_->handle_disconnect(peer, now);
-}
-
-PayloadTarget Manager::get_payload_target(const Frame& frame, Time /*now*/) {
-  return relay_.get_payload_target(frame);
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {
@@ -44,9 +37,6 @@ bool Manager::handle_message(const Frame& frame, Time now) {
     return dispatch_message<Witness>(frame, [&](const Witness& witness) {
       replica_.handle_witness(frame.peer, witness.position, now);
     });
-  }
-  if (frame.type == RelayRequest::kType || frame.type == RelayResponse::kType) {
-    return relay_.forward_message(frame);
   }
   return !active_ || active_->handle_message(frame, now);
 }

@@ -3,7 +3,6 @@
 #include <memory>
 
 #include "roles/manager/active_manager.h"
-#include "roles/manager/fragment_relay.h"
 
 namespace talvik {
 
@@ -16,7 +15,6 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
-  PayloadTarget get_payload_target(const Frame& frame, Time now) override;
   bool handle_message(const Frame& frame, Time now) override;
   Time advance(Time now) override;
 
@@ -31,7 +29,6 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   const Config& config_;
   std::string plugins_;
   Transport& transport_;
-  FragmentRelay relay_;
   LogReplica replica_;
   RunClock clock_;
   RunNumber clock_run_ = 0;

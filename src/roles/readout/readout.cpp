@@ -7,11 +7,8 @@ constexpr Duration kSourcePollInterval = 2ms;
 constexpr Duration kHeartbeatInterval = 200ms;
 // Credit is sent when it has grown by this fraction of the remaining room.
 constexpr uint64_t kCreditStepDivisor = 8;
-// A request waits this long for its events, and is then answered with kNotYet.
-constexpr Duration kEarlyRequestTimeout = 80ms;
 // After a late fragment or trigger, the readout reports all progress for this long.
 constexpr Duration kLagLifetime = 1s;
-constexpr uint32_t kMaxResponseSize = 16 << 20;
 
 }  // namespace
 
@@ -22,31 +19,27 @@ Readout::Readout(const Config& config, SourceId source, Transport& transport,
       transport_(transport),
       fragment_source_(fragment_source),
       memory_(memory),
-      manager_(transport) {}
+      manager_(transport),
+      server_(source, transport, *this) {}
 
 void Readout::handle_connect(NodeId peer, Time /*now*/) { manager_.handle_connect(peer); }
 
 void Readout::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
   if (peer == kTriggerId) has_query_ = false;
-  early_requests_.remove_filter(peer);
+  server_.handle_disconnect(peer);
 }
 
 bool Readout::handle_message(const Frame& frame, Time now) {
   switch (frame.peer.role) {
     case Role::kFilter:
-      return dispatch_message<FragmentRequest>(
-          frame, [&](const auto& request) { return handle_request(frame.peer, request, now); });
+      return server_.handle_message(frame, now);
     case Role::kTrigger:
       return dispatch_message<TriggerBatch>(
           frame, [&](const auto& batch) { handle_triggers(batch, now); });
     default:
       return dispatch_message<ManagerStatus>(
-                 frame,
-                 [&](const auto& status) { handle_manager_status(frame.peer, status, now); }) ||
-             dispatch_message<RelayRequest>(frame, [&](const auto& request) {
-               return handle_relay_request(frame.peer, request);
-             });
+          frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
   }
 }
 
@@ -55,13 +48,13 @@ Time Readout::advance(Time now) {
     counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
     lag_end_time_ = now + kLagLifetime;
   }
-  answer_early_requests(now, now);
+  const Time request_deadline = server_.advance(now);
   const bool has_progress = buffer_ && buffer_->get_resolved_below() != reported_below_;
   if ((has_progress && buffer_->get_resolved_below() >= prompt_below_) ||
       is_prompt(now) != (prompt_below_ > 0) || now >= status_time_ + kHeartbeatInterval) {
     send_status(now);
   }
-  Time deadline = std::min(status_time_ + kHeartbeatInterval, early_requests_.get_deadline());
+  Time deadline = std::min(status_time_ + kHeartbeatInterval, request_deadline);
   if (!buffer_) return deadline;
   if (has_query_) {
     const EventNumber limit = buffer_->get_credit_limit();
@@ -122,92 +115,18 @@ void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
   counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
 }
 
-bool Readout::handle_request(NodeId filter, const FragmentRequest& request, Time now) {
-  if (!request.events.is_valid()) return false;
-  if (early_requests_.is_full()) answer_early_requests(kNever, now);
-  if (config_.manager.assign_ahead && (early_requests_.contains_filter(filter) ||
-                                       get_response_status(request) == FragmentResponse::kNotYet)) {
-    early_requests_.add_entry({filter, request, now + kEarlyRequestTimeout});
-  } else {
-    send_response(filter, request);
-  }
-  return true;
+FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event) const {
+  if (run < run_ || (run == run_ && event < released_below_)) return {FragmentLookup::kReleased};
+  if (run > run_ || !buffer_ || event >= buffer_->get_resolved_below()) return {};
+  const ByteView bytes = buffer_->find_fragment(event);
+  return {bytes.empty() ? FragmentLookup::kLost : FragmentLookup::kHeld, bytes};
 }
 
-FragmentResponse::Status Readout::get_response_status(const FragmentRequest& request) const {
-  if (request.run < run_ || (request.run == run_ && request.events.first < released_below_)) {
-    return FragmentResponse::kReleased;
-  }
-  const bool is_resolved =
-      request.run == run_ && buffer_ && request.events.get_end() <= buffer_->get_resolved_below();
-  return is_resolved ? FragmentResponse::kData : FragmentResponse::kNotYet;
+EventNumber Readout::get_gap_end(RunNumber run) const {
+  return run == run_ && buffer_ ? buffer_->get_gap_end() : 0;
 }
 
-// Answers the requests whose events have arrived, and those with a deadline up to `expiry_time`.
-void Readout::answer_early_requests(Time expiry_time, Time now) {
-  early_requests_.answer_entries([&](const RequestQueue::Entry& entry) {
-    if (get_response_status(entry.request) == FragmentResponse::kNotYet) {
-      if (entry.deadline > expiry_time) return false;
-      lag_end_time_ = now + kLagLifetime;
-    }
-    send_response(entry.filter, entry.request);
-    return true;
-  });
-}
-
-void Readout::send_response(NodeId filter, const FragmentRequest& request) {
-  FragmentResponse response = create_response(request);
-  if (request.needs_loss_count) {
-    response.lost_packet_count = transport_.count_lost_packets(filter).confirmed;
-  }
-  transport_.send(filter, response, response_parts_);
-}
-
-bool Readout::handle_relay_request(NodeId manager, const RelayRequest& message) {
-  if (!message.request.events.is_valid()) return false;
-  const RelayResponse response{message.node, message.tag, create_response(message.request)};
-  transport_.send(manager, response, response_parts_);
-  return true;
-}
-
-// The payload is in response_parts_.
-FragmentResponse Readout::create_response(const FragmentRequest& request) {
-  FragmentResponse response{request.run, request.events, get_response_status(request)};
-  response_parts_.clear();
-  if (request.run != run_) ++counters_.other_run_messages;
-  if (response.status == FragmentResponse::kData) {
-    response.events.count = collect_fragments(request);
-    response.gap_end = buffer_->get_gap_end();
-  }
-  return response;
-}
-
-// Fills response_parts_ and returns the number of events that they cover.
-uint32_t Readout::collect_fragments(const FragmentRequest& request) {
-  const size_t max_size = std::min(request.max_bytes, kMaxResponseSize);
-  placeholders_.clear();
-  size_t size = 0;
-  for (uint32_t index = 0; index < request.events.count; ++index) {
-    const EventNumber event = request.events.first + index;
-    ByteView fragment = buffer_->find_fragment(event);
-    if (fragment.empty()) {
-      placeholders_.reserve(request.events.count);  // Keeps the views of earlier ones valid.
-      FragmentHeader& placeholder = placeholders_.emplace_back(
-          FragmentHeader{.event = event, .run = run_, .source = source_, .flags = kFragmentLost});
-      placeholder.checksum = compute_fragment_checksum(placeholder);
-      fragment = view_object(placeholder);
-    }
-    size += fragment.size();
-    if (size > max_size && index > 0) return index;
-    ByteView* last = response_parts_.empty() ? nullptr : &response_parts_.back();
-    if (last != nullptr && last->data() + last->size() == fragment.data()) {
-      *last = {last->data(), last->size() + fragment.size()};
-    } else {
-      response_parts_.push_back(fragment);
-    }
-  }
-  return request.events.count;
-}
+void Readout::handle_request_timeout(Time now) { lag_end_time_ = now + kLagLifetime; }
 
 bool Readout::is_prompt(Time now) const {
   return config_.manager.assign_ahead && buffer_ && has_query_ && now >= lag_end_time_;

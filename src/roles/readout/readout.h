@@ -3,15 +3,14 @@
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
 #include "roles/readout/fragment_buffer.h"
-#include "roles/readout/request_queue.h"
+#include "roles/readout/request_server.h"
 #include "wire/manager_messages.h"
-#include "wire/pull_messages.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
 
 /// Holds one source's fragments from their trigger until their outcome is committed.
-class Readout final : public Node {
+class Readout final : public Node, private FragmentStore {
  public:
   /// `memory` is the fragment buffer, 8-byte aligned. All arguments must outlive the readout.
   Readout(const Config& config, SourceId source, Transport& transport,
@@ -26,13 +25,9 @@ class Readout final : public Node {
   bool enter_run(RunNumber run);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void handle_triggers(const TriggerBatch& batch, Time now);
-  bool handle_request(NodeId filter, const FragmentRequest& request, Time now);
-  FragmentResponse::Status get_response_status(const FragmentRequest& request) const;
-  void answer_early_requests(Time expiry_time, Time now);
-  void send_response(NodeId filter, const FragmentRequest& request);
-  bool handle_relay_request(NodeId manager, const RelayRequest& message);
-  FragmentResponse create_response(const FragmentRequest& request);
-  uint32_t collect_fragments(const FragmentRequest& request);
+  FragmentLookup find_fragment(RunNumber run, EventNumber event) const override;
+  EventNumber get_gap_end(RunNumber run) const override;
+  void handle_request_timeout(Time now) override;
   bool is_prompt(Time now) const;
   void send_credit(Time now);
   void send_status(Time now);
@@ -43,6 +38,7 @@ class Readout final : public Node {
   FragmentSource& fragment_source_;
   MutableByteView memory_;
   ManagerFollower manager_;
+  RequestServer server_;
   NodeCounters counters_;
 
   RunNumber run_ = 0;
@@ -54,12 +50,8 @@ class Readout final : public Node {
   EventNumber reported_below_ = 0;
   EventNumber prompt_below_ = 0;  // In the last status.
   Time lag_end_time_;
-  RequestQueue early_requests_;
   Time credit_time_;
   Time status_time_;
-
-  std::vector<ByteView> response_parts_;
-  std::vector<FragmentHeader> placeholders_;
 };
 
 }  // namespace talvik

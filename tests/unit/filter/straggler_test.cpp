@@ -42,7 +42,7 @@ class StragglerTest : public testing::Test, public Transport {
   void assign_block() {
     attempts.emplace_back(std::make_shared<Attempt>())->assignment = {
         .run = 1, .events = {next_event++, 1}, .estimated_bytes = 1000};
-    puller.send_requests(now);
+    puller.advance(now);
   }
 
   void answer_requests(SourceId source) {
@@ -57,7 +57,7 @@ class StragglerTest : public testing::Test, public Transport {
       header->checksum = compute_fragment_checksum(*header);
       ASSERT_TRUE(puller.handle_response(frame, now));
     }
-    puller.send_requests(now);
+    puller.advance(now);
   }
 
   Config config = parse_config("cluster.readouts = 8\nfilter.blocks = 2");
@@ -82,7 +82,7 @@ TEST_F(StragglerTest, ask_other_sources_only_after_straggler_and_within_credits)
   EXPECT_EQ(requests[0].size(), 2);
   EXPECT_EQ(puller.count_waiting_attempts(), 0);
   attempts.front()->phase = Attempt::kEnded;
-  puller.send_requests(now);
+  puller.advance(now);
   EXPECT_EQ(requests[0].size(), 3);
 }
 

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// What a readout has of one event.
+struct FragmentLookup {
+  enum State : uint8_t {
+    kHeld,
+    kLost,      ///< The readout will never hold it.
+    kPending,   ///< It may still arrive.
+    kReleased,  ///< The event's outcome is committed.
+  };
+  State state = kPending;
+  ByteView bytes;  ///< With kHeld: the header and the padded payload.
+};
+
+/// The part of a readout from which a RequestServer answers.
+class FragmentStore {
+ public:
+  /// `run` and `event` come from a peer and may have any value. The bytes have to stay unchanged
+  /// only until the method of RequestServer that asked for them returns.
+  virtual FragmentLookup find_fragment(RunNumber run, EventNumber event) const = 0;
+  /// See ReadoutStatus::gap_end. 0 unless `run` is the current one.
+  virtual EventNumber get_gap_end(RunNumber run) const = 0;
+  /// Called once for a request that has to wait. It proves that `events` were triggered.
+  virtual void handle_waiting_request(RunNumber /*run*/, EventRange /*events*/, Time /*now*/) {}
+  /// Called when a request has waited in vain.
+  virtual void handle_request_timeout(Time now) = 0;
+
+ protected:
+  ~FragmentStore() = default;
+};
+
+}  // namespace talvik
