@@ -6,19 +6,27 @@
 
 namespace talvik {
 
-/// Trigger to readout. The readout has missed the events between its last one and `first_event`.
+/// Trigger to readout. Only a readout with TriggerCredit::needs_triggers gets more than the query.
+/// It has missed the events between the last one announced to it and `first_event`.
 struct TriggerBatch {
   static constexpr MessageType kType = MessageType::kTriggerBatch;
   RunNumber run = 0;
   EventNumber first_event = 0;
-  /// The first message of a connection or run. It has no times and requests a TriggerCredit; only
-  /// a readout that has no position in the run yet moves to `first_event`.
+  /// The first message of a connection, run or resync. It has no times and requests a
+  /// TriggerCredit; only a readout that has no position in the run yet moves to `first_event`.
   bool query = false;
+  /// They may lie in the future. A trigger reaches the source only once it has fired: when the run
+  /// clock has passed its time, or a filter requests it or a later event.
   std::vector<Duration> times;
-  TALVIK_FIELDS(run, first_event, query, times)
+  std::optional<Duration> run_time;  ///< The run clock when the message was sent.
+  /// In a query: the resyncs of the run, and the event at which the front ends' counters restarted.
+  uint32_t resync_count = 0;
+  EventNumber counter_origin = 0;
+  TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin)
 };
 
-/// Readout to trigger: it expects `next_event` and has room for the events below `limit`.
+/// Readout to trigger: its source has started the run and completed `resync_count` resyncs, and
+/// there is room for the events below `limit`. The next announcement must start at `next_event`.
 struct TriggerCredit {
   static constexpr MessageType kType = MessageType::kTriggerCredit;
   RunNumber run = 0;
@@ -26,8 +34,10 @@ struct TriggerCredit {
   EventNumber limit = 0;
   /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
   std::optional<Duration> run_time;
-  EventNumber gap_end = 0;  ///< See ReadoutStatus.
-  TALVIK_FIELDS(run, next_event, limit, run_time, gap_end)
+  EventNumber gap_end = 0;     ///< See ReadoutStatus.
+  bool needs_triggers = true;  ///< Its source produces a fragment only for an announced trigger.
+  uint32_t resync_count = 0;
+  TALVIK_FIELDS(run, next_event, limit, run_time, gap_end, needs_triggers, resync_count)
 };
 
 /// A trigger process's request for its first TriggerReservation of a run.
@@ -59,9 +69,12 @@ struct TriggerStatus {
   NodeCounters counters;
   EventNumber sendable_end = 0;  ///< The lower events are synced, reserved and have credit.
   std::optional<TriggerClaim> claim;
+  std::optional<uint64_t> free_disk_bytes;
+  std::string disk_error;    ///< Of the last access to the record; empty if that succeeded.
+  std::string device_error;  ///< Why the trigger plug-in or its hardware does not respond.
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
-                sendable_end, claim)
+                sendable_end, claim, free_disk_bytes, disk_error, device_error)
 };
 
 /// A readout answers a ManagerStatus unless it has reported within this time.

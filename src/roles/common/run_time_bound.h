@@ -26,6 +26,13 @@ class RunTimeBound {
     return origin_ ? std::optional(now - *origin_) : std::nullopt;
   }
 
+  /// The time from which the run clock has passed `run_time` at any drift; kNever without a sample.
+  Time get_passing_time(Duration run_time) const {
+    if (!origin_) return kNever;
+    const Time time = *origin_ + run_time;
+    return time + get_max_drift(std::max(time - sample_time_, 0ns));
+  }
+
  private:
   std::optional<Time> origin_;
   Time sample_time_;
