@@ -1,6 +1,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cctype>
 #include <cmath>
 
 #include "config/sections.h"
@@ -9,6 +10,7 @@ namespace talvik {
 namespace {
 
 constexpr uint64_t kMaxPayloadSize = 64 << 20;
+constexpr size_t kMaxGroupNameSize = 32;
 constexpr double kMaxSigma = 3;
 constexpr double kMaxMultiplier = 1000;
 /// The normal quantile that one draw in 10^6 exceeds.
@@ -62,9 +64,39 @@ void read_sources(TableReader& table, const ClusterConfig& cluster, IndexList& s
   });
 }
 
+std::string parse_group_name(std::string_view text, const std::vector<FragmentGroup>& groups) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_' || character == '-' ||
+           character == '+' || character == '.';
+  };
+  if (text.empty() || text.size() > kMaxGroupNameSize || !std::ranges::all_of(text, is_allowed) ||
+      std::isalpha(text.front()) == 0) {
+    throw InputError(
+        fmt::format("expected a letter, then up to {} letters, digits or characters of \"_-+.\"",
+                    kMaxGroupNameSize - 1));
+  }
+  if (std::ranges::count(groups, text, &FragmentGroup::name) > 0) {
+    throw InputError("another group has this name");
+  }
+  return std::string(text);
+}
+
+const FragmentGroup* find_group(const FragmentsConfig& fragments, SourceId source) {
+  for (size_t index = fragments.groups.size(); index-- > 0;) {
+    const FragmentGroup& group = fragments.groups[index];
+    if (std::ranges::binary_search(group.sources, source)) return &group;
+  }
+  return nullptr;
+}
+
 void read_group(TableReader& table, Config& config) {
-  FragmentGroup group{.sizes = config.fragments.sizes};
+  FragmentGroup group{.sizes = config.fragments.sizes, .plugin = config.fragments.plugin};
   table.require_keys({"sources"});
+  table.read_value("name", group.name,
+                   [&](auto text) { return parse_group_name(text, config.fragments.groups); });
+  table.read_path("plugin", group.plugin);
+  if (group.plugin == config.fragments.plugin) group.parameters = config.fragments.parameters;
+  if (table.contains("parameters")) table.read_json("parameters", group.parameters);
   read_sources(table, config.cluster, group.sources);
   read_sizes(table, group.sizes);
   config.fragments.groups.push_back(std::move(group));
@@ -91,12 +123,32 @@ void read_override(TableReader& table, Config& config) {
 
 }  // namespace
 
-const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId source) {
-  for (size_t index = fragments.groups.size(); index-- > 0;) {
-    const FragmentGroup& group = fragments.groups[index];
-    if (std::ranges::binary_search(group.sources, source)) return group.sizes;
+SourcePluginConfig get_source_plugin(const FragmentsConfig& fragments, SourceId source) {
+  const FragmentGroup* group = find_group(fragments, source);
+  if (group == nullptr) return {fragments.plugin, fragments.parameters};
+  return {group->plugin, group->parameters, group->name};
+}
+
+IndexList select_sources(const FragmentsConfig& fragments, uint16_t source_count,
+                         std::string_view text) {
+  constexpr std::string_view kPrefix = "readout:";
+  if (text.starts_with(kPrefix)) {
+    IndexList sources = parse_index_list(text.substr(kPrefix.size()));
+    if (sources.back() < source_count) return sources;
   }
-  return fragments.sizes;
+  std::string names;
+  for (const FragmentGroup& group : fragments.groups) {
+    if (group.name.empty()) continue;
+    if (group.name == text) return group.sources;
+    names += (names.empty() ? ", and is none of the groups " : ", ") + group.name;
+  }
+  throw InputError(fmt::format("target={} is not in the range readout:0 to readout:{}{}", text,
+                               source_count - 1, names));
+}
+
+const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId source) {
+  const FragmentGroup* group = find_group(fragments, source);
+  return group != nullptr ? group->sizes : fragments.sizes;
 }
 
 double get_mean_payload_size(const FragmentsConfig& fragments, SourceId source) {

@@ -21,6 +21,9 @@ struct FragmentSizes {
 struct FragmentGroup {
   IndexList sources;
   FragmentSizes sizes;
+  std::string name;               ///< Empty, or unique. `mask` accepts it.
+  std::filesystem::path plugin;   ///< Empty means the synthetic source.
+  std::string parameters = "{}";  ///< A JSON object.
 };
 
 /// [[fragments.class]]. The events in no class have a size multiplier of 1.
@@ -50,6 +53,19 @@ struct FragmentsConfig {
   std::vector<FragmentOverride> overrides;
 };
 
+/// The plug-in of one source.
+struct SourcePluginConfig {
+  std::filesystem::path library;  ///< Empty means the synthetic source.
+  std::string parameters;         ///< A JSON object.
+  std::string group_name;
+};
+
+/// Returns the plug-in of the last group that contains `source`, or else that of `fragments`.
+SourcePluginConfig get_source_plugin(const FragmentsConfig& fragments, SourceId source);
+/// Returns the sources that `text` selects: "readout:5", "readout:0-7,12", or the name of a group.
+/// Throws InputError for any other text, and for an index that is not below `source_count`.
+IndexList select_sources(const FragmentsConfig& fragments, uint16_t source_count,
+                         std::string_view text);
 /// Returns the sizes of the last group that contains `source`, or else `fragments.sizes`.
 const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId source);
 /// The mean over event classes and empty fragments, without timed overrides and the size cap.

@@ -6,6 +6,44 @@
 
 namespace talvik {
 
+constexpr MessageType get_storage_message_type(uint16_t offset) {
+  return static_cast<MessageType>(static_cast<uint16_t>(MessageType::kFirstStoragePeerMessage) +
+                                  offset);
+}
+
+/// Filter to storage: asks for the credit to send one batch. A filter asks more nodes than it needs
+/// copies, and uses those that answer first.
+struct WriteCreditRequest {
+  static constexpr MessageType kType = get_storage_message_type(6);
+  enum Kind : uint8_t {
+    kAccepted,
+    kHedge,       ///< Replaces a write that is late.
+    kIncomplete,  ///< The batch has only events that were stored without selection.
+    kKindCount
+  };
+  uint64_t batch_id = 0;
+  uint64_t size_bytes = 0;
+  Kind kind = kAccepted;
+  TALVIK_FIELDS(batch_id, size_bytes, kind)
+};
+
+/// Storage to filter: the node can take the batch now.
+struct WriteCredit {
+  static constexpr MessageType kType = get_storage_message_type(7);
+  uint64_t batch_id = 0;
+  TALVIK_FIELDS(batch_id)
+};
+
+/// Filter to storage: withdraws a request, or returns its credit unused.
+struct WriteCreditReturn {
+  static constexpr MessageType kType = get_storage_message_type(8);
+  uint64_t batch_id = 0;
+  TALVIK_FIELDS(batch_id)
+};
+
+/// The lifetime of BatchWriteResult::standing_credit_bytes.
+inline constexpr Duration kStandingCreditLifetime = 100ms;
+
 /// Filter to storage. The payload is an event batch. A repeated write is stored once.
 struct BatchWrite {
   static constexpr MessageType kType = MessageType::kBatchWrite;
@@ -20,7 +58,28 @@ struct BatchWriteResult {
   BatchKey key;
   bool synced = false;
   uint64_t incarnation = 0;
-  TALVIK_FIELDS(key, synced, incarnation)
+  /// The filter may have this many unacknowledged bytes at the node without asking for credit.
+  uint32_t standing_credit_bytes = 0;
+  TALVIK_FIELDS(key, synced, incarnation, standing_credit_bytes)
+};
+
+/// Stored events of one run that the ledger places on the reporting node and on `other_holder`,
+/// and of which no running storage node has a copy.
+struct LostEvents {
+  RunNumber run = 0;
+  uint16_t other_holder = 0;
+  uint64_t batch_count = 0;
+  uint64_t event_count = 0;
+  EventNumber first_event = UINT64_MAX;
+  EventNumber last_event = 0;
+  TALVIK_FIELDS(run, other_holder, batch_count, event_count, first_event, last_event)
+
+  void add_events(const LostEvents& other) {
+    batch_count += other.batch_count;
+    event_count += other.event_count;
+    first_event = std::min(first_event, other.first_event);
+    last_event = std::max(last_event, other.last_event);
+  }
 };
 
 /// Storage to the active manager, in answer to each ManagerStatus (about every 50 ms).
@@ -34,15 +93,17 @@ struct StorageStatus {
   bool writable = false;    ///< False while its disk is full or failing.
   /// Every batch that the entries up to this one place on the node is published, and no other.
   uint64_t published_sequence = 0;
-  uint64_t missing_batch_count = 0;      ///< Placed on the node, and not yet restored.
-  uint64_t single_copy_batch_count = 0;  ///< Held here while the other holder is down.
+  uint64_t missing_batch_count = 0;  ///< Placed on the node, and not yet restored.
+  /// Held here while the other holder is down, or in the same failure domain.
+  uint64_t single_copy_batch_count = 0;
   uint64_t free_bytes = 0;
   uint64_t stored_bytes = 0;
   uint64_t unsynced_bytes = 0;
   NodeCounters counters;
+  std::vector<LostEvents> lost_events;  ///< A part of the missing batches.
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, stored_bytes,
-                unsynced_bytes, counters)
+                unsynced_bytes, counters, lost_events)
 };
 
 /// Manager to storage: consecutive committed entries, encoded.
@@ -54,8 +115,9 @@ struct LedgerEntries {
 };
 
 /// Storage (`relocation.kept_node`) to manager, after `new_node` has synced the batches. The
-/// manager commits it only if `old_node` is down, the other two nodes are up, `new_incarnation` is
-/// current, and no StorageChange and no Relocation by this sender follows `basis_sequence`.
+/// manager commits it only if FailureDomains::must_replace holds for `old_node`, the other two
+/// nodes are up and in different failure domains, `new_incarnation` is current, and no
+/// StorageChange and no Relocation by this sender follows `basis_sequence`.
 /// There is no answer: the sender watches the ledger, and may repeat the request.
 struct RelocationRequest {
   static constexpr MessageType kType = MessageType::kRelocationRequest;

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_file.h"
-#include "wire/message_types.h"
+#include "wire/readout_messages.h"
 
 namespace talvik {
 
@@ -75,26 +75,6 @@ struct TriggerStatus {
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
                 sendable_end, claim, free_disk_bytes, disk_error, device_error)
-};
-
-/// A readout answers a ManagerStatus unless it has reported within this time.
-inline constexpr Duration kReadoutAnswerInterval = 25ms;
-
-/// Readout to the active manager, on progress and as a heartbeat.
-struct ReadoutStatus {
-  static constexpr MessageType kType = MessageType::kReadoutStatus;
-  RunNumber run = 0;               ///< 0 until the trigger has given it a position.
-  EventNumber resolved_below = 0;  ///< Each lower event is held, lost or released.
-  EventNumber gap_end = 0;         ///< It may have missed the triggers below this event.
-  uint32_t mean_fragment_bytes = 0;
-  uint64_t held_bytes = 0;
-  uint64_t capacity_bytes = 0;
-  NodeCounters counters;
-  /// It has room for the lower events and resolves them as their triggers arrive, so it reports
-  /// no progress below this. 0 while it lags.
-  EventNumber prompt_below = 0;
-  TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, prompt_below)
 };
 
 }  // namespace talvik

@@ -2,38 +2,32 @@
 // closes first.
 #pragma once
 
-#include "ledger/records.h"
-#include "wire/message_types.h"
+#include "wire/storage_messages.h"
 
 namespace talvik {
 
-constexpr MessageType get_peer_message_type(uint16_t offset) {
-  return static_cast<MessageType>(static_cast<uint16_t>(MessageType::kFirstStoragePeerMessage) +
-                                  offset);
-}
-
 struct LedgerFileRequest {
-  static constexpr MessageType kType = get_peer_message_type(0);
+  static constexpr MessageType kType = get_storage_message_type(0);
   uint64_t file_index = 0;
   TALVIK_FIELDS(file_index)
 };
 
 /// The payload is the valid part of the sender's file. It is empty if there is none.
 struct LedgerFileResponse {
-  static constexpr MessageType kType = get_peer_message_type(1);
+  static constexpr MessageType kType = get_storage_message_type(1);
   uint64_t file_index = 0;
   TALVIK_FIELDS(file_index)
 };
 
 struct FetchRequest {
-  static constexpr MessageType kType = get_peer_message_type(2);
+  static constexpr MessageType kType = get_storage_message_type(2);
   BatchKey key;
   TALVIK_FIELDS(key)
 };
 
 /// The payload is the batch. It is empty if the sender has no synced and intact copy.
 struct FetchResponse {
-  static constexpr MessageType kType = get_peer_message_type(3);
+  static constexpr MessageType kType = get_storage_message_type(3);
   BatchKey key;
   TALVIK_FIELDS(key)
 };
@@ -42,14 +36,14 @@ struct FetchResponse {
 /// in a RelocationRequest that the manager refuses once get_relocation_term of the sender is no
 /// longer `term`, so the receiver keeps the copy exactly that long unless the ledger names it.
 struct CopyRequest {
-  static constexpr MessageType kType = get_peer_message_type(4);
+  static constexpr MessageType kType = get_storage_message_type(4);
   BatchKey key;
   uint64_t term = 0;
   TALVIK_FIELDS(key, term)
 };
 
 struct CopyResponse {
-  static constexpr MessageType kType = get_peer_message_type(5);
+  static constexpr MessageType kType = get_storage_message_type(5);
   BatchKey key;
   uint64_t term = 0;
   bool synced = false;

@@ -1,0 +1,42 @@
+// The status of a readout.
+#pragma once
+
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// A readout answers a ManagerStatus unless it has reported within this time.
+inline constexpr Duration kReadoutAnswerInterval = 25ms;
+
+/// The state of a source, as its plug-in reports it, or the error of a failed run transition.
+struct SourceHealth {
+  enum Level : uint8_t { kOk, kWarning, kError };
+  Level level = kOk;
+  std::string message;
+  TALVIK_FIELDS(level, message)
+  bool operator==(const SourceHealth&) const = default;
+};
+
+/// Readout to the active manager, in answer to a ManagerStatus and on an important change.
+struct ReadoutStatus {
+  static constexpr MessageType kType = MessageType::kReadoutStatus;
+  RunNumber run = 0;               ///< 0 until the trigger has given it a position.
+  EventNumber resolved_below = 0;  ///< Each lower event is held, lost or released.
+  EventNumber gap_end = 0;         ///< It may have missed the triggers below this event.
+  uint32_t mean_fragment_bytes = 0;
+  uint64_t held_bytes = 0;
+  uint64_t capacity_bytes = 0;
+  NodeCounters counters;
+  /// It has room for the lower events and resolves them as their triggers arrive, so it reports
+  /// no progress below this. 0 while it lags.
+  EventNumber prompt_below = 0;
+  /// The source has delivered nothing for `manager.source_timeout`, although triggers fired.
+  bool is_source_silent = false;
+  SourceHealth health;
+  std::string plugin_name;
+  std::string plugin_version;
+  TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
+                counters, prompt_below, is_source_silent, health, plugin_name, plugin_version)
+};
+
+}  // namespace talvik
