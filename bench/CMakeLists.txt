@@ -15,7 +15,7 @@ foreach(name IN ITEMS control_headroom node_duty)
 endforeach()
 
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
-add_executable(pull_variants pull_variants.cpp)
+add_executable(pull_variants pull_variants.cpp pull_variants_udp.cpp)
 target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing talvik_base)
 # -O3 vectorizes generate_unit. liburing 2.3 indexes a zero-length array.
 target_compile_options(pull_variants PRIVATE -O3 -Wno-array-bounds)

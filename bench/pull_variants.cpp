@@ -1,6 +1,7 @@
-// Compares ways to pull blocks over loopback TCP, with nothing managed, selected or stored. Each
-// byte is written, checksummed, sent with sendfile, received and verified. See
-// journal/transport-variants.md.
+// Compares ways to pull blocks over loopback, with nothing managed, selected or stored. Each byte
+// is written, checksummed, sent, received and verified. See journal/transport-variants.md.
+#include "pull_variants.h"
+
 #include <fmt/core.h>
 #include <liburing.h>
 #include <sys/epoll.h>
@@ -11,50 +12,23 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <CLI/CLI.hpp>
-#include <thread>
 
-#include "base/checksum.h"
-#include "base/random.h"
-#include "base/shared_memory.h"
 #include "cpu_time.h"
 
 namespace talvik {
 namespace {
 
-constexpr size_t kFragmentSize = 2536;
 constexpr size_t kHeaderSize = 41;      // A FragmentResponse, sent by a call of its own.
 constexpr size_t kFirstReadSize = 256;  // As in TcpTransport.
-constexpr size_t kWindowBytes = 4 << 20;
-constexpr size_t kConcentratedEvents = 128;  // In one request from a concentrator to a sender.
 constexpr unsigned kRingEntries = 512;
-/// The CRC32C of any data that is followed by its own CRC32C.
-constexpr uint32_t kChecksumResidue = 0x48674bc7;
-
-struct Options {
-  size_t senders = 400;
-  size_t receivers = 32;
-  size_t events = 64;
-  size_t group_size = 1;  ///< If above 1, the senders behind one concentrator.
-  int seconds = 4;
-  std::string receive = "epoll";
-  bool uring_requests = false;
-
-  /// A unit is one sender's part of a block. It ends with its checksum.
-  size_t get_unit_size() const { return events * kFragmentSize; }
-  size_t get_units_per_request() const { return group_size > 1 ? kConcentratedEvents / events : 1; }
-};
 
 using Sockets = std::vector<int>;  // Blocking, and open until the process ends.
-
-int check_result(ssize_t result, std::string_view operation) {
-  check_system_call(result >= 0, operation);
-  return static_cast<int>(result);
-}
 
 int open_socket() {
   const int descriptor = check_result(socket(AF_INET, SOCK_STREAM, 0), "socket");
   const int enabled = 1;
   setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
+  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   return descriptor;
 }
 
@@ -90,7 +64,7 @@ Sockets accept_sockets(int listener, size_t count) {
 void send_request(int socket) { check_result(send(socket, "R", 1, 0), "send"); }
 
 void send_part(int socket, const SharedMemory& memory, size_t offset, size_t size, size_t head) {
-  if (head > 0) check_result(send(socket, &memory.get_bytes()[offset], head, MSG_MORE), "send");
+  check_result(send(socket, &memory.get_bytes()[offset], head, head < size ? MSG_MORE : 0), "send");
   for (auto cursor = static_cast<off_t>(offset + head); std::cmp_less(cursor, offset + size);) {
     check_result(sendfile(socket, memory.get_descriptor(), &cursor, offset + size - cursor),
                  "sendfile");
@@ -204,14 +178,6 @@ class Ring {
       });
 }
 
-void generate_unit(MutableByteView unit, Random& random) {
-  const uint64_t value = random.draw_bits();
-  auto* words = reinterpret_cast<uint64_t*>(unit.data());
-  for (size_t index = 0; index < unit.size() / 8; ++index) words[index] = value + index;
-  const uint32_t checksum = compute_crc32c(unit.first(unit.size() - 4));
-  std::memcpy(unit.last(4).data(), &checksum, 4);
-}
-
 // Each peer has two slots. As in a readout, the data is written well before it is requested.
 void run_sender(const Options& options, int listener) {
   const Sockets sockets = accept_sockets(listener, options.group_size > 1 ? 1 : options.receivers);
@@ -225,10 +191,11 @@ void run_sender(const Options& options, int listener) {
       generate_unit(memory.get_bytes().subspan(offset, unit_size), random);
     }
   };
+  const size_t copied_size = options.send == "copy" ? slot_size : kHeaderSize;
   std::vector<size_t> slots(sockets.size());
   for (size_t index = 0; index < slots.size(); ++index) generate_slot(slots[index] = 2 * index);
   serve_requests(options, sockets, [&](size_t index) {
-    send_part(sockets[index], memory, slots[index] * slot_size, slot_size, kHeaderSize);
+    send_part(sockets[index], memory, slots[index] * slot_size, slot_size, copied_size);
     generate_slot(slots[index] ^= 1);
   });
 }
@@ -266,13 +233,15 @@ class Receiver {
  public:
   Receiver(const Options& options, std::span<const int> listeners,
            std::atomic<uint64_t>& byte_count, size_t first_peer)
-      : sockets_(connect_sockets(listeners)),
+      : options_(options),
+        random_(first_peer),
+        sockets_(connect_sockets(listeners)),
         unit_size_(options.get_unit_size()),
         response_size_(unit_size_ * options.group_size),
         memory_(SharedMemory::create_memory("block", response_size_ * sockets_.size())),
         peers_(sockets_.size()),
         next_peer_(first_peer),
-        free_count_(std::clamp<size_t>(kWindowBytes / response_size_, 2, sockets_.size())),
+        free_count_(std::clamp<size_t>(options.window_bytes / response_size_, 2, sockets_.size())),
         byte_count_(byte_count) {
     memory_.populate(memory_.get_bytes().size());
   }
@@ -316,8 +285,12 @@ class Receiver {
   }
 
   void fill_window(auto&& request) {
-    for (; free_count_ > 0 && !std::exchange(peers_[next_peer_].is_requested, true);
-         --free_count_) {
+    for (; free_count_ > 0 && !peers_[next_peer_].is_requested; --free_count_, ++request_count_) {
+      if (options_.block_rate > 0 && request_count_ % peers_.size() == 0) {
+        if (response_count_ < request_count_) return;
+        wait_for_block(options_, random_);
+      }
+      peers_[next_peer_].is_requested = true;
       request(std::exchange(next_peer_, (next_peer_ + 1) % peers_.size()));
     }
   }
@@ -344,9 +317,12 @@ class Receiver {
     if (peer.received_size < response_size_) return;
     peer = {};
     ++free_count_;
+    ++response_count_;
     byte_count_ += response_size_;
   }
 
+  const Options& options_;
+  Random random_;
   Sockets sockets_;
   size_t unit_size_;
   size_t response_size_;
@@ -354,6 +330,8 @@ class Receiver {
   std::vector<Peer> peers_;
   size_t next_peer_;
   size_t free_count_;
+  size_t request_count_ = 0;
+  size_t response_count_ = 0;
   std::atomic<uint64_t>& byte_count_;
 };
 
@@ -375,12 +353,14 @@ class Children {
     body();
   }
 
-  double measure_cpu_seconds() const {
+  /// Of the children from `first_index` on, in the order of their start.
+  double measure_cpu_seconds(size_t first_index = 0) const {
     siginfo_t ended{};
     waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT);
     if (ended.si_pid != 0) throw std::runtime_error(fmt::format("process {} ended", ended.si_pid));
     Duration total{};
-    for (const pid_t child : children_) total += read_cpu_time(child);
+    for (const pid_t child : std::span(children_).subspan(first_index))
+      total += read_cpu_time(child);
     return to_seconds(total);
   }
 
@@ -392,8 +372,13 @@ void run_benchmark(const Options& options) {
   const auto shared = SharedMemory::create_memory("counter", 4096);
   auto& byte_count = *new (shared.get_bytes().data()) std::atomic<uint64_t>;
   Children children;
-  const Sockets senders = open_listeners(options.senders);
-  for (const int listener : senders) children.start_child([&] { run_sender(options, listener); });
+  const bool is_udp = options.datagram_size > 0;
+  Sockets senders = open_listeners(is_udp ? 0 : options.senders);
+  while (senders.size() < options.senders) senders.push_back(open_datagram_socket(options));
+  for (const int socket : senders) {
+    children.start_child(
+        [&] { is_udp ? run_datagram_sender(options, socket) : run_sender(options, socket); });
+  }
   const size_t group_size = options.group_size;
   const Sockets peers = group_size > 1 ? open_listeners(options.senders / group_size) : senders;
   for (size_t group = 0; group_size > 1 && group < peers.size(); ++group) {
@@ -404,7 +389,9 @@ void run_benchmark(const Options& options) {
   }
   for (size_t index = 0; index < options.receivers; ++index) {
     children.start_child([&] {
-      Receiver receiver(options, peers, byte_count, index * peers.size() / options.receivers);
+      const size_t first_peer = index * peers.size() / options.receivers;
+      if (is_udp) run_datagram_receiver(options, peers, byte_count, first_peer);
+      Receiver receiver(options, peers, byte_count, first_peer);
       if (options.receive.starts_with("uring"))
         receiver.pull_with_uring(options.receive == "uring-multishot");
       receiver.pull_with_epoll(options.receive == "epoll-lowat");
@@ -417,14 +404,20 @@ void run_benchmark(const Options& options) {
   }
   std::this_thread::sleep_for(500ms);
   const double start_cpu_seconds = children.measure_cpu_seconds();
+  const double start_receiver_seconds = children.measure_cpu_seconds(options.senders);
   const Time start_time = get_monotonic_time();
   byte_count = 0;
   std::this_thread::sleep_for(options.seconds * 1s);
   const double gigabytes = static_cast<double>(byte_count) / 1e9;
   const double seconds = to_seconds(get_monotonic_time() - start_time);
   const double cpu_seconds = children.measure_cpu_seconds() - start_cpu_seconds;
-  fmt::print("gb_per_s={:.1f} cores={:.1f} cpu_s_per_gb={:.3f}\n", gigabytes / seconds,
-             cpu_seconds / seconds, cpu_seconds / gigabytes);
+  const double receiver_seconds =
+      children.measure_cpu_seconds(options.senders) - start_receiver_seconds;
+  const double million_units = 1e3 * gigabytes / static_cast<double>(options.get_unit_size());
+  fmt::print(
+      "gb_per_s={:.2f} cores={:.1f} cpu_s_per_gb={:.3f} sender_us={:.1f} receiver_us={:.1f}\n",
+      gigabytes / seconds, cpu_seconds / seconds, cpu_seconds / gigabytes,
+      (cpu_seconds - receiver_seconds) / million_units, receiver_seconds / million_units);
 }
 
 }  // namespace
@@ -432,11 +425,18 @@ void run_benchmark(const Options& options) {
 
 int main(int argc, char** argv) try {
   talvik::Options options;
-  CLI::App parser("Measures variants of pull-based event building on loopback TCP");
+  CLI::App parser("Measures variants of pull-based event building on loopback");
   parser.add_option("--senders", options.senders)->check(CLI::Range(2, 500));
-  parser.add_option("--receivers", options.receivers)->check(CLI::Range(1, 500));
+  parser.add_option("--receivers", options.receivers)->check(CLI::Range(1, 1500));
   parser.add_option("--events", options.events, "Events per block")->check(CLI::Range(1, 128));
   parser.add_option("--seconds", options.seconds, "Measured time")->check(CLI::PositiveNumber);
+  parser.add_option("--block-rate", options.block_rate, "Blocks per second of each receiver");
+  parser.add_option("--window", options.window_bytes, "Outstanding bytes of each receiver");
+  parser.add_option("--datagram-size", options.datagram_size, "Use UDP datagrams of this size")
+      ->check(CLI::Range(1024, 65'000));
+  parser.add_flag("!--no-offload", options.has_offload, "UDP without GSO and GRO");
+  parser.add_option("--send", options.send, "How TCP senders send")
+      ->check(CLI::IsMember({"sendfile", "copy"}));
   parser.add_option("--receive", options.receive, "How receivers request and read")
       ->check(CLI::IsMember({"epoll", "epoll-lowat", "uring", "uring-multishot"}));
   parser.add_flag("--uring-requests", options.uring_requests, "Senders use multishot receives");
