@@ -1,9 +1,12 @@
-"""The data of release 0.1.0 must open whole, pass the audit and continue.
+"""The data of released builds must open whole, pass the audit and continue.
 
 A build of commit ea41ccb made data/release-0.1.0.tar.xz: `talvik run release-0.1.0.toml`, then the
 same with `--set trigger.duration=1h` until SIGKILL, then `talvik outcomes` for each run. So it has
 published and staged events, trigger records, archives, and etcd members with a trimmed log and a
-checkpoint of an open run. Never regenerate it with a later build.
+checkpoint of an open run.
+
+A build of commit cbf6d5c made data/release-cbf6d5c.tar.xz with record_released_data.py, which lists
+its five runs. Never regenerate an archive with a later build.
 """
 
 import csv
@@ -61,3 +64,56 @@ def test_continue_from_released_archives_alone(released_cluster):
         shutil.rmtree(directory)
     released_cluster.call("restore-log", released_cluster.data_directory, "--to", *directories)
     check_continuation(released_cluster)
+
+
+@pytest.fixture
+def five_runs(cluster):
+    with tarfile.open(ARCHIVE.with_name("release-cbf6d5c.tar.xz")) as archive:
+        archive.extractall(cluster.directory)
+    return cluster
+
+
+def read_answer(cluster, command, run):
+    return (cluster.directory / f"answers/{command}-{run}").read_text()
+
+
+def check_contains(actual, expected, location="report"):
+    """Compares two JSON values. `actual` may have additional members."""
+    if isinstance(expected, dict):
+        for name, value in expected.items():
+            check_contains(actual[name], value, f"{location}.{name}")
+    elif isinstance(expected, list):
+        for index, pair in enumerate(zip(actual, expected, strict=True)):
+            check_contains(*pair, f"{location}[{index}]")
+    else:
+        assert actual == expected, location
+
+
+def check_stopped_runs(cluster):
+    for run in (1, 2, 3, 4):
+        arguments = [cluster.data_directory, "--run", run]
+        assert cluster.call("outcomes", *arguments).stdout == read_answer(cluster, "outcomes", run)
+        expected = json.loads(read_answer(cluster, "audit", run))
+        del expected["audit"]["ledger_entries"]
+        check_contains(audit_runs(cluster, "--run", run), expected)
+        if run != 2:
+            assert (cluster.call("dump", "--fragments", *arguments).stdout
+                    == read_answer(cluster, "dump", run))
+
+
+def test_repeat_released_answers_for_runs_with_faults_and_masks(five_runs):
+    check_stopped_runs(five_runs)
+    assert (five_runs.call("outcomes", five_runs.data_directory, "--run", 5).stdout
+            == read_answer(five_runs, "outcomes", 5))
+    five_runs.call("audit", five_runs.directory / "copy")
+
+
+def test_continue_released_open_run_with_its_mask(five_runs):
+    report = five_runs.run({"cluster.storage_nodes": 3})
+    assert report["runs"][-1]["run"] == 6
+    assert list(report["runs"][-1]["missing_sources"]) == ["3"]
+    check_stopped_runs(five_runs)
+    released = list(csv.DictReader(read_answer(five_runs, "outcomes", 5).splitlines()))
+    outcomes = {row["event"]: row["outcome"] for row in five_runs.read_outcomes(5)}
+    assert released and all(outcomes[row["event"]] == row["outcome"] for row in released)
+    assert [run["state"] for run in audit_runs(five_runs)["runs"]] == ["stopped"] * 6
