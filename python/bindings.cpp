@@ -1,5 +1,7 @@
 // talvik._reader: the reader API for talvik/__init__.py.
-#include <pybind11/numpy.h>
+//
+// Arrays come from numpy.frombuffer. pybind11/numpy.h before 2.12 has the struct layouts of NumPy 1
+// built in, and creates arrays with a stride of 0 under NumPy 2.
 #include <pybind11/pybind11.h>
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
@@ -24,20 +26,48 @@ struct SharedReader {
   std::mutex mutex;
 };
 
-/// Returns a read-only array that keeps `owner` alive, or None for a missing fragment.
-py::object view_payload(ByteView payload, const py::object& owner) {
-  if (payload.data() == nullptr) return py::none();
-  py::array_t<uint8_t> array(static_cast<py::ssize_t>(payload.size()), payload.data(), owner);
-  // pybind11 has no public call for this, and `setflags` costs more than creating the array.
-  py::detail::array_proxy(array.ptr())->flags &= ~py::detail::npy_api::NPY_ARRAY_WRITEABLE_;
-  return array;
+/// Exposes `bytes` through the buffer protocol.
+struct Memory {
+  ByteView bytes;
+  std::shared_ptr<const void> owner;
+  bool is_read_only = true;
+};
+
+template <class T>
+py::object create_array(Memory memory) {
+  const std::string type_name = (std::is_signed_v<T> ? "i" : "u") + std::to_string(sizeof(T));
+  return py::module_::import("numpy").attr("frombuffer")(std::move(memory), type_name);
+}
+
+/// Returns a read-only array for each of `payloads`, or None for a null one. They must all lie in
+/// the one allocation that `owner` keeps alive.
+py::list view_payloads(const std::vector<ByteView>& payloads, std::shared_ptr<const void> owner) {
+  const uint8_t* begin = nullptr;
+  const uint8_t* end = nullptr;
+  for (const ByteView payload : payloads) {
+    if (payload.data() == nullptr) continue;
+    if (begin == nullptr) begin = end = payload.data();
+    begin = std::min(begin, payload.data());
+    end = std::max(end, payload.data() + payload.size());
+  }
+  const py::object array = create_array<uint8_t>({{begin, end}, std::move(owner)});
+  py::list views;
+  for (const ByteView payload : payloads) {
+    if (payload.data() == nullptr) {
+      views.append(py::none());
+    } else {
+      const py::ssize_t offset = payload.data() - begin;
+      views.append(array[py::slice(offset, offset + std::ssize(payload), 1)]);
+    }
+  }
+  return views;
 }
 
 template <class T>
-py::array_t<T> move_to_array(std::vector<T>& values) {
-  auto* owned = new std::vector<T>(std::move(values));
-  const py::capsule owner(owned, [](void* data) { delete static_cast<std::vector<T>*>(data); });
-  return py::array_t<T>(static_cast<py::ssize_t>(owned->size()), owned->data(), owner);
+py::object move_to_array(std::vector<T>& values) {
+  const auto owner = std::make_shared<std::vector<T>>(std::move(values));
+  const ByteView bytes(reinterpret_cast<const uint8_t*>(owner->data()), owner->size() * sizeof(T));
+  return create_array<T>({.bytes = bytes, .owner = owner, .is_read_only = false});
 }
 
 py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
@@ -59,6 +89,9 @@ py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
 }
 
 void bind_event(py::module_& module) {
+  py::class_<Memory>(module, "Memory", py::buffer_protocol()).def_buffer([](Memory& memory) {
+    return py::buffer_info(memory.bytes.data(), std::ssize(memory.bytes), memory.is_read_only);
+  });
   py::class_<StoredEvent>(module, "StoredEvent")
       .def_readonly("event", &StoredEvent::event)
       .def_readonly("trigger_time_ns", &StoredEvent::trigger_time_ns)
@@ -67,13 +100,8 @@ void bind_event(py::module_& module) {
       .def_readonly("missing_sources", &StoredEvent::missing_sources)
       .def_property_readonly(
           "outcome", [](const StoredEvent& event) { return static_cast<int>(event.outcome); })
-      .def("view_fragments", [](const py::object& self) {
-        py::list arrays;
-        for (const ByteView payload : self.cast<const StoredEvent&>().fragments) {
-          arrays.append(view_payload(payload, self));
-        }
-        return arrays;
-      });
+      .def("view_fragments",
+           [](const StoredEvent& event) { return view_payloads(event.fragments, event.memory); });
 }
 
 void bind_readers(py::module_& module) {

@@ -13,6 +13,7 @@ from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 BINARY = Path(os.environ.get("TALVIK_BINARY", REPOSITORY / "build/bin/talvik"))
+NUMPY2_PYTHON = os.environ.get("TALVIK_NUMPY2_PYTHON")  # An interpreter; .ci/run sets it.
 TIMEOUT_SECONDS = 180
 
 # The long timeouts keep a loaded machine from looking like a failed node.
