@@ -3,6 +3,7 @@
 #include "cli/data_options.h"
 #include "config/load.h"
 #include "offline/audit/report.h"
+#include "offline/transfer/durable_destination.h"
 #include "offline/transfer/run_copy.h"
 #include "service/control/client.h"
 
@@ -33,6 +34,16 @@ void prune_run(const Arguments& arguments) {
 }
 
 int copy_run(const Arguments& arguments) {
+  if (arguments.prune) {
+    const auto directories = list_cluster_directories(load_config(arguments.run.data.cluster_file));
+    check_durable_destination(arguments.destination, directories);
+    // An earlier copy may consist of symbolic links to the cluster's own files.
+    std::error_code absent;
+    for (const auto& entry :
+         std::filesystem::recursive_directory_iterator(arguments.destination, absent)) {
+      if (entry.is_symlink()) check_durable_destination(entry.path(), directories);
+    }
+  }
   const nlohmann::json report =
       copy_and_audit_run(arguments.run.open_source(), arguments.run.run, arguments.destination,
                          arguments.allow_lost_trigger_record);

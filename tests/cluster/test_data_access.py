@@ -4,14 +4,18 @@ import csv
 import gc
 import importlib
 import json
+import resource
 import shutil
+import signal
 import subprocess
+import uuid
+from pathlib import Path
 
 import h5py
 import numpy as np
 import pytest
 
-from harness import BINARY, REPOSITORY, Cluster, create_fault, wait_until
+from harness import BINARY, NUMPY2_PYTHON, REPOSITORY, Cluster, create_fault, wait_until
 
 BUILD_DIRECTORY = BINARY.parents[1]
 PARITY_SELECTION = BUILD_DIRECTORY / "lib/talvik/tests/libparity_selection.so"
@@ -99,6 +103,40 @@ def test_export_hdf5(talvik, recorded, tmp_path):
                 assert np.array_equal(stored["data"][offset:offset + size], fragment)
 
 
+def test_read_same_bytes_as_dump(talvik, recorded):
+    dump = recorded.call("dump", recorded.data_directory, "--run", 1, "--fragments",
+                         "--bytes", 1 << 20).stdout
+    assert [fragment.tobytes().hex() for event in talvik.Run(recorded.data_directory, 1)
+            for fragment in event.fragments if fragment is not None] == [
+        line.split("payload=")[1] for line in dump.splitlines() if line.startswith("  source=")]
+
+
+def test_load_empty_range_of_outcomes(talvik, recorded):
+    columns = talvik.Run(recorded.data_directory, 1).load_outcomes(first_event=10**9)
+    assert columns["event"].dtype == np.uint64 and columns["event"].shape == (0,)
+
+
+@pytest.mark.skipif(not NUMPY2_PYTHON, reason="TALVIK_NUMPY2_PYTHON is not set")
+def test_pass_array_tests_under_numpy_2(tmp_path):
+    subprocess.run([NUMPY2_PYTHON, "-c", "import numpy; assert numpy.__version__[0] == '2'"],
+                   check=True)
+    subprocess.run([NUMPY2_PYTHON, "-B", "-m", "pytest", __file__, "--basetemp", tmp_path / "tests",
+                    "-k", "test_load or test_read or test_keep or test_export_hdf5"], check=True)
+
+
+@pytest.mark.parametrize("size_limit", [0, 3000, 300_000, 2_000_000])
+def test_report_export_that_cannot_write(recorded, tmp_path, size_limit):
+    def limit_file_size():
+        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
+        resource.setrlimit(resource.RLIMIT_FSIZE, (size_limit, size_limit))
+
+    result = recorded.call("export", recorded.data_directory, "--run", 1, "--output",
+                           tmp_path / "run.h5", check=False, preexec_fn=limit_file_size,
+                           restore_signals=False)
+    assert result.returncode == 1 and "File too large" in result.stderr
+    assert not list(tmp_path.iterdir())
+
+
 def test_dump_and_replay(recorded):
     rows = list_stored_rows(recorded)
     run = [recorded.data_directory, "--run", 1]
@@ -158,6 +196,14 @@ def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
     assert report == json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
     outcomes = cluster.call("outcomes", *remote).stdout
     assert len(outcomes.splitlines()) == report["triggered"] + 1
+
+    (tmp_path / "link").symlink_to(cluster.data_directory / "storage-0")
+    for destination in (Path("/dev/shm") / uuid.uuid4().hex, cluster.data_directory / "copy",
+                        tmp_path / "link/copy"):
+        result = cluster.call(*copy, destination, check=False)
+        was_created = destination.exists()
+        shutil.rmtree(destination, ignore_errors=True)
+        assert result.returncode == 2 and "durable copy" in result.stderr and not was_created
 
     cluster.call("copy", *remote, "--to", tmp_path / "damaged")
     next((tmp_path / "damaged").rglob("*.tve")).unlink()

@@ -24,6 +24,14 @@ RunNumber find_trigger_disk_fault(const LedgerIndex& index) {
   return last_run;
 }
 
+/// A luminosity block that the ledger has not closed has no known end.
+bool has_plausible_times(const RunIndex& run, const TriggerInterval& chunk) {
+  if (chunk.luminosity_block >= run.luminosity_blocks.size()) {
+    return chunk.end_time - chunk.start_time <= std::chrono::years(1);
+  }
+  return chunk.end_time <= run.luminosity_blocks[chunk.luminosity_block].interval.end_time;
+}
+
 class ReportBuilder {
  public:
   ReportBuilder(const DataSource& source, const ReportOptions& options)
@@ -116,7 +124,15 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
                          run.luminosity_blocks.size());
   triggers.set_loss_handler([&](uint32_t block) { return handle_lost_triggers(run, block); });
   triggers.set_observer([&](const TriggerChunk& chunk) {
-    statistics.add_chunk(chunk);
+    if (has_plausible_times(run, chunk.interval)) {
+      statistics.add_chunk(chunk);
+    } else {
+      findings_.errors.add_error(
+          "the trigger record {} claims the time from {:.0f} s to {:.0f} s, beyond the end of its "
+          "luminosity block",
+          get_trigger_record_path(number, chunk.interval.luminosity_block),
+          to_seconds(chunk.interval.start_time), to_seconds(chunk.interval.end_time));
+    }
     if (outcome_audit) outcome_audit->add_chunk(chunk);
   });
   OutcomeStream outcomes(ledger_, run, findings_.errors);

@@ -8,6 +8,9 @@ namespace {
 using nlohmann::json;
 
 constexpr Duration kLatencyLimit = 250ms;
+/// A longer trigger chunk gets one row of the series, so that memory depends on the size of the
+/// trigger record and not on the times in it.
+constexpr Duration kMaxSplitChunkLength = 10min;
 
 double divide(double numerator, double denominator) {
   return denominator > 0 ? numerator / denominator : 0;
@@ -167,7 +170,9 @@ void RunStatistics::add_chunk(const TriggerChunk& chunk) {
   const Duration length = interval.end_time - interval.start_time;
   Duration start = interval.start_time;
   do {
-    const Duration end = std::min<Duration>(interval.end_time, (get_second(start) + 1) * 1s);
+    const Duration end = length > kMaxSplitChunkLength
+                             ? interval.end_time
+                             : std::min<Duration>(interval.end_time, (get_second(start) + 1) * 1s);
     const double share = length > 0ns ? to_seconds(end - start) / to_seconds(length) : 1;
     Second& second = seconds_[get_second(start)];
     second.triggered += share * static_cast<double>(interval.end_event - interval.first_event);

@@ -319,6 +319,13 @@ TEST_F(AuditTest, detect_luminosity_block_that_differs_from_trigger_record) {
   EXPECT_THAT(write_and_audit(), ElementsAre(HasSubstr("luminosity_block=1 differs")));
 }
 
+TEST_F(AuditTest, name_trigger_record_that_claims_years) {
+  run_.chunks.back().interval.end_time += std::chrono::years(10);
+  EXPECT_THAT(write_and_audit(), match_error("block-000004.tvt claims the time"));
+  run_.entries.resize(3);  // No luminosity block is closed.
+  EXPECT_THAT(write_and_audit(), match_error("block-000004.tvt claims the time"));
+}
+
 TEST_F(AuditTest, detect_dropped_empty_luminosity_block) {
   run_.find_entry(kFirstEvent + kEventCount - 1).records.pop_back();
   EXPECT_THAT(write_and_audit(),

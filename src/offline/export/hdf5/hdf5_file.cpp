@@ -23,6 +23,8 @@ void check_result(int64_t result, const char* operation) {
 }
 
 hid_t create_file(const std::filesystem::path& path) {
+  // HDF5 1.10 frees a file whose last write failed, and its exit handler then closes it again.
+  H5dont_atexit();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
   return H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
 }

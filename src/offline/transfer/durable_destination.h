@@ -1,0 +1,22 @@
+// The conditions on a directory whose contents justify deleting events from the cluster.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+namespace talvik {
+
+struct Config;
+
+/// Returns the data directory of each host and node of `cluster`.
+std::vector<std::filesystem::path> list_cluster_directories(const Config& cluster);
+
+/// Throws InputError if `destination`, which need not exist yet, is in a file system in memory or
+/// inside one of `cluster_directories`. Follows symbolic links.
+void check_durable_destination(const std::filesystem::path& destination,
+                               const std::vector<std::filesystem::path>& cluster_directories);
+
+/// Returns the number of different file systems of `destinations`, which need not exist yet.
+size_t count_file_systems(const std::vector<std::filesystem::path>& destinations);
+
+}  // namespace talvik
