@@ -69,6 +69,8 @@ struct NodeConfig {
   uint64_t max_held_events =
       UINT32_MAX;  ///< Readout: keeps mean-size fragments out of the reserve.
   uint16_t rack = 0;
+  /// Storage: the two copies of a batch are never on nodes with the same non-zero value.
+  uint16_t failure_domain = 0;
   double speed = 1;      ///< 0.5 means half as fast.
   double link_rate = 0;  ///< Bits per second, from [network] and [[node]]; 0 means unlimited.
 };

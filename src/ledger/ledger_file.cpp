@@ -8,17 +8,6 @@
 namespace talvik {
 namespace {
 
-void add_interval(std::vector<EventInterval>& intervals, EventInterval added) {
-  const auto first = std::ranges::lower_bound(intervals, added.first, {}, &EventInterval::end);
-  const auto last = std::ranges::upper_bound(intervals, added.end, {}, &EventInterval::first);
-  if (first >= last) {
-    intervals.insert(first, added);
-    return;
-  }
-  *first = {std::min(first->first, added.first), std::max(std::prev(last)->end, added.end)};
-  intervals.erase(std::next(first), last);
-}
-
 StorageNodeSummary& add_storage_node(LedgerSummary& summary, uint16_t node) {
   if (node >= summary.storage_nodes.size()) summary.storage_nodes.resize(size_t{node} + 1);
   return summary.storage_nodes[node];
@@ -42,7 +31,11 @@ void add_span(std::vector<RelocationSpan>& spans, const RelocationSpan& added) {
 
 void apply_record(LedgerSummary& summary, const BlockOutcome& outcome) {
   if (outcome.run != summary.run) return;
-  add_interval(summary.decided, {outcome.first_event, outcome.first_event + outcome.event_count});
+  add_intervals(summary.decided, std::array{outcome.get_events()});
+}
+
+void apply_record(LedgerSummary& summary, const RejectedEvents& rejected) {
+  if (rejected.run == summary.run) add_intervals(summary.decided, rejected.unpack_intervals());
 }
 
 void apply_record(LedgerSummary& summary, const RunStart& start) {
@@ -94,8 +87,7 @@ void LedgerSummary::apply(const LedgerEntry& entry, ByteView encoded) {
 
 bool LedgerSummary::is_decided(RunNumber event_run, EventInterval events) const {
   if (event_run != run) return event_run < run;
-  const auto interval = std::ranges::upper_bound(decided, events.first, {}, &EventInterval::end);
-  return state == RunState::kStopped || (interval != decided.end() && interval->first < events.end);
+  return state == RunState::kStopped || intersects(decided, events);
 }
 
 bool LedgerSummary::is_pruned(RunNumber queried_run) const {

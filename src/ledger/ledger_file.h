@@ -16,12 +16,6 @@ inline constexpr uint64_t kLedgerFileEntries = 1024;
 inline constexpr uint64_t kLedgerDirectoryFiles = 1000;
 inline constexpr const char* kLedgerDirectory = "ledger";
 
-struct EventInterval {
-  EventNumber first = 0;
-  EventNumber end = 0;  ///< Exclusive.
-  TALVIK_FIELDS(first, end)
-};
-
 struct StorageNodeSummary {
   bool down = false;
   uint64_t incarnation = 0;          ///< Of its latest StorageChange with `up`.

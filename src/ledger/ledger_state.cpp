@@ -2,21 +2,33 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace talvik {
 namespace {
 
 // Exceeds the length of the command queue, in which a repetition may wait behind other commands.
 constexpr size_t kRecentRequestCount = 2048;
+constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, SIZE_MAX};
+// Every readout gets the release state. Beyond the minimum, it has an exception only if that
+// releases an interval of this length.
+constexpr uint64_t kMinReleasedEventCount = 32;
+constexpr size_t kMinReleaseExceptions = 16;
+constexpr size_t kMaxReleaseExceptions = 512;
 
 }  // namespace
 
 std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
   uint16_t version = 0;
   if (!Decoder(checkpoint).read(version) || !is_known_ledger_version(version)) return std::nullopt;
-  Bytes upgraded(checkpoint.begin(), checkpoint.end());
-  if (version == 1) Encoder(upgraded).write(TriggerReservation{});
-  std::optional<LedgerState> state = decode<LedgerState>(upgraded);
-  if (state) state->version = kLedgerVersion;
+  LedgerState state;
+  Decoder decoder(checkpoint);
+  size_t index = 0;
+  const bool is_valid = state.visit_fields([&](auto&... fields) {
+    return ((index++ >= kCheckpointFieldCounts[version - 1] || decoder.read(fields)) && ...);
+  });
+  if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
+  state.version = kLedgerVersion;
   return state;
 }
 
@@ -43,6 +55,20 @@ EventInterval LedgerState::find_undecided(EventNumber event) const {
   auto next = std::ranges::upper_bound(decided_above, event, {}, &EventInterval::end);
   if (next != decided_above.end() && next->first <= event) event = (next++)->end;
   return {event, next == decided_above.end() ? UINT64_MAX : next->first};
+}
+
+ReleaseState LedgerState::get_release_state() const {
+  std::span intervals(decided_above.data(), std::min(decided_above.size(), kMaxReleaseExceptions));
+  while (intervals.size() > kMinReleaseExceptions &&
+         intervals.back().end - intervals.back().first < kMinReleasedEventCount) {
+    intervals = intervals.first(intervals.size() - 1);
+  }
+  ReleaseState released{decided_below};
+  for (const EventInterval decided : intervals) {
+    released.undecided.push_back({released.below, decided.first});
+    released.below = decided.end;
+  }
+  return released;
 }
 
 bool LedgerState::is_down(SourceId source) const {
@@ -86,20 +112,29 @@ void LedgerState::apply(const BlockOutcome& outcome) {
   counts.rejected += outcome.event_count - outcome.kept.size();
   counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   counts.payload_bytes += outcome.payload_bytes;
+  add_decided(std::array{outcome.get_events()});
+}
 
-  EventInterval events{outcome.first_event, outcome.first_event + outcome.event_count};
-  auto next = std::ranges::upper_bound(decided_above, events.first, {}, &EventInterval::first);
-  if (next != decided_above.end() && next->first == events.end) {
-    events.end = next->end;
-    next = decided_above.erase(next);
+void LedgerState::apply(const RejectedEvents& rejected) {
+  std::vector<EventInterval> intervals;
+  for (const RejectedRange& range : rejected.unpack_ranges()) {
+    const uint64_t event_count = range.events.end - range.events.first;
+    counts.rejected += event_count;
+    counts.reassigned += range.assignment_count > 1 ? event_count : 0;
+    intervals.push_back(range.events);
   }
-  if (events.first == decided_below) {
-    decided_below = events.end;
-  } else if (next != decided_above.begin() && std::prev(next)->end == events.first) {
-    std::prev(next)->end = events.end;
-  } else {
-    decided_above.insert(next, events);
-  }
+  counts.payload_bytes += rejected.payload_bytes;
+  if (!intervals.empty()) add_decided(intervals);
+}
+
+void LedgerState::add_decided(std::span<const EventInterval> intervals) {
+  const bool is_disjoint = add_intervals(decided_above, intervals);
+  TALVIK_ASSERT(is_disjoint && intervals.front().first >= decided_below,
+                "sequence={} has a second outcome of an event from {} to {}", position.sequence,
+                intervals.front().first, intervals.back().end - 1);
+  if (decided_above.front().first != decided_below) return;
+  decided_below = decided_above.front().end;
+  decided_above.erase(decided_above.begin());
 }
 
 void LedgerState::apply(const RunStart& start) {

@@ -49,7 +49,7 @@ struct LedgerState {
   uint64_t storage_change_sequence = 0;
   std::vector<uint16_t> draining_filters;
   std::vector<CommittedRequest> recent_requests;
-  TriggerReservation reservation;  ///< Since version 2.
+  TriggerReservation reservation;  ///< Since version 2. All later fields are since version 3.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -62,6 +62,8 @@ struct LedgerState {
   EventNumber get_decided_end() const;
   /// Returns the first undecided interval that ends after `event`, clipped to start there.
   EventInterval find_undecided(EventNumber event) const;
+  /// Lists the oldest undecided intervals, as far as that releases many events for each.
+  ReleaseState get_release_state() const;
   bool is_down(SourceId source) const;
   bool is_masked(SourceId source, EventNumber event) const;
   /// Returns the sources that are masked for `event`, sorted.
@@ -71,7 +73,9 @@ struct LedgerState {
   StorageState get_storage(uint16_t node) const;
 
  private:
+  void add_decided(std::span<const EventInterval> intervals);
   void apply(const BlockOutcome& outcome);
+  void apply(const RejectedEvents& rejected);
   void apply(const RunStart& start);
   void apply(const RunStateChange& change);
   void apply(const LuminosityBlock& block);

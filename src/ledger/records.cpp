@@ -11,6 +11,38 @@ std::string_view get_run_state_name(RunState state) {
   return index < kNames.size() ? kNames[index] : "unknown";
 }
 
+void for_each_outcome(const RejectedEvents& rejected, const OutcomeFunction& function) {
+  const std::vector<RejectedRange> ranges = rejected.unpack_ranges();
+  uint64_t remaining_count = 0;
+  for (const RejectedRange& range : ranges)
+    remaining_count += range.events.end - range.events.first;
+  uint64_t remaining_bytes = rejected.payload_bytes;
+  BlockOutcome outcome{.run = rejected.run};
+  for (const SourceId source : rejected.masked_sources) {
+    outcome.missing.push_back({source, MissingReason::kMasked});
+  }
+  for (const RejectedRange& range : ranges) {
+    outcome.first_event = range.events.first;
+    outcome.event_count = range.events.end - range.events.first;
+    outcome.filter = range.filter;
+    outcome.assignment_count = range.assignment_count;
+    outcome.payload_bytes = outcome.event_count == remaining_count
+                                ? remaining_bytes
+                                : remaining_bytes / remaining_count * outcome.event_count;
+    remaining_bytes -= outcome.payload_bytes;
+    remaining_count -= outcome.event_count;
+    for (MissingRange& missing : outcome.missing) missing.count = outcome.event_count;
+    function(outcome);
+  }
+}
+
+void for_each_outcome(const LedgerRecord& record, const OutcomeFunction& function) {
+  if (const auto* outcome = std::get_if<BlockOutcome>(&record)) function(*outcome);
+  if (const auto* rejected = std::get_if<RejectedEvents>(&record)) {
+    for_each_outcome(*rejected, function);
+  }
+}
+
 size_t estimate_encoded_size(const BlockOutcome& outcome) {
   return sizeof outcome + outcome.kept.size() * sizeof(KeptEvent) +
          outcome.missing.size() * sizeof(MissingRange);

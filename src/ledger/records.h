@@ -2,13 +2,17 @@
 // commits each entry to the outcome log, then streams it to every storage node, which archives it.
 #pragma once
 
+#include <functional>
+
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
+#include "ledger/rejected_events.h"
 
 namespace talvik {
 
-/// Of entries and checkpoints. Version 2 added TriggerReservation and TriggerRestart.
-inline constexpr uint16_t kLedgerVersion = 2;
+/// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, and
+/// version 3 those from RejectedEvents on.
+inline constexpr uint16_t kLedgerVersion = 3;
 
 constexpr bool is_known_ledger_version(uint16_t version) {
   return version >= 1 && version <= kLedgerVersion;
@@ -80,6 +84,8 @@ struct BlockOutcome {
   std::vector<MissingRange> missing;
   TALVIK_FIELDS(run, first_event, event_count, filter, assignment_count, payload_bytes, batch_id,
                 storage_nodes, kept, missing)
+
+  EventInterval get_events() const { return {first_event, first_event + event_count}; }
 };
 
 struct OutcomeCounts {
@@ -183,7 +189,14 @@ struct TriggerRestart {
 /// The index of an alternative is its stored tag: add new ones at the end.
 using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
                                   SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
-                                  FilterChange, TriggerReservation, TriggerRestart>;
+                                  FilterChange, TriggerReservation, TriggerRestart, RejectedEvents>;
+
+using OutcomeFunction = std::function<void(const BlockOutcome&)>;
+/// Calls `function` with one outcome for each range of `rejected`, in event order. They share the
+/// record's payload bytes in proportion to their event counts.
+void for_each_outcome(const RejectedEvents& rejected, const OutcomeFunction& function);
+/// Calls `function` with each outcome that `record` holds, if any.
+void for_each_outcome(const LedgerRecord& record, const OutcomeFunction& function);
 
 /// Identifies a prefix of the ledger. The empty ledger is {0, 0}.
 struct LedgerPosition {

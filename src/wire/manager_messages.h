@@ -19,6 +19,7 @@ struct ManagerStatus {
   Duration run_duration{};
   std::optional<Duration> run_time;  ///< A lower bound of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
+  ReleaseState released;             ///< Includes the events below `decided_below`.
   EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
   uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation, or 0.
   EventNumber reserved_end = 0;      ///< Likewise.
@@ -30,7 +31,7 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
-                decided_below, triggered_end, trigger_incarnation, reserved_end,
+                decided_below, released, triggered_end, trigger_incarnation, reserved_end,
                 luminosity_block_count, luminosity_end_event, luminosity_end_time, down_sources,
                 masked_sources, writable_storage, bottleneck)
 };

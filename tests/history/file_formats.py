@@ -41,6 +41,9 @@ LEDGER_RECORDS = [
                              "reserved_end": "Q"}),
     ("trigger_restart", {"run": "I", "is_record_lost": "?", "recorded_end": "Q", "known_end": "Q",
                          "possible_end": "Q"}),
+    ("rejected_events", {"run": "I", "first_event": "Q", "payload_bytes": "Q",
+                         "masked_sources": ["H"], "range_count": "I", "gap_bits": "B",
+                         "filter_bits": "B", "packed_ranges": ["B"]}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}

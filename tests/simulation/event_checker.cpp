@@ -149,8 +149,8 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
 }
 
 void EventChecker::check_record(const LedgerRecord& record) {
-  std::visit(Overloaded{[this](const BlockOutcome& outcome) { check_outcome(outcome); },
-                        [this](const RunStart& start) { start_run(start); },
+  for_each_outcome(record, [this](const BlockOutcome& outcome) { check_outcome(outcome); });
+  std::visit(Overloaded{[this](const RunStart& start) { start_run(start); },
                         [this](const RunStateChange& change) { change_state(change); },
                         [this](const LuminosityBlock& block) { check_luminosity_block(block); },
                         [this](const SourceChange& change) { change_source(change); },

@@ -111,6 +111,10 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
                                 .kept = outcome.kept});
 }
 
+void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
+  for_each_outcome(rejected, [this](const BlockOutcome& outcome) { add_record(outcome); });
+}
+
 void LedgerIndexBuilder::add_record(const RunStart& start) {
   const uint64_t sequence = index_.position.sequence;
   if (!index_.runs.empty()) {

@@ -80,6 +80,7 @@ class LedgerIndexBuilder {
 
  private:
   void add_record(const BlockOutcome& outcome);
+  void add_record(const RejectedEvents& rejected);
   void add_record(const RunStart& start);
   void add_record(const RunStateChange& change);
   void add_record(const LuminosityBlock& block);

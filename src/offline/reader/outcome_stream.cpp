@@ -65,11 +65,13 @@ std::vector<DecidedBlock> CommitStream::read_blocks() {
                       block.sequence == entry.previous.sequence && entry.epoch == previous_epoch_};
     }
     previous_epoch_ = entry.epoch;
-    for (LedgerRecord& record : entry.records) {
-      if (auto* outcome = std::get_if<BlockOutcome>(&record); outcome && outcome->run == run_) {
-        outcome->storage_nodes = locator_.get_holders(*outcome);
-        untimed_blocks_.push_back({std::move(*outcome), entry.previous.sequence + 1});
-      } else if (auto* block = std::get_if<LuminosityBlock>(&record); block && block->run == run_) {
+    for (const LedgerRecord& record : entry.records) {
+      for_each_outcome(record, [&](const BlockOutcome& outcome) {
+        if (outcome.run != run_) return;
+        untimed_blocks_.push_back({outcome, entry.previous.sequence + 1});
+        untimed_blocks_.back().outcome.storage_nodes = locator_.get_holders(outcome);
+      });
+      if (const auto* block = std::get_if<LuminosityBlock>(&record); block && block->run == run_) {
         pending_closed_below_ = block->interval.end_event;
       }
     }

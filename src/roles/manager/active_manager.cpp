@@ -292,6 +292,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .run_duration = ledger_.run_duration,
           .run_time = clock_.get_lower_bound(now),
           .decided_below = ledger_.decided_below,
+          .released = ledger_.get_release_state(),
           .triggered_end = get_triggered_end(),
           .trigger_incarnation = ledger_.reservation.incarnation,
           .reserved_end = ledger_.reservation.reserved_end,

@@ -1,0 +1,30 @@
+#include "ledger/event_intervals.h"
+
+namespace talvik {
+
+bool add_intervals(std::vector<EventInterval>& intervals, std::span<const EventInterval> added) {
+  if (added.empty()) return true;
+  const auto first = std::ranges::lower_bound(intervals, added[0].first, {}, &EventInterval::end);
+  std::vector<EventInterval> merged;
+  bool is_disjoint = true;
+  const auto append_interval = [&](EventInterval next) {
+    if (merged.empty() || merged.back().end < next.first) return merged.push_back(next);
+    is_disjoint &= merged.back().end == next.first;
+    merged.back().end = std::max(merged.back().end, next.end);
+  };
+  auto last = first;
+  for (const EventInterval interval : added) {
+    while (last != intervals.end() && last->first < interval.first) append_interval(*last++);
+    append_interval(interval);
+  }
+  while (last != intervals.end() && last->first <= merged.back().end) append_interval(*last++);
+  intervals.insert(intervals.erase(first, last), merged.begin(), merged.end());
+  return is_disjoint;
+}
+
+bool intersects(std::span<const EventInterval> intervals, EventInterval events) {
+  const auto next = std::ranges::upper_bound(intervals, events.first, {}, &EventInterval::end);
+  return next != intervals.end() && next->first < events.end;
+}
+
+}  // namespace talvik
