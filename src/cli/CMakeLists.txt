@@ -1,6 +1,5 @@
 find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(talvik ${sources})
-target_compile_definitions(talvik PRIVATE TALVIK_VERSION="${PROJECT_VERSION}")
-target_link_libraries(talvik PRIVATE CLI11::CLI11)
+target_link_libraries(talvik PRIVATE CLI11::CLI11 talvik_version)
 talvik_link_all(talvik)

@@ -10,7 +10,6 @@
 #include "config/units.h"
 #include "service/control/client.h"
 #include "service/control/command_json.h"
-#include "service/control/status_json.h"
 #include "service/control/status_summary.h"
 
 namespace talvik {
@@ -21,7 +20,6 @@ constexpr Duration kPollInterval = 50ms;
 struct ControlOptions {
   ClusterOptions cluster;
   Command command;
-  std::string target;
   std::string from_event;
   std::string duration = "0";
   bool no_wait = false;
@@ -35,16 +33,15 @@ std::string get_user_name() {
   return match != nullptr ? match->pw_name : fmt::format("uid {}", getuid());
 }
 
+bool is_mask_change(Command::Kind kind) {
+  return kind == Command::kMask || kind == Command::kUnmask;
+}
+
 /// Throws InputError for a command that the API would reject as malformed.
 Command create_command(const ControlOptions& options, const Config& config) {
   Command command = options.command;
   command.duration = parse_duration(options.duration);
   if (!options.from_event.empty()) command.from_event = parse_integer(options.from_event);
-  if (const std::optional<Role> role = get_target_role(command.kind)) {
-    const bool has_role = options.target.find(':') != std::string::npos;
-    command.target = parse_node_name(
-        has_role ? options.target : fmt::format("{}:{}", get_role_name(*role), options.target));
-  }
   return decode_command(encode_command(command), config);
 }
 
@@ -66,9 +63,7 @@ int run_control(const ControlOptions& options) {
   const Config config = options.cluster.load_cluster();
   const Command command = create_command(options, config);
   const Duration timeout = options.cluster.get_timeout();
-  const std::optional<Role> role = get_target_role(command.kind);
-  const std::string label = fmt::format("{}{}", get_command_name(command.kind),
-                                        role ? " " + format_node_id(command.target) : "");
+  const std::string label = describe_command(command);
   ControlClient client(config);
   const CommandResult result = client.submit_command(command, timeout);
   if (result.status != CommandResult::kCommitted) {
@@ -78,28 +73,37 @@ int run_control(const ControlOptions& options) {
                     result.message));
   }
   fmt::print("{}: committed (run {}{})\n", label, result.run,
-             role == Role::kReadout ? fmt::format(", from event {}", result.event) : "");
+             is_mask_change(command.kind) ? fmt::format(", from event {}", result.event) : "");
   if (command.kind == Command::kStop && !options.no_wait) {
     wait_for_stop(client, result.run, get_monotonic_time() + timeout);
   }
   return 0;
 }
 
-CLI::App& add_command(CLI::App& parser, ControlOptions& options, Command::Kind kind,
-                      const char* description) {
-  CLI::App& subparser = *parser.add_subcommand(std::string(get_command_name(kind)), description);
-  subparser.callback([&options, kind] { options.command.kind = kind; });
+void add_command(CLI::App& parser, ControlOptions& options, const CommandSpec& spec) {
+  CLI::App& subparser =
+      *parser.add_subcommand(std::string(spec.name), std::string(spec.description));
+  subparser.callback([&options, &spec] { options.command.kind = spec.kind; });
   subparser.footer("Also accepts the options of `talvik ctl --help`.");
-  if (const std::optional<Role> role = get_target_role(kind)) {
+  if (!spec.target_roles.empty()) {
+    const Role role = spec.target_roles.front();
     subparser
-        .add_option("node", options.target, fmt::format("Such as 3 or {}:3", get_role_name(*role)))
+        .add_option("nodes", options.command.target_name,
+                    fmt::format("Such as 3 or {}:0-7,12{}", get_role_name(role),
+                                role == Role::kReadout ? ", or the name of a source group" : ""))
         ->required();
-    if (role == Role::kReadout) {
-      subparser.add_option("--from-event", options.from_event,
-                           "The first event affected (default: the next unassigned one)");
-    }
   }
-  return subparser;
+  if (!spec.argument_name.empty()) {
+    subparser.add_option(std::string(spec.argument_name), options.command.argument)->required();
+  }
+  if (is_mask_change(spec.kind)) {
+    subparser.add_option("--from-event", options.from_event,
+                         "The first event affected (default: the next unassigned one)");
+  } else if (spec.kind == Command::kStart) {
+    subparser.add_option("--duration", options.duration, "Such as 10h (default: until `stop`)");
+  } else if (spec.kind == Command::kStop) {
+    subparser.add_flag("--no-wait", options.no_wait, "Return while the run is draining");
+  }
 }
 
 SubcommandAction define_control(CLI::App& parser) {
@@ -108,17 +112,15 @@ SubcommandAction define_control(CLI::App& parser) {
   options->command.user = get_user_name();
   parser.add_option("--user", options->command.user, "For the ledger (default: the login name)");
   parser.add_option("--comment", options->command.comment, "For the ledger");
+  parser
+      .add_option("--run", options->command.run,
+                  "The run that the command is for; it is refused in any other")
+      ->check(CLI::PositiveNumber);
+  parser.add_flag("--force", options->command.force, "Proceed although nodes are unhealthy");
   parser.require_subcommand(1)->fallthrough();
-  add_command(parser, *options, Command::kStart, "Start the next run")
-      .add_option("--duration", options->duration, "Such as 10h (default: until `stop`)");
-  add_command(parser, *options, Command::kPause, "Suspend triggers, without dead time");
-  add_command(parser, *options, Command::kResume, "Continue a paused run");
-  add_command(parser, *options, Command::kStop, "End the run and wait for its last outcome")
-      .add_flag("--no-wait", options->no_wait, "Return while the run is draining");
-  add_command(parser, *options, Command::kMask, "Build and select events without a readout");
-  add_command(parser, *options, Command::kUnmask, "Include a masked readout again");
-  add_command(parser, *options, Command::kDrain, "Assign no more events to a filter");
-  add_command(parser, *options, Command::kUndrain, "Assign events to a drained filter again");
+  for (const CommandSpec& spec : get_command_specs()) {
+    if (!spec.description.empty()) add_command(parser, *options, spec);
+  }
   return [options] { return run_control(*options); };
 }
 

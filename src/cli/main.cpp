@@ -3,7 +3,9 @@
 #include <map>
 
 #include "base/types.h"
+#include "base/version.h"
 #include "cli/subcommand.h"
+#include "runtime/node_log.h"
 
 namespace talvik {
 namespace {
@@ -23,7 +25,7 @@ std::map<std::string, Subcommand>& get_subcommands() {
 
 int run_program(int argc, char** argv) {
   CLI::App parser("Talvik event builder and filter farm", "talvik");
-  parser.set_version_flag("--version", TALVIK_VERSION);
+  parser.set_version_flag("--version", fmt::format("{} (commit {})", get_version(), get_commit()));
   parser.require_subcommand(1);
   std::map<const CLI::App*, SubcommandAction> actions;
   for (const auto& [name, subcommand] : get_subcommands()) {
@@ -54,10 +56,10 @@ int main(int argc, char** argv) {
   try {
     return talvik::run_program(argc, argv);
   } catch (const talvik::InputError& error) {
-    fmt::print(stderr, "talvik: {}\n", error.what());
+    talvik::report_fatal_error(error.what());
     return talvik::kBadInputStatus;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "talvik: {}\n", error.what());
+    talvik::report_fatal_error(error.what());
     return talvik::kFailureStatus;
   }
 }

@@ -1,6 +1,7 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
 #include "node/run_node.h"
+#include "runtime/node_log.h"
 
 namespace talvik {
 namespace {
@@ -8,6 +9,7 @@ namespace {
 struct NodeOptions {
   std::string role;
   std::string config_path;
+  std::string log_path;
   uint16_t index = 0;
 };
 
@@ -17,10 +19,15 @@ SubcommandAction define_node(CLI::App& parser) {
       ->required();
   parser.add_option("--config", options->config_path, "The cluster file")->required();
   parser.add_option("--id", options->index, "The index of the node within its role")->required();
+  parser.add_option("--log", options->log_path,
+                    "Log to this file, which rotates (default: stderr)");
   return [options] {
     const std::optional<Role> role = parse_role(options->role);
     if (!role) throw InputError("unknown role: " + options->role);
-    return run_node(load_config(options->config_path, {}), {*role, options->index});
+    const Config config = load_config(options->config_path);
+    const NodeId node{*role, options->index};
+    start_node_log(format_node_id(node), options->log_path);
+    return run_node(config, node);
   };
 }
 

@@ -1,44 +1,81 @@
 #include "etcd/etcd_monitor.h"
 
+#include <cmath>
 #include <condition_variable>
 
+#include "base/system.h"
 #include "etcd/etcd_methods.h"
+#include "etcd/etcd_process.h"
 #include "etcd/rpc.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kPollInterval = 250ms;
+constexpr Duration kOverdueTime = 100ms;
 constexpr Duration kPollTimeout = 1s;
+
+EtcdHealth assess_members(const std::vector<RpcResult>& results) {
+  EtcdHealth health;
+  std::vector<uint16_t> leaderless_members;
+  std::optional<uint16_t> leader;
+  for (size_t member = 0; member < results.size(); ++member) {
+    const auto status = etcd::parse_message<etcd::Status>(results[member].response);
+    if (!status || status->is_learner()) {
+      health.absent_members.push_back(member);
+      continue;
+    }
+    if (status->leader_id() == 0) leaderless_members.push_back(member);
+    if (etcd::is_leader(*status)) leader = member;
+    health.quota_fraction = std::max(
+        health.quota_fraction,
+        std::floor(100 * static_cast<double>(status->used_bytes()) / kEtcdQuotaBytes) / 100);
+    for (const std::string& error : status->errors()) {
+      health.is_full |= error.find("NOSPACE") != std::string::npos;
+    }
+  }
+  std::vector<uint16_t>& absent = health.absent_members;
+  if (2 * absent.size() < results.size()) {
+    absent.insert(absent.end(), leaderless_members.begin(), leaderless_members.end());
+  }
+  health.has_quorum = 2 * absent.size() < results.size();
+  health.limiting_member =
+      absent.empty() || (health.has_quorum && leader) ? leader.value_or(0) : absent.front();
+  std::ranges::sort(absent);
+  return health;
+}
 
 }  // namespace
 
-EtcdMonitor::EtcdMonitor(const Config& config)
-    : config_(config), thread_(std::bind_front(&EtcdMonitor::poll_members, this)) {}
-
-std::vector<uint16_t> EtcdMonitor::get_absent_members() const {
-  const std::lock_guard lock(mutex_);
-  return absent_members_;
-}
+EtcdMonitor::EtcdMonitor(const Config& config, std::function<void(const EtcdHealth&)> on_change)
+    : config_(config),
+      on_change_(std::move(on_change)),
+      thread_(std::bind_front(&EtcdMonitor::poll_members, this)) {}
 
 void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
   RpcClient client(list_member_addresses(config_, EtcdPort::kClient),
                    find_tls_files(config_, TlsIdentity::kClient),
                    [&] { return stop_token.stop_requested(); });
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
   while (!stop_token.stop_requested()) {
-    const std::vector<RpcResult> results =
-        client.call_all_servers(etcd::kStatusMethod, kPollTimeout);
-    std::unique_lock lock(mutex_);
-    absent_members_.clear();
-    for (size_t member = 0; member < results.size(); ++member) {
-      const auto status = etcd::parse_message<etcd::Status>(results[member].response);
-      if (!status || status->is_learner() || status->leader_id() == 0) {
-        absent_members_.push_back(member);
-      }
-    }
+    // Dead time is charged as it passes, so its cause cannot wait for kPollTimeout.
+    const auto update_limiting_member = [&, start = get_monotonic_time()](const auto& results) {
+      if (get_monotonic_time() - start < kOverdueTime) return false;
+      EtcdHealth health = health_;
+      health.limiting_member = assess_members(results).limiting_member;
+      publish_health(health);
+      return false;
+    };
+    publish_health(assess_members(
+        client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member)));
     stop_condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
   }
+}
+
+void EtcdMonitor::publish_health(const EtcdHealth& health) {
+  if (std::exchange(health_, health) != health) on_change_(health);
 }
 
 }  // namespace talvik

@@ -1,27 +1,26 @@
 #pragma once
 
-#include <mutex>
+#include <functional>
 #include <thread>
 
 #include "config/config.h"
+#include "wire/etcd_health.h"
 
 namespace talvik {
 
-/// Polls the etcd members from its own thread, for the manager's alarms. Thread-safe.
+/// Polls the etcd members from its own thread, for the manager's diagnosis.
 class EtcdMonitor {
  public:
-  /// `config` must outlive the monitor.
-  explicit EtcdMonitor(const Config& config);
-
-  /// The members that did not answer the last poll as a voter that has a leader.
-  std::vector<uint16_t> get_absent_members() const;
+  /// Calls `on_change` on the monitor's thread. `config` must outlive the monitor.
+  EtcdMonitor(const Config& config, std::function<void(const EtcdHealth&)> on_change);
 
  private:
   void poll_members(const std::stop_token& stop_token);
+  void publish_health(const EtcdHealth& health);
 
   const Config& config_;
-  mutable std::mutex mutex_;
-  std::vector<uint16_t> absent_members_;  // Guarded by mutex_.
+  std::function<void(const EtcdHealth&)> on_change_;
+  EtcdHealth health_;
   std::jthread thread_;
 };
 

@@ -32,7 +32,6 @@ constexpr std::array kFixedFlags{
     "--max-snapshots=2",
     "--max-wals=2",
     "--experimental-backend-bbolt-freelist-type=map",
-    "--quota-backend-bytes=8589934592",
     "--max-request-bytes=10485760",
     "--grpc-keepalive-min-time=100ms",
     "--enable-grpc-gateway=false",
@@ -153,6 +152,7 @@ std::vector<std::string> EtcdCommand::build_arguments(const EtcdLaunch& launch) 
       "--initial-advertise-peer-urls=" + launch.own_peer_url,
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", launch.joins_existing_cluster ? "existing" : "new"),
+      fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
       fmt::format("--heartbeat-interval={}", config_.etcd.heartbeat_interval / 1ms),
       fmt::format("--election-timeout={}", (config_.etcd.election_timeout / 1ms)
                                                << (kElectionBackoffShift * launch.timeout_level)),

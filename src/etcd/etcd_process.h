@@ -6,6 +6,9 @@
 
 namespace talvik {
 
+/// etcd refuses writes once its database is this large.
+inline constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
+
 /// What differs between two starts of one member.
 struct EtcdLaunch {
   std::filesystem::path data_directory;

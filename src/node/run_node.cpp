@@ -1,7 +1,6 @@
 #include "node/run_node.h"
 
 #include <sched.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -94,9 +93,10 @@ class NodeProcess {
   void run_manager() {
     const auto log = create_etcd_log(config_, loop_);
     Manager manager(config_, id_.index, describe_plugins(config_), transport_, *log);
-    const EtcdMonitor monitor(config_);
-    const ControlServer server(config_, id_.index, loop_, manager,
-                               [&] { return monitor.get_absent_members(); });
+    const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
+      loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
+    });
+    const ControlServer server(config_, id_.index, loop_, manager);
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }
@@ -144,7 +144,6 @@ int run_node(const Config& config, NodeId id) {
   if (!config.nodes.contains(id)) {
     throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
   }
-  spdlog::set_default_logger(spdlog::stderr_logger_mt(format_node_id(id)));
   raise_file_limit();
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.

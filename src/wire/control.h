@@ -1,38 +1,18 @@
-// What operators and the launcher can ask of a manager, and what it reports.
+// What a manager reports to operators and the launcher.
 #pragma once
 
 #include <functional>
 
+#include "wire/command.h"
+#include "wire/etcd_health.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
 
-struct Command {
-  enum Kind : uint8_t { kStart, kPause, kResume, kStop, kMask, kUnmask, kDrain, kUndrain, kPrune };
-  Kind kind = kStart;
-  NodeId target;  ///< A readout for kMask and kUnmask; a filter for kDrain and kUndrain.
-  std::optional<EventNumber> from_event;  ///< kMask, kUnmask. Default: as early as possible.
-  Duration duration{};                    ///< kStart. 0 means until kStop.
-  RunNumber run = 0;                      ///< kPrune.
-  uint64_t request_id = 0;  ///< If not 0, a repetition of a recent command succeeds with no effect.
-  int64_t unix_time_ns = 0;
-  std::string user;
-  std::string comment;
-};
-
-struct CommandResult {
-  enum Status : uint8_t {
-    kCommitted,
-    kRefused,    ///< Invalid in the current state; `message` says why.
-    kNotActive,  ///< Repeat it on the active manager, with the same `request_id`.
-  };
-  Status status = kCommitted;
-  std::string message;
-  RunNumber run = 0;
-  EventNumber event = 0;  ///< kMask, kUnmask: the recorded event number.
-};
+/// A node whose last report is older than this is unreachable.
+inline constexpr Duration kReportTimeout = 3s;
 
 template <class Status>
 struct NodeReport {
@@ -41,24 +21,61 @@ struct NodeReport {
   Status status;
 };
 
+template <class Status>
+bool is_reporting(const NodeReport<Status>& report) {
+  return report.connected && report.age && *report.age < kReportTimeout;
+}
+
+/// Returns the indices of the `reports` that satisfy `predicate`, which sees each once, in order.
+template <class Report, class Predicate>
+std::vector<uint16_t> find_nodes_if(const std::vector<Report>& reports, Predicate predicate) {
+  std::vector<uint16_t> indices;
+  for (size_t index = 0; index < reports.size(); ++index) {
+    if (predicate(reports[index])) indices.push_back(index);
+  }
+  return indices;
+}
+
+/// The committed events that lack the fragment of a source that was neither down nor masked.
+struct MissingFragments {
+  uint64_t lost = 0;
+  uint64_t corrupt = 0;
+  uint64_t get_total() const { return lost + corrupt; }
+};
+
 struct ReadoutReport : NodeReport<ReadoutStatus> {
   bool down = false;
   bool masked = false;
-  Duration fragment_lag{};  ///< How much later than the median readout it has its fragments.
-  Duration response_lag{};  ///< How much later than the other sources it answers filters.
+  Duration fragment_lag{};   ///< How much later than the median readout it has its fragments.
+  Duration response_lag{};   ///< How much later than the other sources it answers filters.
+  MissingFragments missing;  ///< In this run and epoch.
 };
 
 struct FilterReport : NodeReport<FilterStatus> {
   bool draining = false;
   uint64_t assigned_events = 0;
   uint64_t decided_events = 0;
+  uint64_t selection_errors = 0;  ///< Committed in this run and epoch.
+  bool failing = false;           ///< It gets no events because its selection fails.
 };
+
+inline bool is_available(const FilterReport& filter) {
+  return is_reporting(filter) && !filter.draining;
+}
 
 struct StorageReport : NodeReport<StorageStatus> {
   bool up = false;
 };
 
-/// A standby fills only the fields up to `counts`.
+/// One trigger path, with its committed counts of this run before and after the prescale.
+struct PathReport {
+  std::string name;
+  double prescale = 1;
+  uint64_t fired = 0;
+  uint64_t kept = 0;
+};
+
+/// A standby fills only the fields up to `counts`, and those about managers and etcd.
 struct ClusterStatus {
   bool active = false;
   uint16_t active_manager = 0;
@@ -74,17 +91,20 @@ struct ClusterStatus {
 
   uint64_t triggered = 0;  ///< The events beyond `counts` are in flight.
   uint64_t vetoed = 0;
-  Duration run_time{};
+  Duration run_time{};  ///< Includes `paused_time`.
+  Duration paused_time{};
   std::vector<DeadTime> dead_times;
   std::optional<NodeId> busy_cause;
-  NodeId bottleneck;
+  NodeId bottleneck;            ///< The end of the chain of nodes for which the oldest event waits.
   Duration oldest_event_age{};  ///< Of the oldest undecided event.
   Duration mean_latency{};      ///< Of the oldest event of each block committed in the last second.
   Duration max_latency{};       ///< Likewise.
   Duration commit_age{};        ///< Since the last successful write to the outcome log.
   uint64_t hedge_count = 0;
-  uint64_t run_stop_sequence = 0;  ///< The entry that stopped the last run.
-  /// The trigger, every source that is not down or masked, a filter and two storage nodes report.
+  uint64_t run_stop_sequence = 0;            ///< The entry that stopped the last run.
+  Duration epoch_age{};                      ///< Since this manager became active.
+  std::vector<std::string> start_obstacles;  ///< Why a start needs Command::force.
+  /// There is no obstacle, and a filter has connected to all its peers.
   bool ready = false;
   /// No run is in progress, readout buffers are empty, and every connected storage node (at least
   /// two) has archived the ledger and published its batches, with two copies of each.
@@ -94,8 +114,11 @@ struct ClusterStatus {
   std::vector<ReadoutReport> readouts;
   std::vector<FilterReport> filters;
   std::vector<StorageReport> storage_nodes;
-  std::vector<uint16_t> disconnected_managers;
-  std::vector<uint16_t> absent_etcd_members;  ///< Set by the control server, from EtcdMonitor.
+  std::vector<PathReport> paths;
+  uint64_t selected_events = 0;  ///< The events of this run from which `paths` are counted.
+  uint16_t manager_count = 0;
+  std::vector<uint16_t> unreachable_managers;
+  EtcdHealth etcd;
 };
 
 /// Implemented by the manager. Call it only on the manager's thread.

@@ -161,11 +161,9 @@ void add_checkpoints(Bytes checkpoint, Corpus& corpus) {
 }
 
 void add_texts(Corpus& corpus) {
-  for (uint8_t index = 0; index <= Command::kPrune; ++index) {
-    const auto kind = static_cast<Command::Kind>(index);
-    Command command{kind, {get_target_role(kind).value_or(Role::kTrigger), 1}};
-    command.run = 1;
-    if (kind == Command::kMask) command.from_event = 100;
+  for (const CommandSpec& spec : get_command_specs()) {
+    Command command{.kind = spec.kind, .run = 1, .argument = "1", .target_name = "0-1"};
+    if (spec.kind == Command::kMask) command.from_event = 100;
     const std::string text = encode_command(command);
     corpus.emplace("command", Bytes(text.begin(), text.end()));
   }

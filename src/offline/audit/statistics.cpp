@@ -1,6 +1,7 @@
 #include "offline/audit/statistics.h"
 
 #include <nlohmann/json.hpp>
+#include "format/time_accounting.h"
 
 namespace talvik {
 namespace {
@@ -17,12 +18,6 @@ double divide(double numerator, double denominator) {
 }
 
 int64_t get_second(Duration time) { return time / 1s; }
-
-Duration sum_dead_times(const std::vector<DeadTime>& dead_times) {
-  Duration sum{};
-  for (const DeadTime& dead_time : dead_times) sum += dead_time.duration;
-  return sum;
-}
 
 std::array<Duration, 4> get_quantiles(const LatencyHistogram& histogram) {
   return {histogram.get_quantile(500), histogram.get_quantile(990), histogram.get_quantile(999),
@@ -52,7 +47,7 @@ uint64_t count_unconfirmed_events(const RunIndex& run) {
 void Totals::add_interval(const TriggerInterval& interval) {
   add_totals({.triggered = interval.end_event - interval.first_event,
               .vetoed = interval.vetoed_count,
-              .active_time = interval.end_time - interval.start_time - interval.paused_time,
+              .active_time = get_active_time(interval),
               .dead_times = interval.dead_times});
 }
 
@@ -80,8 +75,7 @@ json Totals::format_json() const {
           {"rejected", counts.rejected},
           {"incomplete", counts.incomplete},
           {"duration_s", to_seconds(active_time)},
-          {"dead_time_fraction",
-           divide(to_seconds(sum_dead_times(dead_times)), to_seconds(active_time))},
+          {"dead_time_fraction", compute_dead_time_fraction(dead_times, active_time)},
           {"dead_time_by_cause", causes}};
 }
 

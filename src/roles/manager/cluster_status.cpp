@@ -2,13 +2,13 @@
 #include <algorithm>
 
 #include "roles/manager/active_manager.h"
+#include "roles/manager/start_obstacles.h"
 #include "wire/filter_messages.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kStallTime = 150ms;
-constexpr Duration kReportTimeout = 3s;
 
 /// The lag of the median readout comes from the ticks and the load, not from any one source.
 void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
@@ -19,6 +19,25 @@ void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
   for (ReadoutReport& readout : readouts) {
     readout.fragment_lag = std::max(readout.fragment_lag - *median, 0ns);
   }
+}
+
+/// Returns the whole run so far. The trigger's totals may still include blocks that are committed.
+TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus& trigger) {
+  TriggerInterval totals = ledger.luminosity;
+  TriggerInterval rest = trigger.totals;
+  for (const TriggerInterval& block : trigger.uncommitted_blocks) {
+    if (block.luminosity_block >= totals.luminosity_block) break;
+    ++rest.luminosity_block;
+    rest.vetoed_count -= block.vetoed_count;
+    rest.paused_time -= block.paused_time;
+    for (const DeadTime& part : block.dead_times) {
+      add_dead_time(rest.dead_times, part.cause, -part.duration);
+    }
+  }
+  if (trigger.run == ledger.run && rest.luminosity_block == totals.luminosity_block) {
+    totals.extend(rest);
+  }
+  return totals;
 }
 
 }  // namespace
@@ -51,18 +70,15 @@ NodeId ActiveManager::find_bottleneck(Time now) const {
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   const TriggerInterval& uncommitted = trigger_.status.totals;
-  TriggerInterval totals = ledger_.luminosity;
-  if (trigger_.status.run == ledger_.run &&
-      uncommitted.luminosity_block == totals.luminosity_block) {
-    totals.extend(uncommitted);
-  }
+  const TriggerInterval totals = sum_run_intervals(ledger_, trigger_.status);
   // Recorded triggers beyond the reservation have not been sent, and would vanish with the record.
   const EventNumber sent_end = std::min(uncommitted.end_event, ledger_.reservation.reserved_end);
   status.triggered = std::max({sent_end, scheduler_.get_next_event(), ledger_.get_decided_end(),
                                ledger_.reservation.issued_end}) -
                      ledger_.first_event;
   status.vetoed = totals.vetoed_count;
-  status.run_time = std::max(totals.end_time, uncommitted.end_time);
+  status.run_time = totals.end_time;
+  status.paused_time = totals.paused_time;
   status.dead_times = totals.dead_times;
   status.busy_cause = trigger_.status.busy_cause;
   status.bottleneck = find_bottleneck(now);
@@ -70,23 +86,17 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
   status.max_latency = previous_latency_.max;
   status.commit_age = now - replica_.get_write_time();
+  status.epoch_age = now - start_time_;
   status.hedge_count = scheduler_.get_hedge_count();
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
 
-  const auto is_reporting = [](const auto& node) {
-    return node.connected && node.age < kReportTimeout;
-  };
-  status.ready =
-      is_reporting(status.trigger) && storage_.get_writable_nodes(now).size() >= 2 &&
-      std::ranges::all_of(status.readouts,
-                          [&](const ReadoutReport& readout) {
-                            return readout.down || readout.masked || is_reporting(readout);
-                          }) &&
-      std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
-        return is_reporting(filter) && !filter.status.blocked_on;
-      });
+  status.start_obstacles = find_start_obstacles(status);
+  status.ready = status.start_obstacles.empty() &&
+                 std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
+                   return is_available(filter) && !filter.status.blocked_on;
+                 });
   status.settled = !ledger_.is_run_open() && storage_.is_settled(now) &&
                    std::ranges::none_of(status.readouts, [&](const ReadoutReport& readout) {
                      return is_reporting(readout) && readout.status.held_bytes > 0;

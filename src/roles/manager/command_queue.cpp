@@ -10,15 +10,6 @@ namespace {
 
 constexpr size_t kMaxPendingCount = 1024;
 
-std::string describe_command(const Command& command) {
-  constexpr std::array<std::string_view, 9> kNames = {"start",  "pause", "resume",  "stop", "mask",
-                                                      "unmask", "drain", "undrain", "prune"};
-  const std::string_view name = kNames.at(command.kind);
-  if (command.kind == Command::kPrune) return fmt::format("{} {}", name, command.run);
-  if (command.kind < Command::kMask) return std::string(name);
-  return fmt::format("{} {}", name, format_node_id(command.target));
-}
-
 }  // namespace
 
 CommandQueue::CommandQueue(const Config& config, const std::string& plugins,
@@ -42,7 +33,7 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
       answer_first({.run = repeated->run, .event = repeated->event});
       continue;
     }
-    Translation translation = translate_command(command, triggered_end);
+    Translation translation = validate_and_translate(command, triggered_end);
     if (const auto* reason = std::get_if<std::string>(&translation)) {
       answer_first({CommandResult::kRefused,
                     fmt::format("cannot {}: {}", describe_command(command), *reason), ledger_.run});
@@ -51,7 +42,7 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
     records.emplace_back(OperatorAction{ledger_.run + (command.kind == Command::kStart ? 1 : 0),
                                         command.unix_time_ns, command.request_id,
                                         describe_command(command), command.user, command.comment});
-    if (auto& record = std::get<0>(translation)) records.push_back(std::move(*record));
+    std::ranges::move(std::get<Records>(translation), std::back_inserter(records));
     is_first_in_flight_ = true;
     return true;
   }
@@ -68,37 +59,45 @@ void CommandQueue::abandon_commands() {
   while (!pending_.empty()) answer_first({CommandResult::kNotActive, "this manager was replaced"});
 }
 
+CommandQueue::Translation CommandQueue::validate_and_translate(const Command& command,
+                                                               EventNumber triggered_end) const {
+  const RunScope scope = get_command_spec(command.kind).run_scope;
+  const RunNumber expected_run = ledger_.run + (scope == RunScope::kNext ? 1 : 0);
+  if (scope != RunScope::kStopped && command.run != 0 && command.run != expected_run) {
+    return fmt::format("the command is for run {}, but the {} run is {}", command.run,
+                       scope == RunScope::kNext ? "next" : "current", expected_run);
+  }
+  Translation translation = translate_command(command, triggered_end);
+  if (command.objection.empty() || std::holds_alternative<std::string>(translation)) {
+    return translation;
+  }
+  return command.objection + "; --force overrides this";
+}
+
 CommandQueue::Translation CommandQueue::translate_command(const Command& command,
                                                           EventNumber triggered_end) const {
   switch (command.kind) {
     case Command::kStart:
       if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
-      return RunStart{ledger_.run + 1,
-                      config_.trigger.first_event,
-                      config_.cluster.readouts,
-                      command.unix_time_ns,
-                      command.duration,
-                      config_.text,
-                      plugins_};
+      return Records{RunStart{ledger_.run + 1, config_.trigger.first_event,
+                              config_.cluster.readouts, command.unix_time_ns, command.duration,
+                              config_.text, plugins_}};
     case Command::kPause:
       return change_state({RunState::kRunning}, RunState::kPaused);
     case Command::kResume:
       return change_state({RunState::kPaused}, RunState::kRunning);
     case Command::kStop:
-      if (ledger_.state == RunState::kDraining) return std::nullopt;
+      if (ledger_.state == RunState::kDraining) return Records{};
       return change_state({RunState::kRunning, RunState::kPaused}, RunState::kDraining);
     case Command::kMask:
     case Command::kUnmask:
       return change_mask(command, triggered_end);
     case Command::kDrain:
     case Command::kUndrain:
-      if (command.target.role == Role::kFilter && command.target.index < config_.cluster.filters) {
-        return FilterChange{command.target.index, command.kind == Command::kDrain};
-      }
-      return fmt::format("the filters are 0 to {}", config_.cluster.filters - 1);
+      return change_drain(command);
     case Command::kPrune:
       if (command.run > 0 && command.run + (ledger_.is_run_open() ? 1ULL : 0) <= ledger_.run) {
-        return RunPrune{command.run};
+        return Records{RunPrune{command.run}};
       }
       return "it is not a stopped run";
   }
@@ -107,26 +106,30 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
 
 CommandQueue::Translation CommandQueue::change_state(std::initializer_list<RunState> allowed,
                                                      RunState next) const {
-  if (std::ranges::count(allowed, ledger_.state) > 0) return RunStateChange{ledger_.run, next};
+  if (std::ranges::count(allowed, ledger_.state) > 0) {
+    return Records{RunStateChange{ledger_.run, next}};
+  }
   if (ledger_.run == 0) return "no run has been started";
   return fmt::format("run {} is {}", ledger_.run, get_run_state_name(ledger_.state));
 }
 
 CommandQueue::Translation CommandQueue::change_mask(const Command& command,
                                                     EventNumber triggered_end) const {
-  const SourceId source = command.target.index;
-  if (command.target.role != Role::kReadout || source >= config_.cluster.readouts) {
+  IndexList sources = command.get_target_indices();
+  if (command.target.role != Role::kReadout || sources.back() >= config_.cluster.readouts) {
     return fmt::format("the readouts are 0 to {}", config_.cluster.readouts - 1);
   }
   const bool is_mask = command.kind == Command::kMask;
+  std::erase_if(sources, [&](SourceId source) {
+    return ledger_.is_masked(source, SourceMask::kOpen - 1) == is_mask;
+  });
+  if (sources.empty()) return is_mask ? "it is already masked" : "it is not masked";
   EventNumber earliest = ledger_.get_decided_end();
-  bool is_masked = false;
   for (const SourceMask& mask : ledger_.masks) {
-    if (mask.source != source) continue;
-    is_masked = mask.events.end == SourceMask::kOpen;
-    earliest = std::max(earliest, is_masked ? mask.events.first : mask.events.end);
+    if (!std::ranges::binary_search(sources, mask.source)) continue;
+    const bool is_open = mask.events.end == SourceMask::kOpen;
+    earliest = std::max(earliest, is_open ? mask.events.first : mask.events.end);
   }
-  if (is_mask == is_masked) return is_masked ? "it is already masked" : "it is not masked";
   // A masked readout may have missed the triggers so far.
   const EventNumber event =
       command.from_event.value_or(is_mask ? earliest : std::max(earliest, triggered_end));
@@ -134,8 +137,23 @@ CommandQueue::Translation CommandQueue::change_mask(const Command& command,
     return fmt::format("from_event={} is out of range: the earliest possible event is {}", event,
                        earliest);
   }
-  return SourceChange{ledger_.run, source, is_mask ? SourceChange::kMask : SourceChange::kUnmask,
-                      event};
+  Records records;
+  for (const SourceId source : sources) {
+    records.emplace_back(SourceChange{
+        ledger_.run, source, is_mask ? SourceChange::kMask : SourceChange::kUnmask, event});
+  }
+  return records;
+}
+
+CommandQueue::Translation CommandQueue::change_drain(const Command& command) const {
+  Records records;
+  for (const uint16_t filter : command.get_target_indices()) {
+    if (command.target.role != Role::kFilter || filter >= config_.cluster.filters) {
+      return fmt::format("the filters are 0 to {}", config_.cluster.filters - 1);
+    }
+    records.emplace_back(FilterChange{filter, command.kind == Command::kDrain});
+  }
+  return records;
 }
 
 void CommandQueue::answer_first(const CommandResult& result) {

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "config/config.h"
 #include "ledger/ledger_state.h"
-#include "wire/control.h"
+#include "wire/command.h"
 
 namespace talvik {
 
@@ -30,12 +31,15 @@ class CommandQueue {
     Command command;
     Callback callback;
   };
-  /// The record that carries out a command, if it needs one; or the reason to refuse the command.
-  using Translation = std::variant<std::optional<LedgerRecord>, std::string>;
+  using Records = std::vector<LedgerRecord>;
+  /// The records that carry out a command, if it needs any; or the reason to refuse the command.
+  using Translation = std::variant<Records, std::string>;
 
+  Translation validate_and_translate(const Command& command, EventNumber triggered_end) const;
   Translation translate_command(const Command& command, EventNumber triggered_end) const;
   Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
   Translation change_mask(const Command& command, EventNumber triggered_end) const;
+  Translation change_drain(const Command& command) const;
   void answer_first(const CommandResult& result);
 
   const Config& config_;

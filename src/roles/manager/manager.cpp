@@ -72,9 +72,11 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
                        .decided_below = ledger.decided_below,
                        .luminosity_block_count = ledger.luminosity.luminosity_block,
                        .counts = ledger.counts};
+  status.manager_count = config_.cluster.managers;
+  status.etcd = etcd_health_;
   status.counters.malformed_frames = transport_.get_malformed_frame_count();
   for (uint16_t index = 0; index < config_.cluster.managers; ++index) {
-    if (!connected_managers_.contains(index)) status.disconnected_managers.push_back(index);
+    if (!connected_managers_.contains(index)) status.unreachable_managers.push_back(index);
   }
   if (active_) active_->fill_cluster_status(status, now);
   return status;

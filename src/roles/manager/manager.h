@@ -21,6 +21,8 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   ClusterStatus get_cluster_status(Time now) const override;
   void submit_command(const Command& command, std::function<void(CommandResult)> callback,
                       Time now) override;
+  /// Only the diagnosis depends on `health`.
+  void set_etcd_health(EtcdHealth health) { etcd_health_ = std::move(health); }
 
  private:
   void handle_role_change(Time now) override;
@@ -35,6 +37,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   size_t connection_count_ = 0;
   std::set<uint16_t> connected_managers_;  // Includes this one.
   Time isolation_check_time_;
+  EtcdHealth etcd_health_;
   std::unique_ptr<ActiveManager> active_;
 };
 

@@ -3,35 +3,30 @@
 #include <algorithm>
 #include <map>
 
+#include "format/time_accounting.h"
 #include "service/control/status_summary.h"
 
 namespace talvik {
 namespace {
 
-constexpr double kFillRateTimeConstantSeconds = 30;
+constexpr double kFillRateWindowSeconds = 30;
 
 double compute_rate(uint64_t previous, uint64_t current, double interval_s) {
-  return static_cast<double>(current - std::min(previous, current)) / interval_s;
+  return static_cast<double>(get_increase(previous, current)) / interval_s;
 }
 
 void measure_dead_time(const ClusterStatus& previous, const ClusterStatus& current,
                        ActivitySample& sample) {
-  const Duration interval =
-      current.trigger.status.totals.end_time - previous.trigger.status.totals.end_time;
-  if (interval <= Duration::zero()) return;
-  std::map<NodeId, Duration> increases;
-  for (const DeadTime& part : current.dead_times) increases[part.cause] += part.duration;
-  for (const DeadTime& part : previous.dead_times) increases[part.cause] -= part.duration;
-  Duration total{};
-  Duration largest{};
-  for (const auto& [cause, increase] : increases) {
-    total += increase;
-    if (increase > largest) {
-      largest = increase;
-      sample.dead_time_cause = cause;
-    }
+  std::vector<DeadTime> increases = current.dead_times;
+  for (const DeadTime& part : previous.dead_times) {
+    add_dead_time(increases, part.cause, -part.duration);
   }
-  sample.dead_time_fraction = std::clamp(to_seconds(total) / to_seconds(interval), 0.0, 1.0);
+  sample.dead_time_fraction =
+      compute_dead_time_fraction(increases, current.run_time - current.paused_time -
+                                                (previous.run_time - previous.paused_time));
+  if (sample.dead_time_fraction > 0) {
+    sample.dead_time_cause = std::ranges::max(increases, {}, &DeadTime::duration).cause;
+  }
 }
 
 ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStatus& current,
@@ -52,6 +47,11 @@ ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStat
 
 }  // namespace
 
+double RecentActivity::get_fill_rate(NodeId node) const {
+  const auto rate = fill_rates.find(node);
+  return rate == fill_rates.end() ? 0 : rate->second.get_value();
+}
+
 void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
                                  double unix_time_s) {
   const std::lock_guard lock(mutex_);
@@ -62,15 +62,23 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
     recent_ = {.failover_count = recent_.failover_count};
     return;
   }
+  if (!previous_ || previous_->run != status->run || previous_->epoch != status->epoch) {
+    fault_window_ = {};
+    path_history_ = {};
+    // The manager's fault counters start at 0 with the run.
+    if (previous_ && previous_->run != status->run) fault_window_.add_status({});
+  }
+  recent_.faults = fault_window_.add_status(*status);
   if (previous_ && now > previous_time_) {
     const double interval_s = to_seconds(now - previous_time_);
-    ActivitySample sample = compare_statuses(
-        previous_->run == status->run ? *previous_ : ClusterStatus{}, *status, interval_s);
+    update_fill_rates(*previous_, *status, interval_s);
+    if (previous_->run != status->run) previous_.emplace();
+    recent_.paths = path_history_.add_interval(*previous_, *status, interval_s);
+    ActivitySample sample = compare_statuses(*previous_, *status, interval_s);
     sample.unix_time_s = unix_time_s;
     recent_.sample = sample;
     samples_.push_back(sample);
     if (samples_.size() > kCapacity) samples_.pop_front();
-    update_fill_rates(*status, interval_s);
   }
   previous_ = std::move(status);
   previous_time_ = now;
@@ -82,20 +90,33 @@ void ActivityHistory::count_failovers(uint64_t epoch, Time now) {
   recent_.failover_count = epoch - std::min(epoch, epochs_.front().second);
 }
 
-void ActivityHistory::update_fill_rates(const ClusterStatus& status, double interval_s) {
-  const double weight = std::min(1.0, interval_s / kFillRateTimeConstantSeconds);
-  recent_.storage_fill_rates.resize(status.storage_nodes.size());
-  for (size_t index = 0; index < status.storage_nodes.size(); ++index) {
-    const StorageReport& before = previous_->storage_nodes.at(index);
-    const StorageReport& after = status.storage_nodes[index];
-    // Free space rather than stored bytes, because other writers may share the file system.
-    const double rate = is_reporting(before) && is_reporting(after)
-                            ? (static_cast<double>(before.status.free_bytes) -
-                               static_cast<double>(after.status.free_bytes)) /
-                                  interval_s
-                            : 0;
-    recent_.storage_fill_rates[index] += weight * (rate - recent_.storage_fill_rates[index]);
+// Free space rather than stored bytes, because other writers may share the file system.
+void ActivityHistory::update_fill_rates(const ClusterStatus& previous, const ClusterStatus& current,
+                                        double interval_s) {
+  const auto add_sample = [&](NodeId node, uint64_t free_before, uint64_t free_after) {
+    const auto [rate, is_new] = recent_.fill_rates.try_emplace(node, kFillRateWindowSeconds);
+    if (is_new) rate->second.add_sample(0, kFillRateWindowSeconds);  // One burst is no trend.
+    rate->second.add_sample(
+        (static_cast<double>(free_before) - static_cast<double>(free_after)) / interval_s,
+        interval_s);
+  };
+  for (size_t index = 0;
+       index < std::min(previous.storage_nodes.size(), current.storage_nodes.size()); ++index) {
+    const StorageReport& before = previous.storage_nodes[index];
+    const StorageReport& after = current.storage_nodes[index];
+    if (!is_reporting(before) || !is_reporting(after)) continue;
+    add_sample({Role::kStorage, static_cast<uint16_t>(index)}, before.status.free_bytes,
+               after.status.free_bytes);
   }
+  const std::optional<uint64_t> free_before = previous.trigger.status.free_disk_bytes;
+  const std::optional<uint64_t> free_after = current.trigger.status.free_disk_bytes;
+  if (free_before && free_after) add_sample(kTriggerId, *free_before, *free_after);
+}
+
+void ActivityHistory::replace_samples(const std::vector<ActivitySample>& samples) {
+  const std::lock_guard lock(mutex_);
+  samples_.assign(samples.end() - std::min<ptrdiff_t>(std::ssize(samples), kCapacity),
+                  samples.end());
 }
 
 RecentActivity ActivityHistory::get_recent_activity() const {

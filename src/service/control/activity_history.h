@@ -1,9 +1,11 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <mutex>
 
-#include "wire/control.h"
+#include "base/moving_average.h"
+#include "service/control/data_quality.h"
 
 namespace talvik {
 
@@ -18,13 +20,24 @@ struct ActivitySample {
   std::optional<NodeId> dead_time_cause;  ///< The node with the largest share.
   Duration mean_latency{};
   Duration max_latency{};
+  TALVIK_FIELDS(unix_time_s, trigger_rate_hz, decision_rate_hz, accept_rate_hz, built_bytes_per_s,
+                dead_time_fraction, dead_time_cause, mean_latency, max_latency)
 };
 
 struct RecentActivity {
-  std::optional<ActivitySample> sample;    ///< The latest one.
-  std::vector<double> storage_fill_rates;  ///< Bytes per second by node, smoothed; may be empty.
-  uint64_t failover_count = 0;             ///< In the last minute.
+  std::optional<ActivitySample> sample;        ///< The latest one.
+  std::map<NodeId, MovingAverage> fill_rates;  ///< Of disks, in bytes per second.
+  uint64_t failover_count = 0;                 ///< In the last minute.
+  FaultCounts faults;                          ///< In the last few seconds.
+  std::vector<PathActivity> paths;
+
+  double get_fill_rate(NodeId node) const;
 };
+
+/// True if `free_bytes` last less than 15 minutes at `fill_rate` bytes per second.
+inline bool is_full_soon(uint64_t free_bytes, double fill_rate) {
+  return static_cast<double>(free_bytes) < to_seconds(15min) * fill_rate;
+}
 
 /// Turns the counters of periodic statuses into rates, and keeps the latest ones. Thread-safe.
 class ActivityHistory {
@@ -35,15 +48,20 @@ class ActivityHistory {
   void add_status(std::optional<ClusterStatus> status, Time now, double unix_time_s);
   RecentActivity get_recent_activity() const;
   std::vector<ActivitySample> get_samples() const;
+  /// For a standby, which keeps the active manager's samples for the time after a failover.
+  void replace_samples(const std::vector<ActivitySample>& samples);
 
  private:
   void count_failovers(uint64_t epoch, Time now);
-  void update_fill_rates(const ClusterStatus& status, double interval_s);
+  void update_fill_rates(const ClusterStatus& previous, const ClusterStatus& current,
+                         double interval_s);
 
   mutable std::mutex mutex_;  // Guards all other members.
   std::optional<ClusterStatus> previous_;
   Time previous_time_;
   std::deque<std::pair<Time, uint64_t>> epochs_;
+  FaultWindow fault_window_;
+  PathHistory path_history_;
   RecentActivity recent_;
   std::deque<ActivitySample> samples_;
 };

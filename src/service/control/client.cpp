@@ -18,6 +18,12 @@ constexpr Duration kRoundInterval = 20ms;
 
 bool is_from_active_manager(int status) { return status != 307 && status != 421 && status != 503; }
 
+RunNumber find_intended_run(const Command& command, const ClusterStatus& status) {
+  const RunScope scope = get_command_spec(command.kind).run_scope;
+  if (scope == RunScope::kNext) return status.run + 1;
+  return scope == RunScope::kCurrent || command.from_event ? status.run : 0;
+}
+
 }  // namespace
 
 class ControlClient::Implementation {
@@ -114,12 +120,13 @@ std::optional<std::string> ControlClient::get_status_document(Duration timeout,
 CommandResult ControlClient::submit_command(Command command, Duration timeout) {
   if (command.request_id == 0) command.request_id = draw_system_random() | 1;
   const Time deadline = get_monotonic_time() + timeout;
-  const std::string body = encode_command(command);
   // A command that is left in the socket of a paused manager could run at any later time, so it
   // is sent first to a manager that has just answered.
   std::optional<ApiResponse> response;
-  if (get_status_document(timeout)) {
-    response = implementation_->send_request(kCommandsPath, body, deadline, kFirstAttemptTimeout);
+  if (const std::optional<ClusterStatus> status = get_status(timeout)) {
+    if (command.run == 0) command.run = find_intended_run(command, *status);
+    response = implementation_->send_request(kCommandsPath, encode_command(command), deadline,
+                                             kFirstAttemptTimeout);
   }
   if (!response) return {CommandResult::kNotActive, describe_failure()};
   if (response->status != 200) {

@@ -33,7 +33,8 @@ class ControlClient {
                                                  StatusDetail detail = StatusDetail::kSummary);
 
   /// Repeats `command` with one `request_id` (drawn if 0) until it is committed or refused. After
-  /// `timeout` the result is kNotActive, and the command may still take effect.
+  /// `timeout` the result is kNotActive, and the command may still take effect, but only in the
+  /// run that was current at the call, unless it names another.
   CommandResult submit_command(Command command, Duration timeout);
 
   /// Sends GET `path` to the active manager. Returns `std::nullopt` after `timeout`.

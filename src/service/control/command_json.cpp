@@ -10,9 +10,7 @@ namespace {
 
 using nlohmann::json;
 
-// Indexed by Command::Kind.
-constexpr std::array<std::string_view, 9> kCommandNames = {
-    "start", "pause", "resume", "stop", "mask", "unmask", "drain", "undrain", "prune"};
+constexpr size_t kMaxNameLength = 256;
 constexpr double kMaxDurationSeconds = 366 * 86400;
 
 /// Removes the members that it reads, so that those left over can be reported.
@@ -22,15 +20,26 @@ class MemberReader {
     if (!object_.is_object()) throw InputError("the request body is not a JSON object");
   }
 
-  std::string take_text(const char* key, size_t max_size) {
+  std::string take_text(const std::string& key, size_t max_length) {
     const json value = take_member(key);
     if (value.is_null()) return {};
     if (!value.is_string()) throw InputError(fmt::format("{} must be a string", key));
     std::string text = value;
-    if (text.size() > max_size) {
-      throw InputError(fmt::format("{} has {} bytes; the limit is {}", key, text.size(), max_size));
+    // The parser has validated the UTF-8, in which each character has one byte that is not
+    // 10xxxxxx.
+    const size_t length =
+        std::ranges::count_if(text, [](char byte) { return (byte & 0xc0) != 0x80; });
+    if (length > max_length) {
+      throw InputError(
+          fmt::format("{} has {} characters; the limit is {}", key, length, max_length));
     }
     return text;
+  }
+
+  bool take_flag(const char* key) {
+    const json value = take_member(key);
+    if (value.is_null() || value.is_boolean()) return value == true;
+    throw InputError(fmt::format("{} must be true or false", key));
   }
 
   template <class T>
@@ -54,7 +63,7 @@ class MemberReader {
   }
 
  private:
-  json take_member(const char* key) {
+  json take_member(const std::string& key) {
     json value = std::move(object_[key]);
     object_.erase(key);
     return value;
@@ -63,72 +72,94 @@ class MemberReader {
   json object_;
 };
 
-Command::Kind parse_command_kind(const std::string& name) {
-  const auto* match = std::ranges::find(kCommandNames, name);
-  if (match == kCommandNames.end()) {
-    throw InputError(
-        fmt::format("command=\"{}\" is not one of {}", name, fmt::join(kCommandNames, ", ")));
+const CommandSpec& find_command_spec(const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const CommandSpec& spec : get_command_specs()) {
+    if (spec.name == name) return spec;
+    names.push_back(spec.name);
   }
-  return static_cast<Command::Kind>(match - kCommandNames.begin());
+  throw InputError(fmt::format("command=\"{}\" is not one of {}", name, fmt::join(names, ", ")));
 }
 
-NodeId parse_target(const std::string& name, Role role, const Config& config) {
-  const NodeId target = parse_node_name(name);
-  const size_t count = role == Role::kReadout ? config.cluster.readouts : config.cluster.filters;
-  if (target.role != role || target.index >= count) {
-    throw InputError(fmt::format("target={0} is not in the range {1}:0 to {1}:{2}", name,
-                                 get_role_name(role), count - 1));
+/// `name` is "ROLE:INDICES", or indices of the first of `roles`, or the name of a source group.
+void parse_target(std::string name, const std::vector<Role>& roles, const Config& config,
+                  Command& command) {
+  if (!name.empty() && name.find_first_not_of("0123456789,-") == std::string::npos) {
+    name = fmt::format("{}:{}", get_role_name(roles.front()), name);
   }
-  return target;
+  const size_t separator = name.find(':');
+  const auto match = std::ranges::find(roles, parse_role(name.substr(0, separator)));
+  const Role role = match != roles.end() ? *match : roles.front();
+  const uint16_t node_count = get_node_count(config.cluster, role);
+  IndexList indices;
+  if (match != roles.end() && separator != std::string::npos) {
+    try {
+      indices = parse_index_list(name.substr(separator + 1));
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("target={} is not a node name: {}", name, error.what()));
+    }
+  } else if (role == Role::kReadout) {
+    indices = select_sources(config.fragments, node_count, name);
+  }
+  if (indices.empty() || indices.back() >= node_count) {
+    throw InputError(fmt::format("target={0} is not in the range {1}:0 to {1}:{2}", name,
+                                 get_role_name(role), node_count - 1));
+  }
+  command.target = {role, indices.front()};
+  command.further_indices.assign(indices.begin() + 1, indices.end());
+  command.target_name = std::move(name);
+}
+
+Duration take_duration(MemberReader& reader) {
+  const double seconds = reader.take_number("duration_s", kMaxDurationSeconds).value_or(0);
+  const auto duration = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
+  return seconds > 0 ? std::max(duration, Duration(1)) : duration;  // 0 means a run without an end.
 }
 
 }  // namespace
 
-std::string_view get_command_name(Command::Kind kind) { return kCommandNames.at(kind); }
-
-std::optional<Role> get_target_role(Command::Kind kind) {
-  if (kind == Command::kMask || kind == Command::kUnmask) return Role::kReadout;
-  if (kind == Command::kDrain || kind == Command::kUndrain) return Role::kFilter;
-  return std::nullopt;
-}
-
 std::string encode_command(const Command& command) {
-  json object = {{"command", get_command_name(command.kind)},
-                 {"request_id", command.request_id},
-                 {"user", command.user},
-                 {"comment", command.comment}};
-  if (get_target_role(command.kind)) object["target"] = format_node_id(command.target);
+  const CommandSpec& spec = get_command_spec(command.kind);
+  json object = {{"command", spec.name}, {"request_id", command.request_id},
+                 {"run", command.run},   {"force", command.force},
+                 {"user", command.user}, {"comment", command.comment}};
+  if (!spec.target_roles.empty()) object["target"] = command.get_target_name();
+  if (!spec.argument_name.empty()) object[std::string(spec.argument_name)] = command.argument;
   if (command.from_event) object["from_event"] = *command.from_event;
   if (command.kind == Command::kStart) object["duration_s"] = to_seconds(command.duration);
-  if (command.kind == Command::kPrune) object["run"] = command.run;
   try {
     return object.dump();
   } catch (const json::type_error& error) {
-    throw InputError(fmt::format("user and comment must be UTF-8: {}", error.what()));
+    throw InputError(fmt::format("the texts of a command must be UTF-8: {}", error.what()));
   }
 }
 
 Command decode_command(const std::string& body, const Config& config) {
-  constexpr size_t kMaxNameSize = 32;
   MemberReader reader(body);
-  Command command;
-  command.kind = parse_command_kind(reader.take_text("command", kMaxNameSize));
-  command.request_id = reader.take_number<uint64_t>("request_id").value_or(0);
-  command.user = reader.take_text("user", kMaxUserSize);
-  command.comment = reader.take_text("comment", kMaxCommentSize);
-  if (const auto role = get_target_role(command.kind)) {
-    command.target = parse_target(reader.take_text("target", kMaxNameSize), *role, config);
-    if (role == Role::kReadout) command.from_event = reader.take_number<EventNumber>("from_event");
-  } else if (command.kind == Command::kStart) {
-    const double seconds = reader.take_number("duration_s", kMaxDurationSeconds).value_or(0);
-    command.duration = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
-    // 0 would mean a run without an end.
-    if (seconds > 0) command.duration = std::max(command.duration, Duration(1));
-  } else if (command.kind == Command::kPrune) {
-    command.run = reader.take_number<RunNumber>("run").value_or(0);
-    if (command.run == 0) throw InputError("command prune requires a run of 1 or more");
+  const CommandSpec& spec = find_command_spec(reader.take_text("command", kMaxNameLength));
+  Command command{.kind = spec.kind,
+                  .run = reader.take_number<RunNumber>("run").value_or(0),
+                  .request_id = reader.take_number<uint64_t>("request_id").value_or(0),
+                  .user = reader.take_text("user", kMaxUserLength),
+                  .comment = reader.take_text("comment", kMaxCommentLength),
+                  .force = reader.take_flag("force")};
+  if (spec.run_scope == RunScope::kStopped && command.run == 0) {
+    throw InputError(fmt::format("command {} requires a run of 1 or more", spec.name));
   }
-  reader.check_empty(get_command_name(command.kind));
+  if (!spec.target_roles.empty()) {
+    parse_target(reader.take_text("target", kMaxNameLength), spec.target_roles, config, command);
+  }
+  if (!spec.argument_name.empty()) {
+    command.argument = reader.take_text(std::string(spec.argument_name), body.size());
+    if (command.argument.empty()) {
+      throw InputError(fmt::format("command {} requires {}", spec.name, spec.argument_name));
+    }
+  }
+  if (spec.kind == Command::kMask || spec.kind == Command::kUnmask) {
+    command.from_event = reader.take_number<EventNumber>("from_event");
+  }
+  if (spec.kind == Command::kStart) command.duration = take_duration(reader);
+  reader.check_empty(spec.name);
   return command;
 }
 

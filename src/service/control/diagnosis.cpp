@@ -1,6 +1,6 @@
 #include "service/control/diagnosis.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 
@@ -67,6 +67,18 @@ Explanation explain_storage(const ClusterStatus& status, const StorageReport& st
           "Check its disk, lower the accept rate, or add storage nodes."};
 }
 
+Explanation explain_trigger(const TriggerStatus& trigger) {
+  if (!trigger.disk_error.empty()) {
+    return {"cannot write its record: " + trigger.disk_error,
+            "Free space on its disk, or replace the disk."};
+  }
+  if (!trigger.device_error.empty()) {
+    return {"has no answer from its plug-in or hardware: " + trigger.device_error,
+            "Check the trigger hardware and the link to it."};
+  }
+  return {"was down or cannot sync its record fast enough", "Check its process and its disk."};
+}
+
 Explanation explain_cause(const ClusterStatus& status, NodeId cause) {
   if (cause.role == Role::kReadout && cause.index < status.readouts.size()) {
     return explain_readout(status.readouts[cause.index], cause.index);
@@ -78,7 +90,10 @@ Explanation explain_cause(const ClusterStatus& status, NodeId cause) {
     return explain_storage(status, status.storage_nodes[cause.index]);
   }
   if (cause.role == Role::kTrigger) {
-    return {"was down or cannot sync its record fast enough", "Check its process and its disk."};
+    return explain_trigger(status.trigger.status);
+  }
+  if (cause.role == Role::kManager) {
+    return {"did not reach the trigger", "Check that manager, its host and its network."};
   }
   return {"delays the commit of outcomes", "Check the etcd members, their disks and the network."};
 }
@@ -119,13 +134,14 @@ Finding describe_run_state(const ClusterStatus& status) {
               fmt::format("Run {} is ending, with {} events in flight", status.run,
                           count_events_in_flight(status))};
     default:
-      return {Severity::kNotice,
-              code,
-              {},
-              "No run is in progress",
-              status.ready ? "The cluster is ready to start one."
-                           : "A start needs the trigger, the readouts, a filter and two storage "
-                             "nodes."};
+      return {
+          Severity::kNotice,
+          code,
+          {},
+          "No run is in progress",
+          status.start_obstacles.empty()
+              ? "The cluster is ready to start one."
+              : fmt::format("It cannot start one: {}.", fmt::join(status.start_obstacles, "; "))};
   }
 }
 
@@ -138,9 +154,10 @@ std::string_view get_severity_name(Severity severity) {
 
 Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& activity,
                          const std::vector<Finding>& alarms) {
-  // With either of these alarms, the busy cause in `status` is out of date.
+  // With any of these alarms, the busy cause in `status` is out of date.
   const auto outage = std::ranges::find_if(alarms, [](const Finding& alarm) {
-    return alarm.code == "log_unavailable" || alarm.code == "trigger_unreachable";
+    return alarm.code == "log_unavailable" || alarm.code == "etcd_full" ||
+           alarm.code == "trigger_unreachable";
   });
   if (outage != alarms.end()) return *outage;
   if (std::optional<Finding> busy = explain_busy(status, activity)) return std::move(*busy);

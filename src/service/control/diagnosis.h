@@ -22,6 +22,9 @@ struct Finding {
 /// Returns every condition that needs attention, the most severe first.
 std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivity& activity);
 
+/// Returns why `etcd` cannot commit, if the reason is known.
+std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd);
+
 /// Returns the one-line summary: why the detector is busy, or else the most severe of `alarms`
 /// (the result of find_alarms), or else the run state.
 Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& activity,

@@ -3,6 +3,8 @@
 #include <prometheus/metric_family.h>
 #include <prometheus/text_serializer.h>
 
+#include "base/version.h"
+#include "format/time_accounting.h"
 #include "service/control/diagnosis.h"
 #include "service/control/status_summary.h"
 #include "wire/storage_messages.h"
@@ -82,14 +84,14 @@ void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
 }
 
 void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
-  Duration total_dead_time{};
   metrics.add_family("node_dead_time_seconds_total", "Dead time in this run, by its cause.");
   for (const DeadTime& part : status.dead_times) {
     metrics.add_value(part.duration, {{"node", format_node_id(part.cause)}});
-    total_dead_time += part.duration;
   }
   metrics.add_family("dead_time_seconds_total", "Dead time in this run.")
-      .add_value(total_dead_time);
+      .add_value(sum_dead_times(status.dead_times));
+  metrics.add_family("active_time_seconds_total", "Live and dead time in this run, without pauses.")
+      .add_value(status.run_time - status.paused_time);
   metrics.add_family("latency_mean_seconds", "Mean latency of the blocks of the last second.")
       .add_value(status.mean_latency);
   metrics.add_family("latency_max_seconds", "Largest latency of the last second.")
@@ -98,13 +100,16 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.oldest_event_age);
   metrics.add_family("commit_age_seconds", "Time since the last write to the outcome log.")
       .add_value(status.commit_age);
+  metrics.add_family("etcd_quota_ratio", "Used fraction of etcd's quota.")
+      .add_value(status.etcd.quota_fraction);
 }
 
 void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("nodes", "Nodes by role and state.");
   metrics.add_state_counts(Role::kReadout, status.readouts,
                            {"ok", "unreachable", "down", "masked"});
-  metrics.add_state_counts(Role::kFilter, status.filters, {"ok", "unreachable", "draining"});
+  metrics.add_state_counts(Role::kFilter, status.filters,
+                           {"ok", "unreachable", "draining", "failing"});
   metrics.add_state_counts(Role::kStorage, status.storage_nodes,
                            {"ok", "unreachable", "down", "unwritable"});
   metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
@@ -116,6 +121,29 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
                        [](const auto& filter) { return filter.status.held_bytes; });
   metrics.add_family("filter_decided_events_total", "Events that the filter has decided.")
       .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::decided_events));
+}
+
+void add_quality_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  metrics.add_family("readout_lost_fragments_total", "Events for which it had no fragment.")
+      .add_node_values(Role::kReadout, status.readouts,
+                       [](const auto& readout) { return readout.missing.lost; });
+  metrics.add_family("readout_corrupt_fragments_total", "Events in which its fragment was invalid.")
+      .add_node_values(Role::kReadout, status.readouts,
+                       [](const auto& readout) { return readout.missing.corrupt; });
+  metrics.add_family("filter_selection_errors_total", "Events on which its selection failed.")
+      .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::selection_errors));
+}
+
+void add_path_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  const auto add_member = [&](const char* name, const char* help, auto PathReport::*member) {
+    metrics.add_family(name, help);
+    for (const PathReport& path : status.paths) {
+      metrics.add_value(path.*member, {{"path", path.name}});
+    }
+  };
+  add_member("path_fired_total", "Events of this run before the prescale.", &PathReport::fired);
+  add_member("path_kept_total", "Events of this run after the prescale.", &PathReport::kept);
+  add_member("path_prescale", "The current prescale.", &PathReport::prescale);
 }
 
 void add_storage_metrics(const ClusterStatus& status, MetricSet& metrics) {
@@ -147,10 +175,15 @@ std::string format_metrics(const ClusterStatus& status, const RecentActivity& ac
   MetricSet metrics;
   metrics.add_family("manager_active", "1 on the active manager.").add_value(status.active);
   metrics.add_family("manager_epoch", "Increases at each failover.").add_value(status.epoch);
+  metrics.add_family("build_info", "1, with the version and commit of this manager.")
+      .add_value(1,
+                 {{"version", std::string(get_version())}, {"commit", std::string(get_commit())}});
   if (status.active) {
     add_run_metrics(status, metrics);
     add_timing_metrics(status, metrics);
     add_node_metrics(status, metrics);
+    add_quality_metrics(status, metrics);
+    add_path_metrics(status, metrics);
     add_storage_metrics(status, metrics);
     add_alarm_metrics(status, activity, metrics);
   }

@@ -1,13 +1,15 @@
 #include "service/control/server.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
 #include <charconv>
 
+#include "config/node_list.h"
 #include "service/control/archive_query.h"
 #include "service/control/command_json.h"
 #include "service/control/console_files.h"
+#include "service/control/diagnosis.h"
 #include "service/control/metrics.h"
 #include "service/control/routes.h"
 #include "service/control/status_document.h"
@@ -32,6 +34,21 @@ NodeDetail parse_node_detail(const std::string& text) {
   throw InputError(fmt::format("nodes={} is not one of none, map, all", text));
 }
 
+/// Returns why the health of the nodes speaks against `command`, or an empty string.
+std::string find_objection(const Command& command, const ClusterStatus& status) {
+  if (command.kind == Command::kStart && !is_run_in_progress(status)) {
+    return fmt::to_string(fmt::join(status.start_obstacles, "; "));
+  }
+  if (command.kind != Command::kUnmask) return {};
+  IndexList sources = command.get_target_indices();
+  std::erase_if(sources, [&](SourceId source) {
+    return get_detailed_state(status.readouts.at(source)) != "masked_down";
+  });
+  if (sources.empty()) return {};
+  return format_nodes(Role::kReadout, sources) +
+         " not delivering fragments, so events would wait and then be stored incomplete";
+}
+
 template <class Number>
 Number parse_path_number(const char* name, const std::string& digits) {
   Number number = 0;
@@ -46,12 +63,10 @@ Number parse_path_number(const char* name, const std::string& digits) {
 
 class ControlServer::Implementation {
  public:
-  Implementation(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target,
-                 MemberQuery get_absent_etcd_members)
+  Implementation(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target)
       : config_(config),
         manager_(manager),
         proxy_(loop, target),
-        get_absent_etcd_members_(std::move(get_absent_etcd_members)),
         server_(config, {Role::kManager, manager}) {
     server_.Get(kStatusPath, bind_handler(&Implementation::serve_status));
     server_.Post(kCommandsPath, bind_handler(&Implementation::serve_command));
@@ -90,7 +105,6 @@ class ControlServer::Implementation {
     if (!status) throw HttpError(503, "the manager's event loop does not respond");
     // A new manager knows the committed outcomes before the trigger has reported to it.
     status->triggered = std::max(status->triggered, count_decided_events(*status));
-    status->absent_etcd_members = get_absent_etcd_members_();
     return std::move(*status);
   }
 
@@ -103,6 +117,9 @@ class ControlServer::Implementation {
   [[noreturn]] void redirect_to_active(const ClusterStatus& status, const Request& request,
                                        Response& response) const {
     if (!status.refusal.empty()) throw HttpError(503, status.refusal);
+    if (const std::optional<Finding> failure = find_etcd_failure(status.etcd)) {
+      throw HttpError(503, fmt::format("standby; {}. {}", failure->message, failure->advice));
+    }
     if (status.epoch == 0 || status.active_manager == manager_ ||
         status.active_manager >= config_.cluster.managers) {
       throw HttpError(503, "standby; no active manager is known");
@@ -152,6 +169,12 @@ class ControlServer::Implementation {
     }
     Command command = decode_command(request.body, config_);
     command.unix_time_ns = get_unix_time().count();
+    const ClusterStatus status = get_active_status(request, response);
+    if (!command.force) command.objection = find_objection(command, status);
+    if (!command.objection.empty() && status.epoch_age < kReportTimeout) {
+      throw HttpError(503,
+                      "this manager is new, and still waits for reports: " + command.objection);
+    }
     const std::optional<CommandResult> result = proxy_.submit_command(command);
     if (!result) throw HttpError(503, "the command is not committed yet; it may still take effect");
     if (result->status == CommandResult::kNotActive) {
@@ -165,16 +188,14 @@ class ControlServer::Implementation {
   const Config& config_;
   uint16_t manager_;
   TargetProxy proxy_;
-  MemberQuery get_absent_etcd_members_;
   ActivityHistory history_;
   HttpServer server_;
   std::jthread sampler_;
 };
 
 ControlServer::ControlServer(const Config& config, uint16_t manager, EventLoop& loop,
-                             ControlTarget& target, MemberQuery get_absent_etcd_members)
-    : implementation_(std::make_unique<Implementation>(config, manager, loop, target,
-                                                       std::move(get_absent_etcd_members))) {}
+                             ControlTarget& target)
+    : implementation_(std::make_unique<Implementation>(config, manager, loop, target)) {}
 
 ControlServer::~ControlServer() = default;
 

@@ -13,12 +13,8 @@ namespace talvik {
 /// it. Destroy it on the thread of `loop`, or after `loop` has stopped.
 class ControlServer {
  public:
-  /// Called on the server's threads.
-  using MemberQuery = std::function<std::vector<uint16_t>()>;
-
   /// Throws InputError if the port cannot be bound, or if it is off loopback without a token.
-  ControlServer(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target,
-                MemberQuery get_absent_etcd_members);
+  ControlServer(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target);
   ~ControlServer();
 
  private:

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/version.h"
+#include "config/node_list.h"
 #include "service/control/diagnosis.h"
 #include "service/control/status_json.h"
 #include "service/control/status_summary.h"
@@ -48,8 +50,21 @@ json count_states(const std::vector<Report>& reports) {
   return counts;
 }
 
+/// Returns the nodes that an operator has masked or drained, by their detailed state.
+template <class Report>
+json list_excluded_nodes(Role role, const std::vector<Report>& reports, std::string_view state) {
+  std::map<std::string, IndexList> groups;
+  for (const uint16_t index : find_nodes(reports, state)) {
+    groups[std::string(get_detailed_state(reports[index]))].push_back(index);
+  }
+  json names = json::object();
+  for (const auto& [detail, indices] : groups) names[detail] = format_nodes(role, indices);
+  return names;
+}
+
 json create_node_map(const ClusterStatus& status) {
   const auto get_state = [](const auto& report) { return get_node_state(report); };
+  const auto get_detail = [](const auto& report) { return get_detailed_state(report); };
   const auto get_lag_ms = [](const auto& readout) {
     return std::chrono::round<std::chrono::milliseconds>(get_lag(readout)).count();
   };
@@ -57,9 +72,11 @@ json create_node_map(const ClusterStatus& status) {
     return std::lround(get_occupancy(readout) * 100);
   };
   return {{"readout_state", encode_each(status.readouts, get_state)},
+          {"readout_detailed_state", encode_each(status.readouts, get_detail)},
           {"readout_lag_ms", encode_each(status.readouts, get_lag_ms)},
           {"readout_occupancy_percent", encode_each(status.readouts, get_percent)},
           {"filter_state", encode_each(status.filters, get_state)},
+          {"filter_detailed_state", encode_each(status.filters, get_detail)},
           {"filter_assigned_events",
            encode_each(status.filters, std::mem_fn(&FilterReport::assigned_events))},
           {"storage_state", encode_each(status.storage_nodes, get_state)}};
@@ -67,7 +84,10 @@ json create_node_map(const ClusterStatus& status) {
 
 json derive_members(const ClusterStatus& status, const RecentActivity& activity) {
   const std::vector<Finding> alarms = find_alarms(status, activity);
-  return {{"in_flight", count_events_in_flight(status)},
+  json excluded = list_excluded_nodes(Role::kReadout, status.readouts, "masked");
+  excluded.update(list_excluded_nodes(Role::kFilter, status.filters, "draining"));
+  return {{"excluded_nodes", excluded},
+          {"in_flight", count_events_in_flight(status)},
           {"dead_time_fraction", get_dead_time_fraction(status)},
           {"recent", activity.sample ? encode_sample(*activity.sample) : json()},
           {"diagnosis", encode_finding(diagnose_cluster(status, activity, alarms))},
@@ -83,6 +103,8 @@ json derive_members(const ClusterStatus& status, const RecentActivity& activity)
 json create_status_document(const Config& config, ClusterStatus status,
                             const RecentActivity& activity, NodeDetail detail) {
   json document = status.active ? derive_members(status, activity) : json::object();
+  document["version"] = get_version();
+  document["commit"] = get_commit();
   document["cluster"] = config.cluster.name;
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
     document["managers"].push_back(get_http_origin(config, {Role::kManager, index}));

@@ -40,6 +40,9 @@ void visit_members(Of<NodeReport<TriggerStatus>> auto& trigger, auto& visit) {
   visit("finished", trigger.status.finished);
   visit("paused_time_s", trigger.status.totals.paused_time);
   visit("silent_sources", trigger.status.silent_sources);
+  visit("free_bytes", trigger.status.free_disk_bytes);
+  visit("disk_error", trigger.status.disk_error);
+  visit("device_error", trigger.status.device_error);
 }
 
 void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
@@ -51,6 +54,12 @@ void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
   visit("resolved_below", readout.status.resolved_below);
   visit("held_bytes", readout.status.held_bytes);
   visit("capacity_bytes", readout.status.capacity_bytes);
+  visit("lost_fragments", readout.missing.lost);
+  visit("corrupt_fragments", readout.missing.corrupt);
+  visit("source_silent", readout.status.is_source_silent);
+  visit("source_message", readout.status.health.message);
+  visit("plugin_name", readout.status.plugin_name);
+  visit("plugin_version", readout.status.plugin_version);
 }
 
 void visit_members(Of<FilterReport> auto& filter, auto& visit) {
@@ -58,6 +67,8 @@ void visit_members(Of<FilterReport> auto& filter, auto& visit) {
   visit("draining", filter.draining);
   visit("assigned_events", filter.assigned_events);
   visit("decided_events", filter.decided_events);
+  visit("selection_errors", filter.selection_errors);
+  visit("failing", filter.failing);
   visit("block_credits", filter.status.block_credits);
   visit("byte_credits", filter.status.byte_credits);
   visit("blocked_on", filter.status.blocked_on);
@@ -97,6 +108,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("triggered", status.triggered);
   visit("vetoed", status.vetoed);
   visit("run_time_s", status.run_time);
+  visit("paused_time_s", status.paused_time);
   visit("dead_times", status.dead_times);
   visit("busy_cause", status.busy_cause);
   visit("bottleneck", status.bottleneck);
@@ -107,6 +119,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("hedges", status.hedge_count);
   visit("run_stop_sequence", status.run_stop_sequence);
   visit("ready", status.ready);
+  visit("start_obstacles", status.start_obstacles);
   visit("settled", status.settled);
   visit_members(status.counters, visit);
   visit("trigger", status.trigger);

@@ -1,6 +1,7 @@
 #include "service/control/status_summary.h"
 
 #include <algorithm>
+#include "format/time_accounting.h"
 
 namespace talvik {
 
@@ -12,13 +13,29 @@ std::string_view get_node_state(const ReadoutReport& readout) {
 
 std::string_view get_node_state(const FilterReport& filter) {
   if (filter.draining) return "draining";
-  return is_reporting(filter) ? "ok" : "unreachable";
+  if (!is_reporting(filter)) return "unreachable";
+  return filter.failing ? "failing" : "ok";
 }
 
 std::string_view get_node_state(const StorageReport& storage) {
   if (!storage.up) return "down";
   if (!is_reporting(storage)) return "unreachable";
   return storage.status.writable ? "ok" : "unwritable";
+}
+
+bool is_delivering(const ReadoutReport& readout) {
+  return is_reporting(readout) && !readout.status.is_source_silent &&
+         readout.status.health.level != SourceHealth::kError;
+}
+
+std::string_view get_detailed_state(const ReadoutReport& readout) {
+  return readout.masked && !is_delivering(readout) ? "masked_down" : get_node_state(readout);
+}
+
+std::string_view get_detailed_state(const FilterReport& filter) {
+  if (!filter.draining) return get_node_state(filter);
+  if (!is_reporting(filter)) return "drained_unreachable";
+  return filter.assigned_events > 0 ? "draining" : "drained";
 }
 
 Duration get_lag(const ReadoutReport& readout) {
@@ -40,12 +57,7 @@ uint64_t count_events_in_flight(const ClusterStatus& status) {
 }
 
 double get_dead_time_fraction(const ClusterStatus& status) {
-  const TriggerInterval& totals = status.trigger.status.totals;
-  const Duration unpaused_time = totals.end_time - totals.paused_time;
-  if (unpaused_time <= Duration::zero()) return 0;
-  Duration dead_time{};
-  for (const DeadTime& part : status.dead_times) dead_time += part.duration;
-  return std::min(1.0, to_seconds(dead_time) / to_seconds(unpaused_time));
+  return compute_dead_time_fraction(status.dead_times, status.run_time - status.paused_time);
 }
 
 }  // namespace talvik

@@ -5,35 +5,36 @@
 
 namespace talvik {
 
-/// A node whose last report is older than this is treated as unreachable.
-inline constexpr Duration kReportTimeout = 2s;
-
 inline constexpr std::array kRunStates = {RunState::kReady, RunState::kRunning, RunState::kPaused,
                                           RunState::kDraining, RunState::kStopped};
 
-template <class Status>
-bool is_reporting(const NodeReport<Status>& report) {
-  return report.connected && report.age && *report.age < kReportTimeout;
-}
-
 /// These return "ok", or the state that matters most to an operator.
 std::string_view get_node_state(const ReadoutReport& readout);  ///< masked, down, unreachable
-std::string_view get_node_state(const FilterReport& filter);    ///< unreachable, draining
+std::string_view get_node_state(const FilterReport& filter);    ///< draining, unreachable, failing
 std::string_view get_node_state(const StorageReport& storage);  ///< down, unreachable, unwritable
 
 template <class Report>
 std::vector<uint16_t> find_nodes(const std::vector<Report>& reports, std::string_view state) {
-  std::vector<uint16_t> indices;
-  for (size_t index = 0; index < reports.size(); ++index) {
-    if (get_node_state(reports[index]) == state) indices.push_back(index);
-  }
-  return indices;
+  return find_nodes_if(reports, [&](const Report& node) { return get_node_state(node) == state; });
 }
+
+/// True if `readout` could serve fragments, whether it is masked or not.
+bool is_delivering(const ReadoutReport& readout);
+
+/// These refine the states that an operator sets: "masked" is "masked_down" unless the readout
+/// delivers, and "draining" is "drained" once the filter is idle, or "drained_unreachable".
+std::string_view get_detailed_state(const ReadoutReport& readout);
+std::string_view get_detailed_state(const FilterReport& filter);
 
 /// The larger of its fragment lag and its response lag.
 Duration get_lag(const ReadoutReport& readout);
 /// The used fraction of its buffer.
 double get_occupancy(const ReadoutReport& readout);
+
+/// Returns 0 for a counter that has restarted.
+inline uint64_t get_increase(uint64_t previous, uint64_t current) {
+  return current - std::min(previous, current);
+}
 
 bool is_run_in_progress(const ClusterStatus& status);
 inline uint64_t count_decided_events(const ClusterStatus& status) {

@@ -36,6 +36,20 @@ std::string format_state_counts(json counts) {
   return text;
 }
 
+std::string format_excluded_rows(const json& nodes_by_state) {
+  static const std::map<std::string, std::string_view> descriptions = {
+      {"masked", "masked, and responding"},
+      {"masked_down", "masked, and not delivering"},
+      {"draining", "draining, and still working on events"},
+      {"drained", "drained, and safe to stop"},
+      {"drained_unreachable", "drained, and not responding"}};
+  std::string text;
+  for (const auto& [state, nodes] : nodes_by_state.items()) {
+    text += format_row("excluded", fmt::format("{} {}", get_text(nodes), descriptions.at(state)));
+  }
+  return text;
+}
+
 std::string format_run_rows(const json& status) {
   const auto get = [&](const char* key) { return get_text(status.at(key)); };
   return format_row("run",
@@ -86,6 +100,9 @@ std::string format_status_text(const std::string& document) {
   return text + format_row("readouts", format_state_counts(counts.at("readouts"))) +
          format_row("filters", format_state_counts(counts.at("filters"))) +
          format_row("storage", format_state_counts(counts.at("storage_nodes"))) +
+         format_excluded_rows(status.at("excluded_nodes")) +
+         format_row("version", fmt::format("{}, commit {}", get_text(status.at("version")),
+                                           get_text(status.at("commit")))) +
          format_row("manager",
                     fmt::format("manager:{}, epoch {}", manager, status.at("epoch").dump())) +
          format_row("console", get_text(status.at("managers").at(manager)) + "/");

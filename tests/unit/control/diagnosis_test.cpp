@@ -27,7 +27,7 @@ class DiagnosisTest : public testing::Test {
 
   void sample_next_second() {
     now_ += 1s;
-    status_.trigger.status.totals.end_time += 1s;
+    status_.run_time += 1s;
     history_.add_status(status_, now_, to_seconds(now_.time_since_epoch()));
   }
 

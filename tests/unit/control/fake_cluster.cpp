@@ -41,7 +41,7 @@ ClusterStatus create_healthy_status(const Config& config) {
 
 FakeManager::FakeManager(const Config& config, uint16_t index)
     : status(create_healthy_status(config)),
-      server_(config, index, loop_, *this, [] { return std::vector<uint16_t>(); }),
+      server_(config, index, loop_, *this),
       thread_([this] { loop_.run(); }) {}
 
 FakeManager::~FakeManager() {

@@ -1,0 +1,27 @@
+// Every second of a run is live, dead or paused. The status, the metrics, the run summary and the
+// report all derive their figures from these functions.
+#pragma once
+
+#include "format/trigger_record.h"
+
+namespace talvik {
+
+inline Duration sum_dead_times(const std::vector<DeadTime>& dead_times) {
+  Duration sum{};
+  for (const DeadTime& dead_time : dead_times) sum += dead_time.duration;
+  return sum;
+}
+
+/// Returns the time of `interval` that was live or dead.
+inline Duration get_active_time(const TriggerInterval& interval) {
+  return interval.end_time - interval.start_time - interval.paused_time;
+}
+
+/// Returns the dead share of `active_time`, or 0 if there is none.
+inline double compute_dead_time_fraction(const std::vector<DeadTime>& dead_times,
+                                         Duration active_time) {
+  if (active_time <= Duration::zero()) return 0;
+  return std::clamp(to_seconds(sum_dead_times(dead_times)) / to_seconds(active_time), 0.0, 1.0);
+}
+
+}  // namespace talvik

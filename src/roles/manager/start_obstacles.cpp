@@ -1,0 +1,36 @@
+#include "roles/manager/start_obstacles.h"
+
+#include <fmt/core.h>
+
+#include "config/node_list.h"
+
+namespace talvik {
+
+std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
+  std::vector<std::string> obstacles;
+  const auto add_obstacle = [&](Role role, const IndexList& indices, std::string_view condition) {
+    if (indices.empty()) return;
+    obstacles.push_back(fmt::format("{} {}", format_nodes(role, indices), condition));
+  };
+  if (!is_reporting(status.trigger)) {
+    add_obstacle(Role::kTrigger, {0}, "not reporting");
+  } else if (status.trigger.status.free_disk_bytes == 0) {
+    add_obstacle(Role::kTrigger, {0}, "has a full disk");
+  }
+  add_obstacle(Role::kReadout,
+               find_nodes_if(status.readouts,
+                             [](const auto& node) { return !node.masked && !is_reporting(node); }),
+               "not reporting, and not masked");
+  if (std::ranges::none_of(status.filters, is_available)) {
+    obstacles.emplace_back("every filter is drained or not reporting");
+  }
+  const IndexList unwritable = find_nodes_if(status.storage_nodes, [](const StorageReport& node) {
+    return !is_reporting(node) || !node.up || !node.status.writable;
+  });
+  if (status.storage_nodes.size() < unwritable.size() + 2) {
+    add_obstacle(Role::kStorage, unwritable, "not writable, which leaves fewer than two nodes");
+  }
+  return obstacles;
+}
+
+}  // namespace talvik

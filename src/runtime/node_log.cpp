@@ -1,0 +1,241 @@
+#include "runtime/node_log.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <spdlog/details/log_msg_buffer.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <sys/ioctl.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "base/assert.h"
+#include "base/log.h"
+#include "base/system.h"
+
+namespace talvik {
+namespace {
+
+using spdlog::details::log_msg;
+
+constexpr const char* kPattern = "%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v";
+constexpr size_t kLineOverheadBytes = 64;
+constexpr size_t kMaxLineBytes = 4096;
+constexpr double kBurstBytes = 256 << 10;
+constexpr double kBytesPerSecond = 8 << 10;
+constexpr size_t kMaxQueuedBytes = 1 << 20;
+constexpr size_t kMaxFileBytes = 8 << 20;
+constexpr Duration kDropReportInterval = 1s;
+constexpr Duration kFlushTimeout = 500ms;
+
+size_t get_line_size(const log_msg& line) { return line.payload.size() + kLineOverheadBytes; }
+
+class TokenBucket {
+ public:
+  bool take_bytes(size_t size) {
+    const Time now = get_monotonic_time();
+    const double refill = to_seconds(now - std::exchange(refill_time_, now)) * kBytesPerSecond;
+    available_bytes_ = std::min(kBurstBytes, available_bytes_ + refill);
+    if (available_bytes_ < static_cast<double>(size)) return false;
+    available_bytes_ -= static_cast<double>(size);
+    return true;
+  }
+
+ private:
+  double available_bytes_ = kBurstBytes;
+  Time refill_time_ = get_monotonic_time();
+};
+
+/// Never destroyed: its writer thread may be blocked when the process ends.
+class NodeLog final : public spdlog::sinks::sink {
+ public:
+  NodeLog(const std::string& node_name, spdlog::sink_ptr destination, int pipe)
+      : name_(node_name),
+        output_name_(node_name + " output"),
+        destination_(std::move(destination)),
+        pipe_(pipe) {
+    destination_->set_formatter(
+        std::make_unique<spdlog::pattern_formatter>(kPattern, spdlog::pattern_time_type::utc));
+    // The node's main thread must receive every signal.
+    sigset_t all_signals;
+    sigset_t previous_signals;
+    sigfillset(&all_signals);
+    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+    std::thread(&NodeLog::write_lines, this).detach();
+    std::thread(&NodeLog::capture_output, this).detach();
+    pthread_sigmask(SIG_SETMASK, &previous_signals, nullptr);
+  }
+
+  void log(const log_msg& message) override { enqueue_line(message, &message_budget_); }
+  void flush() override {}
+  void set_pattern(const std::string& /*pattern*/) override {}
+  void set_formatter(std::unique_ptr<spdlog::formatter> /*formatter*/) override {}
+
+  /// False in a forked child, which lacks the threads.
+  bool is_running() const { return getpid() == process_id_; }
+
+  void log_fatal_error(const std::string& message) {
+    wait_until_written();  // The launcher reports the last line.
+    enqueue_line({name_, spdlog::level::critical, message}, nullptr);
+  }
+
+  /// Async-signal-safe.
+  void wait_until_written() const {
+    const Time deadline = get_monotonic_time() + kFlushTimeout;
+    while (is_running() && get_monotonic_time() < deadline) {
+      int unread_bytes = 0;
+      ioctl(pipe_, FIONREAD, &unread_bytes);
+      if (unread_bytes == 0 && !is_capturing_ && queued_bytes_ == 0) return;
+      poll(nullptr, 0, 1);
+    }
+  }
+
+ private:
+  void enqueue_line(log_msg line, TokenBucket* budget) {
+    line.payload = {line.payload.data(), std::min(line.payload.size(), kMaxLineBytes)};
+    const std::lock_guard lock(mutex_);
+    if (budget != nullptr &&
+        (queued_bytes_ > kMaxQueuedBytes || !budget->take_bytes(get_line_size(line)))) {
+      if (dropped_count_++ > 0) return;
+    } else {
+      queued_bytes_ += get_line_size(line);
+      lines_.emplace_back(line);
+    }
+    condition_.notify_one();
+  }
+
+  void capture_output() {
+    std::array<char, 64 << 10> buffer;
+    for (pollfd entry{pipe_, POLLIN, 0};; is_capturing_ = false) {
+      if (poll(&entry, 1, -1) <= 0) continue;
+      is_capturing_ = true;
+      const ssize_t size = read(pipe_, buffer.data(), buffer.size());
+      if (size <= 0) break;
+      for (std::string_view text(buffer.data(), size); !text.empty();) {
+        const std::string_view line = text.substr(0, text.find('\n'));
+        if (!line.empty()) enqueue_line({output_name_, spdlog::level::info, line}, &output_budget_);
+        text.remove_prefix(std::min(line.size() + 1, text.size()));
+      }
+    }
+    is_capturing_ = false;
+  }
+
+  [[noreturn]] void write_lines() {
+    std::unique_lock lock(mutex_);
+    for (Time report_time;;) {
+      if (dropped_count_ > 0 && get_monotonic_time() >= report_time) {
+        report_time = get_monotonic_time() + kDropReportInterval;
+        const std::string text = fmt::format("dropped {} lines that exceeded the limits of the log",
+                                             std::exchange(dropped_count_, 0));
+        queued_bytes_ +=
+            get_line_size(lines_.emplace_back(log_msg(name_, spdlog::level::warn, text)));
+      }
+      if (!lines_.empty()) {
+        const log_msg& line = lines_.front();  // Appending to a deque moves no element.
+        lock.unlock();
+        write_line(line);
+        lock.lock();
+        queued_bytes_ -= get_line_size(line);
+        lines_.pop_front();
+      } else if (dropped_count_ > 0) {
+        condition_.wait_until(lock, report_time);
+      } else {
+        condition_.wait(lock);
+      }
+    }
+  }
+
+  void write_line(const log_msg& line) {
+    try {
+      destination_->log(line);
+      destination_->flush();
+    } catch (const spdlog::spdlog_ex&) {
+      // A full disk loses the line, and there is no other place to report that.
+    }
+  }
+
+  const std::string name_;
+  const std::string output_name_;
+  const spdlog::sink_ptr destination_;
+  const int pipe_;
+  const pid_t process_id_ = getpid();
+  std::atomic<bool> is_capturing_ = false;
+  std::atomic<size_t> queued_bytes_ = 0;  // Includes the line that is being written.
+
+  std::mutex mutex_;  // Guards the members below.
+  std::condition_variable condition_;
+  std::deque<spdlog::details::log_msg_buffer> lines_;
+  TokenBucket message_budget_;
+  TokenBucket output_budget_;
+  uint64_t dropped_count_ = 0;
+};
+
+NodeLog* node_log = nullptr;
+
+spdlog::sink_ptr open_destination(const std::filesystem::path& path) {
+  try {
+    if (!path.empty()) {
+      spdlog::file_event_handlers handlers;
+      handlers.after_open = [](const auto&, FILE* file) {
+        fcntl(fileno(file), F_SETFD, FD_CLOEXEC);
+      };
+      return std::make_shared<spdlog::sinks::rotating_file_sink_st>(path, kMaxFileBytes, 1, false,
+                                                                    handlers);
+    }
+  } catch (const spdlog::spdlog_ex& error) {
+    throw InputError(error.what());
+  }
+  FILE* file = fdopen(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "w");
+  check_system_call(file != nullptr, "duplicate stderr");
+  return std::make_shared<spdlog::sinks::stdout_sink_base<spdlog::details::console_nullmutex>>(
+      file);
+}
+
+/// The C and C++ runtimes print the cause of an abort to stderr, which is now the pipe.
+void flush_on_exit_and_crash() {
+  std::atexit([] {
+    std::fflush(stdout);
+    node_log->wait_until_written();
+  });
+  struct sigaction action = {};
+  action.sa_flags = static_cast<int>(SA_RESETHAND);
+  action.sa_handler = [](int signal_number) {
+    node_log->wait_until_written();
+    raise(signal_number);
+  };
+  for (const int signal_number : {SIGABRT, SIGSEGV, SIGBUS, SIGFPE, SIGILL}) {
+    struct sigaction previous = {};
+    sigaction(signal_number, nullptr, &previous);
+    if (previous.sa_handler == SIG_DFL) sigaction(signal_number, &action, nullptr);
+  }
+}
+
+}  // namespace
+
+void start_node_log(const std::string& node_name, const std::filesystem::path& path) {
+  spdlog::sink_ptr destination = open_destination(path);
+  std::array<int, 2> pipe_ends{};
+  check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC) == 0, "pipe2");
+  const FileDescriptor write_end(pipe_ends[1]);
+  node_log = new NodeLog(node_name, std::move(destination), pipe_ends[0]);
+  spdlog::set_default_logger(
+      std::make_shared<spdlog::logger>(node_name, spdlog::sink_ptr(node_log, [](auto*) {})));
+  for (const int descriptor : {STDOUT_FILENO, STDERR_FILENO}) {
+    check_system_call(dup2(write_end.get(), descriptor) >= 0, "dup2");
+  }
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);
+  set_assertion_handler(report_fatal_error);
+  flush_on_exit_and_crash();
+}
+
+void report_fatal_error(const std::string& message) {
+  if (node_log != nullptr && node_log->is_running()) return node_log->log_fatal_error(message);
+  std::fputs(fmt::format("talvik: {}\n", message).c_str(), stderr);
+}
+
+}  // namespace talvik

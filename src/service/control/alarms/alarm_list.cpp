@@ -1,0 +1,41 @@
+#include "service/control/alarms/alarm_list.h"
+
+namespace talvik {
+namespace {
+
+constexpr uint64_t kMinFaultCount = 5;
+constexpr double kWarningFaultFraction = 0.01;
+constexpr double kCriticalFaultFraction = 0.25;
+
+}  // namespace
+
+void AlarmList::add_group(Severity severity, std::string_view code, Role role,
+                          const IndexList& indices, std::string_view condition,
+                          const std::string& advice) {
+  if (indices.empty()) return;
+  findings.push_back({severity, code, NodeId{role, indices.front()},
+                      fmt::format("{} {}", format_nodes(role, indices), condition), advice});
+}
+
+Severity AlarmList::get_outage_severity() const {
+  return is_run_in_progress(status) ? Severity::kCritical : Severity::kWarning;
+}
+
+Severity AlarmList::get_fault_severity(uint64_t count) const {
+  const double fraction = activity.faults.get_fraction(count);
+  if (count < kMinFaultCount || fraction < kWarningFaultFraction) return Severity::kOk;
+  return fraction < kCriticalFaultFraction ? Severity::kWarning : Severity::kCritical;
+}
+
+std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivity& activity) {
+  AlarmList alarms{status, activity};
+  check_control_nodes(alarms);
+  check_trigger(alarms);
+  check_readouts(alarms);
+  check_filters(alarms);
+  check_storage_nodes(alarms);
+  std::ranges::stable_sort(alarms.findings, std::greater(), &Finding::severity);
+  return std::move(alarms.findings);
+}
+
+}  // namespace talvik

@@ -1,0 +1,33 @@
+// Each file of this directory checks one part of the cluster. docs/operations.md lists every code.
+#pragma once
+
+#include <fmt/core.h>
+
+#include "config/node_list.h"
+#include "service/control/diagnosis.h"
+#include "service/control/status_summary.h"
+
+namespace talvik {
+
+/// What a check reads, and the alarms found so far. A code occurs at most once.
+struct AlarmList {
+  const ClusterStatus& status;
+  const RecentActivity& activity;
+  std::vector<Finding> findings;
+
+  /// Adds one alarm for all of `indices`, if any, so that the list stays short in a large cluster.
+  void add_group(Severity severity, std::string_view code, Role role, const IndexList& indices,
+                 std::string_view condition, const std::string& advice);
+  /// For a failure that stops data taking: critical during a run, and otherwise a warning.
+  Severity get_outage_severity() const;
+  /// For `count` faulty events among the recently decided ones. kOk means too few for an alarm.
+  Severity get_fault_severity(uint64_t count) const;
+};
+
+void check_control_nodes(AlarmList& alarms);
+void check_trigger(AlarmList& alarms);
+void check_readouts(AlarmList& alarms);
+void check_filters(AlarmList& alarms);
+void check_storage_nodes(AlarmList& alarms);
+
+}  // namespace talvik

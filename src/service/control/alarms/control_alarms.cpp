@@ -1,0 +1,84 @@
+// Alarms about progress, the managers and the outcome log.
+#include "service/control/alarms/alarm_list.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kStallTimeout = 2s;
+constexpr uint64_t kMaxFailoversPerMinute = 2;
+constexpr double kMaxQuotaFraction = 0.5;
+
+void check_outcome_log(AlarmList& alarms) {
+  const ClusterStatus& status = alarms.status;
+  const EtcdHealth& etcd = status.etcd;
+  const std::optional<Finding> cause = find_etcd_failure(etcd);
+  if (etcd.is_full && cause) {
+    alarms.findings.push_back(*cause);
+  } else if (status.commit_age > kStallTimeout) {
+    const NodeId manager{Role::kManager, status.active_manager};
+    alarms.findings.push_back(
+        {Severity::kCritical, "log_unavailable", cause ? cause->node : status.bottleneck,
+         fmt::format("{} has not reached the outcome log for {:.0f} s{}", format_node_id(manager),
+                     to_seconds(status.commit_age), cause ? ": " + cause->message : ""),
+         cause ? cause->advice : "Check the disks of the etcd members and the network to them."});
+  }
+  if (!etcd.is_full && etcd.quota_fraction > kMaxQuotaFraction) {
+    alarms.findings.push_back(
+        {Severity::kWarning, "etcd_filling", std::nullopt,
+         fmt::format("The outcome log uses {:.0f}% of etcd's quota", etcd.quota_fraction * 100),
+         "The log is trimmed only behind two storage nodes: restore them."});
+  }
+  alarms.add_group(Severity::kWarning, "etcd_member_absent", Role::kEtcd, etcd.absent_members,
+                   "not voting: the outcome log has fewer copies",
+                   "Restart it or restore its network. Stop no other member until this clears.");
+}
+
+void check_progress(AlarmList& alarms) {
+  const ClusterStatus& status = alarms.status;
+  if (status.oldest_event_age <= kStallTimeout || count_events_in_flight(status) == 0) return;
+  alarms.findings.push_back(
+      {Severity::kCritical, "stall", status.bottleneck,
+       fmt::format("Event {} has had no outcome for {:.0f} s, waiting for {}", status.decided_below,
+                   to_seconds(status.oldest_event_age), format_node_id(status.bottleneck)),
+       "Check that node. The events stay in the readout buffers."});
+}
+
+void check_managers(AlarmList& alarms) {
+  const ClusterStatus& status = alarms.status;
+  const bool has_standby = status.unreachable_managers.size() + 1 < status.manager_count;
+  alarms.add_group(has_standby ? Severity::kWarning : alarms.get_outage_severity(),
+                   "manager_unreachable", Role::kManager, status.unreachable_managers,
+                   has_standby ? "not responding: it cannot take over"
+                               : "not responding: no standby is left to take over",
+                   "Restart it or restore its network.");
+  if (alarms.activity.failover_count <= kMaxFailoversPerMinute) return;
+  alarms.findings.push_back(
+      {Severity::kWarning, "frequent_failover", std::nullopt,
+       fmt::format("The active manager changed {} times in the last minute",
+                   alarms.activity.failover_count),
+       "Check the load on the manager and etcd hosts, or raise manager.failover_timeout."});
+}
+
+}  // namespace
+
+std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
+  const NodeId member{Role::kEtcd, etcd.limiting_member};
+  if (etcd.is_full) {
+    return Finding{Severity::kCritical, "etcd_full", member,
+                   "etcd has reached its quota and refuses writes, so nothing can be committed",
+                   "Restore two storage nodes, then restart all etcd members together."};
+  }
+  if (etcd.has_quorum || etcd.absent_members.empty()) return std::nullopt;
+  return Finding{Severity::kCritical, "log_unavailable", member,
+                 fmt::format("etcd has no majority without {}",
+                             format_nodes(Role::kEtcd, etcd.absent_members)),
+                 "Restart those members or restore the network to them."};
+}
+
+void check_control_nodes(AlarmList& alarms) {
+  check_outcome_log(alarms);
+  check_progress(alarms);
+  check_managers(alarms);
+}
+
+}  // namespace talvik

@@ -1,0 +1,71 @@
+// Alarms about the filters and their selection.
+#include <fmt/format.h>
+
+#include "service/control/alarms/alarm_list.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxListedPaths = 4;
+
+void check_presence(AlarmList& alarms) {
+  const std::vector<FilterReport>& filters = alarms.status.filters;
+  if (std::ranges::none_of(filters, is_available)) {
+    alarms.findings.push_back({alarms.get_outage_severity(), "no_filter", std::nullopt,
+                               fmt::format("No filter takes events: {} drained, {} not reporting",
+                                           find_nodes(filters, "draining").size(),
+                                           find_nodes(filters, "unreachable").size()),
+                               "Start a filter, or undrain one with `talvik ctl undrain N`."});
+  }
+  alarms.add_group(Severity::kWarning, "filter_unreachable", Role::kFilter,
+                   find_nodes(filters, "unreachable"), "not reporting",
+                   "Restart it, or drain it to clear this alarm. Its events go to other filters.");
+}
+
+void check_selection_errors(AlarmList& alarms) {
+  alarms.add_group(Severity::kWarning, "filter_failing", Role::kFilter,
+                   find_nodes(alarms.status.filters, "failing"),
+                   "excluded: its selection fails on events like those that other filters decide",
+                   "Read its log, repair its host, and restart or undrain it.");
+  const FaultCounts& faults = alarms.activity.faults;
+  uint64_t error_count = 0;
+  const IndexList indices = find_nodes_if(faults.selection_errors, [&](uint64_t count) {
+    error_count += count;
+    return count > 0;
+  });
+  const Severity severity = alarms.get_fault_severity(error_count);
+  if (severity == Severity::kOk) return;
+  alarms.add_group(severity, "selection_errors", Role::kFilter, indices,
+                   fmt::format("failing to select {:.0f}% of recent events",
+                               faults.get_fraction(error_count) * 100),
+                   "These events are stored whole and flagged. The filter's log has the cause.");
+}
+
+void add_path_alarm(AlarmList& alarms, PathActivity::Anomaly anomaly, std::string_view code,
+                    std::string_view condition) {
+  std::vector<std::string_view> names;
+  for (const PathActivity& path : alarms.activity.paths) {
+    if (path.anomaly == anomaly) names.push_back(path.name);
+  }
+  if (names.empty()) return;
+  const size_t omitted_count = names.size() - std::min(names.size(), kMaxListedPaths);
+  names.resize(names.size() - omitted_count);
+  alarms.findings.push_back(
+      {Severity::kWarning, code, std::nullopt,
+       fmt::format("Path {}{} {}", fmt::join(names, ", "),
+                   omitted_count > 0 ? fmt::format(" and {} more", omitted_count) : "", condition),
+       "Check the beam, and the detectors and conditions that the path uses."});
+}
+
+}  // namespace
+
+void check_filters(AlarmList& alarms) {
+  check_presence(alarms);
+  check_selection_errors(alarms);
+  add_path_alarm(alarms, PathActivity::kSilent, "path_silent", "stopped firing");
+  add_path_alarm(alarms, PathActivity::kFlooding, "path_flooding",
+                 fmt::format("firing over {} times as often as earlier in this run",
+                             PathHistory::kFloodFactor));
+}
+
+}  // namespace talvik

@@ -1,0 +1,60 @@
+#include "wire/command.h"
+
+#include "base/assert.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxDescribedArgumentSize = 200;
+
+}  // namespace
+
+std::string Command::get_target_name() const {
+  return target_name.empty() ? format_node_id(target) : target_name;
+}
+
+std::vector<uint16_t> Command::get_target_indices() const {
+  std::vector<uint16_t> indices = further_indices;
+  indices.insert(indices.begin(), target.index);
+  return indices;
+}
+
+const std::vector<CommandSpec>& get_command_specs() {
+  // clang-format off
+  static const std::vector<CommandSpec> specs = {
+      {Command::kStart, "start", "Start the next run", RunScope::kNext},
+      {Command::kPause, "pause", "Suspend triggers, without dead time", RunScope::kCurrent},
+      {Command::kResume, "resume", "Continue a paused run", RunScope::kCurrent},
+      {Command::kStop, "stop", "End the run and wait for its last outcome", RunScope::kCurrent},
+      {Command::kMask, "mask", "Build and select events without a readout",
+       RunScope::kCluster, {Role::kReadout}},
+      {Command::kUnmask, "unmask", "Include a masked readout again",
+       RunScope::kCluster, {Role::kReadout}},
+      {Command::kDrain, "drain", "Assign no more events to a filter",
+       RunScope::kCluster, {Role::kFilter}},
+      {Command::kUndrain, "undrain", "Assign events to a drained or failing filter again",
+       RunScope::kCluster, {Role::kFilter}},
+      {Command::kPrune, "prune", "", RunScope::kStopped},
+  };
+  // clang-format on
+  return specs;
+}
+
+const CommandSpec& get_command_spec(Command::Kind kind) {
+  const CommandSpec& spec = get_command_specs().at(kind);
+  TALVIK_ASSERT(spec.kind == kind, "command {} is at index {}", spec.name, int{kind});
+  return spec;
+}
+
+std::string describe_command(const Command& command) {
+  const CommandSpec& spec = get_command_spec(command.kind);
+  std::string text(spec.name);
+  if (spec.run_scope == RunScope::kStopped) text += fmt::format(" {}", command.run);
+  if (!spec.target_roles.empty()) text += " " + command.get_target_name();
+  if (!command.argument.empty() && command.argument.size() <= kMaxDescribedArgumentSize) {
+    text += " " + command.argument;
+  }
+  return command.force ? text + " --force" : text;
+}
+
+}  // namespace talvik

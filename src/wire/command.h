@@ -1,0 +1,78 @@
+// What an operator can ask of the active manager. A new command needs a Command::Kind, a row in
+// command.cpp and a case in CommandQueue::translate_command; the API, `talvik ctl` and the console
+// are generated from the rows.
+#pragma once
+
+#include "base/node_id.h"
+
+namespace talvik {
+
+struct Command {
+  enum Kind : uint8_t {
+    kStart,
+    kPause,
+    kResume,
+    kStop,
+    kMask,
+    kUnmask,
+    kDrain,
+    kUndrain,
+    kPrune,
+  };
+  Kind kind = kStart;
+  NodeId target;                          ///< See CommandSpec::target_roles.
+  std::optional<EventNumber> from_event;  ///< kMask, kUnmask. Default: as early as possible.
+  Duration duration{};                    ///< kStart. 0 means until kStop.
+  RunNumber run = 0;                      ///< See RunScope.
+  uint64_t request_id = 0;  ///< If not 0, a repetition of a recent command succeeds with no effect.
+  int64_t unix_time_ns = 0;
+  std::string user;
+  std::string comment;
+  std::string argument;   ///< See CommandSpec::argument_name.
+  bool force = false;     ///< Carry it out whatever the health of the nodes.
+  std::string objection;  ///< Set by the control server, to have a valid command refused.
+  /// For several targets: their selector or group name, and the indices after that of `target`.
+  std::string target_name;
+  std::vector<uint16_t> further_indices;
+
+  std::string get_target_name() const;
+  std::vector<uint16_t> get_target_indices() const;
+};
+
+/// The meaning of Command::run.
+enum class RunScope : uint8_t {
+  kNext,     ///< The run that the command starts. Any other but 0 is refused.
+  kCurrent,  ///< The current or last run. Any other but 0 is refused.
+  kCluster,  ///< Like kCurrent, but the effect outlasts the run, so `ctl` names none by itself.
+  kStopped,  ///< A required operand: any stopped run.
+};
+
+struct CommandSpec {
+  Command::Kind kind;
+  std::string_view name;
+  std::string_view description;  ///< Empty hides the command from `talvik ctl` and the console.
+  RunScope run_scope;
+  std::vector<Role> target_roles;  ///< Empty if it has no target. A bare index has the first role.
+  std::string_view argument_name;  ///< Of the required text in Command::argument, if it has one.
+};
+
+/// Indexed by Command::Kind.
+const std::vector<CommandSpec>& get_command_specs();
+const CommandSpec& get_command_spec(Command::Kind kind);
+
+/// Returns a text such as "mask readout:17", which the ledger records. It omits a long argument.
+std::string describe_command(const Command& command);
+
+struct CommandResult {
+  enum Status : uint8_t {
+    kCommitted,
+    kRefused,    ///< Invalid in the current state; `message` says why.
+    kNotActive,  ///< Repeat it on the active manager, with the same `request_id`.
+  };
+  Status status = kCommitted;
+  std::string message;
+  RunNumber run = 0;
+  EventNumber event = 0;  ///< kMask, kUnmask: the recorded event number.
+};
+
+}  // namespace talvik
