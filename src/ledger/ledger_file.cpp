@@ -72,9 +72,39 @@ void apply_record(LedgerSummary& summary, const Relocation& relocation) {
 void apply_record(LedgerSummary& summary, const RunPrune& prune) {
   if (!summary.is_pruned(prune.run)) summary.pruned_runs.push_back(prune.run);
   std::erase_if(summary.relocations, [&](const auto& span) { return span.run == prune.run; });
+  std::erase_if(summary.retention.block_prunes, [&](const BlockPrune& blocks) {
+    return blocks.run == prune.run && !blocks.drops_raw_data;
+  });
+}
+
+void apply_record(LedgerSummary& summary, const BlockPrune& prune) {
+  if (!summary.is_pruned(prune.run)) summary.retention.add_prune(prune);
+}
+
+void apply_record(LedgerSummary& summary, const RunCheckpoint& checkpoint) {
+  summary.retention.checkpoints.push_back(
+      {checkpoint.run, get_ledger_file_index(summary.position.sequence)});
+}
+
+void apply_record(LedgerSummary& summary, const RunRetirement& retirement) {
+  const RunNumber last_run = std::max(summary.retention.last_retired_run, retirement.run);
+  summary.retention.last_retired_run = last_run;
+  std::erase_if(summary.pruned_runs, [&](RunNumber run) { return run <= last_run; });
+  std::erase_if(summary.retention.checkpoints,
+                [&](const auto& checkpoint) { return checkpoint.run <= last_run; });
 }
 
 void apply_record(LedgerSummary& /*summary*/, const auto& /*record*/) {}
+
+/// Advances `input` past the summary.
+std::optional<LedgerSummary> read_summary(ByteView& input) {
+  const std::optional<ByteView> body = read_record(input, kLedgerSummaryFormat);
+  if (!body) return std::nullopt;
+  if (std::optional<LedgerSummary> summary = decode<LedgerSummary>(*body)) return summary;
+  Bytes extended(body->begin(), body->end());
+  Encoder(extended).write(Retention{});
+  return decode<LedgerSummary>(extended);
+}
 
 }  // namespace
 
@@ -91,7 +121,12 @@ bool LedgerSummary::is_decided(RunNumber event_run, EventInterval events) const 
 }
 
 bool LedgerSummary::is_pruned(RunNumber queried_run) const {
-  return std::ranges::find(pruned_runs, queried_run) != pruned_runs.end();
+  return (queried_run > 0 && queried_run <= retention.last_retired_run) ||
+         std::ranges::find(pruned_runs, queried_run) != pruned_runs.end();
+}
+
+EventNumber LedgerSummary::get_pruned_end(RunNumber queried_run) const {
+  return is_pruned(queried_run) ? UINT64_MAX : retention.get_prune(queried_run).end_event;
 }
 
 StorageNodeSummary LedgerSummary::get_storage_node(uint16_t node) const {
@@ -113,21 +148,24 @@ std::optional<uint64_t> parse_ledger_file_name(std::string_view name) {
   return file_index;
 }
 
-std::optional<LedgerSummary> parse_ledger_summary(ByteView input) {
-  const std::optional<ByteView> body = read_record(input, kLedgerSummaryFormat);
-  return body ? decode<LedgerSummary>(*body) : std::nullopt;
+void append_ledger_summary(Bytes& output, const LedgerSummary& summary) {
+  Bytes body = encode(summary);
+  const Bytes retention = encode(summary.retention);
+  if (retention == encode(Retention{})) body.resize(body.size() - retention.size());
+  append_record(output, kLedgerSummaryFormat, body);
 }
+
+std::optional<LedgerSummary> parse_ledger_summary(ByteView input) { return read_summary(input); }
 
 std::optional<LedgerFile> parse_ledger_file(ByteView input, uint64_t file_index) {
   ByteView remaining = input;
-  std::optional<ByteView> body = read_record(remaining, kLedgerSummaryFormat);
-  std::optional<LedgerSummary> summary = body ? decode<LedgerSummary>(*body) : std::nullopt;
+  const std::optional<LedgerSummary> summary = read_summary(remaining);
   if (!summary || summary->position.sequence != file_index * kLedgerFileEntries) {
     return std::nullopt;
   }
   LedgerFile file{*summary, {}, summary->position, input.size() - remaining.size()};
   while (file.entries.size() < kLedgerFileEntries) {
-    body = read_record(remaining, kLedgerEntryFormat);
+    const std::optional<ByteView> body = read_record(remaining, kLedgerEntryFormat);
     if (!body || !is_successor(file.end, *body)) break;
     file.entries.push_back(*body);
     file.end = advance_position(file.end, *body);

@@ -43,8 +43,9 @@ struct LedgerSummary {
       storage_nodes;  ///< By node index, as far as the ledger names any.
   std::vector<RunNumber> pruned_runs;
   std::vector<RelocationSpan> relocations;  ///< In file order, without pruned runs.
+  Retention retention;  ///< Files omit it while it is empty, as they did before ledger version 3.
   TALVIK_FIELDS(position, run, state, decided, storage_change_sequence, storage_nodes, pruned_runs,
-                relocations)
+                relocations, retention)
 
   /// Adds `entry`, which must follow `position`. `encoded` is its encoding.
   void apply(const LedgerEntry& entry, ByteView encoded);
@@ -52,7 +53,11 @@ struct LedgerSummary {
   /// true for all later ones, so a binary search over the files finds the outcome of an event.
   /// Likewise, the RunStart of run r is in the last file whose summary has `run` < r.
   bool is_decided(RunNumber event_run, EventInterval events) const;
+  /// True if all events of the run are pruned.
   bool is_pruned(RunNumber queried_run) const;
+  /// The batches of the run with a lower first event are pruned.
+  EventNumber get_pruned_end(RunNumber queried_run) const;
+  bool is_pruned(const BatchKey& key) const { return key.first_event < get_pruned_end(key.run); }
   StorageNodeSummary get_storage_node(uint16_t node) const;
 };
 
@@ -74,6 +79,8 @@ struct LedgerFile {
   size_t valid_size = 0;          ///< Less than the input size if the rest is torn or damaged.
 };
 
+/// Appends the record with which a ledger file starts.
+void append_ledger_summary(Bytes& output, const LedgerSummary& summary);
 /// Parses the summary at the start of `input` and reads nothing after it.
 [[nodiscard]] std::optional<LedgerSummary> parse_ledger_summary(ByteView input);
 /// Returns the entries up to the first that has a bad checksum or does not continue the hash

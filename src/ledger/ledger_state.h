@@ -50,10 +50,12 @@ struct LedgerState {
   std::vector<uint16_t> draining_filters;
   std::vector<CommittedRequest> recent_requests;
   TriggerReservation reservation;  ///< Since version 2. All later fields are since version 3.
+  RunNumber last_retired_run = 0;
+  std::vector<EventInterval> pruned_runs;  ///< A set of run numbers.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
-                recent_requests, reservation)
+                recent_requests, reservation, last_retired_run, pruned_runs)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -82,7 +84,12 @@ struct LedgerState {
   void apply(const SourceChange& change);
   void apply(const StorageChange& change);
   void apply(const Relocation& relocation);
-  void apply(const RunPrune& /*prune*/) {}
+  void apply(const RunPrune& prune) {
+    add_intervals(pruned_runs, std::array{EventInterval{prune.run, prune.run + uint64_t{1}}});
+  }
+  void apply(const BlockPrune& /*prune*/) {}
+  void apply(const RunCheckpoint& /*checkpoint*/) {}
+  void apply(const RunRetirement& retirement) { last_retired_run = retirement.run; }
   void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
   void apply(const TriggerReservation& next) { reservation = next; }

@@ -7,6 +7,7 @@
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
 #include "ledger/rejected_events.h"
+#include "ledger/retention.h"
 
 namespace talvik {
 
@@ -189,7 +190,8 @@ struct TriggerRestart {
 /// The index of an alternative is its stored tag: add new ones at the end.
 using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
                                   SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
-                                  FilterChange, TriggerReservation, TriggerRestart, RejectedEvents>;
+                                  FilterChange, TriggerReservation, TriggerRestart, RejectedEvents,
+                                  BlockPrune, RunCheckpoint, RunRetirement>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -44,6 +44,9 @@ LEDGER_RECORDS = [
     ("rejected_events", {"run": "I", "first_event": "Q", "payload_bytes": "Q",
                          "masked_sources": ["H"], "range_count": "I", "gap_bits": "B",
                          "filter_bits": "B", "packed_ranges": ["B"]}),
+    ("block_prune", {"run": "I", "block_count": "I", "end_event": "Q", "drops_raw_data": "?"}),
+    ("run_checkpoint", {"run": "I", "state": ["B"]}),
+    ("run_retirement", {"run": "I"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}

@@ -2,8 +2,8 @@
 // stays on its host.
 #pragma once
 
+#include "ledger/ledger_index.h"
 #include "offline/reader/error_list.h"
-#include "offline/reader/ledger_index.h"
 
 namespace talvik {
 

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "wire/message_types.h"
 
 namespace talvik {
 namespace {

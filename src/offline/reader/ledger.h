@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ledger/ledger_file.h"
-#include "offline/reader/ledger_index.h"
+#include "ledger/ledger_index.h"
 #include "offline/reader/node_files.h"
 
 namespace talvik {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "wire/message_types.h"
 
 namespace talvik {
 namespace {

@@ -111,7 +111,7 @@ void LedgerArchive::write_entries(Time now) {
       std::min<size_t>(unsynced_.size(), (file_index + 1) * kLedgerFileEntries - sequence);
   const uint64_t offset = starts_file || rewrite_needed_ ? 0 : file_.size();
   auto data = std::make_shared<Bytes>(rewrite_needed_ ? file_ : Bytes{});
-  if (starts_file) append_record(*data, kLedgerSummaryFormat, encode(context_.ledger));
+  if (starts_file) append_ledger_summary(*data, context_.ledger);
   for (size_t index = 0; index < entry_count; ++index) {
     append_record(*data, kLedgerEntryFormat, unsynced_[index].encoded);
   }

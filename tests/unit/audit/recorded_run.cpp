@@ -240,7 +240,7 @@ void write_archive(const fs::path& node_directory, std::vector<LedgerEntry> entr
   LedgerSummary summary;
   Bytes file;
   for (LedgerEntry& entry : entries) {
-    if (file.empty()) append_record(file, kLedgerSummaryFormat, encode(summary));
+    if (file.empty()) append_ledger_summary(file, summary);
     entry.previous = summary.position;
     const Bytes encoded = encode(entry);
     summary.apply(entry, encoded);

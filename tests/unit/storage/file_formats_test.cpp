@@ -58,7 +58,7 @@ TEST(SegmentFileTest, parse_only_canonical_names) {
 TEST(LedgerFileTest, stop_at_any_damaged_byte) {
   LedgerSummary summary;
   Bytes file;
-  append_record(file, kLedgerSummaryFormat, encode(summary));
+  append_ledger_summary(file, summary);
   for (RunNumber run = 1; run <= 3; ++run) {
     append_record(file, kLedgerEntryFormat, apply_record(summary, RunStart{.run = run}));
   }
@@ -73,7 +73,7 @@ TEST(LedgerFileTest, stop_at_any_damaged_byte) {
 
 TEST(LedgerFileTest, stop_at_entry_of_another_chain) {
   Bytes file;
-  append_record(file, kLedgerSummaryFormat, encode(LedgerSummary{}));
+  append_ledger_summary(file, LedgerSummary{});
   append_record(file, kLedgerEntryFormat, encode(LedgerEntry{}));
   append_record(file, kLedgerEntryFormat, encode(LedgerEntry{.previous = {1, 12345}}));
   EXPECT_THAT(parse_ledger_file(file, 0).value_or(LedgerFile{}).entries, testing::SizeIs(1));

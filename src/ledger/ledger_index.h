@@ -1,7 +1,7 @@
-// What a reader must know about the whole ledger before it streams the outcomes of one run.
+// What a reader must know about the ledger before it streams the outcomes of one run.
 #pragma once
 
-#include "wire/control.h"
+#include "ledger/records.h"
 
 namespace talvik {
 
@@ -52,6 +52,9 @@ struct RunIndex {
   std::vector<BatchMove> moves;  ///< In ledger order.
   std::vector<OperatorAction> actions;
   std::vector<TriggerRestart> trigger_restarts;
+  // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
+  BlockPrune pruned_blocks;
+  bool retired = false;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
                 luminosity_blocks, outages, moves, actions, trigger_restarts)
 };
@@ -72,6 +75,7 @@ struct LedgerIndex {
 };
 
 /// Extends a LedgerIndex entry by entry. It holds the outcomes of one luminosity block at most.
+/// It may begin at any entry, and then describes the runs that start with a RunCheckpoint.
 class LedgerIndexBuilder {
  public:
   /// Adds the next entry; `position` is the position after it.
@@ -88,6 +92,10 @@ class LedgerIndexBuilder {
   void add_record(const StorageChange& change);
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);
+  void add_record(const BlockPrune& /*prune*/) {}
+  void add_record(const RunCheckpoint& /*checkpoint*/) {}
+  void add_record(const RunRetirement& /*retirement*/) {}
+  void inherit_outages(const RunCheckpoint& checkpoint);
   void add_record(const FilterChange& /*change*/) {}
   void add_record(const OperatorAction& action);
   void add_record(const TriggerReservation& /*reservation*/) {}
@@ -99,7 +107,11 @@ class LedgerIndexBuilder {
   RunIndex* update_current_run(RunNumber run);
 
   LedgerIndex index_;
-  std::vector<BlockOutcome> unclosed_outcomes_;  ///< With events after the last luminosity block.
+  bool has_first_entry_ = false;
+  // The outcomes with events after the last luminosity block. A duplicate is listed twice.
+  std::vector<EventInterval> unclosed_events_;
+  std::vector<EventInterval> unclosed_accepted_;
+  std::vector<EventInterval> unclosed_incomplete_;
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
 };
 

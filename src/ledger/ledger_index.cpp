@@ -1,26 +1,24 @@
-#include "offline/reader/ledger_index.h"
+#include "ledger/ledger_index.h"
 
 #include <fmt/core.h>
 
 #include <algorithm>
+#include "ledger/ledger_state.h"
 
 namespace talvik {
 namespace {
 
 RunNumber get_run_number(const RunIndex& run) { return run.start.run; }
 
-void count_outcomes(const BlockOutcome& outcome, LuminositySummary& summary) {
-  const EventNumber first = std::max(outcome.first_event, summary.interval.first_event);
-  const EventNumber end =
-      std::min(outcome.first_event + outcome.event_count, summary.interval.end_event);
-  if (first >= end) return;
-  summary.rejected += end - first;
-  for (const KeptEvent& kept : outcome.kept) {
-    const EventNumber event = outcome.first_event + kept.index;
-    if (event < first || event >= end) continue;
-    --summary.rejected;
-    ++((kept.flags & kEventIncomplete) != 0 ? summary.incomplete : summary.accepted);
-  }
+/// Counts the events of `intervals` in `block`, and erases the intervals that end in it or before.
+uint64_t close_intervals(std::vector<EventInterval>& intervals, const TriggerInterval& block) {
+  uint64_t count = 0;
+  std::erase_if(intervals, [&](EventInterval events) {
+    const EventNumber first = std::max(events.first, block.first_event);
+    count += std::max(std::min(events.end, block.end_event), first) - first;
+    return events.end <= block.end_event;
+  });
+  return count;
 }
 
 void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& outages) {
@@ -68,11 +66,18 @@ bool LedgerIndex::is_storage_down(uint16_t node) const {
 
 void LedgerIndexBuilder::add_entry(const LedgerEntry& entry, LedgerPosition position) {
   index_.position = position;
+  has_first_entry_ |= position.sequence == 1;
+  bool prunes_blocks = false;
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* checkpoint = std::get_if<RunCheckpoint>(&record)) inherit_outages(*checkpoint);
+    prunes_blocks |= std::holds_alternative<BlockPrune>(record);
+  }
   if (!index_.runs.empty()) index_.runs.back().end_sequence = index_.position.sequence;
   for (const LedgerRecord& record : entry.records) {
     if (std::holds_alternative<OperatorAction>(record)) continue;
     std::visit([this](const auto& alternative) { this->add_record(alternative); }, record);
   }
+  if (prunes_blocks) return;  // One action for each luminosity block would hide the operators'.
   // The action that starts a run may precede its RunStart in the entry.
   for (const LedgerRecord& record : entry.records) {
     if (const auto* action = std::get_if<OperatorAction>(&record)) add_record(*action);
@@ -92,27 +97,53 @@ RunIndex* LedgerIndexBuilder::update_current_run(RunNumber run) {
       index_.runs.back().state != RunState::kStopped) {
     return update_run(run);
   }
-  ++index_.misplaced_record_count;
+  if (has_first_entry_ || !index_.runs.empty()) ++index_.misplaced_record_count;
   return nullptr;
 }
 
 void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
   RunIndex* run = update_current_run(outcome.run);
   if (run == nullptr) return;
-  LuminositySummary block{.interval = {.end_event = UINT64_MAX}};
-  count_outcomes(outcome, block);
-  run->counts.accepted += block.accepted;
-  run->counts.rejected += block.rejected;
-  run->counts.incomplete += block.incomplete;
+  run->counts.rejected += outcome.event_count;
+  for (const KeptEvent& kept : outcome.kept) {
+    if (kept.index >= outcome.event_count) continue;
+    const EventNumber event = outcome.first_event + kept.index;
+    const bool is_incomplete = (kept.flags & kEventIncomplete) != 0;
+    --run->counts.rejected;
+    ++(is_incomplete ? run->counts.incomplete : run->counts.accepted);
+    (is_incomplete ? unclosed_incomplete_ : unclosed_accepted_).push_back({event, event + 1});
+  }
   run->counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   run->counts.payload_bytes += outcome.payload_bytes;
-  unclosed_outcomes_.push_back({.first_event = outcome.first_event,
-                                .event_count = outcome.event_count,
-                                .kept = outcome.kept});
+  unclosed_events_.push_back(outcome.get_events());
 }
 
 void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
-  for_each_outcome(rejected, [this](const BlockOutcome& outcome) { add_record(outcome); });
+  RunIndex* run = update_current_run(rejected.run);
+  if (run == nullptr) return;
+  for (const RejectedRange& range : rejected.unpack_ranges()) {
+    const uint64_t event_count = range.events.end - range.events.first;
+    run->counts.rejected += event_count;
+    run->counts.reassigned += range.assignment_count > 1 ? event_count : 0;
+    unclosed_events_.push_back(range.events);
+  }
+  run->counts.payload_bytes += rejected.payload_bytes;
+}
+
+void LedgerIndexBuilder::inherit_outages(const RunCheckpoint& checkpoint) {
+  const std::optional<LedgerState> state = decode_checkpoint(checkpoint.state);
+  if (!state) {
+    ++index_.misplaced_record_count;
+    return;
+  }
+  inherited_outages_.clear();
+  for (const SourceId source : state->down_sources) {
+    inherited_outages_.push_back({source, SourceChange::kDown});
+  }
+  for (const SourceMask& mask : state->masks) {
+    if (mask.events.end != SourceMask::kOpen) continue;
+    inherited_outages_.push_back({mask.source, SourceChange::kMask});
+  }
 }
 
 void LedgerIndexBuilder::add_record(const RunStart& start) {
@@ -127,7 +158,9 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
                          .end_sequence = sequence,
                          .last_sequence = sequence,
                          .outages = inherited_outages_});
-  unclosed_outcomes_.clear();
+  unclosed_events_.clear();
+  unclosed_accepted_.clear();
+  unclosed_incomplete_.clear();
 }
 
 void LedgerIndexBuilder::add_record(const RunStateChange& change) {
@@ -139,10 +172,10 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   if (run == nullptr) return;
   LuminositySummary& summary = run->luminosity_blocks.emplace_back();
   summary.interval = block.interval;
-  for (const BlockOutcome& outcome : unclosed_outcomes_) count_outcomes(outcome, summary);
-  std::erase_if(unclosed_outcomes_, [&](const BlockOutcome& outcome) {
-    return outcome.first_event + outcome.event_count <= block.interval.end_event;
-  });
+  summary.accepted = close_intervals(unclosed_accepted_, block.interval);
+  summary.incomplete = close_intervals(unclosed_incomplete_, block.interval);
+  summary.rejected =
+      close_intervals(unclosed_events_, block.interval) - summary.accepted - summary.incomplete;
 }
 
 void LedgerIndexBuilder::add_record(const SourceChange& change) {

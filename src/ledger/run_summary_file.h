@@ -1,0 +1,19 @@
+// The file in which a storage node keeps the RunIndex of each run before the last
+// (docs/formats.md). It saves reading the run's ledger files, and outlives them.
+#pragma once
+
+#include "ledger/ledger_index.h"
+
+namespace talvik {
+
+inline constexpr const char* kRunSummaryDirectory = "runs";
+
+/// Returns a path such as "runs/run-000001.tvr", relative to the storage node's directory.
+std::string get_run_summary_path(RunNumber run);
+
+/// Omits `run.moves`, which later entries may extend.
+Bytes encode_run_summary(RunIndex run);
+/// Returns `std::nullopt` unless `contents` is an intact summary of `run`.
+[[nodiscard]] std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run);
+
+}  // namespace talvik
