@@ -211,7 +211,15 @@ void LedgerIndexBuilder::add_record(const OperatorAction& action) {
 }
 
 void LedgerIndexBuilder::add_record(const TriggerRestart& restart) {
-  if (RunIndex* run = update_current_run(restart.run)) run->trigger_restarts.push_back(restart);
+  RunIndex* run = update_current_run(restart.run);
+  // A restarted trigger declares all losses in its uncommitted record, also those declared before.
+  const auto is_repeated = [&](const TriggerRestart& earlier) {
+    return earlier.is_record_lost && earlier.recorded_end <= restart.recorded_end &&
+           restart.recorded_end < restart.known_end && restart.possible_end <= earlier.known_end;
+  };
+  if (run != nullptr && std::ranges::none_of(run->trigger_restarts, is_repeated)) {
+    run->trigger_restarts.push_back(restart);
+  }
 }
 
 BatchLocator::BatchLocator(const RunIndex& run) : moves_(run.moves) {

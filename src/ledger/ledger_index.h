@@ -100,6 +100,7 @@ class LedgerIndexBuilder {
   void add_record(const OperatorAction& action);
   void add_record(const TriggerReservation& /*reservation*/) {}
   void add_record(const TriggerRestart& restart);
+  void add_record(const Resync& /*resync*/) {}
 
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.
   RunIndex* update_run(RunNumber run);

@@ -147,6 +147,9 @@ void LedgerState::apply(const RunStart& start) {
   counts = {};
   luminosity = {.first_event = first_event, .end_event = first_event};
   reservation = {run, 0, first_event, first_event};
+  const uint64_t token =
+      std::max<uint64_t>(trigger.fencing_token + 1, std::max<int64_t>(start.unix_time_ns, 0));
+  trigger = {.run_id = token, .fencing_token = token, .counter_origin = first_event};
   gap_ends.assign(source_count, first_event);
   std::erase_if(down_sources, [this](SourceId source) { return source >= source_count; });
   std::erase_if(masks, [this](const SourceMask& mask) {
@@ -158,6 +161,22 @@ void LedgerState::apply(const RunStart& start) {
 void LedgerState::apply(const RunStateChange& change) {
   state = change.state;
   if (state == RunState::kStopped) run_stop_sequence = position.sequence;
+}
+
+void LedgerState::apply(const TriggerReservation& next) {
+  if (next.incarnation != reservation.incarnation) ++trigger.fencing_token;
+  reservation = next;
+}
+
+void LedgerState::apply(const TriggerRestart& restart) {
+  trigger.lost_record_end = std::max(trigger.lost_record_end, restart.known_end);
+}
+
+void LedgerState::apply(const Resync& resync) {
+  trigger.is_resync_requested = !resync.counter_origin;
+  if (!resync.counter_origin) return;
+  trigger.counter_origin = *resync.counter_origin;
+  ++trigger.resync_count;
 }
 
 void LedgerState::apply(const LuminosityBlock& block) {

@@ -52,10 +52,11 @@ struct LedgerState {
   TriggerReservation reservation;  ///< Since version 2. All later fields are since version 3.
   RunNumber last_retired_run = 0;
   std::vector<EventInterval> pruned_runs;  ///< A set of run numbers.
+  TriggerState trigger;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
-                recent_requests, reservation, last_retired_run, pruned_runs)
+                recent_requests, reservation, last_retired_run, pruned_runs, trigger)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -92,8 +93,9 @@ struct LedgerState {
   void apply(const RunRetirement& retirement) { last_retired_run = retirement.run; }
   void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
-  void apply(const TriggerReservation& next) { reservation = next; }
-  void apply(const TriggerRestart& /*restart*/) {}
+  void apply(const TriggerReservation& next);
+  void apply(const TriggerRestart& restart);
+  void apply(const Resync& resync);
 };
 
 /// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.

@@ -56,7 +56,7 @@ bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count) {
   std::vector<bool> must_be_kept(outcome.event_count);
   bool is_masked = false;
   for (const MissingRange& range : outcome.missing) {
-    if (range.source >= source_count || range.reason > MissingReason::kMasked ||
+    if (range.source >= source_count || range.reason > MissingReason::kDesynchronized ||
         uint64_t{range.first_index} + range.count > outcome.event_count) {
       return false;
     }

@@ -8,6 +8,7 @@
 #include "format/trigger_record.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
+#include "ledger/trigger_state.h"
 
 namespace talvik {
 
@@ -48,10 +49,11 @@ struct LuminosityBlock {
 };
 
 enum class MissingReason : uint8_t {
-  kLost,     ///< The readout answered that it does not hold the fragment.
-  kCorrupt,  ///< The checksum or stamp was bad twice.
-  kDown,     ///< A SourceChange::kDown record was committed.
-  kMasked,   ///< A SourceChange::kMask record covers the event.
+  kLost,            ///< The readout answered that it does not hold the fragment.
+  kCorrupt,         ///< The checksum or header was bad twice.
+  kDown,            ///< A SourceChange::kDown record was committed.
+  kMasked,          ///< A SourceChange::kMask record covers the event.
+  kDesynchronized,  ///< The fragment was intact, but had the stamp of another trigger.
 };
 
 /// `source` has no fragment for `count` events, from index `first_index` of the block.
@@ -164,18 +166,19 @@ struct OperatorAction {
   TALVIK_FIELDS(run, unix_time_ns, request_id, command, user, comment)
 };
 
-/// Only the trigger process `incarnation` may send triggers, and only those below `reserved_end`.
-/// Only outcomes of blocks that were assigned under it may be committed.
+/// Only the trigger process `incarnation` may drive the run. Only outcomes below `issued_end`, of
+/// blocks that were assigned under that process, may be committed.
 struct TriggerReservation {
   RunNumber run = 0;
   uint64_t incarnation = 0;
-  EventNumber issued_end = 0;  ///< Every lower event belongs to the run.
-  EventNumber reserved_end = 0;
+  EventNumber issued_end = 0;    ///< Every lower event belongs to the run.
+  EventNumber reserved_end = 0;  ///< Equals `issued_end`, except in ledgers of version 2.
   TALVIK_FIELDS(run, incarnation, issued_end, reserved_end)
 };
 
-/// A restarted trigger has lost its record, or no node could confirm the end of it. No surviving
-/// node knows whether the events from `known_end` to `possible_end` were triggered.
+/// The trigger records of the events from `recorded_end` to `known_end` are lost. Only in ledgers
+/// of version 2 can `possible_end` be higher: no node knew whether the events between were
+/// triggered.
 struct TriggerRestart {
   RunNumber run = 0;
   /// If set, those events count as triggered, and get outcomes. Otherwise nothing contradicts the
@@ -191,7 +194,7 @@ struct TriggerRestart {
 using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
                                   SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
                                   FilterChange, TriggerReservation, TriggerRestart, RejectedEvents,
-                                  BlockPrune, RunCheckpoint, RunRetirement>;
+                                  BlockPrune, RunCheckpoint, RunRetirement, Resync>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

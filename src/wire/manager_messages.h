@@ -3,6 +3,7 @@
 
 #include "ledger/ledger_file.h"
 #include "wire/message_types.h"
+#include "wire/trigger_control.h"
 
 namespace talvik {
 
@@ -31,10 +32,11 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   RunNumber last_retired_run = 0;
+  std::optional<TriggerControl> trigger;  ///< Set only in a status for the trigger.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, triggered_end, trigger_incarnation, reserved_end,
                 luminosity_block_count, luminosity_end_event, luminosity_end_time, down_sources,
-                masked_sources, writable_storage, bottleneck, last_retired_run)
+                masked_sources, writable_storage, bottleneck, last_retired_run, trigger)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.
