@@ -35,6 +35,8 @@ const std::vector<CommandSpec>& get_command_specs() {
       {Command::kUndrain, "undrain", "Assign events to a drained or failing filter again",
        RunScope::kCluster, {Role::kFilter}},
       {Command::kPrune, "prune", "", RunScope::kStopped},
+      {Command::kPruneBlocks, "prune_blocks", "", RunScope::kStopped},
+      {Command::kRetireRun, "retire_run", "", RunScope::kStopped},
   };
   // clang-format on
   return specs;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/node_id.h"
+#include "ledger/retention.h"
 
 namespace talvik {
 
@@ -18,6 +19,8 @@ struct Command {
     kDrain,
     kUndrain,
     kPrune,
+    kPruneBlocks,
+    kRetireRun,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -34,6 +37,7 @@ struct Command {
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;
+  BlockPrune pruned_blocks;  ///< kPruneBlocks. Its own `run` is ignored.
 
   std::string get_target_name() const;
   std::vector<uint16_t> get_target_indices() const;
@@ -44,7 +48,7 @@ enum class RunScope : uint8_t {
   kNext,     ///< The run that the command starts. Any other but 0 is refused.
   kCurrent,  ///< The current or last run. Any other but 0 is refused.
   kCluster,  ///< Like kCurrent, but the effect outlasts the run, so `ctl` names none by itself.
-  kStopped,  ///< A required operand: any stopped run.
+  kStopped,  ///< A required operand: any run that the command allows.
 };
 
 struct CommandSpec {

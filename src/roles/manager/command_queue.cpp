@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <utility>
+#include "roles/manager/retention_commands.h"
 
 namespace talvik {
 namespace {
@@ -43,6 +44,7 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
                                         command.unix_time_ns, command.request_id,
                                         describe_command(command), command.user, command.comment});
     std::ranges::move(std::get<Records>(translation), std::back_inserter(records));
+    if (command.kind == Command::kStart) records.emplace_back(create_run_checkpoint(ledger_));
     is_first_in_flight_ = true;
     return true;
   }
@@ -96,10 +98,9 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
     case Command::kUndrain:
       return change_drain(command);
     case Command::kPrune:
-      if (command.run > 0 && command.run + (ledger_.is_run_open() ? 1ULL : 0) <= ledger_.run) {
-        return Records{RunPrune{command.run}};
-      }
-      return "it is not a stopped run";
+    case Command::kPruneBlocks:
+    case Command::kRetireRun:
+      return translate_retention_command(command, ledger_);
   }
   return "the command is unknown";
 }

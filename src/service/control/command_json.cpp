@@ -127,6 +127,11 @@ std::string encode_command(const Command& command) {
   if (!spec.argument_name.empty()) object[std::string(spec.argument_name)] = command.argument;
   if (command.from_event) object["from_event"] = *command.from_event;
   if (command.kind == Command::kStart) object["duration_s"] = to_seconds(command.duration);
+  if (command.kind == Command::kPruneBlocks) {
+    object["block_count"] = command.pruned_blocks.block_count;
+    object["end_event"] = command.pruned_blocks.end_event;
+    object["drops_raw_data"] = command.pruned_blocks.drops_raw_data;
+  }
   try {
     return object.dump();
   } catch (const json::type_error& error) {
@@ -159,6 +164,11 @@ Command decode_command(const std::string& body, const Config& config) {
     command.from_event = reader.take_number<EventNumber>("from_event");
   }
   if (spec.kind == Command::kStart) command.duration = take_duration(reader);
+  if (spec.kind == Command::kPruneBlocks) {
+    command.pruned_blocks = {command.run, reader.take_number<uint32_t>("block_count").value_or(0),
+                             reader.take_number<EventNumber>("end_event").value_or(0),
+                             reader.take_flag("drops_raw_data")};
+  }
   reader.check_empty(spec.name);
   return command;
 }

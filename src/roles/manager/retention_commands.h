@@ -1,0 +1,16 @@
+// The conditions under which the manager commits a command that deletes data.
+#pragma once
+
+#include "ledger/ledger_state.h"
+#include "wire/command.h"
+
+namespace talvik {
+
+/// Returns the record of a kPrune, kPruneBlocks or kRetireRun command, or the reason to refuse it.
+std::variant<std::vector<LedgerRecord>, std::string> translate_retention_command(
+    const Command& command, const LedgerState& ledger);
+
+/// Returns the checkpoint for the entry that starts the run after that of `ledger`.
+RunCheckpoint create_run_checkpoint(LedgerState ledger);
+
+}  // namespace talvik
