@@ -5,6 +5,33 @@
 #include <algorithm>
 
 namespace talvik {
+namespace {
+
+constexpr RecordFormat kTypedRecordFormat{kTriggerRecordFormat.magic, 2};
+
+}  // namespace
+
+void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk) {
+  Bytes body = encode(chunk);
+  if (!chunk.types.empty()) Encoder(body).write(chunk.types);
+  append_record(output, chunk.types.empty() ? kTriggerRecordFormat : kTypedRecordFormat, body);
+}
+
+std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
+  ByteView rest = input;
+  const std::optional<ByteView> typed_body = read_record(rest, kTypedRecordFormat);
+  const auto body = typed_body ? typed_body : read_record(rest, kTriggerRecordFormat);
+  Decoder decoder(body.value_or(ByteView()));
+  TriggerChunk chunk;
+  if (!decoder.read(chunk) ||
+      (typed_body &&
+       (!decoder.read(chunk.types) || chunk.types.size() != chunk.time_offsets.size())) ||
+      !decoder.get_remaining().empty()) {
+    return std::nullopt;
+  }
+  input = rest;
+  return chunk;
+}
 
 void add_dead_time(std::vector<DeadTime>& totals, NodeId cause, Duration duration) {
   const auto total = std::ranges::find(totals, cause, &DeadTime::cause);

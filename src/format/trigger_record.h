@@ -1,6 +1,6 @@
 // The trigger's own durable record: one record file per luminosity block, in which each record is
-// an encoded TriggerChunk. A chunk is synced before its triggers are sent. A torn last record
-// describes triggers that were never sent.
+// an encoded TriggerChunk. A chunk is synced before the ledger counts its events, and so before
+// their outcomes.
 #pragma once
 
 #include "base/node_id.h"
@@ -42,13 +42,21 @@ struct TriggerInterval {
 struct TriggerChunk {
   RunNumber run = 0;
   TriggerInterval interval;
-  /// The scheduled time of each event, in nanoseconds after `interval.start_time`. Empty, although
-  /// the interval has events, if the trigger lost its disk and recovered them from its peers.
+  /// The time of each event, in nanoseconds after `interval.start_time`. Empty, although
+  /// the interval has events, if their records were lost.
   std::vector<uint32_t> time_offsets;
   bool ends_luminosity_block = false;
   bool ends_run = false;
   TALVIK_FIELDS(run, interval, time_offsets, ends_luminosity_block, ends_run)
+  /// One for each of `time_offsets`, or none if all are 0. They follow the other fields in a record
+  /// of version 2; a chunk without them is stored as version 1.
+  std::vector<uint16_t> types;
 };
+
+void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk);
+/// Reads the record at the start of `input` and advances `input` past it. Returns `std::nullopt`,
+/// with `input` unchanged, if the record is torn or damaged.
+[[nodiscard]] std::optional<TriggerChunk> read_trigger_chunk(ByteView& input);
 
 /// Returns a name such as "run-000001", which every role uses for a run's directory.
 std::string get_run_directory_name(RunNumber run);

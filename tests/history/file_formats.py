@@ -47,6 +47,7 @@ LEDGER_RECORDS = [
     ("block_prune", {"run": "I", "block_count": "I", "end_event": "Q", "drops_raw_data": "?"}),
     ("run_checkpoint", {"run": "I", "state": ["B"]}),
     ("run_retirement", {"run": "I"}),
+    ("resync", {"run": "I", "counter_origin": ("Q",)}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
@@ -80,6 +81,8 @@ class Decoder:
             return {name: self.read_value(field) for name, field in schema.items()}
         if isinstance(schema, list):
             return [self.read_value(schema[0]) for _ in range(self.read_value("I"))]
+        if isinstance(schema, tuple):
+            return self.read_value(schema[0]) if self.read_value("?") else None
         if schema == "string":
             return self.read_value(f"{self.read_value('I')}s").decode()
         value, = struct.unpack_from("<" + schema, self.data, self.offset)
