@@ -33,6 +33,39 @@ void create_nodes(Config& config) {
   }
 }
 
+/// The `failure_domain` keys, by node.
+using DomainNames = std::map<NodeId, std::string>;
+
+void read_failure_domain(TableReader& table, const Config& config,
+                         std::span<const NodeSelector> selectors, DomainNames& names) {
+  std::string name;
+  table.read_value("failure_domain", name, parse_name);
+  if (name.empty()) return;
+  for (const NodeSelector& selector : selectors) {
+    for (const NodeId node : select_nodes(config, selector)) names[node] = name;
+  }
+}
+
+/// A storage node's domain is its address unless `names` has one. A cluster with one address cannot
+/// survive the loss of its host, so there each node is a domain.
+void assign_failure_domains(const TableReader& root, const DomainNames& names, Config& config) {
+  std::set<std::string> addresses;
+  for (const auto& [node, settings] : config.nodes) addresses.insert(settings.endpoint.host);
+  std::map<std::string, uint16_t> numbers;
+  for (auto& [node, settings] : config.nodes) {
+    if (node.role != Role::kStorage) continue;
+    std::string name = addresses.size() > 1 ? settings.endpoint.host : format_node_id(node);
+    if (names.contains(node)) name = names.at(node);
+    settings.failure_domain = numbers.try_emplace(name, numbers.size() + 1).first->second;
+  }
+  if (numbers.size() >= kCopyCount) return;
+  root.fail(config.hosts.empty() ? "node" : "host",
+            fmt::format("all storage nodes are in the failure domain {}, so one failure could take "
+                        "both copies of an event; put a storage node on another host, or set "
+                        "failure_domain in [[host]] or [[node]]",
+                        numbers.begin()->first));
+}
+
 void read_node_override(TableReader& table, Config& config) {
   NodeOverride& entry = config.node_overrides.emplace_back();
   table.require_keys({"target"});
@@ -138,10 +171,16 @@ int get_port_count(Role role) {
 
 void read_nodes(TableReader& root, Config& config) {
   create_nodes(config);
-  root.read_tables("node", [&](TableReader& table) { read_node_override(table, config); });
+  DomainNames node_domains;
+  DomainNames host_domains;
+  root.read_tables("node", [&](TableReader& table) {
+    read_node_override(table, config);
+    read_failure_domain(table, config, {&config.node_overrides.back().target, 1}, node_domains);
+  });
   HostAssigner assigner(config);
   root.read_tables("host", [&](TableReader& table) {
     assigner.add_host(table, config.hosts.emplace_back(read_host(table, config.cluster)));
+    read_failure_domain(table, config, config.hosts.back().nodes, host_domains);
   });
   if (config.hosts.empty()) {
     HostConfig host = create_default_host(config.cluster);
@@ -154,6 +193,8 @@ void read_nodes(TableReader& root, Config& config) {
     if (!settings.data_directory.empty()) continue;
     root.fail("host", fmt::format("no [[host]] lists {}", format_node_id(node)));
   }
+  node_domains.merge(host_domains);
+  assign_failure_domains(root, node_domains, config);
 }
 
 }  // namespace talvik

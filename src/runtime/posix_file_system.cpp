@@ -55,14 +55,16 @@ class PosixFile final : public File {
   }
 
   void punch_hole(uint64_t offset, uint64_t size) override {
-    call("fallocate(PUNCH_HOLE)", [&] {
-      return fallocate(descriptor_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                       static_cast<off_t>(offset), static_cast<off_t>(size));
-    });
+    if (try_fallocate(FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset, size)) return;
+    const Bytes zeros(std::min<uint64_t>(size, 1 << 20));
+    for (const uint64_t end = std::min(offset + size, get_size()); offset < end;
+         offset += zeros.size()) {
+      write(offset, ByteView(zeros).first(std::min<uint64_t>(zeros.size(), end - offset)));
+    }
   }
 
   void allocate(uint64_t size) override {
-    call("fallocate", [&] { return fallocate(descriptor_.get(), 0, 0, static_cast<off_t>(size)); });
+    if (!try_fallocate(0, 0, size) && get_size() < size) truncate(size);
   }
 
   void drop_cache() override {
@@ -83,6 +85,18 @@ class PosixFile final : public File {
         throw std::system_error(error, std::generic_category(), name + (" " + path_));
       }
     }
+  }
+
+  /// Returns false if the file system does not support `mode`.
+  bool try_fallocate(int mode, uint64_t offset, uint64_t size) const {
+    bool is_supported = true;
+    call("fallocate", [&] {
+      const int result =
+          fallocate(descriptor_.get(), mode, static_cast<off_t>(offset), static_cast<off_t>(size));
+      is_supported = result == 0 || errno != EOPNOTSUPP;
+      return is_supported ? result : 0;
+    });
+    return is_supported;
   }
 
   FileDescriptor descriptor_;

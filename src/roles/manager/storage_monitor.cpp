@@ -20,6 +20,7 @@ StorageMonitor::StorageMonitor(const Config& config, Transport& transport, const
       transport_(transport),
       tail_(tail),
       ledger_(tail.get_state()),
+      domains_(config.nodes),
       nodes_(config.cluster.storage_nodes) {
   restart_timeouts(now);
 }
@@ -104,17 +105,22 @@ std::vector<uint16_t> StorageMonitor::get_writable_nodes(Time now) const {
 }
 
 uint64_t StorageMonitor::get_trim_sequence() const {
-  std::vector<uint64_t> sequences;
-  for (const StorageNode& node : nodes_) {
-    if (node.connected) sequences.push_back(node.status.archived.sequence);
+  std::vector<std::pair<uint64_t, uint16_t>> archives;  // The sequence number and the node.
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (nodes_[index].connected)
+      archives.emplace_back(nodes_[index].status.archived.sequence, index);
   }
-  if (sequences.size() < 2) return 0;
-  std::ranges::sort(sequences, std::greater());
-  return std::max(sequences.back(), sequences[1] - std::min(sequences[1], kSlackEntries)) + 1;
+  std::ranges::sort(archives, std::greater());
+  const auto second_domain = std::ranges::find_if(archives, [&](const auto& archive) {
+    return !domains_.share_domain(archive.second, archives.front().second);
+  });
+  if (second_domain == archives.end()) return 0;
+  const uint64_t sequence = second_domain->first;
+  return std::max(archives.back().first, sequence - std::min(sequence, kSlackEntries)) + 1;
 }
 
 bool StorageMonitor::is_settled(Time now) const {
-  size_t settled_count = 0;
+  std::vector<uint16_t> settled_nodes;
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const StorageNode& node = nodes_[index];
     const StorageStatus& status = node.status;
@@ -123,12 +129,14 @@ bool StorageMonitor::is_settled(Time now) const {
     } else if (is_committed_incarnation(index) && status.archived == ledger_.position &&
                status.published_sequence == ledger_.position.sequence &&
                status.missing_batch_count == 0 && status.single_copy_batch_count == 0) {
-      ++settled_count;
+      settled_nodes.push_back(index);
     } else {
       return false;
     }
   }
-  return settled_count >= 2;
+  return std::ranges::any_of(settled_nodes, [&](uint16_t node) {
+    return !domains_.share_domain(node, settled_nodes.front());
+  });
 }
 
 bool StorageMonitor::is_committed_incarnation(uint16_t node) const {
@@ -140,8 +148,10 @@ bool StorageMonitor::is_valid_request(const RelocationRequest& request) const {
   const Relocation& relocation = request.relocation;
   const StorageState kept = ledger_.get_storage(relocation.kept_node);
   const StorageState target = ledger_.get_storage(relocation.new_node);
-  return kept.up && target.up && !ledger_.get_storage(relocation.old_node).up &&
-         relocation.kept_node != relocation.new_node &&
+  return kept.up && target.up &&
+         domains_.must_replace(relocation.kept_node, relocation.old_node,
+                               !ledger_.get_storage(relocation.old_node).up) &&
+         !domains_.share_domain(relocation.kept_node, relocation.new_node) &&
          target.incarnation == request.new_incarnation &&
          request.basis_sequence >= ledger_.storage_change_sequence &&
          request.basis_sequence >= kept.relocation_sequence;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/config.h"
+#include "roles/common/failure_domains.h"
 #include "roles/manager/ledger_tail.h"
 #include "roles/manager/peer_state.h"
 #include "wire/storage_messages.h"
@@ -23,8 +24,8 @@ class StorageMonitor {
   std::vector<uint16_t> get_writable_nodes(Time now) const;
   /// True if at least half of the nodes have recently held more than they write between two syncs.
   bool is_congested(Time now) const;
-  /// The entries below this one are archived on two nodes, and no connected node is about to ask
-  /// for them.
+  /// The entries below this one are archived in two failure domains, and no connected node is about
+  /// to ask for them.
   uint64_t get_trim_sequence() const;
   /// See ClusterStatus::settled.
   bool is_settled(Time now) const;
@@ -45,6 +46,7 @@ class StorageMonitor {
   Transport& transport_;
   const LedgerTail& tail_;
   const LedgerState& ledger_;
+  FailureDomains domains_;
   std::vector<StorageNode> nodes_;
 };
 

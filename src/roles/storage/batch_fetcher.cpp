@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
-#include "roles/storage/peer_messages.h"
-
 namespace talvik::storage {
 namespace {
 
-/// One batch is read while another is sent. More would multiply the sender's memory.
-constexpr size_t kMaxRequestCount = 2;
+/// At least one batch is read while another is sent. The sender holds each response in memory.
+size_t get_max_request_count(uint64_t largest_size) {
+  constexpr uint64_t kRequestedBytes = 4 << 20;
+  return largest_size == 0 ? 2 : std::clamp<size_t>(kRequestedBytes / largest_size, 2, 16);
+}
 
 }  // namespace
 
@@ -27,14 +28,20 @@ std::optional<uint16_t> BatchFetcher::select_peer(const Fetch& fetch) const {
   return selected;
 }
 
-void BatchFetcher::handle_response(NodeId peer, const BatchKey& key,
+void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
                                    std::optional<StagingArea::Arrival> arrival, Time now) {
+  const BatchKey& key = response.key;
   const auto request = std::ranges::find(requested_, key, &Fetch::key);
   if (request == requested_.end() || request->asked_peers.back() != peer.index) return;
   Fetch fetch = std::move(*request);
   requested_.erase(request);
-  if (!arrival) return waiting_.push_front(std::move(fetch));
-  next_request_time_ = std::max(next_request_time_, now) +
+  if (!arrival) {
+    fetch.is_absent_on_other_holder |=
+        response.is_loaded && peer.index == fetch.placement.other_holder;
+    return waiting_.push_front(std::move(fetch));
+  }
+  largest_size_ = std::max(largest_size_, arrival->header.size);
+  next_request_time_ = std::max(next_request_time_, now - kRateLimitBurst) +
                        get_transfer_time(arrival->header.size, context_.config.repair_rate);
   arrival->acknowledge = [](bool /*synced*/) {};  // StagingArea reports a lost placed batch.
   staging_.add_batch(std::move(*arrival), now);
@@ -56,13 +63,23 @@ void BatchFetcher::handle_disconnect(NodeId peer) {
   });
 }
 
+void BatchFetcher::record_loss(const Fetch& fetch) {
+  const Placement& placement = fetch.placement;
+  if (!fetch.is_absent_on_other_holder && !context_.is_down(*placement.other_holder)) return;
+  add_lost_events(lost_events_, {fetch.key.run, *placement.other_holder, 1, placement.event_count,
+                                 fetch.key.first_event + placement.first_index,
+                                 fetch.key.first_event + placement.last_index});
+}
+
 Time BatchFetcher::advance(Time now) {
-  while (!waiting_.empty() && requested_.size() < kMaxRequestCount && now >= next_request_time_) {
+  while (!waiting_.empty() && requested_.size() < get_max_request_count(largest_size_) &&
+         now >= next_request_time_) {
     Fetch fetch = std::move(waiting_.front());
     waiting_.pop_front();
     const std::optional<uint16_t> peer = select_peer(fetch);
     if (!peer || !writer_.is_writable()) {
       ++failure_count_;
+      if (!peer) record_loss(fetch);
       continue;
     }
     context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key});

@@ -1,9 +1,18 @@
 #pragma once
 
+#include "roles/storage/peer_messages.h"
 #include "roles/storage/placement.h"
 #include "roles/storage/staging_area.h"
 
 namespace talvik::storage {
+
+/// By run and other holder.
+using LostEventTable = std::map<std::pair<RunNumber, uint16_t>, LostEvents>;
+
+inline void add_lost_events(LostEventTable& table, const LostEvents& events) {
+  const LostEvents none{events.run, events.other_holder};
+  table.try_emplace({events.run, events.other_holder}, none).first->second.add_events(events);
+}
 
 /// Restores missing batches, each from its other holder or else from any peer that has it.
 class BatchFetcher {
@@ -16,9 +25,11 @@ class BatchFetcher {
   size_t get_pending_count() const { return waiting_.size() + requested_.size(); }
   /// Returns the number of batches that no peer supplied since the last call.
   uint64_t take_failure_count() { return std::exchange(failure_count_, 0); }
+  /// Returns those of the failures whose other holder is down or has no copy either.
+  LostEventTable take_lost_events() { return std::exchange(lost_events_, {}); }
 
   /// `arrival` is `std::nullopt` if `peer` sent no valid batch.
-  void handle_response(NodeId peer, const BatchKey& key,
+  void handle_response(NodeId peer, const FetchResponse& response,
                        std::optional<StagingArea::Arrival> arrival, Time now);
   /// Extends the timeouts: `size_bytes` from `peer` begin to arrive.
   void handle_payload_start(NodeId peer, uint64_t size_bytes, Time now);
@@ -31,7 +42,9 @@ class BatchFetcher {
     Placement placement;
     std::vector<uint16_t> asked_peers;  ///< The last one has the outstanding request.
     Time deadline;
+    bool is_absent_on_other_holder = false;
   };
+  void record_loss(const Fetch& fetch);
   std::optional<uint16_t> select_peer(const Fetch& fetch) const;
 
   Context& context_;
@@ -40,6 +53,8 @@ class BatchFetcher {
   std::deque<Fetch> waiting_;
   std::vector<Fetch> requested_;
   uint64_t failure_count_ = 0;
+  LostEventTable lost_events_;
+  uint64_t largest_size_ = 0;  // Of the batches fetched so far.
   Time next_request_time_;
 };
 

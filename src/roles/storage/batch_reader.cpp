@@ -16,26 +16,37 @@ ReadResult read_entry(File& file, RunNumber run, const SegmentEntry& entry) {
   return result;
 }
 
-std::optional<ReadResult> read_from_segment(FileSystem& disk, const SegmentPath& path,
+/// Returns `std::nullopt` if `segment` does not list `key`, or its file does not exist.
+std::optional<ReadResult> read_from_segment(FileSystem& disk,
+                                            const BatchReader::CachedSegment& segment,
                                             const BatchKey& key) {
-  if (path.run != key.run || !path.name.covers(key.first_event)) return std::nullopt;
-  const std::unique_ptr<File> file = open_existing_file(disk, path.to_string());
-  const auto index = file ? read_segment_index(*file, key.run) : std::nullopt;
-  if (!index) return std::nullopt;
-  for (const SegmentEntry& entry : index->entries) {
-    if (entry.first_event != key.first_event || entry.batch_id != key.batch_id) continue;
-    ReadResult result = read_entry(*file, key.run, entry);
-    if (result.damaged) rewrite_segment(disk, path, {});
-    return result;
-  }
-  return std::nullopt;
+  const auto entry = segment.entries.find(key);
+  if (entry == segment.entries.end()) return std::nullopt;
+  const std::unique_ptr<File> file = open_existing_file(disk, segment.path.to_string());
+  return file ? std::optional(read_entry(*file, key.run, entry->second)) : std::nullopt;
 }
 
-ReadResult read_published_batch(FileSystem& disk, const BatchKey& key, SegmentPath& recent) {
-  if (auto result = read_from_segment(disk, recent, key)) return std::move(*result);
+BatchReader::CachedSegment load_segment(FileSystem& disk, const SegmentPath& path) {
+  BatchReader::CachedSegment segment{path};
+  const std::unique_ptr<File> file = open_existing_file(disk, path.to_string());
+  if (const auto index = file ? read_segment_index(*file, path.run) : std::nullopt) {
+    for (const SegmentEntry& entry : index->entries) {
+      segment.entries[{path.run, entry.first_event, entry.batch_id}] = entry;
+    }
+  }
+  return segment;
+}
+
+ReadResult read_published_batch(FileSystem& disk, const BatchKey& key,
+                                BatchReader::CachedSegment& cached) {
+  if (auto result = read_from_segment(disk, cached, key); result && !result->damaged) {
+    return std::move(*result);
+  }
   for (const SegmentPath& path : list_segments(disk, key.run)) {
-    if (auto result = read_from_segment(disk, path, key)) {
-      recent = path;
+    if (!path.name.covers(key.first_event)) continue;
+    cached = load_segment(disk, path);
+    if (auto result = read_from_segment(disk, cached, key)) {
+      if (result->damaged) rewrite_segment(disk, path, {});
       return std::move(*result);
     }
   }
@@ -48,11 +59,11 @@ void BatchReader::read(const BatchKey& key, Completion completion) {
   const std::optional<StagingArea::Location> staged = staging_.find_batch(key);
   submit_job(
       queue_,
-      [key, staged, recent = recent_segment_](FileSystem& disk) {
+      [key, staged, cached = cached_segment_](FileSystem& disk) {
         const auto file =
             staged ? open_existing_file(disk, get_staging_path(staged->segment_id)) : nullptr;
         return file ? read_entry(*file, key.run, staged->entry)
-                    : read_published_batch(disk, key, *recent);
+                    : read_published_batch(disk, key, *cached);
       },
       [=, this, completion = std::move(completion)](std::optional<ReadResult>& result, Time now) {
         if (result && result->damaged) {

@@ -16,13 +16,18 @@ class BatchReader {
 
   void read(const BatchKey& key, Completion completion);
 
+  /// The segment of the previous read, which usually holds the next batch too.
+  struct CachedSegment {
+    SegmentPath path;
+    std::map<BatchKey, SegmentEntry> entries;  ///< Outdated if the file has been rewritten.
+  };
+
  private:
   StagingArea& staging_;
   DiskQueue& queue_;
   std::function<void()> report_loss_;
-  /// The segment of the previous read, which usually holds the next batch too. It saves listing
-  /// the run's directory. Only disk jobs use it.
-  std::shared_ptr<SegmentPath> recent_segment_ = std::make_shared<SegmentPath>();
+  // Used only on the maintenance queue.
+  std::shared_ptr<CachedSegment> cached_segment_ = std::make_shared<CachedSegment>();
 };
 
 }  // namespace talvik::storage

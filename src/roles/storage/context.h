@@ -6,12 +6,15 @@
 #include "base/disk.h"
 #include "config/storage_config.h"
 #include "ledger/ledger_file.h"
+#include "roles/common/failure_domains.h"
 #include "roles/common/manager_follower.h"
 
 namespace talvik::storage {
 
 /// The wait before a failed disk job or an unanswerable request is repeated.
 inline constexpr Duration kRetryInterval = 200ms;
+/// A rate limit lets work catch up by this time, because a timer is coarser than a small batch.
+inline constexpr Duration kRateLimitBurst = 2ms;
 
 /// Returns the time that `size_bytes` take at `bytes_per_second`. A rate of 0 means no limit.
 inline Duration get_transfer_time(uint64_t size_bytes, double bytes_per_second) {
@@ -40,13 +43,26 @@ struct Context {
   uint64_t incarnation = 0;
   Transport& transport;
   ManagerFollower follower;
+  FailureDomains domains;
   std::set<uint16_t> peers;  ///< The connected storage nodes.
   LedgerSummary ledger;      ///< Of the synced archive. Only LedgerArchive changes it.
+  /// Of the entries received so far, from a failed append until `ledger` has caught up.
+  std::optional<LedgerSummary> unarchived_ledger;
+
+  /// The summary that says what is pruned. A full disk can archive the record of a prune only
+  /// after the deletion.
+  const LedgerSummary& get_pruning_ledger() const {
+    return unarchived_ledger ? *unarchived_ledger : ledger;
+  }
 
   /// True once the archive holds this process's StorageChange. No later entry can cite an
   /// acknowledgement of an earlier process, so the archive then explains every file on the disk.
   bool is_registered() const { return ledger.get_storage_node(index).incarnation == incarnation; }
   bool is_down(uint16_t node) const { return ledger.get_storage_node(node).down; }
+  /// True if this node is to replace the copies that it has in common with `node`.
+  bool must_replace(uint16_t node) const {
+    return domains.must_replace(index, node, is_down(node));
+  }
 };
 
 /// Runs `job` on `queue`, then `completion(std::optional<Result>& result, Time now)` on the state

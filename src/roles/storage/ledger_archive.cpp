@@ -20,24 +20,42 @@ constexpr size_t kMaxUnsyncedEntries = 2 * kLedgerFileEntries;
 struct LastFile {
   uint64_t file_index = 0;
   Bytes contents;  ///< Its valid part, with at least one entry. Empty if there is no such file.
+  bool rewrite_needed = false;
 };
 
-LastFile find_last_file(FileSystem& disk) {
+/// With `rewrite`, the file is written anew. Without, what the page cache holds of it is dropped.
+LastFile find_last_file(FileSystem& disk, bool rewrite) {
   std::vector<std::string> directories = disk.list_directory(kLedgerDirectory);
   for (; !directories.empty(); directories.pop_back()) {
     auto names = disk.list_directory(std::string(kLedgerDirectory) + "/" + directories.back());
     for (; !names.empty(); names.pop_back()) {
       const std::optional<uint64_t> file_index = parse_ledger_file_name(names.back());
       if (!file_index) continue;
+      if (!rewrite) {
+        const auto file = disk.open_file(get_ledger_file_path(*file_index), OpenMode::kExisting);
+        file->sync();
+        file->drop_cache();
+        disk.sync_directory(get_ledger_directory(*file_index));
+      }
       Bytes contents = read_ledger_file(disk, *file_index);
       const std::optional<LedgerFile> file = parse_ledger_file(contents, *file_index);
       if (!file || file->entries.empty()) continue;
       contents.resize(file->valid_size);
-      replace_ledger_file(disk, *file_index, contents);
-      return {*file_index, std::move(contents)};
+      if (rewrite) replace_ledger_file(disk, *file_index, contents);
+      return {*file_index, std::move(contents), !rewrite};
     }
   }
   return {};
+}
+
+/// A node with a full disk must still follow the ledger, to learn what it may delete.
+LastFile recover_last_file(FileSystem& disk) {
+  try {
+    return find_last_file(disk, true);
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_space_on_device && error.code().value() != EDQUOT) throw;
+    return find_last_file(disk, false);
+  }
 }
 
 }  // namespace
@@ -47,7 +65,7 @@ LedgerArchive::LedgerArchive(Context& context, DiskQueue& queue, EntryHandler ha
 
 void LedgerArchive::load_last_file() {
   job_running_ = true;
-  submit_job(queue_, find_last_file, [this](std::optional<LastFile>& last, Time now) {
+  submit_job(queue_, recover_last_file, [this](std::optional<LastFile>& last, Time now) {
     job_running_ = false;
     if (!last) {
       next_job_time_ = now + kRetryInterval;
@@ -55,6 +73,7 @@ void LedgerArchive::load_last_file() {
     }
     file_index_ = last->file_index;
     file_ = std::move(last->contents);
+    rewrite_needed_ = last->rewrite_needed;
     if (const std::optional<LedgerFile> file = parse_ledger_file(file_, file_index_)) {
       context_.ledger = file->summary;
       for (const ByteView encoded : file->entries) {
@@ -81,7 +100,7 @@ void LedgerArchive::add_entries(LedgerEntries& message) {
 
 void LedgerArchive::accept_buffered_entries() {
   while (!buffered_.empty() && buffered_.begin()->first <= received_.sequence + 1 &&
-         unsynced_.size() < kMaxUnsyncedEntries) {
+         (unsynced_.size() < kMaxUnsyncedEntries || failing_)) {
     auto node = buffered_.extract(buffered_.begin());
     Bytes& encoded = node.mapped();
     buffered_bytes_ -= encoded.size();
@@ -94,11 +113,29 @@ void LedgerArchive::accept_buffered_entries() {
     }
     diverged_ = false;
     received_ = advance_position(received_, encoded);
-    unsynced_.push_back({std::move(encoded), std::move(*entry)});
+    add_unarchived_entry(*entry, encoded);
+    if (unsynced_.size() < kMaxUnsyncedEntries) {
+      unsynced_.push_back({std::move(encoded), std::move(*entry)});
+    }
   }
   if (stream_truncated_ && buffered_.empty() && context_.follower.is_connected()) {
     // The manager streams each entry once per connection.
     stream_truncated_ = false;
+    context_.transport.disconnect(context_.follower.get_manager());
+  }
+}
+
+void LedgerArchive::add_unarchived_entry(const LedgerEntry& entry, ByteView encoded) {
+  std::optional<LedgerSummary>& summary = context_.unarchived_ledger;
+  if (summary && summary->position == entry.previous) summary->apply(entry, encoded);
+}
+
+// Requests again the entries that exceeded kMaxUnsyncedEntries while appends failed.
+void LedgerArchive::rewind_stream() {
+  if (received_.sequence == context_.ledger.position.sequence + unsynced_.size()) return;
+  received_ = advance_position(unsynced_.back().entry.previous, unsynced_.back().encoded);
+  progress_sequence_ = received_.sequence;
+  if (context_.follower.is_connected()) {
     context_.transport.disconnect(context_.follower.get_manager());
   }
 }
@@ -131,8 +168,11 @@ void LedgerArchive::write_entries(Time now) {
         if (failing_) {
           rewrite_needed_ |= !starts_file;
           next_job_time_ = completion_time + kRetryInterval;
+          if (!context_.unarchived_ledger) context_.unarchived_ledger = context_.ledger;
+          for (const auto& [encoded, entry] : unsynced_) add_unarchived_entry(entry, encoded);
           return;
         }
+        rewind_stream();
         file_index_ = file_index;
         file_.resize(offset);
         file_.insert(file_.end(), data->begin(), data->end());
@@ -145,6 +185,8 @@ void LedgerArchive::apply_entries(size_t entry_count) {
     context_.ledger.apply(unsynced_.front().entry, unsynced_.front().encoded);
     handle_entry_(unsynced_.front().entry);
   }
+  std::optional<LedgerSummary>& unarchived = context_.unarchived_ledger;
+  if (unarchived && unarchived->position == context_.ledger.position) unarchived.reset();
 }
 
 void LedgerArchive::repair_file(uint64_t file_index) {
@@ -230,7 +272,7 @@ Time LedgerArchive::request_file(Time now) {
     return request_time_ = now + kRetryInterval;
   }
   if (context_.peers.empty()) return kNever;
-  const bool has_gap = unsynced_.size() < kLedgerFileEntries &&
+  const bool has_gap = (unsynced_.size() < kLedgerFileEntries || failing_) &&
                        (!buffered_.empty() || now >= progress_time_ + kStreamTimeout);
   if (!has_gap && damaged_files_.empty()) return kNever;  // Each ManagerStatus repeats this check.
   const auto peer = context_.peers.lower_bound(preferred_peer_);

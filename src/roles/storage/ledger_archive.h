@@ -41,6 +41,8 @@ class LedgerArchive {
 
   void load_last_file();
   void accept_buffered_entries();
+  void add_unarchived_entry(const LedgerEntry& entry, ByteView encoded);
+  void rewind_stream();
   void write_entries(Time now);
   void apply_entries(size_t entry_count);
   void install_file(uint64_t file_index, Bytes contents);
@@ -63,7 +65,7 @@ class LedgerArchive {
   bool rewrite_needed_ = false;
 
   LedgerPosition received_;
-  std::deque<ReceivedEntry> unsynced_;  // The entries up to `received_`.
+  std::deque<ReceivedEntry> unsynced_;  // Up to `received_`, unless appends fail.
   std::map<uint64_t, Bytes> buffered_;  // By sequence number; not yet verified.
   uint64_t buffered_bytes_ = 0;
   bool stream_truncated_ = false;  // Entries from the manager exceeded the buffer.

@@ -29,7 +29,8 @@ struct FetchRequest {
 struct FetchResponse {
   static constexpr MessageType kType = get_storage_message_type(3);
   BatchKey key;
-  TALVIK_FIELDS(key)
+  bool is_loaded = true;  ///< False if the sender has not read its staging directory yet.
+  TALVIK_FIELDS(key, is_loaded)
 };
 
 /// The surviving holder to the new one; the payload is the batch. The sender cites the result only

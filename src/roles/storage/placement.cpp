@@ -10,7 +10,8 @@ void add_outcome(const BlockOutcome& outcome, uint16_t node, uint64_t sequence,
   const auto [first, second] = outcome.storage_nodes;
   if (outcome.kept.empty() || (first != node && second != node)) return;
   placements[{outcome.run, outcome.first_event, outcome.batch_id}] = {
-      first == node ? second : first, sequence};
+      first == node ? second : first, sequence, outcome.kept.front().index,
+      outcome.kept.back().index, static_cast<uint32_t>(outcome.kept.size())};
 }
 
 void add_relocation(const Relocation& relocation, uint16_t node, uint64_t sequence,

@@ -14,6 +14,11 @@ struct Placement {
   /// The node with the second copy, or `std::nullopt` if the batch was relocated away from here.
   std::optional<uint16_t> other_holder;
   uint64_t sequence = 0;  ///< Of the entry that says so.
+  /// The offsets of its first and last stored event from the key's `first_event`, and the number
+  /// of its events. A Relocation does not state them.
+  uint32_t first_index = 0;
+  uint32_t last_index = 0;
+  uint32_t event_count = 1;
 };
 using Placements = std::map<BatchKey, Placement>;
 

@@ -10,6 +10,8 @@ constexpr Duration kBacklogInterval = 1s;
 /// The shortest time between checks for the backlog, which bounds their cost when a long outage
 /// of other nodes leaves every file with one.
 constexpr Duration kCheckInterval = 20ms;
+/// Bounds the size of a StorageStatus.
+constexpr size_t kMaxListedLosses = 256;
 
 }  // namespace
 
@@ -38,6 +40,18 @@ uint64_t Reconciler::get_single_copy_count() const {
   return std::max(count, check_ ? check_->result.single_copy_count : 0);
 }
 
+std::vector<LostEvents> Reconciler::list_lost_events() const {
+  LostEventTable table;
+  for (const auto& [file_index, backlog] : backlogs_) {
+    for (const auto& [key, events] : backlog.lost_events) add_lost_events(table, events);
+  }
+  std::vector<LostEvents> list;
+  for (const auto& [key, events] : table) {
+    if (list.size() < kMaxListedLosses) list.push_back(events);
+  }
+  return list;
+}
+
 void Reconciler::handle_entry(const LedgerEntry& entry) {
   const LedgerSummary& ledger = context_.ledger;
   const uint64_t sequence = ledger.position.sequence;
@@ -47,7 +61,7 @@ void Reconciler::handle_entry(const LedgerEntry& entry) {
     if (check_ && check_->job_running) check_->superseded.insert(key);
     if (!placement.other_holder) parts_.staging.unplace_batch(key);
     if (!placement.other_holder || !parts_.staging.place_batch(key, sequence) ||
-        context_.is_down(*placement.other_holder)) {
+        context_.must_replace(*placement.other_holder)) {
       schedule_check(get_ledger_file_index(sequence));
     }
   }
@@ -100,9 +114,10 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
 
 void Reconciler::apply_inventory(Inventory& inventory) {
   std::set<BatchKey> removed;
-  std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder that is down.
+  std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder to replace.
   for (const auto& [key, placement] : inventory.placements) {
-    if (check_->superseded.contains(key) || context_.ledger.is_pruned(key.run)) continue;
+    if (check_->superseded.contains(key) || context_.get_pruning_ledger().is_pruned(key.run))
+      continue;
     const bool published = inventory.published.contains(key);
     if (!placement.other_holder) {
       check_->result.unchecked |= !parts_.staging.unplace_batch(key);
@@ -111,8 +126,8 @@ void Reconciler::apply_inventory(Inventory& inventory) {
       parts_.fetcher.add_batch(key, placement);
       check_->limits_sequence = true;
       // The fetched copy may be the only one; the next check relocates it.
-      check_->result.single_copy_count += context_.is_down(*placement.other_holder) ? 1 : 0;
-    } else if (context_.is_down(*placement.other_holder)) {
+      check_->result.single_copy_count += context_.must_replace(*placement.other_holder) ? 1 : 0;
+    } else if (context_.must_replace(*placement.other_holder)) {
       single_copies[*placement.other_holder].push_back(key);
       ++check_->result.single_copy_count;
     }
@@ -141,6 +156,7 @@ void Reconciler::remove_batches(std::set<BatchKey> keys) {
 void Reconciler::finish_check(Time now) {
   Backlog result = check_->result;
   result.missing_count = parts_.fetcher.take_failure_count();
+  result.lost_events = parts_.fetcher.take_lost_events();
   result.due_time = now + (result.unchecked ? kRetryInterval : kBacklogInterval);
   const auto previous = backlogs_.extract(check_->file_index);
   const bool has_new_entries = previous && previous.mapped().unchecked;

@@ -15,7 +15,10 @@ constexpr uint32_t kMaxRequestCount = 10;
 std::optional<uint16_t> Relocator::select_new_node() {
   std::vector<uint16_t> candidates;
   for (const uint16_t node : context_.follower.get_status().writable_storage) {
-    if (context_.peers.contains(node) && !context_.is_down(node)) candidates.push_back(node);
+    if (context_.peers.contains(node) && !context_.is_down(node) &&
+        !context_.domains.share_domain(context_.index, node)) {
+      candidates.push_back(node);
+    }
   }
   if (candidates.empty()) return std::nullopt;
   return candidates[(context_.index + group_count_) % candidates.size()];
@@ -45,7 +48,8 @@ void Relocator::copy_next_batch() {
     group_->total_bytes += batch.size();
     group_->copy_deadline = now + get_transfer_timeout(group_->sent_bytes);
     if (group_->total_bytes >= kMaxGroupBytes) group_->waiting.clear();
-    next_copy_time_ = now + get_transfer_time(batch.size(), context_.config.repair_rate);
+    next_copy_time_ = std::max(next_copy_time_, now - kRateLimitBurst) +
+                      get_transfer_time(batch.size(), context_.config.repair_rate);
   });
 }
 

@@ -6,14 +6,15 @@
 
 namespace talvik::storage {
 
-/// Copies batches whose other holder is down to a third node, and asks the manager to commit that.
-/// It handles one group of batches at a time, within one relocation term.
+/// Copies batches whose other holder is down, or in this node's failure domain, to a node in
+/// another domain, and asks the manager to commit that. It handles one group of batches at a time,
+/// within one relocation term.
 class Relocator {
  public:
   Relocator(Context& context, BatchReader& reader) : context_(context), reader_(reader) {}
 
   bool is_active() const { return group_.has_value(); }
-  /// Starts to relocate some of `keys`, unless there is no writable third node. `keys` must be
+  /// Starts to relocate some of `keys`, unless no other domain is writable. `keys` must be
   /// placed on this node and `old_node` as of Context::ledger. The ledger shows the result.
   void start_group(uint16_t old_node, const std::vector<BatchKey>& keys);
   void handle_response(NodeId peer, const CopyResponse& response, Time now);

@@ -1,7 +1,8 @@
 #include "roles/storage/segment_writer.h"
 
-#include "base/log.h"
+#include <utility>
 
+#include "base/log.h"
 #include "roles/storage/segment_io.h"
 
 namespace talvik::storage {
@@ -14,8 +15,47 @@ struct Extent {
   std::shared_ptr<BufferPool::Buffer> buffer;
 };
 
+/// Each direct write waits for the device, so consecutive small batches are copied into one.
+class ExtentMerger {
+ public:
+  /// Removes at least one of `extents` from its front, and returns their padded bytes. The view is
+  /// valid until the next call.
+  ByteView merge_first(std::span<const Extent>& extents) {
+    const std::span<const Extent> merged = extents.first(count_mergeable(extents));
+    extents = extents.subspan(merged.size());
+    if (merged.size() == 1) return merged.front().buffer->get_padded_view();
+    pages_.clear();
+    for (const Extent& extent : merged) {
+      const ByteView data = extent.buffer->get_padded_view();
+      const auto* first = reinterpret_cast<const Page*>(data.data());
+      pages_.insert(pages_.end(), first, first + data.size() / sizeof(Page));
+    }
+    return {pages_.front().bytes.data(), pages_.size() * sizeof(Page)};
+  }
+
+ private:
+  struct alignas(kSegmentAlignment) Page {
+    std::array<uint8_t, kSegmentAlignment> bytes;
+  };
+
+  static size_t count_mergeable(std::span<const Extent> extents) {
+    constexpr size_t kMaxExtentSize = 128 << 10;
+    constexpr size_t kMaxMergedSize = 1 << 20;
+    size_t count = 0;
+    for (size_t size = 0; count < extents.size() && size < kMaxMergedSize; ++count) {
+      const Extent& extent = extents[count];
+      if (extent.buffer->size > kMaxExtentSize || extent.offset != extents[0].offset + size) break;
+      size += extent.buffer->get_padded_view().size();
+    }
+    return std::max<size_t>(count, 1);
+  }
+
+  std::vector<Page> pages_;
+};
+
 void write_extents(FileSystem& disk, const StorageConfig& config, uint64_t segment_id,
-                   const std::vector<Extent>& extents) {
+                   std::span<const Extent> extents) {
+  thread_local ExtentMerger merger;
   const bool is_new = extents.front().offset == kSegmentAlignment;
   const std::unique_ptr<File> file = disk.open_file(
       get_staging_path(segment_id), config.direct_io ? OpenMode::kCreateDirect : OpenMode::kCreate);
@@ -23,8 +63,9 @@ void write_extents(FileSystem& disk, const StorageConfig& config, uint64_t segme
   const uint64_t sync_bytes = round_up(config.max_unsynced_size, kSegmentAlignment);
   const uint64_t write_bytes = round_up(config.max_write_size, kSegmentAlignment);
   uint64_t unsynced_bytes = 0;
-  for (const Extent& extent : extents) {
-    const ByteView data = extent.buffer->get_padded_view();
+  while (!extents.empty()) {
+    const uint64_t offset = extents.front().offset;
+    const ByteView data = merger.merge_first(extents);
     for (size_t written = 0; written < data.size();) {
       if (unsynced_bytes == sync_bytes) {
         file->sync();
@@ -32,7 +73,7 @@ void write_extents(FileSystem& disk, const StorageConfig& config, uint64_t segme
       }
       const size_t size =
           std::min({data.size() - written, write_bytes, sync_bytes - unsynced_bytes});
-      file->write(extent.offset + written, data.subspan(written, size));
+      file->write(offset + written, data.subspan(written, size));
       written += size;
       unsynced_bytes += size;
     }
@@ -56,6 +97,11 @@ bool SegmentWriter::is_writable() const {
   return !failing_ && free_bytes_ >= config_.reserved_space + unsynced_bytes_;
 }
 
+Duration SegmentWriter::get_write_latency(Time now) const {
+  const Time oldest_time = writes_.empty() ? now : writes_.front().arrival_time;
+  return std::max(last_latency_, now - std::min(oldest_time, wait_start_time_));
+}
+
 void SegmentWriter::add_write(Write write) {
   unsynced_bytes_ += write.buffer->size;
   writes_.push_back(std::move(write));
@@ -70,6 +116,8 @@ void SegmentWriter::write_group(Time now) {
     group_bytes += write.buffer->size;
     ++submitted_count_;
   }
+  wait_start_time_ = writes_.front().arrival_time;
+  measurement_requested_ = false;
   next_write_time_ = now + get_transfer_time(group_bytes, config_.max_write_rate);
   job_running_ = true;
   submit_job(
@@ -83,12 +131,14 @@ void SegmentWriter::write_group(Time now) {
       [this](std::optional<uint64_t> free_bytes, Time time) { finish_job(free_bytes, time); });
 }
 
-void SegmentWriter::probe_disk() {
+void SegmentWriter::probe_disk(Time now) {
+  const bool is_measured = std::exchange(measurement_requested_, false);
+  if (is_measured) wait_start_time_ = now;
   job_running_ = true;
   submit_job(
       queue_,
-      [failing = failing_](FileSystem& disk) {
-        if (failing) write_probe_file(disk);
+      [should_write = failing_ || is_measured](FileSystem& disk) {
+        if (should_write) write_probe_file(disk);
         return disk.get_free_bytes();
       },
       [this](std::optional<uint64_t> free_bytes, Time now) { finish_job(free_bytes, now); });
@@ -97,6 +147,7 @@ void SegmentWriter::probe_disk() {
 void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
   const bool was_writable = is_writable();
   job_running_ = false;
+  if (wait_start_time_ != kNever) last_latency_ = now - std::exchange(wait_start_time_, kNever);
   failing_ = !free_bytes;
   free_bytes_ = free_bytes.value_or(free_bytes_);
   next_probe_time_ = now + kRetryInterval;
@@ -117,7 +168,7 @@ Time SegmentWriter::advance(Time now) {
   const Time due_time = writes_.empty() ? next_probe_time_ : next_write_time_;
   if (now < due_time) return due_time;
   if (writes_.empty()) {
-    probe_disk();
+    probe_disk(now);
   } else {
     write_group(now);
   }

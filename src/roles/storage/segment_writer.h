@@ -19,6 +19,7 @@ class SegmentWriter {
     /// With `synced`, the data and the file's name are durable. Without, the contents of the
     /// segment from `offset` on are unknown, and every queued write fails too.
     std::function<void(bool synced, Time now)> completion;
+    Time arrival_time;
   };
 
   SegmentWriter(const StorageConfig& config, DiskQueue& queue) : config_(config), queue_(queue) {}
@@ -28,6 +29,11 @@ class SegmentWriter {
   bool is_writable() const;
   uint64_t get_free_bytes() const { return free_bytes_; }
   uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
+  /// The time from arrival to sync of the latest writes, or the age of the oldest waiting one.
+  Duration get_write_latency(Time now) const;
+  /// Makes the next probe sync a block, unless a write comes first. A node that filters avoid
+  /// would otherwise never learn that its disk is fast again.
+  void request_measurement() { measurement_requested_ = true; }
 
   /// The first write to a segment must have the offset kSegmentAlignment.
   void add_write(Write write);
@@ -35,7 +41,7 @@ class SegmentWriter {
 
  private:
   void write_group(Time now);
-  void probe_disk();
+  void probe_disk(Time now);
   void finish_job(std::optional<uint64_t> free_bytes, Time now);
 
   const StorageConfig& config_;
@@ -46,6 +52,9 @@ class SegmentWriter {
   uint64_t free_bytes_ = 0;
   bool job_running_ = false;
   bool failing_ = true;
+  bool measurement_requested_ = false;
+  Duration last_latency_{};
+  Time wait_start_time_ = kNever;  // Of the oldest write of the running job, or of its probe write.
   Time next_write_time_;
   Time next_probe_time_;
 };

@@ -43,7 +43,7 @@ uint64_t sum_file_sizes(FileSystem& disk) {
 
 void SpaceManager::prune_files() {
   job_running_ = true;
-  const std::vector<RunNumber>& runs = context_.ledger.pruned_runs;
+  const std::vector<RunNumber>& runs = context_.get_pruning_ledger().pruned_runs;
   submit_job(
       queue_, [runs](FileSystem& disk) { return remove_some_files(disk, runs); },
       [this, run_count = runs.size()](std::optional<bool> finished, Time now) {

@@ -10,7 +10,9 @@ class SpaceManager {
   SpaceManager(const Context& context, DiskQueue& maintenance_queue)
       : context_(context), queue_(maintenance_queue) {}
 
-  bool is_pruning() const { return pruned_count_ < context_.ledger.pruned_runs.size(); }
+  bool is_pruning() const {
+    return pruned_count_ < context_.get_pruning_ledger().pruned_runs.size();
+  }
   uint64_t get_stored_bytes() const { return stored_bytes_; }
   void add_stored_bytes(uint64_t size_bytes) { stored_bytes_ += size_bytes; }
   void invalidate_stored_bytes() { measurement_needed_ = true; }

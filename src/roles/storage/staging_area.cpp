@@ -52,6 +52,7 @@ void StagingArea::load_segments() {
       load_time_ = now + kRetryInterval;
       return;
     }
+    resolved_sequence_.reset();
     for (const auto& [segment_id, batches] : *recovered) {
       const RunNumber run = batches.empty() ? 0 : batches.front().header.run;
       segments_[segment_id] = {.run = run, .open = false, .may_duplicate = true};
@@ -100,7 +101,7 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
     ++segment.unsynced_count;
     insert_batch(header, {.location = location});
     writer_.add_write({segment_id, location.entry.offset, std::move(arrival.buffer),
-                       [=, this](bool synced, Time) { finish_write(key, location, synced); }});
+                       [=, this](bool synced, Time) { finish_write(key, location, synced); }, now});
   }
   Batch& batch = batches_.at(key);
   if (arrival.claim) {
@@ -121,7 +122,10 @@ void StagingArea::finish_write(const BatchKey& key, const Location& location, bo
   Batch& batch = batches_.at(key);  // Nothing else erases an unsynced batch.
   batch.synced = synced;
   for (const auto& acknowledge : std::exchange(batch.acknowledgements, {})) acknowledge(synced);
-  if (synced) return;
+  if (synced) {
+    if (!may_be_placed(key)) resolved_sequence_.reset();
+    return;
+  }
   if (!segment.unplaced_keys.contains(key)) report_loss_();
   erase_batch(key);
 }
@@ -148,6 +152,7 @@ bool StagingArea::unplace_batch(const BatchKey& key) {
   if (batch == batches_.end()) return true;
   Segment& segment = segments_.at(batch->second.location.segment_id);
   if (!segment.frozen) segment.unplaced_keys.insert(key);
+  resolved_sequence_.reset();
   return !segment.frozen;
 }
 
@@ -176,11 +181,23 @@ bool StagingArea::may_be_placed(const BatchKey& key) const {
   const Batch& batch = batches_.at(key);
   const LedgerSummary& ledger = context_.ledger;
   if (!batch.synced) return true;
-  if (ledger.is_pruned(key.run)) return false;
+  if (context_.get_pruning_ledger().is_pruned(key.run)) return false;
   return (batch.recovered && keep_recovered_) || !ledger.is_decided(key.run, batch.events) ||
          std::ranges::any_of(batch.claims, [&](const CopyClaim& claim) {
            return claim.term == get_relocation_term(ledger, claim.kept_node);
          });
+}
+
+void StagingArea::erase_losing_batches() {
+  const uint64_t sequence = context_.ledger.position.sequence;
+  if (std::exchange(resolved_sequence_, sequence) == sequence && !context_.unarchived_ledger)
+    return;
+  for (auto& [segment_id, segment] : segments_) {
+    for (auto key = segment.unplaced_keys.begin(); key != segment.unplaced_keys.end();) {
+      const BatchKey current = *key++;
+      if (!may_be_placed(current)) erase_batch(current);
+    }
+  }
 }
 
 Time StagingArea::get_close_time(const Segment& segment) const {
@@ -194,7 +211,7 @@ Time StagingArea::get_close_time(const Segment& segment) const {
 
 void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
   std::vector<SegmentEntry> entries;
-  if (!context_.ledger.is_pruned(segment.run)) {
+  if (!context_.get_pruning_ledger().is_pruned(segment.run)) {
     for (const BatchKey& key : segment.keys) entries.push_back(batches_.at(key).location.entry);
   }
   std::ranges::sort(entries, {}, &SegmentEntry::offset);
@@ -227,12 +244,9 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
 Time StagingArea::advance(Time now) {
   if (now < load_time_) return load_time_;
   if (!loaded_ && !job_running_) load_segments();
+  erase_losing_batches();
   Time wake_time = kNever;
   for (auto& [segment_id, segment] : segments_) {
-    for (auto key = segment.unplaced_keys.begin(); key != segment.unplaced_keys.end();) {
-      const BatchKey current = *key++;
-      if (!may_be_placed(current)) erase_batch(current);
-    }
     if (segment.open) {
       const Time close_time = get_close_time(segment);
       segment.open = now < close_time;

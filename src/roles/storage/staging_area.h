@@ -47,7 +47,10 @@ class StagingArea {
   /// Records that the batch was relocated away. Returns false if it is already being published.
   bool unplace_batch(const BatchKey& key);
   /// Called once place_batch has been called for every recovered batch that belongs here.
-  void release_recovered_batches() { keep_recovered_ = false; }
+  void release_recovered_batches() {
+    keep_recovered_ = false;
+    resolved_sequence_.reset();
+  }
   /// Forgets a batch whose staged copy turned out to be damaged.
   void discard_damaged_batch(const BatchKey& key, uint64_t segment_id);
   Time advance(Time now);
@@ -83,6 +86,7 @@ class StagingArea {
   void finish_write(const BatchKey& key, const Location& location, bool synced);
   void erase_batch(const BatchKey& key);
   bool may_be_placed(const BatchKey& key) const;
+  void erase_losing_batches();
   Time get_close_time(const Segment& segment) const;
   void submit_publication(uint64_t segment_id, Segment& segment);
 
@@ -98,6 +102,8 @@ class StagingArea {
   bool keep_recovered_ = true;
   bool job_running_ = false;
   Time load_time_;
+  // The ledger position of the last erase_losing_batches. Unset if a batch needs it again.
+  std::optional<uint64_t> resolved_sequence_;
 };
 
 }  // namespace talvik::storage

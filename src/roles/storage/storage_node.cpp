@@ -3,6 +3,7 @@
 #include "base/log.h"
 
 #include "config/config.h"
+#include "roles/storage/credit_issuer.h"
 #include "roles/storage/payload_receiver.h"
 #include "roles/storage/reconciler.h"
 #include "roles/storage/scrubber.h"
@@ -16,9 +17,10 @@ namespace {
 /// Routes messages to the parts of the role, and reports their state to the manager.
 class StorageNode final : public Node {
  public:
-  StorageNode(const StorageConfig& config, uint16_t index, uint64_t incarnation,
-              Transport& transport, const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
-      : context_{config, index, incarnation, transport, ManagerFollower(transport)},
+  StorageNode(const StorageConfig& config, FailureDomains domains, uint16_t index,
+              uint64_t incarnation, Transport& transport,
+              const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
+      : context_{config, index, incarnation, transport, ManagerFollower(transport), domains},
         write_queue_(create_queue()),
         ledger_queue_(create_queue()),
         maintenance_queue_(create_queue()) {}
@@ -35,6 +37,7 @@ class StorageNode final : public Node {
     context_.follower.handle_disconnect(peer);
     managers_without_witness_.erase(peer);
     receiver_.handle_disconnect(peer);
+    if (peer.role == Role::kFilter) credits_.handle_disconnect(peer.index);
     if (peer.role != Role::kStorage) return;
     context_.peers.erase(peer.index);
     archive_.handle_disconnect(peer);
@@ -62,7 +65,8 @@ class StorageNode final : public Node {
       case Role::kManager:
         return route<ManagerStatus, LedgerEntries>(frame, now);
       case Role::kFilter:
-        return frame.payload_size > 0 && route<BatchWrite>(frame, now);
+        return frame.payload_size > 0 ? route<BatchWrite>(frame, now)
+                                      : route<WriteCreditRequest, WriteCreditReturn>(frame, now);
       case Role::kStorage:
         return route<LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse,
                      CopyRequest, CopyResponse>(frame, now);
@@ -75,6 +79,9 @@ class StorageNode final : public Node {
     Time wake_time =
         std::min({archive_.advance(now), writer_.advance(now), receiver_.advance(now)});
     if (!archive_.is_loaded()) return wake_time;
+    if (is_writable()) {
+      wake_time = std::min(wake_time, credits_.grant_credits(writer_.get_write_latency(now), now));
+    }
     send_witnesses();
     space_.add_stored_bytes(staging_.take_published_bytes());
     if (reconciler_.take_removal_flag()) space_.invalidate_stored_bytes();
@@ -124,7 +131,8 @@ class StorageNode final : public Node {
         .unsynced_bytes = writer_.get_unsynced_bytes(),
         .counters = {.malformed_frames =
                          context_.transport.get_malformed_frame_count() + invalid_batch_count_,
-                     .other_run_messages = other_run_message_count_}});
+                     .other_run_messages = other_run_message_count_},
+        .lost_events = reconciler_.list_lost_events()});
   }
 
   /// Returns the payload that `peer` has just sent, if it is an intact batch with `key`.
@@ -151,10 +159,22 @@ class StorageNode final : public Node {
     archive_.add_entries(message);  // A replaced manager, too, sends only committed entries.
   }
 
+  bool handle(NodeId peer, const WriteCreditRequest& request, Time now) {
+    return credits_.handle_request(peer.index, request, now);
+  }
+
+  void handle(NodeId peer, const WriteCreditReturn& message, Time /*now*/) {
+    credits_.release_credit(peer.index, message.batch_id);
+    writer_.request_measurement();
+  }
+
   void handle(NodeId peer, const BatchWrite& write, Time now) {
     const BatchKey key = write.key;
-    const auto acknowledge = [this, peer, key](bool synced) {
-      context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation});
+    const auto acknowledge = [this, peer, key, now](bool synced) {
+      credits_.release_credit(peer.index, key.batch_id);
+      const uint32_t credit =
+          synced ? credits_.get_standing_credit(writer_.get_write_latency(now)) : 0;
+      context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation, credit});
     };
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
     if (!arrival) return acknowledge(false);
@@ -164,6 +184,7 @@ class StorageNode final : public Node {
       if (key.run != context_.ledger.run) ++other_run_message_count_;
       return acknowledge(true);
     }
+    credits_.use_credit(peer.index, key.batch_id, arrival->header.size);
     arrival->acknowledge = acknowledge;
     staging_.add_batch(std::move(*arrival), now);
   }
@@ -188,13 +209,14 @@ class StorageNode final : public Node {
   }
 
   void handle(NodeId peer, const FetchRequest& request, Time /*now*/) {
-    reader_.read(request.key, [this, peer, key = request.key](ByteView batch, Time /*now*/) {
-      context_.transport.send(peer, FetchResponse{key}, {&batch, 1});
+    const FetchResponse response{request.key, staging_.is_loaded()};
+    reader_.read(request.key, [this, peer, response](ByteView batch, Time /*now*/) {
+      context_.transport.send(peer, response, {&batch, 1});
     });
   }
 
   void handle(NodeId peer, const FetchResponse& response, Time now) {
-    fetcher_.handle_response(peer, response.key, take_batch(peer, response.key), now);
+    fetcher_.handle_response(peer, response, take_batch(peer, response.key), now);
   }
 
   void handle(NodeId peer, const LedgerFileRequest& request, Time /*now*/) {
@@ -219,6 +241,7 @@ class StorageNode final : public Node {
   };
   PayloadReceiver receiver_{context_.transport, context_.config.memory,
                             context_.config.resident_memory};
+  CreditIssuer credits_{context_.config, context_.transport};
   LedgerArchive archive_{context_, *ledger_queue_,
                          [this](const LedgerEntry& entry) { reconciler_.handle_entry(entry); }};
   SegmentWriter writer_{context_.config, *write_queue_};
@@ -244,8 +267,8 @@ namespace talvik {
 std::unique_ptr<Node> create_storage_node(
     const Config& config, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue) {
-  return std::make_unique<storage::StorageNode>(config.storage, index, incarnation, transport,
-                                                create_queue);
+  return std::make_unique<storage::StorageNode>(config.storage, FailureDomains(config.nodes), index,
+                                                incarnation, transport, create_queue);
 }
 
 }  // namespace talvik

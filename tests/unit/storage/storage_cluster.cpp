@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/segment_file.h"
+#include "roles/common/failure_domains.h"
 #include "roles/storage/storage_node.h"
 #include "support/batch_builder.h"
 #include "wire/manager_messages.h"
@@ -78,6 +79,11 @@ StorageCluster::StorageCluster(uint16_t node_count, const StorageConfig& config,
 }
 
 StorageCluster::~StorageCluster() { spdlog::set_level(spdlog::level::info); }
+
+void StorageCluster::set_failure_domains(const std::vector<uint16_t>& domains) {
+  for (const auto& host : hosts_)
+    config_.nodes[host->id].failure_domain = domains.at(host->id.index);
+}
 
 void StorageCluster::start_node(uint16_t index) {
   Host& host = *hosts_[index];
@@ -157,8 +163,12 @@ void StorageCluster::handle_relocation(const RelocationRequest& request) {
   const Relocation& relocation = request.relocation;
   Host& kept = *hosts_[relocation.kept_node];
   const StorageChange& target = hosts_[relocation.new_node]->change;
-  if (!accept_relocations || hosts_[relocation.old_node]->change.up || !kept.change.up ||
-      !target.up || target.incarnation != request.new_incarnation ||
+  const FailureDomains domains(config_.nodes);
+  EXPECT_FALSE(domains.share_domain(relocation.kept_node, relocation.new_node));
+  const bool is_needed = domains.must_replace(relocation.kept_node, relocation.old_node,
+                                              !hosts_[relocation.old_node]->change.up);
+  if (!accept_relocations || !is_needed || !kept.change.up || !target.up ||
+      target.incarnation != request.new_incarnation ||
       request.basis_sequence < std::max(storage_change_sequence_, kept.relocation_sequence)) {
     refused_relocations.push_back(request);
     return;

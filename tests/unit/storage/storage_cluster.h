@@ -22,6 +22,8 @@ class StorageCluster {
   /// Returns false if `predicate` is still false after a simulated minute.
   [[nodiscard]] bool run_until(const std::function<bool()>& predicate);
 
+  /// Sets NodeConfig::failure_domain of each node. By default each is a domain of its own.
+  void set_failure_domains(const std::vector<uint16_t>& domains);
   void start_node(uint16_t index);
   void kill_node(uint16_t index);
   void cut_power(uint16_t index);

@@ -428,6 +428,61 @@ TEST_F(StorageNodeTest, prune_only_named_run_also_after_restart) {
   }
 }
 
+TEST_F(StorageNodeTest, move_second_copy_out_of_a_shared_failure_domain) {
+  store_history();
+  for (uint16_t node = 0; node < kNodeCount; ++node) cluster.kill_node(node);
+  cluster.set_failure_domains({1, 1, 2});
+  for (uint16_t node = 0; node < kNodeCount; ++node) cluster.start_node(node);
+  expect_convergence();
+  EXPECT_THAT(cluster.read_published(0), SizeIs(30));
+  EXPECT_THAT(cluster.read_published(1), IsEmpty());
+  EXPECT_THAT(cluster.read_published(2), SizeIs(30));
+}
+
+TEST_F(StorageNodeTest, relocate_no_copy_within_a_failure_domain) {
+  cluster.set_failure_domains({1, 2, 1});
+  store_batch(kKey);
+  cluster.kill_node(1);
+  cluster.commit(StorageChange{1, false});
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status(0).single_copy_batch_count, 1);
+  EXPECT_THAT(cluster.get_placed(2), IsEmpty());
+}
+
+TEST_F(StorageNodeTest, name_events_without_any_copy_until_one_returns) {
+  store_history();
+  const MemoryFileSystem backup = cluster.get_disk(0);
+  for (const uint16_t node : {0, 1}) {
+    for (const std::string& path : cluster.list_files(node, ".tve"))
+      cluster.get_disk(node).remove_file(path);
+  }
+  const std::vector<LostEvents>& lost = cluster.get_status(0).lost_events;
+  ASSERT_TRUE(cluster.run_until([&] { return !lost.empty() && lost[0].event_count == 30; }));
+  EXPECT_EQ(encode(lost), encode(std::vector<LostEvents>{{1, 1, 30, 30, 0, 29}}));
+  cluster.replace_disk(0, backup);
+  cluster.start_node(0);
+  expect_convergence();
+  EXPECT_THAT(cluster.get_status(1).lost_events, IsEmpty());
+}
+
+TEST_F(StorageNodeTest, prune_with_no_free_byte_also_after_restart_and_long_backlog) {
+  store_history();
+  cluster.commit(RunStateChange{1, RunState::kStopped});
+  expect_convergence();
+  cluster.kill_node(1);
+  for (const uint16_t node : {0, 1}) {
+    cluster.get_disk(node).capacity_bytes -= cluster.get_disk(node).get_free_bytes();
+  }
+  cluster.start_node(1);
+  cluster.commit_empty_entries(3 * kLedgerFileEntries);
+  cluster.commit(RunPrune{1});
+  ASSERT_TRUE(cluster.run_until([&] {
+    return cluster.list_files(0, ".tve").empty() && cluster.list_files(1, ".tve").empty();
+  }));
+  for (const uint16_t node : {0, 1}) cluster.get_disk(node).capacity_bytes = 1 << 30;
+  expect_convergence();
+}
+
 TEST(StorageRateTest, limit_write_rate) {
   StorageCluster cluster(1, {.max_write_rate = 100e3});
   cluster.commit(RunStart{.run = 1});

@@ -1,0 +1,126 @@
+#include "roles/storage/credit_issuer.h"
+
+#include <algorithm>
+
+#include "base/assert.h"
+
+namespace talvik::storage {
+namespace {
+
+/// An unused credit stops counting after this time, so a paused filter blocks no other.
+constexpr Duration kCreditLifetime = 100ms;
+/// The incomplete events in front of the disk take about this long to write.
+constexpr Duration kIncompleteQueueTime = 20ms;
+constexpr double kAssumedWriteRate = 200e6;
+/// A node with a lower write latency grants at once. A slower one waits for a part of its latency.
+constexpr Duration kFastWriteLatency = 16ms;
+constexpr int kGrantDelayDivisor = 8;
+constexpr Duration kMaxGrantDelay = 50ms;
+/// Spares small batches the round trip of a request.
+constexpr uint32_t kStandingCreditBytes = 256 << 10;
+
+}  // namespace
+
+CreditIssuer::CreditIssuer(const StorageConfig& config, Transport& transport)
+    : transport_(transport),
+      // One group of writes arrives while the previous one is synced.
+      limit_bytes_(std::min(2 * config.max_unsynced_size, config.memory)),
+      incomplete_limit_bytes_(static_cast<uint64_t>(
+          to_seconds(kIncompleteQueueTime) *
+          (config.max_write_rate > 0 ? config.max_write_rate : kAssumedWriteRate))) {}
+
+bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& request, Time now) {
+  if (request.kind >= WriteCreditRequest::kKindCount || request.size_bytes > kMaxPayloadSize) {
+    return false;
+  }
+  const Key key{filter, request.batch_id};
+  const Credit credit{request.size_bytes, request.kind, Credit::kRequested, now};
+  if (credits_.try_emplace(key, credit).second) requests_.at(request.kind).push_back(key);
+  return true;
+}
+
+void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes) {
+  const auto entry = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first;
+  set_state(entry->second, Credit::kUsed);
+}
+
+void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
+  if (auto entry = credits_.extract({filter, batch_id})) {
+    set_state(entry.mapped(), Credit::kRequested);
+  }
+}
+
+void CreditIssuer::handle_disconnect(uint16_t filter) {
+  auto entry = credits_.lower_bound({filter, 0});
+  while (entry != credits_.end() && entry->first.first == filter) {
+    release_credit(filter, (entry++)->first.second);
+  }
+}
+
+uint32_t CreditIssuer::get_standing_credit(Duration write_latency) const {
+  const bool is_idle = write_latency <= kFastWriteLatency && granted_bytes_ < limit_bytes_ / 4;
+  return is_idle ? kStandingCreditBytes : 0;
+}
+
+Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
+  while (const Credit* credit = find_first(grants_, Credit::kGranted)) {
+    if (now < credit->time + kCreditLifetime) break;
+    release_credit(grants_.front().first, grants_.front().second);
+  }
+  const Duration delay = write_latency > kFastWriteLatency
+                             ? std::min(write_latency / kGrantDelayDivisor, kMaxGrantDelay)
+                             : Duration{};
+  Time wake_time = kNever;
+  for (std::deque<Key>& queue : requests_) {
+    while (Credit* credit = find_first(queue, Credit::kRequested)) {
+      if (now < credit->time + delay) {
+        wake_time = std::min(wake_time, credit->time + delay);
+        break;
+      }
+      if (!has_room(*credit)) {
+        const Credit* oldest = find_first(grants_, Credit::kGranted);
+        if (oldest != nullptr) wake_time = std::min(wake_time, oldest->time + kCreditLifetime);
+        break;
+      }
+      set_state(*credit, Credit::kGranted);
+      credit->time = now;
+      grants_.push_back(queue.front());
+      transport_.send({Role::kFilter, queue.front().first}, WriteCredit{queue.front().second});
+    }
+  }
+  return wake_time;
+}
+
+CreditIssuer::Credit* CreditIssuer::find_first(std::deque<Key>& queue, Credit::State state) {
+  for (; !queue.empty(); queue.pop_front()) {
+    const auto entry = credits_.find(queue.front());
+    if (entry != credits_.end() && entry->second.state == state) return &entry->second;
+  }
+  return nullptr;
+}
+
+// Each limit may be exceeded by one batch, so a batch of any size gets its turn.
+bool CreditIssuer::has_room(const Credit& credit) const {
+  if (credit.kind == WriteCreditRequest::kIncomplete) {
+    return incomplete_bytes_ < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);
+  }
+  // Hedges would only add load when all of storage has a backlog.
+  const bool is_hedge = credit.kind == WriteCreditRequest::kHedge;
+  return granted_bytes_ - incomplete_bytes_ < (is_hedge ? limit_bytes_ / 4 : limit_bytes_);
+}
+
+void CreditIssuer::set_state(Credit& credit, Credit::State state) {
+  const bool was_counted = credit.state != Credit::kRequested;
+  const bool is_counted = state != Credit::kRequested;
+  credit.state = state;
+  if (was_counted == is_counted) return;
+  const uint64_t size = credit.size_bytes;
+  const uint64_t incomplete_size = credit.kind == WriteCreditRequest::kIncomplete ? size : 0;
+  TALVIK_ASSERT(is_counted || size <= granted_bytes_, "size_bytes={} granted_bytes={}", size,
+                granted_bytes_);
+  granted_bytes_ = is_counted ? granted_bytes_ + size : granted_bytes_ - size;
+  incomplete_bytes_ =
+      is_counted ? incomplete_bytes_ + incomplete_size : incomplete_bytes_ - incomplete_size;
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// Keeps the messages that a role sends, without their payloads.
+class RecordingTransport final : public Transport {
+ public:
+  void send_frame(NodeId peer, MessageType type, ByteView body,
+                  std::span<const ByteView> /*payload*/) override {
+    frames_.push_back({peer, type, {body.begin(), body.end()}});
+  }
+  void disconnect(NodeId /*peer*/) override {}
+  void resume_receive(NodeId /*peer*/) override {}
+  uint64_t get_malformed_frame_count() const override { return 0; }
+
+  /// Removes and returns the messages of one type, each with the index of its receiver.
+  template <class Message>
+  std::vector<std::pair<uint16_t, Message>> take_addressed_messages() {
+    std::vector<std::pair<uint16_t, Message>> messages;
+    std::erase_if(frames_, [&](const SentFrame& frame) {
+      if (frame.type != Message::kType) return false;
+      messages.emplace_back(frame.peer.index, decode<Message>(frame.body).value());
+      return true;
+    });
+    return messages;
+  }
+
+  template <class Message>
+  std::vector<Message> take_messages() {
+    std::vector<Message> messages;
+    for (auto& sent : take_addressed_messages<Message>())
+      messages.push_back(std::move(sent.second));
+    return messages;
+  }
+
+ private:
+  struct SentFrame {
+    NodeId peer;
+    MessageType type;
+    Bytes body;
+  };
+  std::vector<SentFrame> frames_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,80 @@
+#include "roles/storage/credit_issuer.h"
+
+#include <gmock/gmock.h>
+
+#include "support/recording_transport.h"
+
+namespace talvik::storage {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint64_t kBatchSize = 1 << 20;
+
+class CreditIssuerTest : public testing::Test {
+ protected:
+  void request_credits(uint16_t filter, uint64_t count,
+                       WriteCreditRequest::Kind kind = WriteCreditRequest::kAccepted) {
+    for (uint64_t batch_id = 0; batch_id < count; ++batch_id) {
+      ASSERT_TRUE(issuer.handle_request(filter, {batch_id, kBatchSize, kind}, now));
+    }
+  }
+  /// Returns the filter of each new credit.
+  std::vector<uint16_t> grant_credits(Duration write_latency = 2ms) {
+    wake_time = issuer.grant_credits(write_latency, now);
+    std::vector<uint16_t> filters;
+    for (const auto& sent : transport.take_addressed_messages<WriteCredit>())
+      filters.push_back(sent.first);
+    return filters;
+  }
+
+  Time now;
+  Time wake_time;
+  RecordingTransport transport;
+  CreditIssuer issuer{StorageConfig{}, transport};
+};
+
+TEST_F(CreditIssuerTest, limit_bytes_until_acknowledgement_disconnection_or_expiry) {
+  request_credits(0, 40);
+  request_credits(1, 40);
+  EXPECT_THAT(grant_credits(), SizeIs(32));
+  EXPECT_EQ(issuer.get_standing_credit(2ms), 0);
+  issuer.use_credit(0, 0, kBatchSize);
+  EXPECT_THAT(grant_credits(), IsEmpty());
+  issuer.release_credit(0, 0);
+  EXPECT_THAT(grant_credits(), ElementsAre(0));
+  issuer.handle_disconnect(0);
+  EXPECT_THAT(grant_credits(), SizeIs(32));
+  for (uint64_t batch_id = 0; batch_id < 30; ++batch_id) issuer.use_credit(1, batch_id, kBatchSize);
+  now = wake_time;
+  EXPECT_THAT(grant_credits(), ElementsAre(1, 1));
+}
+
+TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
+  request_credits(0, 500, WriteCreditRequest::kIncomplete);
+  EXPECT_THAT(grant_credits(), SizeIs(4));
+  request_credits(1, 1);
+  EXPECT_THAT(grant_credits(), ElementsAre(1));
+}
+
+TEST_F(CreditIssuerTest, grant_no_hedge_during_a_backlog) {
+  request_credits(0, 8);
+  request_credits(1, 1, WriteCreditRequest::kHedge);
+  EXPECT_THAT(grant_credits(), SizeIs(8));
+  issuer.release_credit(0, 0);
+  EXPECT_THAT(grant_credits(), ElementsAre(1));
+}
+
+TEST_F(CreditIssuerTest, delay_grants_while_the_disk_is_slow) {
+  request_credits(0, 1);
+  EXPECT_THAT(grant_credits(800ms), IsEmpty());
+  EXPECT_EQ(issuer.get_standing_credit(800ms), 0);
+  ASSERT_EQ(wake_time, now + 50ms);
+  now = wake_time;
+  EXPECT_THAT(grant_credits(800ms), ElementsAre(0));
+}
+
+}  // namespace
+}  // namespace talvik::storage
