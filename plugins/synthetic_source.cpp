@@ -3,7 +3,7 @@
 #include "format/fragment.h"
 #include "noise_kernels.h"
 #include "random_draws.h"
-#include "talvik/plugin.hpp"
+#include "talvik/source.hpp"
 
 namespace talvik {
 namespace {
@@ -20,8 +20,8 @@ void write_jet(uint8_t* cells, double drawn_energy) {
 
 class SyntheticSource {
  public:
-  explicit SyntheticSource(const talvik_plugin_context& context)
-      : source_(context.node_index),
+  explicit SyntheticSource(const talvik_source_context& context)
+      : source_(context.source),
         max_payload_size_(context.max_payload_size),
         set_checksum_(context.set_checksum),
         jet_probability_(get_jet_probability(context.source_count)),
@@ -31,8 +31,10 @@ class SyntheticSource {
         event_factors_(Distribution::kLognormal, parameters_.event_sigma) {}
 
   // Sizes are drawn here because prefetch_later_header needs them in advance.
-  void add_triggers(const talvik_trigger* triggers, size_t count, int64_t /*now_ns*/) {
-    pending_.erase(pending_.begin(), pending_.begin() + std::exchange(next_index_, 0));
+  void add_triggers(const talvik_trigger* triggers, size_t count) {
+    if (2 * next_index_ >= std::ssize(pending_)) {
+      pending_.erase(pending_.begin(), pending_.begin() + std::exchange(next_index_, 0));
+    }
     for (const talvik_trigger& trigger : std::span(triggers, count)) {
       Random random(mix_bits(mix_bits(source_seed_ + trigger.run) + trigger.event));
       const uint32_t size = draw_size(trigger, random);
@@ -40,7 +42,15 @@ class SyntheticSource {
     }
   }
 
-  bool read_fragment(talvik_fragment_header* fragment, int64_t /*now_ns*/) {
+  size_t read_fragments(const talvik_fragment_batch& batch, int64_t /*now_ns*/) {
+    const size_t count =
+        fill_batch(batch, [this](auto* fragment) { return write_fragment(fragment); });
+    if (count > 0) finish_noise_stores();
+    return count;
+  }
+
+ private:
+  bool write_fragment(talvik_fragment_header* fragment) {
     if (next_index_ == std::ssize(pending_)) return false;
     auto [trigger, random, size] = pending_[next_index_++];
     *fragment = {.payload_size = size,
@@ -56,11 +66,9 @@ class SyntheticSource {
       write_jet(cells, random.draw_exponential(kMeanJetEnergy));
       set_checksum_(fragment);
     }
-    if (next_index_ == std::ssize(pending_)) finish_noise_stores();
     return true;
   }
 
- private:
   struct PendingFragment {
     talvik_trigger trigger;
     Random random;
@@ -110,9 +118,19 @@ class SyntheticSource {
   ptrdiff_t next_index_ = 0;
 };
 
-constexpr talvik_source_plugin kPlugin = make_source_plugin<SyntheticSource>("synthetic", "1");
+constexpr talvik_source_plugin_v2 kPlugin = [] {
+  talvik_source_plugin_v2 plugin = make_source_plugin_v2<SyntheticSource>("synthetic", "1");
+  // It writes a fragment only when it is asked to.
+  plugin.get_properties = [](void*, talvik_source_properties* properties) {
+    properties->has_flow_control = 1;
+  };
+  plugin.add_triggers = [](void* instance, const talvik_trigger* triggers, size_t count, int64_t) {
+    static_cast<SyntheticSource*>(instance)->add_triggers(triggers, count);
+  };
+  return plugin;
+}();
 
 }  // namespace
 }  // namespace talvik
 
-const talvik_source_plugin* talvik_get_source_plugin() { return &talvik::kPlugin; }
+const talvik_source_plugin_v2* talvik_get_source_plugin_v2() { return &talvik::kPlugin; }

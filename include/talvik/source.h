@@ -59,6 +59,11 @@ typedef struct talvik_fragment_batch {
   const talvik_buffer* buffers;
   talvik_fragment_header** fragments; /* Output: the addresses, in the order of writing. */
   size_t max_fragment_count;          /* The capacity of `fragments`, at least 1. */
+  size_t max_fragment_size; /* A header and `max_payload_size`, rounded up to a multiple of 8. */
+  /* The lowest event that still lacks its fragment, and an estimate of the time since the start of
+   * the run, or 0 if there is none. They let a source extend a narrow counter and time stamp. */
+  uint64_t reference_event;
+  int64_t run_time_ns;
 } talvik_fragment_batch;
 
 /* All calls on one instance come from one thread. Only `create` and `register_memory` may block.
@@ -74,7 +79,8 @@ typedef struct talvik_source_plugin_v2 {
   /* Returns the number of fragments that it has added to `batch->fragments`. The host repeats the
    * call until it returns 0, which must mean that no input is left. Fragments may be out of order,
    * and may precede the record of their trigger. A header needs the run of the latest transition,
-   * the source id, the trigger's event number and time stamp, and its checksum. */
+   * the source id, the trigger's event number and time stamp, and its checksum. The first call
+   * follows the first transition. Between runs the host reads and discards. */
   size_t (*read_fragments)(void* instance, const talvik_fragment_batch* batch, int64_t now_ns);
   /* Optional. Called once, after `create`. */
   void (*get_properties)(void* instance, talvik_source_properties* properties);

@@ -39,19 +39,32 @@ class FaultySource final : public FragmentSource {
         source_(source),
         payload_limit_(get_payload_limit(config_, source)) {}
 
+  SourceProperties get_properties() const override {
+    SourceProperties properties = plugin_->get_properties();
+    properties.descriptor = -1;  // A withheld fragment becomes ready without input.
+    return properties;
+  }
+  void register_memory(MutableByteView memory) override { plugin_->register_memory(memory); }
+  TransitionResult apply_transition(const talvik_transition& transition, Time now) override {
+    return plugin_->apply_transition(transition, now);
+  }
+  SourceHealth get_health() override { return plugin_->get_health(); }
+
   void add_triggers(std::span<const talvik_trigger> triggers, Time now) override {
     for (const talvik_trigger& trigger : triggers) {
       delayed_triggers_.push_back({trigger, now + schedule_.find_faults(source_, trigger).delay});
     }
   }
 
-  bool read_fragment(FragmentHeader* fragment, Time now) override {
+  size_t read_fragments(const talvik_fragment_batch& batch, Time now) override {
     forward_due_triggers(now);
-    if (pop_copy(fragment, now)) return true;
-    while (plugin_->read_fragment(fragment, now)) {
-      if (fragment->payload_size > payload_limit_ || apply_faults(*fragment, now)) return true;
-    }
-    return false;
+    return fill_batch(batch, [&](FragmentHeader* fragment) {
+      if (pop_copy(fragment, now)) return true;
+      while (read_one_fragment(*plugin_, batch, fragment, now)) {
+        if (fragment->payload_size > payload_limit_ || apply_faults(*fragment, now)) return true;
+      }
+      return false;
+    });
   }
 
  private:

@@ -24,12 +24,13 @@ nlohmann::json describe_plugin(const Plugin& plugin) {
 }  // namespace
 
 std::unique_ptr<FragmentSource> load_fragment_source(const Config& config, SourceId source) {
-  return add_fragment_faults(std::make_unique<PluginSource>(config, source), config, source);
+  return add_fragment_faults(create_plugin_source(config, source), config, source);
 }
 
 std::string describe_plugins(const Config& config) {
   const Selector selector(config);
-  nlohmann::json description{{"source", describe_plugin(PluginSource(config, 0).get_plugin())},
+  const auto [source_name, source_version] = identify_source_plugin(config, 0);
+  nlohmann::json description{{"source", {{"name", source_name}, {"version", source_version}}},
                              {"selection", describe_plugin(selector.get_plugin())}};
   for (const std::string& name : selector.get_path_names()) {
     description["selection"]["paths"].push_back(describe_path(config.selection, name));

@@ -11,87 +11,79 @@ namespace {
 
 constexpr uint32_t kMaxPathCount = 64;
 
-void check_table(bool valid, const std::filesystem::path& path, std::string_view defect) {
-  if (!valid) throw InputError(fmt::format("plug-in {}: {}", path.string(), defect));
+}  // namespace
+
+void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::string_view defect) {
+  if (!is_valid) throw InputError(fmt::format("plug-in {}: {}", path.string(), defect));
 }
 
-template <class Plugin>
-const Plugin& open_plugin(const std::filesystem::path& path, const char* entry_name) {
+const void* find_plugin_table(const std::filesystem::path& path, const char* entry_name,
+                              uint32_t abi_version) {
   // dlopen would search the library path for a name without a slash.
   void* library = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) {
     throw InputError(fmt::format("cannot load plug-in {}: {}", path.string(), dlerror()));
   }
-  const auto get_plugin = reinterpret_cast<const Plugin* (*)()>(dlsym(library, entry_name));
-  if (get_plugin == nullptr) {
-    throw InputError(fmt::format("plug-in {} does not export {}", path.string(), entry_name));
-  }
-  const Plugin* plugin = get_plugin();
-  if (plugin == nullptr) {
+  const auto get_table = reinterpret_cast<const void* (*)()>(dlsym(library, entry_name));
+  if (get_table == nullptr) return nullptr;
+  const void* table = get_table();
+  if (table == nullptr) {
     throw InputError(fmt::format("plug-in {}: {} returned NULL", path.string(), entry_name));
   }
-  check_table(plugin->abi_version == TALVIK_ABI_VERSION, path,
-              fmt::format("abi_version={}, but this program requires abi_version={}",
-                          plugin->abi_version, TALVIK_ABI_VERSION));
-  check_table(plugin->name && plugin->version && plugin->create && plugin->destroy, path,
-              "name, version, create and destroy must not be NULL");
-  return *plugin;
+  const uint32_t version = *static_cast<const uint32_t*>(table);
+  check_plugin_table(version == abi_version, path,
+                     fmt::format("abi_version={}, but this program requires abi_version={}",
+                                 version, abi_version));
+  return table;
 }
 
-template <class Plugin>
-PluginInstance call_create(const Plugin& plugin, talvik_plugin_context context) {
-  context.set_checksum = [](FragmentHeader* header) {
-    header->checksum = compute_fragment_checksum(*header);
-  };
+PluginInstance call_plugin_create(const char* name,
+                                  const std::function<void*(char*, size_t)>& create,
+                                  void (*destroy)(void*)) {
   std::array<char, 512> buffer{};
   std::string message;
   try {
-    if (void* instance = plugin.create(&context, buffer.data(), buffer.size() - 1)) {
-      return {instance, plugin.destroy};
-    }
+    if (void* instance = create(buffer.data(), buffer.size() - 1)) return {instance, destroy};
     message = buffer[0] != '\0' ? buffer.data() : "no message";
   } catch (const std::exception& error) {
     message = error.what();
   } catch (...) {
     message = "an exception of unknown type";
   }
-  throw InputError(fmt::format("plug-in {} failed in create: {}", plugin.name, message));
+  throw InputError(fmt::format("plug-in {} failed in create: {}", name, message));
 }
 
-}  // namespace
+void set_fragment_checksum(FragmentHeader* header) {
+  header->checksum = compute_fragment_checksum(*header);
+}
 
 std::filesystem::path get_private_file_path(std::string_view file_name) {
   const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
   return prefix / "lib" / "talvik" / file_name;
 }
 
-const talvik_source_plugin& open_source_plugin(const std::filesystem::path& path) {
-  const auto& plugin = open_plugin<talvik_source_plugin>(path, "talvik_get_source_plugin");
-  check_table(plugin.add_triggers && plugin.read_fragment, path,
-              "add_triggers and read_fragment must not be NULL");
-  return plugin;
-}
-
 const talvik_selection_plugin& open_selection_plugin(const std::filesystem::path& path) {
-  const auto& plugin = open_plugin<talvik_selection_plugin>(path, "talvik_get_selection_plugin");
-  check_table(plugin.select && plugin.path_names, path, "select and path_names must not be NULL");
-  check_table(plugin.path_count >= 1 && plugin.path_count <= kMaxPathCount, path,
-              fmt::format("path_count={} is not in 1..{}", plugin.path_count, kMaxPathCount));
+  const void* table = find_plugin_table(path, "talvik_get_selection_plugin", TALVIK_ABI_VERSION);
+  check_plugin_table(table != nullptr, path, "it does not export talvik_get_selection_plugin");
+  const auto& plugin = *static_cast<const talvik_selection_plugin*>(table);
+  check_common_fields(plugin, path);
+  check_plugin_table(plugin.select && plugin.path_names, path,
+                     "select and path_names must not be NULL");
+  check_plugin_table(
+      plugin.path_count >= 1 && plugin.path_count <= kMaxPathCount, path,
+      fmt::format("path_count={} is not in 1..{}", plugin.path_count, kMaxPathCount));
   std::set<std::string_view> names;
   for (const char* name : std::span(plugin.path_names, plugin.path_count)) {
-    check_table(name != nullptr && names.insert(name).second, path,
-                "path_names must be distinct and not NULL");
+    check_plugin_table(name != nullptr && names.insert(name).second, path,
+                       "path_names must be distinct and not NULL");
   }
   return plugin;
 }
 
-PluginInstance create_instance(const talvik_source_plugin& plugin, talvik_plugin_context context) {
-  return call_create(plugin, context);
-}
-
 PluginInstance create_instance(const talvik_selection_plugin& plugin,
                                talvik_plugin_context context) {
-  return call_create(plugin, context);
+  context.set_checksum = set_fragment_checksum;
+  return call_plugin_create(plugin.name, std::bind_front(plugin.create, &context), plugin.destroy);
 }
 
 }  // namespace talvik

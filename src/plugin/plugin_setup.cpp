@@ -52,18 +52,24 @@ std::string make_builtin_selection_parameters(const Config& config, SelectionMod
 
 }  // namespace
 
-bool uses_synthetic_source(const Config& config) { return config.fragments.plugin.empty(); }
+bool uses_synthetic_source(const Config& config) {
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    if (!get_source_plugin(config.fragments, source).library.empty()) return false;
+  }
+  return true;
+}
 
 bool uses_builtin_selection(const Config& config) { return config.selection.plugin.empty(); }
 
-std::filesystem::path get_source_library_path(const Config& config) {
-  return uses_synthetic_source(config) ? get_private_file_path("libsynthetic_source.so")
-                                       : config.fragments.plugin;
+std::filesystem::path get_source_library_path(const Config& config, SourceId source) {
+  const std::filesystem::path library = get_source_plugin(config.fragments, source).library;
+  return library.empty() ? get_private_file_path("libsynthetic_source.so") : library;
 }
 
 std::string make_source_parameters(const Config& config, SourceId source) {
   const FragmentsConfig& fragments = config.fragments;
-  if (!uses_synthetic_source(config)) return fragments.parameters;
+  const SourcePluginConfig plugin = get_source_plugin(fragments, source);
+  if (!plugin.library.empty()) return plugin.parameters;
   const FragmentSizes& sizes = get_source_sizes(fragments, source);
   SourceParameters parameters{.seed = config.seed,
                               .mean_size = static_cast<double>(sizes.mean_size),

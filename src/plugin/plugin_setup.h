@@ -6,7 +6,7 @@
 
 namespace talvik {
 
-std::filesystem::path get_source_library_path(const Config& config);
+std::filesystem::path get_source_library_path(const Config& config, SourceId source);
 /// Returns a JSON object.
 std::string make_source_parameters(const Config& config, SourceId source);
 /// The largest payload that readout `source` accepts.

@@ -1,24 +1,18 @@
+// Loads source plug-ins of either ABI. Each function throws InputError if the library is missing or
+// invalid.
 #pragma once
+
+#include <memory>
 
 #include "config/config.h"
 #include "plugin/interface/fragment_source.h"
-#include "plugin/plugin_library.h"
 
 namespace talvik {
 
-/// One instance of the configured source plug-in, without fragment faults.
-class PluginSource final : public FragmentSource {
- public:
-  /// Throws InputError if the plug-in cannot be created.
-  PluginSource(const Config& config, SourceId source);
+/// Creates the instance of readout `source`. Also throws if the plug-in's `create` fails.
+std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, SourceId source);
 
-  void add_triggers(std::span<const talvik_trigger> triggers, Time now) override;
-  bool read_fragment(FragmentHeader* fragment, Time now) override;
-  const talvik_source_plugin& get_plugin() const { return *plugin_; }
-
- private:
-  const talvik_source_plugin* plugin_;
-  PluginInstance instance_;
-};
+/// Returns the name and version of the plug-in of `source`. It creates no instance.
+std::pair<std::string, std::string> identify_source_plugin(const Config& config, SourceId source);
 
 }  // namespace talvik

@@ -8,7 +8,8 @@ namespace talvik {
 
 struct SyntheticOracle::State {
   struct Generator {
-    PluginSource plugin;
+    std::unique_ptr<FragmentSource> plugin;
+    size_t buffer_size;
     // Uninitialized, so that only the pages of actual fragments become resident.
     std::unique_ptr<uint64_t[]> buffer;  // NOLINT(*-avoid-c-arrays)
   };
@@ -22,7 +23,7 @@ SyntheticOracle::SyntheticOracle(const Config& config)
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     const size_t word_count = get_fragment_size(get_payload_limit(config, source)) / 8;
     state_->generators.push_back(
-        {PluginSource(config, source),
+        {create_plugin_source(config, source), 8 * word_count,
          std::make_unique_for_overwrite<uint64_t[]>(word_count)});  // NOLINT(*-avoid-c-arrays)
   }
 }
@@ -32,10 +33,10 @@ SyntheticOracle::~SyntheticOracle() = default;
 
 const FragmentHeader& SyntheticOracle::generate_fragment(SourceId source,
                                                          const talvik_trigger& trigger) {
-  auto& [plugin, buffer] = state_->generators.at(source);
+  auto& [plugin, buffer_size, buffer] = state_->generators.at(source);
   auto* fragment = reinterpret_cast<FragmentHeader*>(buffer.get());
-  plugin.add_triggers({&trigger, 1}, Time{});
-  plugin.read_fragment(fragment, Time{});
+  plugin->add_triggers({&trigger, 1}, Time{});
+  read_one_fragment(*plugin, {.max_fragment_size = buffer_size}, fragment, Time{});
   if (state_->schedule.find_faults(source, trigger).corrupt_before_checksum) {
     damage_fragment(*fragment, {.corrupt_before_checksum = true});
   }

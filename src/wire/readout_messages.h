@@ -27,16 +27,16 @@ struct ReadoutStatus {
   uint64_t held_bytes = 0;
   uint64_t capacity_bytes = 0;
   NodeCounters counters;
-  /// It has room for the lower events and resolves them as their triggers arrive, so it reports
-  /// no progress below this. 0 while it lags.
-  EventNumber prompt_below = 0;
+  /// It has room for each lower event, whatever its size. A request for a higher one might wait
+  /// for a release that only the completion of that request allows.
+  EventNumber room_below = 0;
   /// The source has delivered nothing for `manager.source_timeout`, although triggers fired.
   bool is_source_silent = false;
   SourceHealth health;
   std::string plugin_name;
   std::string plugin_version;
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, prompt_below, is_source_silent, health, plugin_name, plugin_version)
+                counters, room_below, is_source_silent, health, plugin_name, plugin_version)
 };
 
 }  // namespace talvik

@@ -316,6 +316,7 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.masked_sources);
   encoder.write(status.writable_storage);
   const bool has_changed = state != broadcast_state_;
+  sources_.send_due_statuses(transport_, status, has_changed, now);
   if (!has_changed && now < broadcast_time_ + kStatusInterval) return;
   broadcast_state_ = std::move(state);
   broadcast_time_ = now;
@@ -323,17 +324,14 @@ void ActiveManager::broadcast_status(Time now) {
 
   const Bytes body = encode(status);
   for (const auto& [id, node] : config_.nodes) {
-    if (id.role == Role::kManager) continue;
+    if (id.role == Role::kManager || id.role == Role::kReadout) continue;
     if (has_changed || is_status_due(id)) transport_.send_frame(id, ManagerStatus::kType, body, {});
   }
 }
 
 bool ActiveManager::is_status_due(NodeId node) const {
-  if (node.role == Role::kFilter)
-    return node.index % kStatusIntervalsPerFilterStatus == status_cursor_;
-  if (node.role != Role::kReadout || !config_.manager.assign_ahead) return true;
-  // Consecutive readouts usually share a host, which then wakes once for all of them.
-  return 2U * node.index / config_.cluster.readouts == status_cursor_ % 2;
+  return node.role != Role::kFilter ||
+         node.index % kStatusIntervalsPerFilterStatus == status_cursor_;
 }
 
 }  // namespace talvik

@@ -6,8 +6,21 @@ namespace talvik {
 namespace {
 
 constexpr Duration kRecentTime = 300ms;
-// A prompt readout gets, and answers, only every second ManagerStatus.
-constexpr Duration kPromptStatusSlack = 50ms;
+// A readout answers each ManagerStatus. Between runs, nothing else wakes it.
+constexpr Duration kRunStatusInterval = 100ms;
+constexpr Duration kIdleStatusInterval = 400ms;
+// A readout gets a release sooner if that frees this fraction of its buffer.
+constexpr uint64_t kReleaseStepDivisor = 16;
+
+uint64_t count_decided_events(const LedgerState& ledger) {
+  return ledger.counts.accepted + ledger.counts.rejected + ledger.counts.incomplete;
+}
+
+// The events that it holds, and those for which it has room.
+uint64_t estimate_event_capacity(const ReadoutStatus& status) {
+  return status.held_bytes / std::max(status.mean_fragment_bytes, 1U) + status.room_below -
+         std::min(status.room_below, status.resolved_below);
+}
 
 }  // namespace
 
@@ -19,19 +32,37 @@ SourceMonitor::SourceMonitor(const Config& config, const LedgerState& ledger, Ti
 }
 
 void SourceMonitor::handle_status(SourceId source, const ReadoutStatus& status, Time now) {
-  Source& state = sources_[source];
-  if (status.resolved_below != state.status.resolved_below) state.progress_time = now;
-  state.update(status, now);
+  sources_[source].update(status, now);
+  sources_[source].fired_end = fired_end_;
+}
+
+void SourceMonitor::send_due_statuses(Transport& transport, const ManagerStatus& status,
+                                      bool has_changed, Time now) {
+  const Duration interval = ledger_.is_run_open() ? kRunStatusInterval : kIdleStatusInterval;
+  const uint64_t decided_count = count_decided_events(ledger_);
+  Bytes body;
+  for (SourceId id = 0; id < config_.cluster.readouts; ++id) {
+    Source& source = sources_[id];
+    // Each has its own phase, so that no burst of messages delays the assignments.
+    const Duration phase = interval * id / config_.cluster.readouts;
+    const int64_t period = (now.time_since_epoch() + phase) / interval;
+    const bool has_release = source.connected && source.status.run == ledger_.run &&
+                             decided_count - source.released_count >
+                                 estimate_event_capacity(source.status) / kReleaseStepDivisor;
+    if (!has_changed && !has_release && period == source.status_period) continue;
+    source.status_period = period;
+    source.released_count = decided_count;
+    if (body.empty()) body = encode(status);
+    transport.send_frame({Role::kReadout, id}, ManagerStatus::kType, body, {});
+  }
 }
 
 void SourceMonitor::restart_timeouts(Time now) {
-  for (Source& source : sources_) source.reachable_time = source.progress_time = now;
+  for (Source& source : sources_) source.reachable_time = now;
 }
 
 bool SourceMonitor::is_audible(SourceId source, Time now) const {
-  const Source& state = sources_[source];
-  const Duration slack = state.status.prompt_below > 0 ? kPromptStatusSlack : 0ms;
-  return state.has_reported_within(config_.manager.hedge_timeout + slack, now);
+  return sources_[source].has_reported_within(kRunStatusInterval * 3 / 2, now);
 }
 
 EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
@@ -42,11 +73,20 @@ EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
 EventNumber SourceMonitor::estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
                                                    Time now) const {
   const Source& state = sources_[source];
-  const bool is_in_contact = state.status.run == ledger_.run && trigger.run == ledger_.run &&
+  if (state.status.run != ledger_.run || !is_audible(source, now))
+    return get_resolved_below(source);
+  return get_resolved_below(source) + trigger.sendable_end -
+         std::min(trigger.sendable_end, state.fired_end);
+}
+
+// Events wait in the buffers, and not in the filters, for a readout that is out of contact.
+EventNumber SourceMonitor::get_assignable_below(SourceId source, const TriggerStatus& trigger,
+                                                Time now) const {
+  const Source& state = sources_[source];
+  const bool is_in_contact = state.status.run == ledger_.run &&
                              state.has_reported_within(kRecentTime, now) &&
                              !std::ranges::binary_search(trigger.silent_sources, source);
-  return std::max(get_resolved_below(source),
-                  is_in_contact ? std::min(trigger.sendable_end, state.status.prompt_below) : 0);
+  return std::max(get_resolved_below(source), is_in_contact ? state.status.room_below : 0);
 }
 
 EventNumber SourceMonitor::get_highest_resolved() const {
@@ -60,37 +100,41 @@ EventNumber SourceMonitor::get_highest_resolved() const {
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
                                                     const TriggerStatus& trigger, Time now) const {
   Progress progress{.available_below = UINT64_MAX};
+  EventNumber lowest_resolved = UINT64_MAX;
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
     if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
     progress.mean_event_bytes += sources_[source].status.mean_fragment_bytes;
     if (sources_[source].status.run == ledger_.run) {
       progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
     }
-    const EventNumber resolved_below = estimate_resolved_below(source, trigger, now);
-    if (resolved_below < progress.available_below) {
-      progress.available_below = resolved_below;
+    lowest_resolved = std::min(lowest_resolved, get_resolved_below(source));
+    const EventNumber assignable_below = get_assignable_below(source, trigger, now);
+    if (assignable_below < progress.available_below) {
+      progress.available_below = assignable_below;
       progress.slowest_source = source;
     }
   }
-  if (progress.available_below == UINT64_MAX) progress.available_below = trigger.sendable_end;
+  // While the trigger is absent, the committed events that every source has resolved are still
+  // built.
+  const EventNumber fired_end = std::max(
+      trigger.run == ledger_.run ? trigger.sendable_end : ledger_.first_event,
+      lowest_resolved == UINT64_MAX ? 0
+                                    : std::min(lowest_resolved, ledger_.reservation.issued_end));
   progress.available_below =
-      std::min(progress.available_below, ledger_.find_mask_boundary(next_event));
+      std::min({progress.available_below, fired_end, ledger_.find_mask_boundary(next_event)});
   return progress;
 }
 
 void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time now) {
+  fired_end_ = std::max(trigger.status.sendable_end, ledger_.first_event);
   if (!ledger_.is_run_open()) restart_timeouts(now);
-  // A source is not to blame while the trigger is silent, or has not given it a position.
+  // A source is not to blame while the trigger is silent.
   const bool has_trigger = trigger.has_reported_within(kRecentTime, now);
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     Source& source = sources_[id];
     if (source.status_time &&
         (!has_trigger || !std::ranges::binary_search(trigger.status.silent_sources, id))) {
       source.reachable_time = std::max(source.reachable_time, *source.status_time);
-    }
-    if (!has_trigger || source.status.run != ledger_.run ||
-        get_resolved_below(id) >= trigger.status.sendable_end) {
-      source.progress_time = now;
     }
   }
 }
@@ -108,14 +152,13 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
   const auto make_change = [&](SourceChange::Kind kind, EventNumber event) {
     return SourceChange{ledger_.run, id, kind, event};
   };
-  const EventNumber resolved_below = get_resolved_below(id);
   const bool reaches_trigger = !std::ranges::binary_search(trigger.silent_sources, id);
+  const bool is_silent =
+      ledger_.is_run_open() && source.status.run == ledger_.run && source.status.is_source_silent;
 
   if (!ledger_.is_down(id)) {
     source.down_time.reset();
-    // A live readout gives up on a fragment after source_timeout, which is progress.
-    const Duration timeout = config_.manager.source_timeout;
-    if (now - source.reachable_time > timeout || now - source.progress_time > 2 * timeout) {
+    if (now - source.reachable_time > config_.manager.source_timeout || is_silent) {
       return make_change(SourceChange::kDown, ledger_.decided_below);
     }
     // A masked readout may miss triggers on every tick, which needs no record.
@@ -130,9 +173,8 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
   }
 
   const bool has_caught_up =
-      !ledger_.is_run_open() ||
-      (source.status.run == ledger_.run && resolved_below >= ledger_.get_decided_end() &&
-       now - source.progress_time < kRecentTime);
+      !ledger_.is_run_open() || (source.status.run == ledger_.run && !is_silent &&
+                                 source.status.room_below > ledger_.get_decided_end());
   if (reaches_trigger && has_caught_up && source.has_reported_within(kRecentTime, now)) {
     return make_change(SourceChange::kUp, ledger_.get_decided_end());
   }

@@ -3,6 +3,7 @@
 #include "config/config.h"
 #include "ledger/ledger_state.h"
 #include "roles/manager/peer_state.h"
+#include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
@@ -11,7 +12,7 @@ namespace talvik {
 class SourceMonitor {
  public:
   struct Progress {
-    EventNumber available_below = 0;  ///< Every required source has resolved the lower events.
+    EventNumber available_below = 0;  ///< They have fired, and every required source has room.
     SourceId slowest_source = 0;
     uint64_t mean_event_bytes = 0;
     EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
@@ -20,6 +21,10 @@ class SourceMonitor {
   SourceMonitor(const Config& config, const LedgerState& ledger, Time now);
 
   void handle_status(SourceId source, const ReadoutStatus& status, Time now);
+  /// Sends `status` to the readouts that need it: all if `has_changed`, and otherwise each in turn,
+  /// and more often the smaller its buffer is. Call it after each commit, and periodically.
+  void send_due_statuses(Transport& transport, const ManagerStatus& status, bool has_changed,
+                         Time now);
   void handle_disconnect(SourceId source) { sources_[source].connected = false; }
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);
@@ -31,26 +36,30 @@ class SourceMonitor {
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
-  /// False once a report of `source` is later than `manager.hedge_timeout` allows.
+  /// False once a report of `source` is overdue.
   bool is_audible(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
-  /// The same, or the trigger's count if the source is prompt and in contact.
+  /// The same, advanced by the events that have fired since its report, if that is recent.
   EventNumber estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
                                       Time now) const;
   EventNumber get_highest_resolved() const;
 
  private:
   struct Source : PeerState<ReadoutStatus> {
-    Time reachable_time;  // When it last reached both the manager and the trigger.
-    Time progress_time;   // When it last advanced, or had nothing to resolve.
+    Time reachable_time;          // When it last reached both the manager and the trigger.
+    EventNumber fired_end = 0;    // At the time of its report.
+    int64_t status_period = 0;    // In which it last got a ManagerStatus.
+    uint64_t released_count = 0;  // The decided events of the run at that time.
     std::optional<Time> down_time;
   };
 
+  EventNumber get_assignable_below(SourceId source, const TriggerStatus& trigger, Time now) const;
   std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
   const Config& config_;
   const LedgerState& ledger_;
   std::vector<Source> sources_;
+  EventNumber fired_end_ = 0;
 };
 
 }  // namespace talvik

@@ -1,6 +1,9 @@
 #include "roles/readout/chunk_pool.h"
 
 #include <algorithm>
+#include <cstring>
+
+#include "base/assert.h"
 
 namespace talvik {
 namespace {
@@ -8,49 +11,142 @@ namespace {
 constexpr size_t kMaxChunkSize = 4 << 20;
 constexpr size_t kMinChunkCount = 32;
 constexpr size_t kMinChunkSlots = 4;
+constexpr size_t kMaxGapDivisor = 4;
 
 size_t choose_chunk_size(size_t memory_size, size_t max_fragment_size) {
+  TALVIK_ASSERT(memory_size >= 2 * max_fragment_size, "memory_size={} max_fragment_size={}",
+                memory_size, max_fragment_size);
   const size_t size = std::max(std::min(memory_size / kMinChunkCount, kMaxChunkSize),
                                std::min(kMinChunkSlots * max_fragment_size, memory_size / 2));
   return size / max_fragment_size * max_fragment_size;
+}
+
+/// `part` may point anywhere.
+bool contains(ByteView whole, ByteView part) {
+  const uintptr_t offset =
+      reinterpret_cast<uintptr_t>(part.data()) - reinterpret_cast<uintptr_t>(whole.data());
+  return offset <= whole.size() && part.size() <= whole.size() - offset;
 }
 
 }  // namespace
 
 ChunkPool::ChunkPool(MutableByteView memory, size_t max_fragment_size)
     : max_fragment_size_(max_fragment_size),
-      chunk_size_(choose_chunk_size(memory.size(), max_fragment_size)) {
-  for (size_t index = memory.size() / chunk_size_; index-- > 0;) {
-    free_chunks_.push_back(&memory[index * chunk_size_]);
+      chunk_size_(choose_chunk_size(memory.size(), max_fragment_size)),
+      chunks_(memory.size() / chunk_size_),
+      free_chunk_slot_count_(chunks_.size() * count_slots(0)) {
+  for (size_t index = chunks_.size(); index-- > 0;) {
+    chunks_[index].data = &memory[index * chunk_size_];
+    free_chunks_.push_back(&chunks_[index]);
   }
 }
 
 size_t ChunkPool::get_free_slot_count() const {
-  const size_t open_size = used_chunks_.empty() ? 0 : chunk_size_ - used_chunks_.back().used_size;
-  return (free_chunks_.size() * chunk_size_ + open_size) / max_fragment_size_;
+  size_t count = free_chunk_slot_count_;
+  for (const Chunk* chunk : lent_chunks_) count += count_slots(chunk->used_size);
+  return count;
 }
 
-uint8_t* ChunkPool::prepare_slot() {
-  if (used_chunks_.empty() || chunk_size_ - used_chunks_.back().used_size < max_fragment_size_) {
-    used_chunks_.push_back({free_chunks_.back()});
-    free_chunks_.pop_back();
+std::span<const talvik_buffer> ChunkPool::lend_buffers(size_t count) {
+  for (; lent_chunks_.size() < count && !free_chunks_.empty(); free_chunks_.pop_back()) {
+    lent_chunks_.push_back(free_chunks_.back());
+    free_chunk_slot_count_ -= count_slots(free_chunks_.back()->used_size);
   }
-  return used_chunks_.back().data + used_chunks_.back().used_size;
-}
-
-void ChunkPool::commit_slot(EventNumber event, size_t size) {
-  Chunk& chunk = used_chunks_.back();
-  chunk.used_size += size;
-  chunk.last_event = std::max(chunk.last_event, event);
-  held_bytes_ += size;
-}
-
-void ChunkPool::release_below(EventNumber event) {
-  while (!used_chunks_.empty() && used_chunks_.front().last_event < event) {
-    held_bytes_ -= used_chunks_.front().used_size;
-    free_chunks_.push_back(used_chunks_.front().data);
-    used_chunks_.pop_front();
+  buffers_.clear();
+  for (const Chunk* chunk : lent_chunks_) {
+    buffers_.push_back({chunk->data + chunk->used_size, chunk_size_ - chunk->used_size});
+    TALVIK_ASSERT(buffers_.back().size >= max_fragment_size_, "used_size={} chunk_size={}",
+                  chunk->used_size, chunk_size_);
   }
+  return buffers_;
+}
+
+bool ChunkPool::take_back(ByteView bytes) {
+  const auto match = std::ranges::find_if(lent_chunks_, [&](const Chunk* chunk) {
+    return contains({chunk->data + chunk->used_size, chunk_size_ - chunk->used_size}, bytes);
+  });
+  if (match == lent_chunks_.end() || reinterpret_cast<uintptr_t>(bytes.data()) % 8 != 0) {
+    return false;
+  }
+  Chunk& chunk = **match;
+  while (lent_chunks_.front() != &chunk) close_first_lent_chunk();
+  chunk.used_size = static_cast<size_t>(bytes.data() - chunk.data) + bytes.size();
+  return true;
+}
+
+void ChunkPool::keep_fragment(EventNumber event, ByteView fragment) {
+  Chunk& chunk = *lent_chunks_.front();
+  chunk.events.push_back(event);
+  chunk.held_size += fragment.size();
+  held_bytes_ += fragment.size();
+}
+
+void ChunkPool::remove_fragment(ByteView fragment) {
+  Chunk& chunk = find_chunk(fragment);
+  TALVIK_ASSERT(fragment.size() <= chunk.held_size, "fragment_size={} held_size={}",
+                fragment.size(), chunk.held_size);
+  chunk.held_size -= fragment.size();
+  held_bytes_ -= fragment.size();
+  if (chunk.held_size == 0) chunk.events.clear();
+  if (!chunk.is_full) return;
+  gap_bytes_ += fragment.size();
+  if (chunk.held_size == 0) free_chunk(chunk);
+}
+
+void ChunkPool::compact_chunks(FragmentIndex& index, bool needs_slot) {
+  if (!lent_chunks_.empty() && chunk_size_ - lent_chunks_.front()->used_size < max_fragment_size_) {
+    close_first_lent_chunk();
+  }
+  while (gap_bytes_ > chunks_.size() * chunk_size_ / kMaxGapDivisor ||
+         (needs_slot && lent_chunks_.empty() && free_chunks_.empty())) {
+    Chunk& emptiest = *std::ranges::min_element(
+        chunks_, {}, [](const Chunk& chunk) { return chunk.is_full ? chunk.held_size : SIZE_MAX; });
+    if (count_slots(emptiest.held_size) == 0) return;
+    compact_chunk(emptiest, index);
+  }
+}
+
+ChunkPool::Chunk& ChunkPool::find_chunk(ByteView fragment) {
+  const auto offset = static_cast<size_t>(fragment.data() - chunks_.front().data);
+  TALVIK_ASSERT(offset < chunks_.size() * chunk_size_, "offset={} is outside the pool", offset);
+  return chunks_[offset / chunk_size_];
+}
+
+void ChunkPool::close_first_lent_chunk() {
+  Chunk& chunk = *lent_chunks_.front();
+  lent_chunks_.erase(lent_chunks_.begin());
+  chunk.is_full = true;
+  gap_bytes_ += chunk.used_size - chunk.held_size;
+  if (chunk.held_size == 0) free_chunk(chunk);
+}
+
+// The held fragments of `chunk` must be at its start.
+void ChunkPool::free_chunk(Chunk& chunk) {
+  gap_bytes_ -= chunk.used_size - chunk.held_size;
+  chunk.used_size = chunk.held_size;
+  chunk.is_full = false;
+  free_chunks_.push_back(&chunk);
+  free_chunk_slot_count_ += count_slots(chunk.used_size);
+}
+
+void ChunkPool::compact_chunk(Chunk& chunk, FragmentIndex& index) {
+  std::erase_if(chunk.events, [&](EventNumber event) {
+    const ByteView fragment = index.find_fragment(event);
+    return fragment.empty() || !contains({chunk.data, chunk_size_}, fragment);
+  });
+  // An event is listed twice if its first fragment was removed for a wrong stamp.
+  std::ranges::sort(chunk.events, {},
+                    [&](EventNumber event) { return index.find_fragment(event).data(); });
+  chunk.events.erase(std::unique(chunk.events.begin(), chunk.events.end()), chunk.events.end());
+  size_t offset = 0;
+  for (const EventNumber event : chunk.events) {
+    const ByteView fragment = index.find_fragment(event);
+    std::memmove(chunk.data + offset, fragment.data(), fragment.size());
+    index.set_fragment(event, {chunk.data + offset, fragment.size()});
+    offset += fragment.size();
+  }
+  TALVIK_ASSERT(offset == chunk.held_size, "moved_size={} held_size={}", offset, chunk.held_size);
+  free_chunk(chunk);
 }
 
 }  // namespace talvik

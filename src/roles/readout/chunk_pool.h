@@ -1,41 +1,66 @@
 #pragma once
 
-#include <deque>
-
 #include "format/fragment.h"
+#include "roles/readout/fragment_index.h"
+#include "talvik/source.h"
 
 namespace talvik {
 
-/// Stores fragments in arrival order in fixed-size chunks. A released chunk is reused first, so
-/// the pool touches only as much memory as the occupancy needs.
+/// A readout's memory, in chunks of equal size. The source fills a lent chunk in order of arrival.
+/// A chunk is free again when all its fragments are removed, or when the remaining ones have been
+/// moved to its start. The chunk that was freed last is lent first, so the pool touches only as
+/// much memory as the occupancy needs.
 class ChunkPool {
  public:
-  /// `memory` must hold at least two fragments of `max_fragment_size` bytes.
+  /// `memory` is 8-byte aligned, and holds at least two fragments of `max_fragment_size` bytes.
   ChunkPool(MutableByteView memory, size_t max_fragment_size);
 
-  /// The number of fragments of the maximum size that fit now. It falls by at most 1 per commit.
+  size_t get_max_fragment_size() const { return max_fragment_size_; }
+  /// The number of fragments of the maximum size that fit now.
   size_t get_free_slot_count() const;
   size_t get_held_bytes() const { return held_bytes_; }
 
-  /// Returns room for one fragment of the maximum size. Requires a free slot.
-  uint8_t* prepare_slot();
-  /// Keeps the first `size` bytes of the prepared slot until `event` is released.
-  void commit_slot(EventNumber event, size_t size);
-  /// Frees the chunks that hold only events below `event`.
-  void release_below(EventNumber event);
+  /// Returns up to `count` buffers for talvik_fragment_batch, and none if the pool is full. The
+  /// span is valid until the next call.
+  std::span<const talvik_buffer> lend_buffers(size_t count);
+  /// Takes back the lent memory up to the end of `bytes`. Returns false, and changes nothing, if
+  /// they are not an aligned part of a lent buffer.
+  [[nodiscard]] bool take_back(ByteView bytes);
+  /// Keeps `fragment`, which was the last to be taken back, until remove_fragment.
+  void keep_fragment(EventNumber event, ByteView fragment);
+  void remove_fragment(ByteView fragment);
+
+  /// Moves fragments, and updates `index`, until the gaps between them are at most a quarter of the
+  /// memory. With `needs_slot`, also until a slot is free or no move can free one. Call it between
+  /// take_back and the next lend_buffers.
+  void compact_chunks(FragmentIndex& index, bool needs_slot);
 
  private:
   struct Chunk {
-    uint8_t* data;
+    uint8_t* data = nullptr;
     size_t used_size = 0;
-    EventNumber last_event = 0;
+    size_t held_size = 0;
+    bool is_full = false;             // It is neither lent nor free.
+    std::vector<EventNumber> events;  // Of its fragments, some of which may have been removed.
   };
+
+  Chunk& find_chunk(ByteView fragment);
+  size_t count_slots(size_t used_size) const {
+    return (chunk_size_ - used_size) / max_fragment_size_;
+  }
+  void close_first_lent_chunk();
+  void free_chunk(Chunk& chunk);
+  void compact_chunk(Chunk& chunk, FragmentIndex& index);
 
   size_t max_fragment_size_;
   size_t chunk_size_;
+  std::vector<Chunk> chunks_;
+  std::vector<Chunk*> free_chunks_;
+  std::vector<Chunk*> lent_chunks_;
+  std::vector<talvik_buffer> buffers_;
+  size_t free_chunk_slot_count_ = 0;
   size_t held_bytes_ = 0;
-  std::vector<uint8_t*> free_chunks_;
-  std::deque<Chunk> used_chunks_;
+  size_t gap_bytes_ = 0;  // Used but not held, in the full chunks.
 };
 
 }  // namespace talvik

@@ -1,132 +1,284 @@
 #include "roles/readout/fragment_buffer.h"
 
 #include <algorithm>
+#include <utility>
+
+#include "base/assert.h"
 
 namespace talvik {
 namespace {
 
-// The index has room for fragments that are on average this many times smaller than the maximum.
-constexpr size_t kIndexEntriesPerSlot = 4;
-// Bounds the time that a source which sends only invalid fragments can take in one call.
-constexpr size_t kMaxDiscardsPerRead = 4096;
-constexpr double kMeanSizeWindow = 64;
+constexpr size_t kBatchSize = 256;
+/// Bounds the time that a flood of fragments can take from the requests.
+constexpr size_t kMaxFragmentsPerRead = 4096;
+constexpr double kMeanSizeWindow = 256;
+constexpr size_t kMaxConflictingBytes = 64 << 20;
+constexpr size_t kMaxConflictsPerEvent = 4;
+
+const FragmentHeader& get_header(ByteView fragment) {
+  return *reinterpret_cast<const FragmentHeader*>(fragment.data());
+}
+
+Duration get_stamp(ByteView fragment) { return Duration(get_header(fragment).trigger_time_ns); }
+
+uint64_t count_events(EventNumber first, EventNumber end) { return end - std::min(first, end); }
 
 }  // namespace
 
-FragmentBuffer::FragmentBuffer(const Config& config, SourceId source, MutableByteView memory,
-                               RunNumber run, EventNumber first_event)
-    : config_(config),
+FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& source,
+                               ChunkPool& pool, const ReleasedEvents& released, RunNumber run,
+                               EventNumber first_event)
+    : settings_(settings),
       source_(source),
+      properties_(source.get_properties()),
+      pool_(pool),
+      released_(released),
       run_(run),
-      memory_(memory),
-      max_payload_size_(config.nodes.at({Role::kReadout, source}).max_payload_size),
-      pool_(memory, get_fragment_size(max_payload_size_)),
-      index_(std::bit_ceil(pool_.get_free_slot_count() * kIndexEntriesPerSlot)),
-      max_held_events_(std::min<uint64_t>(config.nodes.at({Role::kReadout, source}).max_held_events,
-                                          index_.size())),
-      oldest_event_(first_event),
+      index_(first_event),
+      timeouts_(settings.source_timeout, settings.gap_timeout, first_event),
+      mean_size_(kMeanSizeWindow),
       resolved_below_(first_event),
-      held_end_(first_event),
-      next_event_(first_event),
-      gap_end_(first_event) {}
-
-EventNumber FragmentBuffer::get_credit_limit() const {
-  return std::min(next_event_ - pending_count_ + pool_.get_free_slot_count(),
-                  oldest_event_ + max_held_events_);
+      room_below_(first_event),
+      accepted_below_(first_event),
+      credit_limit_(first_event),
+      first_stamp_event_(first_event) {
+  resolve_below(first_event);
 }
 
-void FragmentBuffer::skip_to(EventNumber event) {
-  if (event <= next_event_) return;
-  resolve_below(next_event_);
-  resolved_below_ = next_event_ = gap_end_ = event;
-}
+FragmentBuffer::~FragmentBuffer() { remove_fragments({0, UINT64_MAX}); }
 
-void FragmentBuffer::add_triggers(std::span<const Duration> times, FragmentSource& source,
-                                  Time now) {
-  if (times.empty()) return;
-  triggers_.resize(times.size());
-  for (size_t index = 0; index < times.size(); ++index, ++next_event_) {
-    index_[next_event_ & (index_.size() - 1)] = {next_event_, times[index]};
-    triggers_[index] = {next_event_, times[index].count(), run_};
+FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
+                                             std::optional<Duration> stamp) const {
+  const ByteView fragment = index_.find_fragment(event);
+  if (fragment.empty()) {
+    if (released_.contains(event)) return {FragmentLookup::kReleased};
+    return {event < resolved_below_ ? FragmentLookup::kLost : FragmentLookup::kPending};
   }
-  pending_count_ += times.size();
-  source_deadlines_.push_back({next_event_, now + config_.manager.source_timeout});
-  source.add_triggers(triggers_, now);
+  if (properties_.needs_triggers && event >= get_announced_end()) return {FragmentLookup::kPending};
+  if (stamp && get_stamp(fragment) != *stamp) {
+    const ByteView other = find_conflicting_fragment(event, *stamp);
+    if (!other.empty()) return {FragmentLookup::kHeld, other};
+    if (event >= timeouts_.get_expired_end()) return {FragmentLookup::kPending};
+  }
+  return {FragmentLookup::kHeld, fragment};
 }
 
-size_t FragmentBuffer::read_fragments(FragmentSource& source, Time now) {
-  const size_t initial_pending_count = pending_count_;
-  size_t stored_bytes = 0;
+void FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Time now) {
+  for (const talvik_trigger& trigger : triggers) {
+    TALVIK_ASSERT(trigger.event == get_announced_end(), "event={} announced_end={}", trigger.event,
+                  get_announced_end());
+    stamps_.push_back(trigger.time_ns);
+    const ByteView early = early_count_ > 0 ? index_.find_fragment(trigger.event) : ByteView{};
+    const Duration stamp(trigger.time_ns);
+    if (!early.empty() && get_stamp(early) != stamp &&
+        find_conflicting_fragment(trigger.event, stamp).empty()) {
+      remove_fragments({trigger.event, trigger.event + 1});
+    }
+  }
+  start_timeouts(get_announced_end(), now);
+  source_.add_triggers(triggers, now);
+}
+
+bool FragmentBuffer::skip_to(EventNumber event) {
+  if (event <= get_announced_end()) return false;
+  remove_fragments({get_announced_end(), event});
+  if (!is_source_silent_) timeouts_.mark_delivery(0);  // It owes nothing any more.
+  stamps_.clear();
+  first_stamp_event_ = event;
+  resolve_below(event);
+  return true;
+}
+
+void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
+  if (!properties_.needs_triggers) start_timeouts(end_event, now);
+}
+
+FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration> run_time,
+                                                          Time now) {
+  timeouts_.advance_clock(!is_full_, now);
+  ReadResult result;
+  std::array<FragmentHeader*, kBatchSize> fragments;  // NOLINT(*-member-init): an output.
+  for (size_t count = 1; count > 0;) {
+    result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
+    if (is_full_ || result.has_more_input) return result;
+    const std::span<const talvik_buffer> buffers = pool_.lend_buffers(properties_.buffer_count);
+    const talvik_fragment_batch batch{.struct_size = sizeof batch,
+                                      .buffer_count = static_cast<uint32_t>(buffers.size()),
+                                      .buffers = buffers.data(),
+                                      .fragments = fragments.data(),
+                                      .max_fragment_count = fragments.size(),
+                                      .max_fragment_size = pool_.get_max_fragment_size(),
+                                      .reference_event = resolved_below_,
+                                      .run_time_ns = run_time.value_or(0ns).count()};
+    count = std::min(source_.read_fragments(batch, now), fragments.size());
+    result.fragment_count += count;
+    if (count > 0) result.discarded_count += store_batch(std::span(fragments).first(count));
+  }
+  find_overtaken_events();
+  timeouts_.expire_events();
+  is_source_silent_ = timeouts_.is_source_silent();
+  resolve_below(timeouts_.get_expired_end());
+  return result;
+}
+
+void FragmentBuffer::release_events(std::span<const EventInterval> events, Time now) {
+  timeouts_.advance_clock(!is_full_, now);
+  for (const EventInterval interval : events) remove_fragments(interval);
+  resolve_below(resolved_below_);
+}
+
+// Returns the number of discarded fragments.
+size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
+  const size_t initial_count = index_.get_count();
+  const size_t initial_bytes = pool_.get_held_bytes();
   size_t discarded_count = 0;
-  while (pending_count_ > 0 && discarded_count < kMaxDiscardsPerRead) {
-    auto* fragment = reinterpret_cast<FragmentHeader*>(pool_.prepare_slot());
-    if (!source.read_fragment(fragment, now)) break;
-    const size_t size = store_fragment(*fragment);
-    stored_bytes += size;
-    discarded_count += size == 0 ? 1 : 0;
-  }
-  if (const auto count = static_cast<double>(initial_pending_count - pending_count_); count > 0) {
-    const double weight = mean_fragment_bytes_ == 0 ? 1 : count / (count + kMeanSizeWindow);
-    mean_fragment_bytes_ +=
-        weight * (static_cast<double>(stored_bytes) / count - mean_fragment_bytes_);
-    if (pending_count_ > 0)
-      gap_deadlines_.push_back({held_end_, now + config_.readout.gap_timeout});
+  for (FragmentHeader* header : fragments) discarded_count += store_fragment(header) ? 0 : 1;
+  if (const auto count = static_cast<double>(index_.get_count() - initial_count); count > 0) {
+    mean_size_.add_sample(static_cast<double>(pool_.get_held_bytes() - initial_bytes) / count,
+                          count);
   }
   resolve_below(resolved_below_);
-  if (discarded_count < kMaxDiscardsPerRead) expire_events(gap_deadlines_, now);
-  expire_events(source_deadlines_, now);
+  if (std::exchange(has_delivery_, false)) {
+    is_source_silent_ = false;
+    // A gap before the latest fragment is no sign of silence.
+    const EventNumber latest_event = std::max(timeouts_.get_overtaken_end(), recent_events_.back());
+    timeouts_.mark_delivery(
+        count_events(std::max(resolved_below_, latest_event + 1), timeouts_.get_triggered_end()));
+  }
   return discarded_count;
 }
 
-void FragmentBuffer::release_below(EventNumber event) {
-  if (event <= oldest_event_) return;
-  resolve_below(std::min(event, next_event_));
-  skip_to(event);
-  oldest_event_ = event;
-  pool_.release_below(event);
-}
+// Returns false if the fragment is invalid, repeated or late.
+bool FragmentBuffer::store_fragment(FragmentHeader* header) {
+  auto* start = reinterpret_cast<uint8_t*>(header);
+  if (!pool_.take_back({start, sizeof *header})) return false;
+  if (header->payload_size > settings_.max_payload_size) return false;
+  const MutableByteView fragment(start, get_fragment_size(header->payload_size));
+  if (!pool_.take_back(fragment.subspan(sizeof *header))) return false;
+  if (run_ == 0 || header->run != run_) return false;
+  if (header->source != settings_.source || header->flags != 0) return false;
+  const EventNumber event = header->event;
+  if (event >= accepted_below_ || event < first_stamp_event_) return false;
+  const bool is_verified = event < get_announced_end();
+  if (is_verified && header->trigger_time_ns != stamps_[event - first_stamp_event_]) return false;
 
-FragmentBuffer::Entry* FragmentBuffer::find_pending_entry(EventNumber event) {
-  Entry& entry = index_[event & (index_.size() - 1)];
-  return entry.event == event && entry.size == 0 && event != kNoEvent ? &entry : nullptr;
-}
-
-// Returns the stored size, or 0 if the stamp does not match a pending trigger. The filter verifies
-// the checksum, from end to end.
-size_t FragmentBuffer::store_fragment(FragmentHeader& fragment) {
-  Entry* entry = find_pending_entry(fragment.event);
-  if (entry == nullptr || fragment.trigger_time_ns != entry->trigger_time.count() ||
-      fragment.run != run_ || fragment.source != source_ || fragment.flags != 0 ||
-      fragment.payload_size > max_payload_size_) {
-    return 0;
+  if (const ByteView held = index_.find_fragment(event); !held.empty()) {
+    return get_stamp(held) != get_stamp(fragment) && store_conflicting_fragment(fragment);
   }
-  auto* bytes = reinterpret_cast<uint8_t*>(&fragment);
-  entry->word_offset = static_cast<uint32_t>((bytes - memory_.data()) / 8);
-  entry->size = static_cast<uint32_t>(get_fragment_size(fragment.payload_size));
-  pool_.commit_slot(entry->event, entry->size);
-  held_end_ = std::max(held_end_, entry->event + 1);
-  --pending_count_;
-  return entry->size;
+  record_delivery(event, is_verified);
+  // The events of a source that is masked or down may be decided before their fragments arrive.
+  if (released_.contains(event)) return true;
+  if (event < resolved_below_) return false;
+  pool_.keep_fragment(event, fragment);
+  index_.set_fragment(event, fragment);
+  ++early_count_;
+  return true;
+}
+
+bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
+  const EventNumber event = get_header(fragment).event;
+  if (conflicting_bytes_ >= kMaxConflictingBytes ||
+      conflicting_fragments_.count(event) >= kMaxConflictsPerEvent ||
+      !find_conflicting_fragment(event, get_stamp(fragment)).empty()) {
+    return false;
+  }
+  record_delivery(event, false);
+  conflicting_fragments_.emplace(event, Bytes(fragment.begin(), fragment.end()));
+  conflicting_bytes_ += fragment.size();
+  return true;
+}
+
+ByteView FragmentBuffer::find_conflicting_fragment(EventNumber event, Duration stamp) const {
+  for (auto [entry, end] = conflicting_fragments_.equal_range(event); entry != end; ++entry) {
+    if (get_stamp(entry->second) == stamp) return entry->second;
+  }
+  return {};
+}
+
+void FragmentBuffer::record_delivery(EventNumber event, bool is_verified) {
+  if (event < timeouts_.get_overdue_end()) return;
+  has_delivery_ = true;
+  if (is_verified) {
+    timeouts_.mark_overtaken(event);
+  } else {
+    recent_events_ = {recent_events_[1], recent_events_[2], event};
+  }
+}
+
+void FragmentBuffer::remove_fragments(EventInterval events) {
+  index_.remove_fragments(events.first, events.end, [&](EventNumber event, ByteView fragment) {
+    pool_.remove_fragment(fragment);
+    early_count_ -= event >= resolved_below_ ? 1 : 0;
+    highest_released_fragment_ = std::max(highest_released_fragment_, event);
+  });
+  auto entry = conflicting_fragments_.lower_bound(events.first);
+  while (entry != conflicting_fragments_.end() && entry->first < events.end) {
+    conflicting_bytes_ -= entry->second.size();
+    entry = conflicting_fragments_.erase(entry);
+  }
+}
+
+void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
+  const EventNumber first = std::max(timeouts_.get_triggered_end(), resolved_below_ + early_count_);
+  timeouts_.advance_clock(!is_full_, now);
+  timeouts_.mark_triggered(end_event, count_events(first, end_event));
+}
+
+// A fragment whose stamp is unknown may be wild or stale. It shows a gap before it only if its
+// event has been triggered, and the source's latest fragments all lie beyond the gap too.
+void FragmentBuffer::find_overtaken_events() {
+  if (properties_.needs_triggers) return;
+  const EventNumber lowest = std::max(timeouts_.get_overtaken_end(), highest_released_fragment_);
+  const EventNumber source_position = std::ranges::min(recent_events_);
+  if (source_position <= timeouts_.get_overtaken_end()) return;
+  EventNumber end = std::min(timeouts_.get_triggered_end(), source_position + 1);
+  while (end > lowest && index_.find_fragment(end - 1).empty()) --end;
+  timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
 }
 
 // Marks the pending events below `event` as lost, and advances to the next pending event.
 void FragmentBuffer::resolve_below(EventNumber event) {
-  for (; pending_count_ > 0; ++resolved_below_) {
-    Entry* entry = find_pending_entry(resolved_below_);
-    if (entry == nullptr) continue;
-    if (resolved_below_ >= event) return;
-    entry->event = kNoEvent;
-    --pending_count_;
+  // An early fragment of a source that needs triggers is compared with its trigger first.
+  const EventNumber end = properties_.needs_triggers ? get_announced_end() : UINT64_MAX;
+  while (resolved_below_ < end) {
+    if (early_count_ > 0 && !index_.find_fragment(resolved_below_).empty()) {
+      --early_count_;
+      ++resolved_below_;
+      continue;
+    }
+    event = std::min(released_.find_unreleased(std::max(event, resolved_below_)), end);
+    if (event == resolved_below_) break;
+    resolved_below_ = early_count_ > 0 ? resolved_below_ + 1 : event;
   }
-  resolved_below_ = next_event_;
+  index_.shrink_below(resolved_below_);
+  // A later fragment, even of a released event, shows that the source is not silent.
+  const EventNumber first_expected = std::max(
+      timeouts_.get_overdue_end(), std::min(resolved_below_, timeouts_.get_overtaken_end()));
+  for (; first_stamp_event_ < first_expected && !stamps_.empty(); ++first_stamp_event_) {
+    stamps_.pop_front();
+  }
+  update_limits();
 }
 
-void FragmentBuffer::expire_events(std::deque<Deadline>& deadlines, Time now) {
-  while (!deadlines.empty() &&
-         (deadlines.front().end_event <= resolved_below_ || deadlines.front().time <= now)) {
-    resolve_below(deadlines.front().end_event);
-    deadlines.pop_front();
+void FragmentBuffer::update_limits() {
+  pool_.compact_chunks(index_, resolved_below_ < room_below_);
+  const uint64_t slot_count = pool_.get_free_slot_count();
+  is_full_ = slot_count == 0;
+  const auto raise_limit = [&](EventNumber& limit, uint64_t event_count) {
+    event_count =
+        std::min(event_count, count_events(index_.get_count(), settings_.max_held_events));
+    limit = std::max(limit, resolved_below_ + early_count_ + event_count);
+  };
+  raise_limit(room_below_, slot_count);
+  raise_limit(accepted_below_, slot_count);
+  if (properties_.has_flow_control && mean_size_.has_samples()) {
+    const auto free_bytes = static_cast<double>(slot_count * pool_.get_max_fragment_size());
+    raise_limit(accepted_below_, static_cast<uint64_t>(free_bytes / mean_size_.get_value()));
   }
+  const uint64_t unread_count = count_events(resolved_below_ + early_count_, accepted_below_);
+  credit_limit_ =
+      std::max(credit_limit_,
+               accepted_below_ - count_events(properties_.max_unread_fragments, unread_count));
 }
 
 }  // namespace talvik

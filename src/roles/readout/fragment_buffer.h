@@ -1,80 +1,116 @@
 #pragma once
 
-#include "config/config.h"
+#include <array>
+
+#include "base/moving_average.h"
 #include "plugin/interface/fragment_source.h"
 #include "roles/readout/chunk_pool.h"
+#include "roles/readout/fragment_store.h"
+#include "roles/readout/fragment_timeouts.h"
+#include "roles/readout/released_events.h"
 
 namespace talvik {
 
-/// The fragments of one source in one run. Each triggered event is pending, then held or lost,
-/// then released.
+struct BufferSettings {
+  SourceId source = 0;
+  uint32_t max_payload_size = 0;
+  uint64_t max_held_events = UINT32_MAX;
+  Duration source_timeout{};
+  Duration gap_timeout{};
+};
+
+/// The fragments of one source in one run. Each event is pending, then held or lost, then released.
+/// A fragment is stored when it arrives, in any order, whether or not its trigger is known. The
+/// filter verifies its checksum and stamp, from end to end.
 class FragmentBuffer {
  public:
-  /// Starts empty at `first_event`; lower events are lost. `memory` must outlive the buffer.
-  FragmentBuffer(const Config& config, SourceId source, MutableByteView memory, RunNumber run,
-                 EventNumber first_event);
+  struct ReadResult {
+    size_t fragment_count = 0;
+    size_t discarded_count = 0;   ///< A part of `fragment_count`.
+    bool has_more_input = false;  ///< The call ended only to bound its duration.
+  };
 
-  EventNumber get_next_event() const { return next_event_; }
+  /// Starts empty at `first_event`; lower events are lost. With a `run` of 0 it discards every
+  /// fragment. The references must outlive the buffer.
+  FragmentBuffer(const BufferSettings& settings, FragmentSource& source, ChunkPool& pool,
+                 const ReleasedEvents& released, RunNumber run, EventNumber first_event);
+  FragmentBuffer(const FragmentBuffer&) = delete;
+  FragmentBuffer& operator=(const FragmentBuffer&) = delete;
+  ~FragmentBuffer();
+
+  RunNumber get_run() const { return run_; }
+  /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
-  EventNumber get_gap_end() const { return gap_end_; }
-  /// There is room for every event below this one, whatever its size. It never decreases.
-  EventNumber get_credit_limit() const;
-  bool has_pending_events() const { return pending_count_ > 0; }
-  size_t get_held_bytes() const { return pool_.get_held_bytes(); }
-  uint32_t get_mean_fragment_bytes() const { return static_cast<uint32_t>(mean_fragment_bytes_); }
+  /// There is room for each lower event, whatever its size. It never decreases.
+  EventNumber get_room_below() const { return room_below_; }
+  /// The lower events may be triggered: their fragments survive even if the readout is paused now.
+  /// It never decreases.
+  EventNumber get_credit_limit() const { return credit_limit_; }
+  /// True if an event that is known to have been triggered is pending.
+  bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
+  bool is_full() const { return is_full_; }
+  bool is_source_silent() const { return is_source_silent_; }
+  uint32_t get_mean_fragment_bytes() const { return static_cast<uint32_t>(mean_size_.get_value()); }
 
-  /// Marks as lost every pending or untriggered event below `event`.
-  void skip_to(EventNumber event);
-  /// Passes the triggers from get_next_event() on to `source`. They must be within the credit.
-  void add_triggers(std::span<const Duration> times, FragmentSource& source, Time now);
-  /// Takes the fragments that are ready, then marks the overdue events as lost. Returns the number
-  /// of fragments that it discarded.
-  size_t read_fragments(FragmentSource& source, Time now);
-  void release_below(EventNumber event);
+  /// With `stamp`, a fragment with that stamp is preferred, and is awaited until the event's
+  /// timeout. The bytes are valid until the next call of a method that is not const.
+  FragmentLookup find_fragment(EventNumber event, std::optional<Duration> stamp = {}) const;
 
-  /// Returns the fragment of a resolved, unreleased event, or an empty view if it is lost.
-  ByteView find_fragment(EventNumber event) const {
-    const Entry& entry = index_[event & (index_.size() - 1)];
-    if (entry.event != event) return {};
-    return {memory_.data() + size_t{entry.word_offset} * 8, entry.size};
-  }
+  /// Passes consecutive `triggers` to the source. They must follow those of the last call, or
+  /// start at the argument of skip_to, and be within the credit.
+  void add_triggers(std::span<const talvik_trigger> triggers, Time now);
+  /// If triggers below `event` were missed, marks every lower pending event as lost and returns
+  /// true.
+  bool skip_to(EventNumber event);
+  /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
+  /// that needs triggers, only add_triggers does so.
+  void mark_triggered(EventNumber end_event, Time now);
+  /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
+  ReadResult read_fragments(std::optional<Duration> run_time, Time now);
+  /// Frees `events`, which ReleasedEvents::add_state has returned.
+  void release_events(std::span<const EventInterval> events, Time now);
 
  private:
-  struct Entry {
-    EventNumber event = kNoEvent;
-    Duration trigger_time{};
-    uint32_t word_offset = 0;
-    uint32_t size = 0;  // 0 while the event is pending.
-  };
-  struct Deadline {
-    EventNumber end_event;
-    Time time;
-  };
-  static constexpr EventNumber kNoEvent = UINT64_MAX;
-
-  Entry* find_pending_entry(EventNumber event);
-  size_t store_fragment(FragmentHeader& fragment);
+  EventNumber get_announced_end() const { return first_stamp_event_ + stamps_.size(); }
+  size_t store_batch(std::span<FragmentHeader* const> fragments);
+  bool store_fragment(FragmentHeader* header);
+  bool store_conflicting_fragment(ByteView fragment);
+  ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
+  void record_delivery(EventNumber event, bool is_verified);
+  void remove_fragments(EventInterval events);
+  void start_timeouts(EventNumber end_event, Time now);
+  void find_overtaken_events();
   void resolve_below(EventNumber event);
-  void expire_events(std::deque<Deadline>& deadlines, Time now);
+  void update_limits();
 
-  const Config& config_;
-  SourceId source_;
+  BufferSettings settings_;
+  FragmentSource& source_;
+  SourceProperties properties_;
+  ChunkPool& pool_;
+  const ReleasedEvents& released_;
   RunNumber run_;
-  MutableByteView memory_;
-  uint32_t max_payload_size_;
-  ChunkPool pool_;
-  std::vector<Entry> index_;  // A ring over event numbers; the size is a power of 2.
-  std::vector<talvik_trigger> triggers_;
-  uint64_t max_held_events_;
-  EventNumber oldest_event_;
+  FragmentIndex index_;
+  FragmentTimeouts timeouts_;
+  MovingAverage mean_size_;
+
   EventNumber resolved_below_;
-  EventNumber held_end_;
-  EventNumber next_event_;
-  EventNumber gap_end_;
-  size_t pending_count_ = 0;
-  double mean_fragment_bytes_ = 0;
-  std::deque<Deadline> gap_deadlines_;
-  std::deque<Deadline> source_deadlines_;
+  size_t early_count_ = 0;  // Of the held fragments from `resolved_below_` on.
+  EventNumber room_below_;
+  EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
+  EventNumber credit_limit_;
+  bool is_full_ = false;
+  bool is_source_silent_ = false;
+  bool has_delivery_ = false;  // In the current batch.
+
+  EventNumber first_stamp_event_;
+  std::deque<int64_t> stamps_;  // Of the announced triggers whose fragment may still arrive.
+
+  // The event numbers of the latest fragments. One wild number does not raise their minimum.
+  std::array<EventNumber, 3> recent_events_{};
+  EventNumber highest_released_fragment_ = 0;
+  // Without the trigger's stamp, only a filter can choose between two fragments of one event.
+  std::multimap<EventNumber, Bytes> conflicting_fragments_;
+  size_t conflicting_bytes_ = 0;
 };
 
 }  // namespace talvik

@@ -1,26 +1,52 @@
 #include "roles/readout/readout.h"
 
+#include <utility>
+
 namespace talvik {
 namespace {
 
-constexpr Duration kSourcePollInterval = 2ms;
-constexpr Duration kHeartbeatInterval = 200ms;
-// Credit is sent when it has grown by this fraction of the remaining room.
-constexpr uint64_t kCreditStepDivisor = 8;
-// After a late fragment or trigger, the readout reports all progress for this long.
-constexpr Duration kLagLifetime = 1s;
+// For a source without a descriptor.
+constexpr Duration kPollInterval = 2ms;
+// A source with a descriptor is polled while a read returns several fragments, provided that it can
+// hold those of one interval.
+constexpr Duration kBusyPollInterval = 1ms;
+constexpr size_t kMinBusyPollFragments = 4;
+constexpr uint64_t kMinBusyPollCapacity = 512;
+constexpr Duration kTimeoutCheckInterval = 10ms;
+
+// During a run. Each ManagerStatus wakes the readout sooner, and the heartbeats go out then.
+constexpr Duration kMaxHeartbeatInterval = 250ms;
+constexpr Duration kMinCreditHeartbeatInterval = 150ms;
+
+/// True if `limit` exceeds `sent_limit` by more than 1 / `divisor` of its distance from `position`.
+/// A small or nearly full buffer thus reports often, and a large one rarely.
+bool has_grown(EventNumber limit, EventNumber sent_limit, EventNumber position, uint64_t divisor) {
+  return limit > sent_limit + (limit - std::min(limit, position)) / divisor;
+}
+
+BufferSettings get_buffer_settings(const Config& config, SourceId source) {
+  const NodeConfig& node = config.nodes.at({Role::kReadout, source});
+  return {source, node.max_payload_size, node.max_held_events, config.manager.source_timeout,
+          config.readout.gap_timeout};
+}
 
 }  // namespace
 
 Readout::Readout(const Config& config, SourceId source, Transport& transport,
                  FragmentSource& fragment_source, MutableByteView memory)
-    : config_(config),
-      source_(source),
+    : settings_(get_buffer_settings(config, source)),
+      capacity_bytes_(memory.size() - config.nodes.at({Role::kReadout, source}).reserve_size),
       transport_(transport),
-      fragment_source_(fragment_source),
-      memory_(memory),
+      source_(fragment_source),
+      properties_(fragment_source.get_properties()),
+      controller_(fragment_source),
       manager_(transport),
-      server_(source, transport, *this) {}
+      server_(source, transport, *this),
+      pool_(memory, get_fragment_size(settings_.max_payload_size)),
+      status_{.plugin_name = properties_.name, .plugin_version = properties_.version} {
+  source_.register_memory(memory);
+  create_buffer(0, 0);
+}
 
 void Readout::handle_connect(NodeId peer, Time /*now*/) { manager_.handle_connect(peer); }
 
@@ -44,118 +70,197 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 }
 
 Time Readout::advance(Time now) {
-  if (buffer_ && buffer_->has_pending_events()) {
-    counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
-    lag_end_time_ = now + kLagLifetime;
+  const Time transition_time = controller_.advance(now);
+  fire_triggers(now);
+  if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
+  const Time request_time = server_.advance(now);
+  return std::min({transition_time, request_time, send_credit_if_due(now), send_status_if_due(now),
+                   controller_.is_started() ? read_time_ : kNever});
+}
+
+bool Readout::is_waiting_for_source() const {
+  return controller_.is_started() && !is_polling_ && !buffer_->is_full();
+}
+
+bool Readout::is_needed_by_run() const {
+  const ManagerStatus& status = manager_.get_status();
+  const bool is_open = status.state != RunState::kReady && status.state != RunState::kStopped;
+  return (is_open || is_taking_data()) &&
+         !std::ranges::binary_search(status.masked_sources, settings_.source);
+}
+
+FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event) const {
+  if (run == run_ && has_position()) return buffer_->find_fragment(event);
+  const bool is_released = run < run_ || (run == run_ && released_.contains(event));
+  return {is_released ? FragmentLookup::kReleased : FragmentLookup::kPending};
+}
+
+EventNumber Readout::get_gap_end(RunNumber run) const { return run == run_ ? gap_end_ : 0; }
+
+void Readout::handle_waiting_request(RunNumber run, EventRange events, Time now) {
+  if (run != run_) return;
+  fired_end_ = std::max(fired_end_, events.get_end());
+  if (!has_position()) return;
+  if (properties_.needs_triggers) {
+    fire_triggers(now);
+  } else {
+    read_time_ = std::min(read_time_, last_read_time_ + kTimeoutCheckInterval);
   }
-  const Time request_deadline = server_.advance(now);
-  const bool has_progress = buffer_ && buffer_->get_resolved_below() != reported_below_;
-  if ((has_progress && buffer_->get_resolved_below() >= prompt_below_) ||
-      is_prompt(now) != (prompt_below_ > 0) || now >= status_time_ + kHeartbeatInterval) {
-    send_status(now);
-  }
-  Time deadline = std::min(status_time_ + kHeartbeatInterval, request_deadline);
-  if (!buffer_) return deadline;
-  if (has_query_) {
-    const EventNumber limit = buffer_->get_credit_limit();
-    const EventNumber room = limit - std::min(limit, buffer_->get_next_event());
-    if (limit > granted_limit_ + room / kCreditStepDivisor ||
-        now >= credit_time_ + kHeartbeatInterval) {
-      send_credit(now);
-    }
-    deadline = std::min(deadline, credit_time_ + kHeartbeatInterval);
-  }
-  return buffer_->has_pending_events() ? now + kSourcePollInterval : deadline;
 }
 
 // A later run proves that every event of the current one has a committed outcome.
 bool Readout::enter_run(RunNumber run) {
   if (run > run_) {
     run_ = run;
-    released_below_ = 0;
     run_clock_ = {};
-    buffer_.reset();
+    released_ = {};
+    fired_end_ = gap_end_ = 0;
     has_query_ = false;
+    create_buffer(0, 0);
   }
   if (run < run_) ++counters_.other_run_messages;
   return run == run_;
 }
 
+void Readout::create_buffer(RunNumber run, EventNumber first_event) {
+  buffer_.emplace(settings_, source_, pool_, released_, run, first_event);
+  triggers_ = TriggerQueue(first_event);
+  read_time_ = Time{};
+  is_status_owed_ = true;
+}
+
 void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale || !enter_run(status.run)) return;
-  run_clock_.add_sample(status.run_time, now);
-  released_below_ = std::max(released_below_, status.decided_below);
-  if (buffer_) buffer_->release_below(released_below_);
   if (result == ManagerFollower::kNewManager || now >= status_time_ + kReadoutAnswerInterval) {
-    send_status(now);
+    is_status_owed_ = true;
   }
+  run_clock_.add_sample(status.run_time, now);
+  fired_end_ = std::max(fired_end_, status.released.below);
+  const std::span<const EventInterval> new_events = released_.add_state(status.released);
+  if (!has_position()) return;
+  if (buffer_->is_full() || properties_.descriptor < 0) read_time_ = Time{};
+  buffer_->mark_triggered(fired_end_, now);
+  buffer_->release_events(new_events, now);
+  if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
+  const bool is_paused =
+      status.state == RunState::kPaused ||
+      (status.state == RunState::kDraining && controller_.get_target().is_paused);
+  controller_.request_state(is_paused, status.state == RunState::kStopped, fired_end_);
+}
+
+void Readout::handle_query(const TriggerBatch& query, Time now) {
+  has_query_ = is_credit_owed_ = true;
+  if (has_position() && query.resync_count <= controller_.get_target().resync_count) return;
+  // The events before a resync are decided, so it opens no gap, and what the buffer holds is stale.
+  const EventNumber first_event = std::max(query.first_event, query.counter_origin);
+  if (!has_position() || first_event > query.counter_origin) gap_end_ = first_event;
+  create_buffer(0, 0);
+  read_source(now);
+  create_buffer(run_, first_event);
+  controller_.request_start(run_, query.resync_count, query.counter_origin, first_event);
 }
 
 void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
-  if (!enter_run(batch.run)) return;
-  if (batch.query) {
-    if (!buffer_) {
-      buffer_.emplace(config_, source_, memory_, run_, batch.first_event);
-      buffer_->release_below(released_below_);
-      send_status(now);
-    }
-    has_query_ = true;
-    send_credit(now);
-  }
-  if (batch.query || !buffer_) return;
-  buffer_->skip_to(batch.first_event);
-  const EventNumber next_event = buffer_->get_next_event();
+  if (!enter_run(batch.run) || run_ == 0) return;
+  run_clock_.add_sample(batch.run_time, now);
+  if (batch.query) return handle_query(batch, now);
+  if (!has_position() || !properties_.needs_triggers) return;
+  triggers_.skip_to(batch.first_event);
+  fire_triggers(now);  // A skip that takes effect raises the credit.
+  const EventNumber next_event = triggers_.get_end_event();
   const EventNumber end_event =
       std::min(batch.first_event + batch.times.size(), buffer_->get_credit_limit());
   if (end_event <= next_event) return;
-  buffer_->add_triggers(
-      std::span(batch.times).subspan(next_event - batch.first_event, end_event - next_event),
-      fragment_source_, now);
-  counters_.discarded_fragments += buffer_->read_fragments(fragment_source_, now);
+  triggers_.add_triggers(
+      run_, std::span(batch.times).subspan(next_event - batch.first_event, end_event - next_event));
 }
 
-FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event) const {
-  if (run < run_ || (run == run_ && event < released_below_)) return {FragmentLookup::kReleased};
-  if (run > run_ || !buffer_ || event >= buffer_->get_resolved_below()) return {};
-  const ByteView bytes = buffer_->find_fragment(event);
-  return {bytes.empty() ? FragmentLookup::kLost : FragmentLookup::kHeld, bytes};
+// Passes the triggers that have fired to the source, and reads their fragments.
+void Readout::fire_triggers(Time now) {
+  if (!properties_.needs_triggers || !has_position() || !controller_.is_started()) return;
+  while (true) {
+    if (buffer_->skip_to(triggers_.get_first_event())) gap_end_ = triggers_.get_first_event();
+    const auto fired = triggers_.take_triggers([&](const talvik_trigger& trigger) {
+      return trigger.event < fired_end_ ||
+             now >= run_clock_.get_passing_time(Duration(trigger.time_ns));
+    });
+    if (fired.empty()) return;
+    buffer_->add_triggers(fired, now);
+    read_source(now);
+  }
 }
 
-EventNumber Readout::get_gap_end(RunNumber run) const {
-  return run == run_ && buffer_ ? buffer_->get_gap_end() : 0;
+void Readout::read_source(Time now) {
+  if (!controller_.is_started()) return;
+  if (has_position()) buffer_->mark_triggered(fired_end_, now);
+  const FragmentBuffer::ReadResult result =
+      buffer_->read_fragments(run_clock_.get_run_time(now), now);
+  counters_.discarded_fragments += result.discarded_count;
+  last_read_time_ = now;
+  const bool has_descriptor = properties_.descriptor >= 0;
+  is_polling_ = has_descriptor && result.fragment_count >= kMinBusyPollFragments &&
+                properties_.max_unread_fragments >= kMinBusyPollCapacity;
+  read_time_ = kNever;
+  if (buffer_->is_full()) return;
+  if (result.has_more_input) {
+    read_time_ = now;
+  } else if (is_polling_) {
+    read_time_ = now + kBusyPollInterval;
+  } else if (buffer_->has_pending_events()) {
+    read_time_ = now + (has_descriptor ? kTimeoutCheckInterval : kPollInterval);
+  } else if (!has_descriptor && !properties_.needs_triggers && is_taking_data()) {
+    read_time_ = now + kPollInterval;
+  }
 }
 
-void Readout::handle_request_timeout(Time now) { lag_end_time_ = now + kLagLifetime; }
-
-bool Readout::is_prompt(Time now) const {
-  return config_.manager.assign_ahead && buffer_ && has_query_ && now >= lag_end_time_;
+Time Readout::send_credit_if_due(Time now) {
+  if (!has_query_ || !controller_.is_started()) return kNever;
+  const EventNumber limit = buffer_->get_credit_limit();
+  // A wild fragment may raise resolved_below, so it proves no trigger.
+  const EventNumber next_event =
+      std::max(triggers_.get_end_event(), properties_.needs_triggers ? 0 : fired_end_);
+  const EventNumber position = std::max(next_event, buffer_->get_resolved_below());
+  if (std::exchange(is_credit_owed_, false) || has_grown(limit, granted_limit_, position, 8) ||
+      now >= credit_time_ + kMinCreditHeartbeatInterval) {
+    credit_time_ = now;
+    granted_limit_ = limit;
+    transport_.send(kTriggerId,
+                    TriggerCredit{.run = run_,
+                                  .next_event = next_event,
+                                  .limit = limit,
+                                  .run_time = run_clock_.get_run_time(now),
+                                  .gap_end = gap_end_,
+                                  .needs_triggers = properties_.needs_triggers,
+                                  .resync_count = controller_.get_target().resync_count});
+  }
+  return is_taking_data() ? credit_time_ + kMaxHeartbeatInterval : kNever;
 }
 
-void Readout::send_credit(Time now) {
-  credit_time_ = now;
-  granted_limit_ = buffer_->get_credit_limit();
-  transport_.send(kTriggerId, TriggerCredit{run_, buffer_->get_next_event(), granted_limit_,
-                                            run_clock_.get_run_time(now), buffer_->get_gap_end()});
-}
-
-void Readout::send_status(Time now) {
+Time Readout::send_status_if_due(Time now) {
+  const EventNumber room_below = controller_.is_started() ? buffer_->get_room_below() : 0;
+  const Time heartbeat_time =
+      is_needed_by_run() || is_taking_data() ? status_time_ + kMaxHeartbeatInterval : kNever;
+  if (!is_status_owed_ && now < heartbeat_time && status_.health == controller_.get_health() &&
+      status_.is_source_silent == buffer_->is_source_silent() &&
+      !has_grown(room_below, status_.room_below, buffer_->get_resolved_below(), 3)) {
+    return heartbeat_time;
+  }
+  is_status_owed_ = false;
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
-  prompt_below_ = is_prompt(now) ? buffer_->get_credit_limit() : 0;
-  ReadoutStatus status{
-      .capacity_bytes = memory_.size() - config_.nodes.at({Role::kReadout, source_}).reserve_size,
-      .counters = counters_,
-      .prompt_below = prompt_below_};
-  if (buffer_) {
-    status.run = run_;
-    status.resolved_below = reported_below_ = buffer_->get_resolved_below();
-    status.gap_end = buffer_->get_gap_end();
-    status.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();
-    status.held_bytes = buffer_->get_held_bytes();
-    status.capacity_bytes = std::max(status.capacity_bytes, status.held_bytes);
-  }
-  manager_.send(status);
+  status_.run = buffer_->get_run();
+  status_.resolved_below = buffer_->get_resolved_below();
+  status_.room_below = room_below;
+  status_.gap_end = gap_end_;
+  status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();
+  status_.held_bytes = pool_.get_held_bytes();
+  status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
+  status_.counters = counters_;
+  status_.is_source_silent = buffer_->is_source_silent();
+  status_.health = controller_.get_health();
+  manager_.send(status_);
+  return heartbeat_time == kNever ? kNever : now + kMaxHeartbeatInterval;
 }
 
 }  // namespace talvik

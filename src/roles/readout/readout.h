@@ -1,18 +1,21 @@
 #pragma once
 
+#include "config/config.h"
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
 #include "roles/readout/fragment_buffer.h"
 #include "roles/readout/request_server.h"
-#include "wire/manager_messages.h"
+#include "roles/readout/source_controller.h"
+#include "roles/readout/trigger_queue.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
 
-/// Holds one source's fragments from their trigger until their outcome is committed.
+/// Holds one source's fragments from their arrival until their outcome is committed.
 class Readout final : public Node, private FragmentStore {
  public:
-  /// `memory` is the fragment buffer, 8-byte aligned. All arguments must outlive the readout.
+  /// `memory` is the fragment buffer, 8-byte aligned. It, `transport` and `fragment_source` must
+  /// outlive the readout.
   Readout(const Config& config, SourceId source, Transport& transport,
           FragmentSource& fragment_source, MutableByteView memory);
 
@@ -21,37 +24,61 @@ class Readout final : public Node, private FragmentStore {
   bool handle_message(const Frame& frame, Time now) override;
   Time advance(Time now) override;
 
+  /// True if handle_source_input must follow when SourceProperties::descriptor becomes readable.
+  /// Otherwise the readout polls the source, or cannot read it now.
+  bool is_waiting_for_source() const;
+  void handle_source_input() { read_time_ = Time{}; }
+  /// True if a run is open and the source is not masked.
+  bool is_needed_by_run() const;
+
  private:
-  bool enter_run(RunNumber run);
-  void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
-  void handle_triggers(const TriggerBatch& batch, Time now);
   FragmentLookup find_fragment(RunNumber run, EventNumber event) const override;
   EventNumber get_gap_end(RunNumber run) const override;
-  void handle_request_timeout(Time now) override;
-  bool is_prompt(Time now) const;
-  void send_credit(Time now);
-  void send_status(Time now);
+  void handle_waiting_request(RunNumber run, EventRange events, Time now) override;
+  void handle_request_timeout(Time /*now*/) override {}
 
-  const Config& config_;
-  SourceId source_;
+  bool has_position() const { return buffer_->get_run() != 0; }
+  bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }
+  bool enter_run(RunNumber run);
+  void create_buffer(RunNumber run, EventNumber first_event);
+  void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
+  void handle_query(const TriggerBatch& query, Time now);
+  void handle_triggers(const TriggerBatch& batch, Time now);
+  void fire_triggers(Time now);
+  void read_source(Time now);
+  Time send_credit_if_due(Time now);
+  Time send_status_if_due(Time now);
+
+  BufferSettings settings_;
+  uint64_t capacity_bytes_;
   Transport& transport_;
-  FragmentSource& fragment_source_;
-  MutableByteView memory_;
+  FragmentSource& source_;
+  SourceProperties properties_;
+  SourceController controller_;
   ManagerFollower manager_;
   RequestServer server_;
+  ChunkPool pool_;
   NodeCounters counters_;
 
   RunNumber run_ = 0;
-  EventNumber released_below_ = 0;
   RunTimeBound run_clock_;
-  std::optional<FragmentBuffer> buffer_;  // Set once the trigger has given a position in run_.
-  bool has_query_ = false;                // The trigger has asked for credit on this connection.
+  ReleasedEvents released_;
+  // Always set. It discards all fragments until the trigger has given a position in `run_`.
+  std::optional<FragmentBuffer> buffer_;
+  TriggerQueue triggers_;
+  EventNumber fired_end_ = 0;  // A request or a release has shown that the lower events fired.
+  EventNumber gap_end_ = 0;
+  Time read_time_ = kNever;  // Of the next read that no other work prompts.
+  Time last_read_time_;
+  bool is_polling_ = false;  // Input is too frequent to wake for each fragment.
+
+  bool has_query_ = false;  // The trigger has asked for credit on this connection.
   EventNumber granted_limit_ = 0;
-  EventNumber reported_below_ = 0;
-  EventNumber prompt_below_ = 0;  // In the last status.
-  Time lag_end_time_;
+  bool is_credit_owed_ = false;
   Time credit_time_;
+  bool is_status_owed_ = false;
   Time status_time_;
+  ReadoutStatus status_;  // The last one sent.
 };
 
 }  // namespace talvik

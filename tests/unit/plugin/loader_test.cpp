@@ -14,6 +14,7 @@ using testing::HasSubstr;
 
 std::string get_load_error(const Config& config) {
   try {
+    load_fragment_source(config, 0);
     return "no error: " + describe_plugins(config);
   } catch (const InputError& error) {
     return error.what();

@@ -49,7 +49,9 @@ class SourceDriver {
     std::vector<Bytes> fragments;
     Bytes buffer(room_ + 64, initial_byte_);
     auto* header = reinterpret_cast<FragmentHeader*>(buffer.data());
-    while (source_->read_fragment(header, now)) fragments.push_back(copy_fragment(*header));
+    while (read_one_fragment(*source_, {.max_fragment_size = room_}, header, now)) {
+      fragments.push_back(copy_fragment(*header));
+    }
     EXPECT_THAT(std::span(buffer).subspan(room_), testing::Each(initial_byte_));
     return fragments;
   }

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/types.h"
+
+namespace talvik {
+
+/// Decides how long a readout waits for its source. The timeouts run only while the readout is
+/// reading: not while it is paused, or lends the source no buffer.
+class FragmentTimeouts {
+ public:
+  FragmentTimeouts(Duration source_timeout, Duration gap_timeout, EventNumber first_event)
+      : triggered_{source_timeout, first_event, first_event},
+        overtaken_{gap_timeout, first_event, first_event} {}
+
+  /// The lower events are known to have been triggered.
+  EventNumber get_triggered_end() const { return triggered_.started_end; }
+  /// The source has delivered this event, and so should have delivered the lower ones.
+  EventNumber get_overtaken_end() const { return overtaken_.started_end; }
+  /// The lower events were triggered more than `source_timeout` ago.
+  EventNumber get_overdue_end() const { return triggered_.expired_end; }
+  /// The lower events are overdue, or were overtaken more than `gap_timeout` ago.
+  EventNumber get_expired_end() const {
+    return std::max(triggered_.expired_end, overtaken_.expired_end);
+  }
+  /// True if the source has owed several fragments, and delivered none, for `source_timeout`.
+  bool is_source_silent() const { return silence_deadline_ && clock_ >= *silence_deadline_; }
+
+  /// Adds the time since the last call, if `was_reading` during it.
+  void advance_clock(bool was_reading, Time now);
+  /// Starts `source_timeout` below `end_event`. `missing_count` of the new events lack a fragment.
+  void mark_triggered(EventNumber end_event, uint64_t missing_count);
+  /// Starts `gap_timeout` below `end_event`.
+  void mark_overtaken(EventNumber end_event) { overtaken_.start_timeout(end_event, clock_); }
+  /// Records that the source has delivered a fragment, and still owes `missing_count`.
+  void mark_delivery(uint64_t missing_count);
+  /// Applies the timeouts that have passed. Call it only when the source has no input left.
+  void expire_events();
+
+ private:
+  struct TimeoutQueue {
+    void start_timeout(EventNumber end_event, Duration clock);
+    void expire_events(Duration clock);
+
+    Duration timeout;
+    EventNumber started_end;
+    EventNumber expired_end;
+    std::deque<std::pair<Duration, EventNumber>> deadlines;
+  };
+
+  void add_missing(uint64_t count);
+
+  TimeoutQueue triggered_;
+  TimeoutQueue overtaken_;
+  Duration clock_{};
+  std::optional<Time> clock_time_;
+  uint64_t missing_count_ = 0;  // Since the last delivery.
+  std::optional<Duration> silence_deadline_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,105 @@
+#include "roles/readout/source_controller.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kPendingInterval = 2ms;
+constexpr Duration kRetryInterval = 1s;
+constexpr Duration kHealthInterval = 1s;
+
+const char* get_transition_name(uint32_t kind) {
+  constexpr std::array kNames{"start", "join", "pause", "resume", "resync", "stop"};
+  return kNames.at(kind - TALVIK_TRANSITION_START);
+}
+
+}  // namespace
+
+void SourceController::request_start(RunNumber run, uint32_t resync_count,
+                                     EventNumber counter_origin, EventNumber first_event) {
+  const bool is_paused = run == target_.run && target_.is_paused;
+  target_ = {run, resync_count, counter_origin, first_event, is_paused, false};
+  is_joining_ = first_event > counter_origin;
+  retry_time_ = {};
+}
+
+void SourceController::request_state(bool is_paused, bool is_stopped, EventNumber next_event) {
+  target_.is_paused = is_paused;
+  target_.is_stopped |= is_stopped;
+  target_.next_event = std::max(target_.next_event, next_event);
+  if (state_.run == target_.run) state_.next_event = target_.next_event;
+}
+
+Time SourceController::advance(Time now) {
+  if (now >= health_time_) {
+    health_ = source_.get_health();
+    health_time_ = now + kHealthInterval;
+  }
+  while (now >= retry_time_) {
+    if (!transition_) transition_ = find_next_transition();
+    if (!transition_) {
+      failure_.reset();
+      return kNever;
+    }
+    const TransitionResult result = source_.apply_transition(*transition_, now);
+    if (result.status == TransitionResult::kDone) {
+      complete_transition();
+    } else if (result.status == TransitionResult::kPending) {
+      retry_time_ = now + kPendingInterval;
+    } else {
+      const SourceHealth failure{
+          SourceHealth::kError,
+          fmt::format("the source failed to {} run {}: {}", get_transition_name(transition_->kind),
+                      transition_->run, result.error)};
+      if (failure_ != failure) spdlog::error("{}", failure.message);
+      failure_ = failure;
+      // A failed stop must not keep the source out of the next run.
+      state_.is_stopped |= transition_->run != target_.run;
+      transition_.reset();
+      retry_time_ = now + kRetryInterval;
+    }
+  }
+  return retry_time_;
+}
+
+std::optional<talvik_transition> SourceController::find_next_transition() const {
+  const auto create = [](uint32_t kind, const State& state) {
+    const bool resets_counter = kind == TALVIK_TRANSITION_START || kind == TALVIK_TRANSITION_RESYNC;
+    return talvik_transition{sizeof(talvik_transition),
+                             kind,
+                             state.run,
+                             state.resync_count,
+                             state.counter_origin,
+                             resets_counter ? state.counter_origin : state.next_event};
+  };
+  if (!state_.is_stopped && (state_.run != target_.run || target_.is_stopped)) {
+    return create(TALVIK_TRANSITION_STOP, state_);
+  }
+  if (target_.is_stopped) return std::nullopt;
+  if (!is_started()) {
+    if (is_joining_) return create(TALVIK_TRANSITION_JOIN, target_);
+    return create(target_.resync_count > 0 ? TALVIK_TRANSITION_RESYNC : TALVIK_TRANSITION_START,
+                  target_);
+  }
+  if (state_.is_paused == target_.is_paused) return std::nullopt;
+  return create(target_.is_paused ? TALVIK_TRANSITION_PAUSE : TALVIK_TRANSITION_RESUME, target_);
+}
+
+void SourceController::complete_transition() {
+  const talvik_transition& done = *transition_;
+  const bool stays_paused =
+      state_.is_paused && done.run == state_.run && done.kind != TALVIK_TRANSITION_RESUME;
+  state_ = {done.run,
+            done.resync_count,
+            done.first_event,
+            done.next_event,
+            stays_paused || done.kind == TALVIK_TRANSITION_PAUSE,
+            done.kind == TALVIK_TRANSITION_STOP};
+  transition_.reset();
+  failure_.reset();
+}
+
+}  // namespace talvik

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "plugin/interface/fragment_source.h"
+
+namespace talvik {
+
+/// Takes a source through the run transitions, one at a time, and polls its health.
+class SourceController {
+ public:
+  /// The state of a run, as a source sees it.
+  struct State {
+    RunNumber run = 0;
+    uint32_t resync_count = 0;
+    EventNumber counter_origin = 0;  ///< The first event of the run, or after its latest resync.
+    EventNumber next_event = 0;      ///< The lower events are known to have fired.
+    bool is_paused = false;
+    bool is_stopped = true;
+  };
+
+  /// `source` must outlive the controller.
+  explicit SourceController(FragmentSource& source) : source_(source) {}
+
+  /// Sets the target to a new run or resync, in which this readout begins at `first_event`.
+  void request_start(RunNumber run, uint32_t resync_count, EventNumber counter_origin,
+                     EventNumber first_event);
+  /// Sets the target to a new state of that run.
+  void request_state(bool is_paused, bool is_stopped, EventNumber next_event);
+  const State& get_target() const { return target_; }
+
+  /// True once the source has completed the transition of the latest request_start.
+  bool is_started() const {
+    return state_.run != 0 && state_.run == target_.run &&
+           state_.resync_count == target_.resync_count;
+  }
+  /// The error of the latest transition, or else what the source reports.
+  const SourceHealth& get_health() const { return failure_ ? *failure_ : health_; }
+
+  /// Applies the transitions that are due. Returns the time of the next attempt.
+  Time advance(Time now);
+
+ private:
+  std::optional<talvik_transition> find_next_transition() const;
+  void complete_transition();
+
+  FragmentSource& source_;
+  State state_;
+  State target_;
+  bool is_joining_ = false;                      // Triggers fired before the latest request_start.
+  std::optional<talvik_transition> transition_;  // It has returned TALVIK_PENDING.
+  Time retry_time_;
+  std::optional<SourceHealth> failure_;
+  SourceHealth health_;
+  Time health_time_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,131 @@
+#include "roles/readout/readout.h"
+
+#include <gmock/gmock.h>
+
+#include "support/recording_transport.h"
+#include "unit/readout/queue_source.h"
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+struct ReadoutFixture {
+  explicit ReadoutFixture(const SourceProperties& properties) : source(properties) {}
+
+  static Config create_config() {
+    Config config;
+    config.nodes[{Role::kReadout, 0}].max_payload_size = kMaxPayload;
+    return config;
+  }
+  template <class Message>
+  void deliver_message(NodeId peer, const Message& message) {
+    ASSERT_TRUE(readout.handle_message({peer, Message::kType, encode(message)}, now));
+    wake_time = readout.advance(now);
+  }
+  void send_state(RunState state, RunNumber run = kRun) {
+    deliver_message({Role::kManager, 0}, ManagerStatus{.epoch = 1, .run = run, .state = state});
+  }
+  void send_query(EventNumber first_event = 0, uint32_t resync_count = 0, RunNumber run = kRun) {
+    deliver_message(kTriggerId, TriggerBatch{.run = run,
+                                             .first_event = first_event,
+                                             .query = true,
+                                             .resync_count = resync_count,
+                                             .counter_origin = resync_count > 0 ? first_event : 0});
+  }
+  void announce_triggers(EventNumber first, EventNumber end) {
+    TriggerBatch batch{.run = kRun, .first_event = first, .run_time = 0s};
+    for (EventNumber event = first; event < end; ++event) batch.times.push_back(get_stamp(event));
+    deliver_message(kTriggerId, batch);
+  }
+  void run_for(Duration duration) {
+    const Time end = now + duration;
+    while (now < end) wake_time = readout.advance(now = std::min(wake_time, end));
+  }
+
+  Time now = Time{} + 1h;
+  Time wake_time = now;
+  Config config = create_config();
+  RecordingTransport transport;
+  Bytes memory = Bytes(128 * kMaxFragment);
+  QueueSource source;
+  Readout readout{config, 0, transport, source, memory};
+};
+
+TEST(ReadoutTest, pass_each_run_transition_to_the_source) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.send_query(40);
+  fixture.send_query(50);
+  fixture.send_state(RunState::kPaused);
+  fixture.send_state(RunState::kRunning);
+  fixture.send_query(60, 1);
+  EXPECT_EQ(fixture.transport.take_messages<TriggerCredit>().back().resync_count, 1);
+  fixture.send_query(0, 0, kRun + 1);
+  fixture.send_state(RunState::kStopped, kRun + 1);
+  EXPECT_THAT(fixture.source.transitions,
+              ElementsAre(TALVIK_TRANSITION_JOIN, TALVIK_TRANSITION_PAUSE, TALVIK_TRANSITION_RESUME,
+                          TALVIK_TRANSITION_RESYNC, TALVIK_TRANSITION_STOP, TALVIK_TRANSITION_START,
+                          TALVIK_TRANSITION_STOP));
+  EXPECT_EQ(fixture.wake_time, kNever);
+}
+
+TEST(ReadoutTest, grant_no_credit_until_the_source_has_started) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.source.result = {TransitionResult::kFailed, "link 3 is down"};
+  fixture.send_state(RunState::kRunning);
+  fixture.send_query();
+  EXPECT_THAT(fixture.transport.take_messages<ReadoutStatus>().back().health.message,
+              HasSubstr("failed to start run 3: link 3 is down"));
+  fixture.source.result = {TransitionResult::kPending};
+  fixture.run_for(2s);
+  EXPECT_THAT(fixture.transport.take_messages<TriggerCredit>(), IsEmpty());
+  fixture.source.result = {};
+  fixture.run_for(10ms);
+  const std::vector<TriggerCredit> credits = fixture.transport.take_messages<TriggerCredit>();
+  ASSERT_THAT(credits, SizeIs(1));
+  EXPECT_EQ(credits[0].limit, 128);
+  EXPECT_FALSE(credits[0].needs_triggers);
+  EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().health, SourceHealth{});
+}
+
+TEST(ReadoutTest, discard_fragments_that_arrived_between_runs) {
+  ReadoutFixture fixture({.needs_triggers = false, .descriptor = 9});
+  fixture.send_query(0, 0, kRun - 1);
+  fixture.source.add_fragments(0, 5);
+  fixture.send_query();
+  fixture.send_state(RunState::kRunning);
+  const ReadoutStatus status = fixture.transport.take_messages<ReadoutStatus>().back();
+  EXPECT_EQ(status.held_bytes, 0);
+  EXPECT_EQ(status.counters.discarded_fragments, 5);
+}
+
+TEST(ReadoutTest, pass_announced_triggers_to_the_source_only_when_they_fire) {
+  ReadoutFixture fixture({});
+  fixture.send_query();
+  fixture.announce_triggers(0, 4);
+  fixture.announce_triggers(6, 8);
+  fixture.run_for(2500us);
+  EXPECT_THAT(fixture.source.triggered_events, ElementsAre(0, 1, 2));
+  fixture.run_for(1s);
+  EXPECT_THAT(fixture.source.triggered_events, ElementsAre(0, 1, 2, 3, 6, 7));
+  fixture.send_state(RunState::kRunning);
+  EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().gap_end, 6);
+}
+
+TEST(ReadoutTest, renew_small_credit_as_fragments_are_read) {
+  ReadoutFixture fixture({.needs_triggers = false, .max_unread_fragments = 16, .descriptor = 9});
+  fixture.send_query();
+  for (EventNumber event = 0; event < 60; event += 3) {
+    ASSERT_EQ(fixture.transport.take_messages<TriggerCredit>().at(0).limit, event + 16);
+    ASSERT_TRUE(fixture.readout.is_waiting_for_source());
+    fixture.source.add_fragments(event, event + 3);
+    fixture.readout.handle_source_input();
+    fixture.readout.advance(fixture.now);
+  }
+}
+
+}  // namespace
+}  // namespace talvik
