@@ -53,8 +53,9 @@ Totals measure_source(const Experiment& experiment, uint16_t thread_index) {
        totals.time = get_monotonic_time() - start) {
     for (talvik_trigger& trigger : triggers) trigger = {++event, totals.time.count(), 1};
     source->add_triggers(triggers, start);
-    for (auto* header = reinterpret_cast<FragmentHeader*>(ring + offset);
-         source->read_fragment(header, start);
+    for (auto* header = reinterpret_cast<FragmentHeader*>(ring + offset); read_one_fragment(
+             *source, {.max_fragment_size = static_cast<uint32_t>(kRingSize - wrap_offset)}, header,
+             start);
          header = reinterpret_cast<FragmentHeader*>(ring + offset)) {
       totals.byte_count += header->payload_size;
       offset += get_fragment_size(header->payload_size);
@@ -103,7 +104,10 @@ Totals measure_selection(const Experiment& experiment, uint16_t thread_index) {
   Totals totals;
   size_t finished_count = 0;
   Time start = kNever;
-  SelectionPool::Callback submit_next = [&](const SelectionResult&, Time now) {
+  size_t result_count = 0;
+  SelectionPool::Callback submit_next = [&](std::span<const EventResult> results, Time now) {
+    result_count += results.size();
+    if (result_count % jobs[0].event_count != 0) return;
     // The first two passes take the page faults.
     if (++finished_count == 2 * jobs.size()) {
       experiment.start_barrier.arrive_and_wait();

@@ -10,7 +10,7 @@ namespace talvik {
 
 /// The descriptors that the worker inherits.
 enum WorkerDescriptor : int {
-  /// A stream socket. The worker sends a byte when it is ready and when a group is complete.
+  /// A stream socket. The worker sends a byte when it is ready and when tasks have ended.
   kNotificationDescriptor = 3,
   kEventMemoryDescriptor,
   kControlMemoryDescriptor,  ///< A TaskRing, then an encoded WorkerSetup.
@@ -23,18 +23,24 @@ struct WorkerSetup {
   TALVIK_FIELDS(selection, slot_count, filter_process_id)
 };
 
-enum class TaskState : uint8_t { kQueued, kRunning, kCrashed, kDone, kFailed };
+/// The filter turns kQueued into kCancelled, and the consumer that claims the task into kSkipped.
+enum class TaskState : uint8_t {
+  kQueued,
+  kCancelled,
+  kRunning,
+  kCrashed,
+  kDone,
+  kFailed,
+  kSkipped
+};
 
-/// The selection of one event. A group is consecutive tasks with one completion notification.
+/// The selection of one event.
 struct alignas(64) Task {
   EventNumber event = 0;
   uint64_t location_offset = 0;  ///< Of the FragmentLocation of source 0, in event memory.
   uint32_t location_stride = 0;  ///< In FragmentLocation entries, between two sources.
   uint32_t source_count = 0;
   RunNumber run = 0;
-  uint32_t group_start = 0;  ///< The position of the group's first task.
-  /// In the group's first task: the number of its tasks that have not finished.
-  std::atomic<uint32_t> unfinished_count = 0;
   std::atomic<TaskState> state = TaskState::kQueued;
   uint64_t paths = 0;    ///< Valid in state kDone.
   Duration busy_time{};  ///< Valid in states kDone and kFailed.
@@ -52,6 +58,8 @@ class TaskRing {
   void withdraw_tasks() { claim_position_ = end_position_.load(); }
   /// Blocks until a task is available.
   Task& claim_task();
+  /// Set by the consumer that notifies the filter, and cleared by the filter before it collects.
+  std::atomic<bool>& get_notification_flag() { return is_notified_; }
 
   /// Written by a worker that cannot start.
   void set_start_error(std::string_view message);
@@ -61,6 +69,7 @@ class TaskRing {
  private:
   std::atomic<uint32_t> end_position_ = 0;  // Also the futex on which consumers wait.
   std::atomic<uint32_t> claim_position_ = 0;
+  std::atomic<bool> is_notified_ = false;
   std::array<char, 1024> start_error_{};
   std::array<Task, kCapacity> tasks_;
 };

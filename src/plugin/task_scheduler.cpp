@@ -18,16 +18,38 @@ template <class Visitor>
 void TaskScheduler::visit_tasks(Visitor visitor) {
   for (Group& group : groups_) {
     uint32_t position = group.start_position;
-    for (PendingEvent& event : group.events) visitor(event, ring_.get_task(position++));
+    for (PendingEvent& event : group.events) {
+      Task& task = ring_.get_task(position++);
+      if (event.job) visitor(event, task);
+    }
   }
 }
 
-void TaskScheduler::add_job(SelectionJob job, SelectionPool::Callback callback) {
+SelectionPool::JobId TaskScheduler::add_job(SelectionJob job, SelectionPool::Callback callback) {
   const size_t event_count = job.event_indices.size();
   const auto state = std::make_shared<Job>(
-      Job{std::move(job), std::move(callback), {std::vector<Verdict>(event_count)}, event_count});
+      Job{std::move(job), std::move(callback), next_job_id_++, {}, event_count});
   for (uint32_t index = 0; index < event_count; ++index) waiting_events_.push_back({state, index});
   ++job_count_;
+  return state->id;
+}
+
+void TaskScheduler::cancel_events(SelectionPool::JobId job, uint32_t first_index,
+                                  uint32_t end_index) {
+  const auto is_cancelled = [&](const PendingEvent& event) {
+    const uint32_t index = event.job->request.event_indices[event.verdict_index];
+    return event.job->id == job && index >= first_index && index < end_index &&
+           event.attempt_count == 0;
+  };
+  visit_tasks([&](const PendingEvent& event, Task& task) {
+    TaskState queued = TaskState::kQueued;
+    if (is_cancelled(event)) task.state.compare_exchange_strong(queued, TaskState::kCancelled);
+  });
+  std::erase_if(waiting_events_, [&](const PendingEvent& event) {
+    if (!is_cancelled(event)) return false;
+    record_verdict(event, {}, {}, true);
+    return true;
+  });
 }
 
 void TaskScheduler::dispatch_tasks() {
@@ -59,36 +81,35 @@ void TaskScheduler::publish_group(std::deque<PendingEvent>& queue, size_t event_
              .location_offset = job.table_offset + event_index * sizeof(FragmentLocation),
              .location_stride = job.event_count,
              .source_count = job.source_count,
-             .run = job.run,
-             .group_start = group.start_position,
-             .unfinished_count = static_cast<uint32_t>(event_count)};
+             .run = job.run};
   }
   ring_.publish_tasks(end_position_);
 }
 
 void TaskScheduler::collect_verdicts() {
-  for (Group& group : groups_) {
-    uint32_t position = group.start_position;
-    if (ring_.get_task(position).unfinished_count != 0) continue;
-    for (const PendingEvent& event : group.events) {
-      record_task_result(event, ring_.get_task(position++));
-    }
-    group.events.clear();
+  ring_.get_notification_flag() = false;
+  visit_tasks([this](PendingEvent& event, const Task& task) {
+    if (task.state < TaskState::kDone) return;
+    record_task_result(event, task);
+    event.job.reset();
+  });
+  const auto is_pending = [](const PendingEvent& event) { return event.job != nullptr; };
+  while (!groups_.empty() && std::ranges::none_of(groups_.front().events, is_pending)) {
+    groups_.pop_front();
   }
-  while (!groups_.empty() && groups_.front().events.empty()) groups_.pop_front();
 }
 
 void TaskScheduler::record_task_result(const PendingEvent& event, const Task& task) {
-  record_verdict(event, {task.paths, task.state != TaskState::kDone}, task.busy_time);
+  record_verdict(event, {task.paths, task.state == TaskState::kFailed}, task.busy_time,
+                 task.state == TaskState::kSkipped || task.state == TaskState::kCancelled);
 }
 
-void TaskScheduler::record_verdict(const PendingEvent& event, Verdict verdict, Duration busy_time) {
+void TaskScheduler::record_verdict(const PendingEvent& event, Verdict verdict, Duration busy_time,
+                                   bool is_abandoned) {
   Job& job = *event.job;
-  job.result.verdicts[event.verdict_index] = verdict;
-  job.result.busy_time += busy_time;
-  if (--job.undecided_count > 0) return;
-  job.result.busy_time /= slot_count_;
-  complete_jobs_.push_back(event.job);
+  if (job.results.empty()) updated_jobs_.push_back(event.job);
+  job.results.push_back(
+      {job.request.event_indices[event.verdict_index], verdict, is_abandoned, busy_time});
 }
 
 void TaskScheduler::fail_event(const PendingEvent& event, std::string_view reason) {
@@ -100,11 +121,13 @@ void TaskScheduler::fail_event(const PendingEvent& event, std::string_view reaso
 }
 
 void TaskScheduler::deliver_results(Time now) {
-  while (!complete_jobs_.empty()) {
-    const std::shared_ptr<Job> job = std::move(complete_jobs_.front());
-    complete_jobs_.pop_front();
-    --job_count_;
-    job->callback(std::move(job->result), now);
+  while (!updated_jobs_.empty()) {
+    const std::shared_ptr<Job> job = std::move(updated_jobs_.front());
+    updated_jobs_.pop_front();
+    const std::vector<EventResult> results = std::exchange(job->results, {});
+    job->undecided_count -= results.size();
+    if (job->undecided_count == 0) --job_count_;
+    job->callback(results, now);
   }
 }
 
@@ -135,23 +158,15 @@ void TaskScheduler::recover_tasks(bool killed_externally) {
     recover_event(std::move(event), task, suspect, isolated);
   });
   std::ranges::move(later_events, std::back_inserter(waiting_events_));
-  drop_abandoned_events();
   groups_.clear();
   ring_.withdraw_tasks();
   draining_ = false;
 }
 
-void TaskScheduler::drop_abandoned_events() {
-  std::erase_if(waiting_events_, [this](const PendingEvent& event) {
-    if (event.job->result.is_abandoned) record_verdict(event, {}, {});
-    return event.job->result.is_abandoned;
-  });
-}
-
 void TaskScheduler::recover_event(PendingEvent event, const Task& task, bool suspect,
                                   bool isolated) {
   const TaskState state = task.state;
-  if (state == TaskState::kDone || state == TaskState::kFailed) {
+  if (state >= TaskState::kDone || state == TaskState::kCancelled) {
     record_task_result(event, task);
     return;
   }
@@ -160,8 +175,7 @@ void TaskScheduler::recover_event(PendingEvent event, const Task& task, bool sus
   if (std::exchange(event.running_time, {}) > timeout_ && draining_) {
     fail_event(event, "it exceeded selection.timeout");
   } else if (started && event.job->request.is_speculative) {
-    event.job->result.is_abandoned = true;
-    record_verdict(event, {}, {});
+    record_verdict(event, {}, {}, true);
   } else if (started && isolated && (suspect || event.attempt_count >= kMaxAttemptCount)) {
     fail_event(event, "the worker died while it ran this event alone");
   } else if (isolated || (started && (suspect || event.attempt_count + 1 >= kMaxAttemptCount))) {

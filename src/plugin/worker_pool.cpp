@@ -40,7 +40,8 @@ class WorkerPool final : public SelectionPool {
         control_memory_(
             SharedMemory::create_memory("talvik-tasks", sizeof(TaskRing) + worker_setup.size())),
         ring_(*new (control_memory_.get_bytes().data()) TaskRing),
-        scheduler_(ring_, config.selection.slots, config.selection.timeout),
+        scheduler_(ring_, config.selection.timeout),
+        slot_count_(config.selection.slots),
         check_interval_(get_check_interval(config.selection.timeout)),
         timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
     check_system_call(static_cast<bool>(timer_), "timerfd_create");
@@ -62,10 +63,17 @@ class WorkerPool final : public SelectionPool {
 
   MutableByteView get_event_memory() override { return event_memory_.get_bytes(); }
 
-  void submit(SelectionJob job, Callback callback) override {
-    scheduler_.add_job(std::move(job), std::move(callback));
+  uint32_t get_slot_count() const override { return worker_->is_ready() ? slot_count_ : 0; }
+
+  JobId submit(SelectionJob job, Callback callback) override {
+    const JobId id = scheduler_.add_job(std::move(job), std::move(callback));
     if (worker_->is_ready()) scheduler_.dispatch_tasks();
     set_timer_enabled(true);
+    return id;
+  }
+
+  void cancel_events(JobId job, uint32_t first_index, uint32_t end_index) override {
+    scheduler_.cancel_events(job, first_index, end_index);
   }
 
  private:
@@ -130,10 +138,10 @@ class WorkerPool final : public SelectionPool {
       // A child of the plug-in may keep the socket open.
       std::ignore = worker_->read_notifications();
       replace_worker();
-      advance_jobs(now);
     } else if (condition == WorkerProcess::Condition::kStopped || charge_check_interval()) {
       worker_->kill_process();
     }
+    advance_jobs(now);
     set_timer_enabled(!scheduler_.is_idle());
   }
 
@@ -157,6 +165,7 @@ class WorkerPool final : public SelectionPool {
   SharedMemory control_memory_;
   TaskRing& ring_;
   TaskScheduler scheduler_;
+  uint32_t slot_count_;
   Duration check_interval_;
   FileDescriptor timer_;
   bool timer_enabled_ = false;

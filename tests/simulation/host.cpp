@@ -28,8 +28,9 @@ void Host::start_node(const Environment& environment) {
       return process.start(std::move(manager));
     }
     case Role::kFilter:
-      selection = create_selection(environment.workload, config.filter.memory,
-                                   environment.simulator, process, environment.observer);
+      selection =
+          create_selection(environment.workload, config.filter.memory, config.selection.slots,
+                           environment.simulator, process, environment.observer);
       return process.start(std::make_unique<Filter>(config, incarnation, *transport, *selection));
     default:
       return process.start(create_storage_node(config, id.index, incarnation, *transport,

@@ -1,5 +1,6 @@
 #include "simulation/workload.h"
 
+#include <deque>
 #include <map>
 
 namespace talvik::simulation {
@@ -58,44 +59,88 @@ class Source final : public FragmentSource {
 
 class Selection final : public SelectionPool {
  public:
-  Selection(const Workload& workload, size_t memory_size, Simulator& simulator, Process& process,
-            WorkloadObserver& observer)
+  Selection(const Workload& workload, size_t memory_size, uint32_t slot_count, Simulator& simulator,
+            Process& process, WorkloadObserver& observer)
       : workload_(workload),
         simulator_(simulator),
         process_(process),
         observer_(observer),
-        memory_(memory_size) {}
+        memory_(memory_size),
+        slot_count_(slot_count) {}
 
   MutableByteView get_event_memory() override { return memory_; }
+  uint32_t get_slot_count() const override { return slot_count_; }
 
-  void submit(SelectionJob job, Callback callback) override {
-    const bool is_slow = simulator_.draw_chance(workload_.slow_fraction);
-    const Duration time =
-        simulator_.draw_duration(10us, is_slow ? 400ms : workload_.max_selection_time);
-    const bool is_abandoned = job.is_speculative && simulator_.draw_chance(0.3);
-    process_.post(time, [this, time, is_abandoned, job = std::move(job),
-                         callback = std::move(callback)](Time now) {
-      callback({select_events(job), time, is_abandoned}, now);
+  JobId submit(SelectionJob request, Callback callback) override {
+    const auto job =
+        std::make_shared<Job>(Job{std::move(request), std::move(callback), next_job_id_++});
+    const std::vector<uint32_t>& indices = job->request.event_indices;
+    const auto event_count = static_cast<int64_t>(indices.size());
+    const Duration max_time = std::max<Duration>(
+        workload_.max_selection_time * std::min<int64_t>(slot_count_, event_count) / event_count,
+        2us);
+    const double event_share = 1.0 / static_cast<double>(event_count);
+    for (const uint32_t index : indices) {
+      const bool is_slow = simulator_.draw_chance(workload_.slow_fraction * event_share);
+      queue_.push_back(
+          {job,
+           {.event_index = index,
+            .is_abandoned =
+                job->request.is_speculative && simulator_.draw_chance(0.3 * event_share),
+            .selection_time = simulator_.draw_duration(1us, is_slow ? 400ms : max_time)}});
+    }
+    start_tasks();
+    return job->id;
+  }
+
+  void cancel_events(JobId job, uint32_t first_index, uint32_t end_index) override {
+    std::erase_if(queue_, [&](const Task& task) {
+      const uint32_t index = task.result.event_index;
+      if (task.job->id != job || index < first_index || index >= end_index) return false;
+      process_.post(0ns, [owner = task.job, index](Time now) {
+        const EventResult result{.event_index = index, .is_abandoned = true};
+        owner->callback({&result, 1}, now);
+      });
+      return true;
     });
   }
 
  private:
+  struct Job {
+    SelectionJob request;
+    Callback callback;
+    JobId id = 0;
+  };
+  struct Task {
+    std::shared_ptr<Job> job;
+    EventResult result;
+  };
+
+  void start_tasks() {
+    for (; !queue_.empty() && busy_slot_count_ < slot_count_; queue_.pop_front()) {
+      ++busy_slot_count_;
+      process_.post(
+          queue_.front().result.selection_time, [this, task = queue_.front()](Time now) mutable {
+            task.result.verdict = select_event(task.job->request, task.result.event_index);
+            --busy_slot_count_;
+            start_tasks();
+            task.job->callback({&task.result, 1}, now);
+          });
+    }
+  }
+
   // Reads the memory as late as possible, to detect a premature reuse.
-  std::vector<Verdict> select_events(const SelectionJob& job) {
+  Verdict select_event(const SelectionJob& job, uint32_t index) {
     const auto* table = reinterpret_cast<const FragmentLocation*>(&memory_[job.table_offset]);
     std::vector<const FragmentHeader*> fragments(job.source_count);
-    std::vector<Verdict> verdicts;
-    for (const uint32_t index : job.event_indices) {
-      for (size_t source = 0; source < job.source_count; ++source) {
-        const size_t offset = table[source * job.event_count + index].word_offset;
-        fragments[source] = offset == FragmentLocation::kAbsent
-                                ? nullptr
-                                : reinterpret_cast<const FragmentHeader*>(&memory_.at(offset * 8));
-      }
-      observer_.check_event(job.run, job.first_event + index, fragments);
-      verdicts.push_back(workload_.get_verdict(job.run, job.first_event + index));
+    for (size_t source = 0; source < job.source_count; ++source) {
+      const size_t offset = table[source * job.event_count + index].word_offset;
+      fragments[source] = offset == FragmentLocation::kAbsent
+                              ? nullptr
+                              : reinterpret_cast<const FragmentHeader*>(&memory_.at(offset * 8));
     }
-    return verdicts;
+    observer_.check_event(job.run, job.first_event + index, fragments);
+    return workload_.get_verdict(job.run, job.first_event + index);
   }
 
   const Workload& workload_;
@@ -103,6 +148,10 @@ class Selection final : public SelectionPool {
   Process& process_;
   WorkloadObserver& observer_;
   Bytes memory_;
+  uint32_t slot_count_;
+  uint32_t busy_slot_count_ = 0;
+  std::deque<Task> queue_;
+  JobId next_job_id_ = 0;
 };
 
 }  // namespace
@@ -152,9 +201,10 @@ std::unique_ptr<FragmentSource> create_source(const Workload& workload, SourceId
 }
 
 std::unique_ptr<SelectionPool> create_selection(const Workload& workload, size_t memory_size,
-                                                Simulator& simulator, Process& process,
-                                                WorkloadObserver& observer) {
-  return std::make_unique<Selection>(workload, memory_size, simulator, process, observer);
+                                                uint32_t slot_count, Simulator& simulator,
+                                                Process& process, WorkloadObserver& observer) {
+  return std::make_unique<Selection>(workload, memory_size, slot_count, simulator, process,
+                                     observer);
 }
 
 }  // namespace talvik::simulation

@@ -52,7 +52,7 @@ class WorkloadObserver {
 std::unique_ptr<FragmentSource> create_source(const Workload& workload, SourceId source,
                                               WorkloadObserver& observer);
 std::unique_ptr<SelectionPool> create_selection(const Workload& workload, size_t memory_size,
-                                                Simulator& simulator, Process& process,
-                                                WorkloadObserver& observer);
+                                                uint32_t slot_count, Simulator& simulator,
+                                                Process& process, WorkloadObserver& observer);
 
 }  // namespace talvik::simulation

@@ -32,23 +32,35 @@ struct Verdict {
   bool error = false;  ///< The selection failed, threw, crashed or exceeded its timeout.
 };
 
-struct SelectionResult {
-  std::vector<Verdict> verdicts;  ///< One for each of SelectionJob::event_indices.
-  Duration busy_time{};           ///< The sum over the events, divided by the slot count.
-  bool is_abandoned = false;      ///< A speculative job needed a retry; `verdicts` are invalid.
+/// The end of one event of a job.
+struct EventResult {
+  uint32_t event_index = 0;  ///< One of SelectionJob::event_indices.
+  Verdict verdict;           ///< Invalid if `is_abandoned`.
+  /// The event was cancelled before it started, or its job is speculative and it needed a retry.
+  bool is_abandoned = false;
+  Duration selection_time{};  ///< For which the event occupied a slot.
 };
 
 /// Runs the selection on events in memory that it shares with the filter.
 class SelectionPool {
  public:
-  using Callback = std::function<void(SelectionResult, Time now)>;
+  using JobId = uint64_t;
+  /// `results` is not empty, and is valid during the call. It may call submit and cancel_events.
+  using Callback = std::function<void(std::span<const EventResult> results, Time now)>;
 
   virtual ~SelectionPool() = default;
   /// The filter's event memory: page-aligned, and constant for the life of the pool.
   virtual MutableByteView get_event_memory() = 0;
-  /// Starts jobs in order. The job's memory stays unchanged until `callback`, which runs exactly
-  /// once, later, on the filter's thread, whatever the selection does.
-  virtual void submit(SelectionJob job, Callback callback) = 0;
+  /// The slots that can run an event now, busy ones included; 0 during start-up.
+  virtual uint32_t get_slot_count() const = 0;
+  /// Events start in the order of submission. `callback` runs repeatedly, later, on the filter's
+  /// thread, as events are decided. It gets each event exactly once, whatever the selection does.
+  /// The job's table, and the fragments of an event, stay unchanged until then.
+  virtual JobId submit(SelectionJob job, Callback callback) = 0;
+  /// Abandons the events of `job` with an index in [first_index, end_index) that have not started.
+  /// They come back through a later callback. Does nothing if the job has ended.
+  virtual void cancel_events(JobId job, uint32_t first_index, uint32_t end_index) = 0;
+  void cancel_job(JobId job) { cancel_events(job, 0, UINT32_MAX); }
 };
 
 }  // namespace talvik

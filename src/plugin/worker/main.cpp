@@ -84,7 +84,11 @@ class Worker {
     while (true) {
       Task& task = ring_.claim_task();
       const Time start_time = get_monotonic_time();
-      task.state = TaskState::kRunning;
+      if (auto queued = TaskState::kQueued;
+          !task.state.compare_exchange_strong(queued, TaskState::kRunning)) {
+        finish_task(task, TaskState::kSkipped);
+        continue;
+      }
       running_task = &task;
       const Verdict verdict = selector.select_event(make_event(task, fragments));
       running_task = nullptr;
@@ -96,9 +100,13 @@ class Worker {
       }
       task.paths = verdict.paths;
       task.busy_time = get_monotonic_time() - start_time;
-      task.state = verdict.error ? TaskState::kFailed : TaskState::kDone;
-      if (--ring_.get_task(task.group_start).unfinished_count == 0) notify_filter();
+      finish_task(task, verdict.error ? TaskState::kFailed : TaskState::kDone);
     }
+  }
+
+  void finish_task(Task& task, TaskState state) {
+    task.state = state;
+    if (!ring_.get_notification_flag().exchange(true)) notify_filter();
   }
 
   talvik_event make_event(const Task& task, std::vector<talvik_fragment>& fragments) const {

@@ -177,38 +177,42 @@ void Filter::start_selection(const std::shared_ptr<Attempt>& attempt, Time now) 
     attempt->failure = BlockReturn::kOversized;
     return;
   }
-  if (job.event_indices.empty()) return finish_selection(attempt, {}, {}, now);
+  if (job.event_indices.empty()) return finish_selection(attempt, {}, now);
   job.is_speculative = attempt->assignment.is_speculative;
   selecting_.push_back(attempt);
-  const auto callback = [this, owner = std::weak_ptr(attempt), indices = job.event_indices](
-                            const SelectionResult& result, Time time) {
+  const auto callback = [this, owner = std::weak_ptr(attempt), count = job.event_indices.size(),
+                         results = std::vector<EventResult>()](
+                            std::span<const EventResult> new_results, Time time) mutable {
+    results.insert(results.end(), new_results.begin(), new_results.end());
+    if (results.size() < count) return;
     const std::shared_ptr<Attempt> selected = owner.lock();
     std::erase(selecting_, selected);
-    if (selected->phase == Attempt::kSelecting) finish_selection(selected, indices, result, time);
+    if (selected->phase == Attempt::kSelecting) finish_selection(selected, results, time);
   };
   selection_.submit(std::move(job), callback);
 }
 
 void Filter::finish_selection(const std::shared_ptr<Attempt>& attempt,
-                              const std::vector<uint32_t>& indices, const SelectionResult& result,
-                              Time now) {
+                              std::span<const EventResult> results, Time now) {
   BlockOutcome& outcome = attempt->report.outcome;
   const uint16_t mask_flag = attempt->assignment.masked_sources.empty() ? 0 : kEventIncomplete;
-  for (size_t position = 0; position < indices.size(); ++position) {
-    const Verdict& verdict = result.verdicts[position];
+  Duration busy_time{};
+  for (const EventResult& result : results) {
+    busy_time += result.selection_time / config_.selection.slots;
+    const Verdict& verdict = result.verdict;
     if (verdict.paths == 0 && !verdict.error) continue;
     const auto flags =
         static_cast<uint16_t>(mask_flag | (verdict.error ? kEventSelectionError : 0));
-    outcome.kept.push_back({indices[position], flags, verdict.paths});
+    outcome.kept.push_back({result.event_index, flags, verdict.paths});
   }
   std::ranges::sort(outcome.kept, {}, &KeptEvent::index);
-  attempt->report.selection_time = result.busy_time;
+  attempt->report.selection_time = busy_time;
   if (config_.selection.slots > 1) {
-    attempt->report.selection_tail = std::max(now - attempt->phase_time - result.busy_time, 0ns);
+    attempt->report.selection_tail = std::max(now - attempt->phase_time - busy_time, 0ns);
   }
   attempt->phase = Attempt::kStoring;
   attempt->phase_time = now;
-  if (result.is_abandoned) {
+  if (std::ranges::any_of(results, &EventResult::is_abandoned)) {
     attempt->failure = BlockReturn::kFailed;
   } else if (estimate_encoded_size(outcome) > kMaxOutcomeSize) {
     attempt->failure = BlockReturn::kOversized;

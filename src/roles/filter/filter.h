@@ -33,8 +33,7 @@ class Filter final : public Node {
 
   void start_selection(const std::shared_ptr<Attempt>& attempt, Time now);
   void finish_selection(const std::shared_ptr<Attempt>& attempt,
-                        const std::vector<uint32_t>& indices, const SelectionResult& result,
-                        Time now);
+                        std::span<const EventResult> results, Time now);
   void report_outcome(Attempt& attempt, Time now);
   std::optional<NodeId> find_blocking_node() const;
   void send_status(Time now);

@@ -49,12 +49,13 @@ class WorkerPoolTest : public testing::Test {
       job.event_indices.push_back(index);
     }
     job.is_speculative = is_speculative_;
-    pool_->submit(job, [this, event = job.first_event](SelectionResult result, Time) mutable {
-      abandoned_count_ += result.is_abandoned ? 1 : 0;
-      for (const Verdict& verdict : result.verdicts) {
-        EXPECT_TRUE(verdicts_.emplace(event++, verdict).second);
-      }
-    });
+    last_job_ = pool_->submit(
+        job, [this, first = job.first_event](std::span<const EventResult> results, Time) {
+          for (const EventResult& result : results) {
+            abandoned_count_ += result.is_abandoned ? 1 : 0;
+            EXPECT_TRUE(verdicts_.emplace(first + result.event_index, result.verdict).second);
+          }
+        });
   }
 
   /// Runs the loop until every event has a verdict. `poll` is called about every millisecond.
@@ -93,6 +94,7 @@ class WorkerPoolTest : public testing::Test {
   Config config_ = parse_config("cluster.readouts = 1");
   EventLoop loop_;
   std::unique_ptr<SelectionPool> pool_;
+  SelectionPool::JobId last_job_ = 0;
   size_t used_size_ = 0;
   EventNumber submitted_count_ = 0;
   bool is_speculative_ = false;
@@ -160,6 +162,27 @@ TEST_F(WorkerPoolTest, decide_later_job_while_earlier_event_runs) {
   expect_errors_only_for({});
 }
 
+TEST_F(WorkerPoolTest, deliver_verdicts_while_an_event_of_the_same_job_runs) {
+  submit_job({Script::kWaitForGate, Script::kReturn, Script::kReturn});
+  wait_for_verdicts([&] {
+    if (verdicts_.size() == 2) open_gate();
+  });
+  expect_errors_only_for({});
+}
+
+TEST_F(WorkerPoolTest, abandon_cancelled_events_that_have_not_started) {
+  config_.selection.slots = 1;
+  submit_job({Script::kWaitForGate, Script::kReturn, Script::kReturn, Script::kReturn});
+  wait_for_verdicts([&] {
+    if (read_attempts(0).empty()) return;
+    pool_->cancel_events(last_job_, 0, 3);
+    open_gate();
+  });
+  EXPECT_EQ(abandoned_count_, 2);
+  EXPECT_TRUE(read_attempts(1).empty() && read_attempts(2).empty());
+  EXPECT_EQ(verdicts_[3].paths, get_expected_paths(3));
+}
+
 class SignalledWorkerTest : public WorkerPoolTest, public testing::WithParamInterface<int> {};
 
 TEST_P(SignalledWorkerTest, replace_worker_without_blaming_an_event) {
@@ -196,6 +219,7 @@ TEST_F(WorkerPoolTest, report_failure_in_create_at_start) {
 
 TEST_F(WorkerPoolTest, abandon_speculative_job_instead_of_retrying) {
   is_speculative_ = true;
+  config_.selection.slots = 1;
   submit_job({Script::kReturn, Script::kAbort, Script::kReturn});
   wait_for_verdicts();
   EXPECT_EQ(abandoned_count_, 1);
