@@ -113,28 +113,34 @@ std::string format_alternative_names(const std::vector<std::string>& hosts) {
     try {
       names.push_back((parse_ipv4_address(host) ? "IP:" : "DNS:") + parse_name(host));
     } catch (const InputError& error) {
-      throw InputError(fmt::format("etcd host \"{}\": {}", host, error.what()));
+      throw InputError(fmt::format("host \"{}\": {}", host, error.what()));
     }
   }
   return fmt::format("{}", fmt::join(names, ","));
 }
 
 std::vector<OutputFile> create_files(const fs::path& directory,
-                                     const std::vector<std::string>& etcd_hosts) {
+                                     const std::vector<std::string>& hosts) {
   const Identity authority = create_identity("talvik-ca", nullptr,
                                              {{NID_basic_constraints, "critical,CA:TRUE,pathlen:0"},
                                               {NID_key_usage, "critical,keyCertSign"},
                                               {NID_subject_key_identifier, "hash"}});
-  const Identity member =
-      create_leaf(kMemberCommonName, authority,
-                  {{NID_ext_key_usage, "serverAuth,clientAuth"},
-                   {NID_subject_alt_name, format_alternative_names(etcd_hosts)}});
+  const Identity member = create_leaf(kMemberCommonName, authority,
+                                      {{NID_ext_key_usage, "serverAuth,clientAuth"},
+                                       {NID_subject_alt_name, format_alternative_names(hosts)}});
   const Identity client =
       create_leaf("talvik-client", authority, {{NID_ext_key_usage, "clientAuth"}});
+  std::vector<std::string> api_names = hosts;
+  api_names.emplace_back(kApiServerName);
+  const Identity api = create_leaf(kApiServerName, authority,
+                                   {{NID_ext_key_usage, "serverAuth"},
+                                    {NID_subject_alt_name, format_alternative_names(api_names)}});
   const TlsFiles member_files = get_tls_files(directory, TlsIdentity::kMember);
   const TlsFiles client_files = get_tls_files(directory, TlsIdentity::kClient);
   return {{directory / kSecretFileName, generate_token(), kPrivateMode},
           {directory / kApiTokenFileName, generate_token(), kPrivateMode},
+          {directory / kApiCertificateFileName, format_certificate(api), kPublicMode},
+          {directory / kApiKeyFileName, format_key(api), kPrivateMode},
           {member_files.authority, format_certificate(authority), kPublicMode},
           {member_files.certificate, format_certificate(member), kPublicMode},
           {member_files.key, format_key(member), kPrivateMode},
@@ -154,8 +160,8 @@ void write_new_file(const OutputFile& output) {
 
 }  // namespace
 
-void generate_credentials(const fs::path& directory, const std::vector<std::string>& etcd_hosts) {
-  const std::vector<OutputFile> files = create_files(directory, etcd_hosts);
+void generate_credentials(const fs::path& directory, const std::vector<std::string>& hosts) {
+  const std::vector<OutputFile> files = create_files(directory, hosts);
   try {
     for (const OutputFile& file : files) {
       if (!fs::exists(fs::symlink_status(file.path))) continue;

@@ -84,15 +84,17 @@ class NodeLog final : public spdlog::sinks::sink {
     enqueue_line({name_, spdlog::level::critical, message}, nullptr);
   }
 
-  /// Async-signal-safe.
-  void wait_until_written() const {
+  /// Returns false after a timeout. Async-signal-safe.
+  bool wait_until_written() const {
+    if (!is_running()) return true;
     const Time deadline = get_monotonic_time() + kFlushTimeout;
-    while (is_running() && get_monotonic_time() < deadline) {
+    while (get_monotonic_time() < deadline) {
       int unread_bytes = 0;
       ioctl(pipe_, FIONREAD, &unread_bytes);
-      if (unread_bytes == 0 && !is_capturing_ && queued_bytes_ == 0) return;
+      if (unread_bytes == 0 && !is_capturing_ && queued_bytes_ == 0) return true;
       poll(nullptr, 0, 1);
     }
+    return false;
   }
 
  private:
@@ -198,10 +200,12 @@ spdlog::sink_ptr open_destination(const std::filesystem::path& path) {
 
 /// The C and C++ runtimes print the cause of an abort to stderr, which is now the pipe.
 void flush_on_exit_and_crash() {
-  std::atexit([] {
+  const auto flush_log = [](int status, void* /*argument*/) {
     std::fflush(stdout);
-    node_log->wait_until_written();
-  });
+    // The C library would otherwise flush the blocked stream too.
+    if (!node_log->wait_until_written()) _exit(status);
+  };
+  on_exit(flush_log, nullptr);
   struct sigaction action = {};
   action.sa_flags = static_cast<int>(SA_RESETHAND);
   action.sa_handler = [](int signal_number) {

@@ -18,11 +18,13 @@ def get_json(url):
 
 def request_from_active_manager(cluster, path, command=None):
     """Returns the response body, after repeating the request through any failover."""
+    token = read_token(cluster)
+
     def send_request():
         request = urllib.request.Request(
             get_active_origin(cluster.wait_for_status(bool)) + path,
             command and json.dumps(command).encode(),
-            {"Content-Type": "application/json", "Authorization": f"Bearer {TOKEN}"})
+            {"Content-Type": "application/json", "Authorization": f"Bearer {token}"})
         try:
             with OPENER.open(request, timeout=30) as response:
                 return response.read().decode()
@@ -37,6 +39,11 @@ def get_active_origin(status):
 
 def get_active_node(status):
     return f"manager:{status['active_manager']}"
+
+
+def read_token(cluster):
+    path = cluster.data_directory / "api_token"
+    return path.read_text().strip() if path.exists() else TOKEN
 
 
 def write_token(cluster):

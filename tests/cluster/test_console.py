@@ -8,7 +8,7 @@ import threading
 import pytest
 
 from browser import Browser
-from control_api import TOKEN, get_active_node, get_active_origin, write_token
+from control_api import TOKEN, get_active_node, get_active_origin, read_token, write_token
 from harness import wait_until
 
 
@@ -29,6 +29,7 @@ def test_shift_takes_a_run(cluster, browser):
     cluster.up()
     origin = get_active_origin(cluster.wait_for_status(bool))
     browser.driver.get(origin)
+    browser.driver.execute_script("sessionStorage.token = arguments[0]", read_token(cluster))
     markup = "<img src=x onerror=alert(1)><b>&amp;</b>"
     browser.find("#user").send_keys(markup)
     browser.find("#comment").send_keys(markup)

@@ -44,9 +44,9 @@ def test_secrets_are_private_and_unique(tmp_path):
         assert run_credentials(tmp_path / name, "10.1.2.3", "daq1.example").returncode == 0
     first, second = read_files(tmp_path / "first"), read_files(tmp_path / "second")
     assert set(first) == {"secret", "api_token", "ca.crt", "etcd.crt", "etcd.key", "client.crt",
-                          "client.key"}
-    assert len({*first.values(), *second.values()}) == 14
-    for name in (".", "secret", "api_token", "etcd.key", "client.key"):
+                          "api.crt", "api.key", "client.key"}
+    assert len({*first.values(), *second.values()}) == 18
+    for name in (".", "secret", "api_token", "etcd.key", "client.key", "api.key"):
         assert (tmp_path / "first" / name).stat().st_mode & 0o077 == 0
 
 

@@ -2,10 +2,12 @@
 """Polls every manager's HTTP API, sends seeded commands, and records all answers as JSON lines."""
 
 import argparse
+import functools
 import http.client
 import json
 import random
 import signal
+import ssl
 import subprocess
 import threading
 import time
@@ -28,10 +30,17 @@ class Client:
         self.managers = [(node[1], int(node[2].split(",")[1])) for node in self.nodes
                          if node[0].startswith("manager:")]
         self.headers = {"Content-Type": "application/json"}
-        security = tomllib.loads(config_path.read_text()).get("security", {})
-        if "api_token_file" in security:
-            token = (config_path.parent / security["api_token_file"]).read_text().strip()
-            self.headers["Authorization"] = f"Bearer {token}"
+        tables = tomllib.loads(config_path.read_text())
+        security = tables.get("security", {})
+        data_directory = {**tables["cluster"], **(tables.get("host") or [{}])[0]}.get(
+            "data_directory", "")
+        self.token_path = config_path.parent / security.get(
+            "api_token_file", Path(data_directory, "api_token"))
+        self.connect = http.client.HTTPConnection
+        if "tls_directory" in security:
+            self.connect = functools.partial(
+                http.client.HTTPSConnection, context=ssl.create_default_context(
+                    cafile=config_path.parent / security["tls_directory"] / "ca.crt"))
         self.output = output
         self.output_lock = threading.Lock()
         self.stopping = threading.Event()
@@ -45,8 +54,9 @@ class Client:
     def send_request(self, manager, path, body=None):
         """Returns the answer. Its `code` is None if the manager did not answer."""
         answer = {"manager": manager, "sent": time.monotonic(), "code": None}
-        connection = http.client.HTTPConnection(*self.managers[manager], timeout=REQUEST_TIMEOUT_S)
+        connection = self.connect(*self.managers[manager], timeout=REQUEST_TIMEOUT_S)
         try:
+            self.headers["Authorization"] = f"Bearer {self.token_path.read_text().strip()}"
             connection.request("POST" if body else "GET", path, body and json.dumps(body),
                                self.headers)
             response = connection.getresponse()

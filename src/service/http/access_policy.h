@@ -17,18 +17,22 @@ std::string compute_cluster_tag(const Config& config);
 /// Decides from its headers whether an HTTP request to one node may be served.
 class AccessPolicy {
  public:
+  /// For a manager, creates the local token if the cluster needs one.
   AccessPolicy(const Config& config, NodeId node);
 
-  /// Without a token, only loopback names pass, which defeats DNS rebinding. With a token, every
-  /// name passes: the browser does not give the token to a page of another origin.
+  /// Without `security.api_token_file`, only loopback names pass, which defeats DNS rebinding. With
+  /// it, every name passes: the browser does not give the token to a page of another origin.
   bool allows_host(std::string_view host_header) const;
   /// True for a page from the requested host itself or from one of the cluster's managers.
   bool allows_origin(const std::string& origin_header, const std::string& host_header) const;
+  /// Without `security.api_token_file`, GET is open and other methods need the local token.
   /// The comparison takes the same time wherever the tokens differ.
-  bool allows_authorization(std::string_view authorization_header) const;
+  bool allows_authorization(std::string_view method, std::string_view authorization_header) const;
+  std::string describe_token_file() const;
 
  private:
   std::string token_;
+  std::filesystem::path local_token_path_;  // Set for a manager without `token_`.
   std::string host_;
   std::set<std::string> manager_origins_;
 };

@@ -4,6 +4,8 @@
 #include <nlohmann/json.hpp>
 
 #include "service/http/access_policy.h"
+#include "service/http/local_token.h"
+#include "service/http/tls.h"
 
 namespace talvik {
 
@@ -11,15 +13,23 @@ httplib::Result send_http_request(const Config& config, NodeId node, const std::
                                   Duration timeout, const std::string& json_body) {
   // The library sends without MSG_NOSIGNAL, and only its server ignores the signal.
   std::signal(SIGPIPE, SIG_IGN);
-  const NodeConfig& settings = config.nodes.at(node);
-  httplib::Client client(settings.endpoint.host, settings.second_port);
+  httplib::Client client(get_http_origin(config, node));
+  if (!config.security.tls_directory.empty()) {
+    // The library's own check would compare the certificate with the address.
+    client.enable_server_certificate_verification(false);
+    require_cluster_certificate(client.ssl_context(), config.security.tls_directory);
+  }
   client.set_address_family(AF_INET);
   client.set_tcp_nodelay(true);
   client.set_connection_timeout(timeout);
   client.set_read_timeout(timeout);
   client.set_write_timeout(timeout);
   client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
-  if (!config.security.api_token.empty()) client.set_bearer_token_auth(config.security.api_token);
+  if (!config.security.api_token.empty()) {
+    client.set_bearer_token_auth(config.security.api_token);
+  } else if (!json_body.empty()) {
+    client.set_bearer_token_auth(read_local_token(get_local_token_path(config)));
+  }
   return json_body.empty() ? client.Get(path) : client.Post(path, json_body, "application/json");
 }
 
@@ -36,6 +46,8 @@ std::string describe_http_failure(const Config& config, NodeId node,
     reason = get_error_message(result->status, result->body);
   } else if (result.error() == httplib::Error::Connection) {
     reason = "no connection";
+  } else if (result.error() == httplib::Error::SSLConnection) {
+    reason = "the TLS handshake timed out, or the certificate is not from security.tls_directory";
   }
   return fmt::format("{} ({}): {}", format_node_id(node), get_http_origin(config, node), reason);
 }

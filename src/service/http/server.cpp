@@ -4,12 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
-#include "service/http/bounded_stream.h"
+#include "service/http/tls.h"
 
 namespace talvik {
 namespace {
-
-constexpr size_t kMaxRequestBodySize = 16 << 10;
 
 void set_error(httplib::Response& response, int status, const std::string& message) {
   response.status = status;
@@ -31,10 +29,12 @@ void describe_exception(const httplib::Request& /*request*/, httplib::Response& 
 
 void describe_library_error(const httplib::Request& request, httplib::Response& response) {
   if (!response.body.empty()) return;
-  set_error(response, response.status,
-            response.status == 404 ? fmt::format("no route for {} {}", request.method, request.path)
-                                   : fmt::format("the request is malformed or larger than {} bytes",
-                                                 BoundedStream::kMaxRequestSize));
+  set_error(
+      response, response.status,
+      response.status == 404
+          ? fmt::format("no route for {} {}", request.method, request.path)
+          : fmt::format("the request is malformed, or exceeds {} bytes of headers or {} of body",
+                        HttpConnection::kMaxHeaderSize, HttpConnection::kMaxBodySize));
 }
 
 // The library would answer a browser with Brotli at its slowest setting.
@@ -48,9 +48,9 @@ void check_body_headers(const httplib::Request& request) {
     throw HttpError(415, "Content-Encoding is not supported");
   }
   if (const auto size = request.get_header_value<uint64_t>("Content-Length");
-      size > kMaxRequestBodySize) {
+      size > HttpConnection::kMaxBodySize) {
     throw HttpError(413, fmt::format("Content-Length={} exceeds the limit of {} bytes", size,
-                                     kMaxRequestBodySize));
+                                     HttpConnection::kMaxBodySize));
   }
 }
 
@@ -72,8 +72,10 @@ void set_json_body(httplib::Response& response, const nlohmann::json& body) {
 }
 
 HttpServer::HttpServer(const Config& config, NodeId node, size_t thread_count)
-    : policy_(config, node), cluster_tag_(compute_cluster_tag(config)) {
-  new_task_queue = [thread_count] { return new httplib::ThreadPool(thread_count); };
+    : policy_(config, node),
+      cluster_tag_(compute_cluster_tag(config)),
+      tls_context_(create_server_context(config.security.tls_directory)),
+      thread_count_(thread_count) {
   set_default_headers({{"Cache-Control", "no-store"},
                        {"X-Content-Type-Options", "nosniff"},
                        {"Content-Security-Policy", create_content_security_policy(config)}});
@@ -83,14 +85,6 @@ HttpServer::HttpServer(const Config& config, NodeId node, size_t thread_count)
   set_error_handler(Handler(describe_library_error));
   set_tcp_nodelay(true);
   bind_port(config, node);
-}
-
-HttpServer::~HttpServer() {
-  stopping_ = true;
-  // httplib::Server::stop does nothing if the listener thread has not begun to accept.
-  const FileDescriptor listening_socket(svr_sock_.exchange(INVALID_SOCKET));
-  shutdown(listening_socket.get(), SHUT_RDWR);
-  if (listener_.joinable()) listener_.join();
 }
 
 void HttpServer::bind_port(const Config& config, NodeId node) {
@@ -106,14 +100,15 @@ void HttpServer::bind_port(const Config& config, NodeId node) {
                                  get_http_origin(config, node),
                                  std::generic_category().message(errno)));
   }
+  socket_ = FileDescriptor(svr_sock_);
   sockaddr_in address{};
   socklen_t address_size = sizeof address;
   getsockname(svr_sock_, reinterpret_cast<sockaddr*>(&address), &address_size);
-  if (config.security.api_token.empty() &&
+  if ((config.security.api_token.empty() || !tls_context_) &&
       ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
-    close(svr_sock_);
     throw InputError(
-        fmt::format("{} listens off loopback on {}, which requires security.api_token_file",
+        fmt::format("{} listens off loopback on {}, which requires security.api_token_file and "
+                    "security.tls_directory",
                     format_node_id(node), settings.endpoint.host));
   }
   ::listen(svr_sock_, SOMAXCONN);  // The library's backlog is 5.
@@ -125,7 +120,13 @@ void HttpServer::add_public_file(const std::string& path, std::string_view conte
 }
 
 void HttpServer::start() {
-  listener_ = std::thread([this] { listen_after_bind(); });
+  // A second request on a connection could be the unread body of a refused one, without its Origin.
+  listener_.emplace(socket_.get(), tls_context_.get(), thread_count_,
+                    [this](HttpConnection& connection) {
+                      bool closed_by_peer = false;
+                      process_request(connection, /*close_connection=*/true, closed_by_peer,
+                                      disable_compression_and_ranges);
+                    });
 }
 
 HttpServer::HandlerResponse HttpServer::screen_request(const httplib::Request& request,
@@ -157,23 +158,13 @@ HttpServer::HandlerResponse HttpServer::screen_request(const httplib::Request& r
                          file->second.content_type);
     return HandlerResponse::Handled;
   }
-  if (!policy_.allows_authorization(request.get_header_value("Authorization"))) {
+  if (!policy_.allows_authorization(request.method, request.get_header_value("Authorization"))) {
     response.set_header("WWW-Authenticate", "Bearer");
-    throw HttpError(401, "the API token is missing or wrong; see security.api_token_file");
+    throw HttpError(401,
+                    "the API token is missing or wrong; it is in " + policy_.describe_token_file());
   }
   check_body_headers(request);
   return HandlerResponse::Unhandled;
-}
-
-// A second request on a connection could be the unread body of a refused one, without its Origin.
-bool HttpServer::process_and_close_socket(socket_t descriptor) {
-  const FileDescriptor connection(descriptor);
-  BoundedStream stream(descriptor, stopping_);
-  bool closed_by_peer = false;
-  const bool succeeded =
-      process_request(stream, true, closed_by_peer, disable_compression_and_ranges);
-  stream.finish_response();
-  return succeeded;
 }
 
 }  // namespace talvik

@@ -3,9 +3,8 @@
 #include <httplib.h>
 #include <nlohmann/json_fwd.hpp>
 
-#include <thread>
-
 #include "service/http/access_policy.h"
+#include "service/http/listener.h"
 
 namespace talvik {
 
@@ -18,15 +17,15 @@ struct HttpError : std::runtime_error {
 /// Replaces invalid UTF-8 in the strings of `body`.
 void set_json_body(httplib::Response& response, const nlohmann::json& body);
 
-/// The HTTP server on the `second_port` of a node. It applies the AccessPolicy, limits the size and
-/// duration of requests, and serves one request per connection. Every error has a JSON body; an
-/// InputError from a handler has status 400. Declare it after the data that its handlers use.
+/// The HTTP server on the `second_port` of a node. It speaks HTTPS if `security.tls_directory` is
+/// set, applies the AccessPolicy, limits the size and duration of requests, and serves one request
+/// per connection. Every error has a JSON body; an InputError from a handler has status 400.
+/// Declare it after the data that its handlers use: its destructor waits for them.
 class HttpServer : public httplib::Server {
  public:
-  /// Throws InputError if the port cannot be bound, or if it is off loopback without a token.
+  /// Throws InputError if the port cannot be bound, or if it is off loopback without a token and
+  /// TLS.
   HttpServer(const Config& config, NodeId node, size_t thread_count = 16);
-  /// Waits for the running handlers.
-  ~HttpServer() override;
 
   /// Serves `content`, which must outlive the server, at `path` without requiring the token.
   void add_public_file(const std::string& path, std::string_view content, const char* content_type);
@@ -42,13 +41,14 @@ class HttpServer : public httplib::Server {
   void bind_port(const Config& config, NodeId node);
   HandlerResponse screen_request(const httplib::Request& request,
                                  httplib::Response& response) const;
-  bool process_and_close_socket(socket_t descriptor) override;
 
   AccessPolicy policy_;
   std::string cluster_tag_;
   std::map<std::string, PublicFile> public_files_;
-  std::atomic<bool> stopping_ = false;
-  std::thread listener_;
+  std::shared_ptr<SSL_CTX> tls_context_;
+  size_t thread_count_;
+  FileDescriptor socket_;
+  std::optional<HttpListener> listener_;
 };
 
 }  // namespace talvik

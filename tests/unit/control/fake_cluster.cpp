@@ -69,12 +69,19 @@ std::vector<Command> FakeManager::get_commands() {
   return commands;
 }
 
-FakeCluster::FakeCluster() {
+FakeCluster::FakeCluster()
+    : data_directory_(testing::TempDir() + "talvik-" + std::to_string(draw_system_random())) {
+  config_.nodes[{Role::kManager, 0}].data_directory = data_directory_ / "manager-0";
   for (const NodeId node :
        {kTriggerId, NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
         NodeId{Role::kStorage, 0}, NodeId{Role::kStorage, 1}}) {
     config_.nodes[node].second_port = reserved_ports_[node].get_port();
   }
+}
+
+FakeCluster::~FakeCluster() {
+  managers_.clear();
+  std::filesystem::remove_all(data_directory_);
 }
 
 void FakeCluster::start_managers() {

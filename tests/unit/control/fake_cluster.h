@@ -43,12 +43,14 @@ class FakeManager : public ControlTarget {
 class FakeCluster : public testing::Test {
  protected:
   FakeCluster();
+  ~FakeCluster() override;
   void start_managers();
   void activate_manager(uint16_t index, uint64_t epoch);
   /// Accepts connections at the port of `node` and never answers, as a stopped process does.
   void listen_silently(NodeId node);
   httplib::Client connect_to_manager(uint16_t index) const;
 
+  std::filesystem::path data_directory_;
   Config config_;
   std::map<NodeId, ReservedPort> reserved_ports_;
   std::vector<std::unique_ptr<FakeManager>> managers_;

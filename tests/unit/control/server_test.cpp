@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/http/access_policy.h"
+#include "service/http/local_token.h"
 #include "service/http/server.h"
 #include "unit/control/fake_cluster.h"
 
@@ -23,8 +24,15 @@ class ControlServerTest : public FakeCluster {
 
   httplib::Response post(const std::string& body, const httplib::Headers& headers = {},
                          const std::string& content_type = "application/json") {
-    return require_response(
-        connect_to_manager(1).Post("/v1/commands", headers, body, content_type));
+    return require_response(connect_with_token().Post("/v1/commands", headers, body, content_type));
+  }
+
+  httplib::Client connect_with_token() const {
+    httplib::Client client = connect_to_manager(1);
+    if (config_.security.api_token.empty()) {
+      client.set_bearer_token_auth(read_local_token(get_local_token_path(config_)));
+    }
+    return client;
   }
 
   static httplib::Response require_response(const httplib::Result& result) {
@@ -128,13 +136,13 @@ TEST_F(ControlServerTest, require_token_except_for_console_files) {
 
 TEST_F(ControlServerTest, limit_request_size) {
   start_managers();
-  const std::string padding(40'000, ' ');
+  const std::string padding(HttpConnection::kMaxBodySize, ' ');
   EXPECT_EQ(post(kStopCommand + padding).status, 413);
   EXPECT_EQ(post(kStopCommand, {{"Content-Encoding", "gzip"}}).status, 415);
   httplib::Headers headers;
   for (int index = 0; index < 10; ++index) headers.emplace("Padding", std::string(4000, 'x'));
   EXPECT_EQ(post(kStopCommand, headers).status, 400);
-  const httplib::Result chunked = connect_to_manager(1).Post(
+  const httplib::Result chunked = connect_with_token().Post(
       "/v1/commands",
       [&](size_t, httplib::DataSink& sink) {
         sink.os << kStopCommand + padding;
