@@ -85,6 +85,7 @@ py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
   columns["trigger_time_ns"] = move_to_array(rows.trigger_time_ns);
   columns["latency_us"] = move_to_array(rows.latency_us);
   columns["luminosity_block"] = move_to_array(rows.luminosity_block);
+  columns["trigger_type"] = move_to_array(rows.trigger_type);
   return columns;
 }
 

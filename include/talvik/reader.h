@@ -45,7 +45,8 @@ struct StoredEvent {
 /// Consecutive rows of the outcome table, as columns.
 struct OutcomeColumns {
   static constexpr uint8_t kSelectionError = 1;
-  static constexpr uint8_t kLatencyBound = 2;  ///< `latency_us` is only an upper bound.
+  static constexpr uint8_t kLatencyBound = 2;       ///< `latency_us` is only an upper bound.
+  static constexpr uint8_t kTriggerRecordLost = 4;  ///< The time and type are unknown.
 
   std::vector<uint64_t> event;
   std::vector<uint8_t> outcome;  ///< OutcomeKind.
@@ -54,6 +55,7 @@ struct OutcomeColumns {
   std::vector<int64_t> trigger_time_ns;  ///< -1 if unknown, like the next two.
   std::vector<int64_t> latency_us;
   std::vector<int32_t> luminosity_block;
+  std::vector<uint16_t> trigger_type;  ///< As the trigger hardware reported it, or 0.
 };
 
 /// The events from `first_event` to before `end_event`.

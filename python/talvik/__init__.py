@@ -36,6 +36,7 @@ class Flag(enum.IntFlag):
 
     SELECTION_ERROR = 1
     LATENCY_BOUND = 2
+    TRIGGER_RECORD_LOST = 4
 
 
 class Event:

@@ -16,6 +16,11 @@ struct RecordHeader {
 
 }  // namespace
 
+uint64_t get_record_size(ByteView input) {
+  RecordHeader header{};
+  return kRecordHeaderSize + (Decoder(input).read(header) ? header.size : 0);
+}
+
 void append_record(Bytes& output, RecordFormat format, ByteView body) {
   const size_t start = output.size();
   Encoder encoder(output);

@@ -13,6 +13,11 @@ struct RecordFormat {
   uint16_t version;
 };
 
+inline constexpr size_t kRecordHeaderSize = 14;
+
+/// Returns the size that the record at the start of `input` claims, with its header.
+uint64_t get_record_size(ByteView input);
+
 void append_record(Bytes& output, RecordFormat format, ByteView body);
 
 /// Returns the body of the record at the start of `input` and advances `input` past it. Returns

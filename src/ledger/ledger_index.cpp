@@ -60,10 +60,6 @@ const RunIndex& LedgerIndex::get_run(RunNumber run) const {
                                runs.front().start.run, runs.back().start.run));
 }
 
-bool LedgerIndex::is_storage_down(uint16_t node) const {
-  return std::ranges::count(down_storage_nodes, node) != 0;
-}
-
 void LedgerIndexBuilder::add_entry(const LedgerEntry& entry, LedgerPosition position) {
   index_.position = position;
   has_first_entry_ |= position.sequence == 1;
@@ -185,11 +181,6 @@ void LedgerIndexBuilder::add_record(const SourceChange& change) {
   apply_source_change({.source = change.source, .kind = change.kind}, inherited_outages_);
   std::erase_if(inherited_outages_,
                 [](const SourceOutage& outage) { return outage.end_event == 0; });
-}
-
-void LedgerIndexBuilder::add_record(const StorageChange& change) {
-  std::erase(index_.down_storage_nodes, change.node);
-  if (!change.up) index_.down_storage_nodes.push_back(change.node);
 }
 
 void LedgerIndexBuilder::add_record(const Relocation& relocation) {

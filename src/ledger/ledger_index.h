@@ -62,16 +62,14 @@ struct RunIndex {
 struct LedgerIndex {
   LedgerPosition position;
   std::vector<RunIndex> runs;  ///< In ledger order.
-  std::vector<uint16_t> down_storage_nodes;
   /// The outcomes and luminosity blocks of a run that is not the current one, or is stopped.
   uint64_t misplaced_record_count = 0;
-  TALVIK_FIELDS(position, runs, down_storage_nodes, misplaced_record_count)
+  TALVIK_FIELDS(position, runs, misplaced_record_count)
 
   /// Returns null if the ledger has no such run.
   const RunIndex* find_run(RunNumber run) const;
   /// Throws InputError if the ledger has no such run.
   const RunIndex& get_run(RunNumber run) const;
-  bool is_storage_down(uint16_t node) const;
 };
 
 /// Extends a LedgerIndex entry by entry. It holds the outcomes of one luminosity block at most.
@@ -89,7 +87,7 @@ class LedgerIndexBuilder {
   void add_record(const RunStateChange& change);
   void add_record(const LuminosityBlock& block);
   void add_record(const SourceChange& change);
-  void add_record(const StorageChange& change);
+  void add_record(const StorageChange& /*change*/) {}
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);
   void add_record(const BlockPrune& /*prune*/) {}

@@ -15,6 +15,8 @@ std::string get_run_summary_path(RunNumber run) {
 
 Bytes encode_run_summary(RunIndex run) {
   run.moves.clear();
+  run.pruned = false;
+  run.last_sequence = 0;
   Bytes contents;
   append_record(contents, kRunSummaryFormat, encode(run));
   return contents;

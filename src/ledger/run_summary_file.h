@@ -11,7 +11,7 @@ inline constexpr const char* kRunSummaryDirectory = "runs";
 /// Returns a path such as "runs/run-000001.tvr", relative to the storage node's directory.
 std::string get_run_summary_path(RunNumber run);
 
-/// Omits `run.moves`, which later entries may extend.
+/// Omits `moves`, `pruned` and `last_sequence`, which later entries may change.
 Bytes encode_run_summary(RunIndex run);
 /// Returns `std::nullopt` unless `contents` is an intact summary of `run`.
 [[nodiscard]] std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run);

@@ -17,15 +17,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The report has a row for each second, so a record that claims years would exhaust the memory.
-bool describes_long_run(ByteView file) {
-  while (const auto body = read_record(file, kTriggerRecordFormat)) {
-    const auto chunk = decode<TriggerChunk>(*body);
-    if (chunk && chunk->interval.end_time > 100s) return true;
-  }
-  return false;
-}
-
 class DataDirectory {
  public:
   DataDirectory() {
@@ -37,7 +28,6 @@ class DataDirectory {
   ~DataDirectory() { fs::remove_all(root_); }
 
   void read_with_replacement(uint8_t index, ByteView contents) const {
-    if (describes_long_run(contents)) return;
     const std::string& path = files_[index % files_.size()].path;
     for (const NodeFile& file : files_) {
       if (file.path == path) write_file(file, contents);

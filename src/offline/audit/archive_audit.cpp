@@ -3,15 +3,16 @@
 #include <algorithm>
 #include <future>
 
+#include "ledger/run_summary_file.h"
 #include "offline/reader/ledger.h"
 
 namespace talvik {
 
-ArchiveAudit::ArchiveAudit(const DataSource& source)
-    : source_(source), reference_node_(source.scanners.begin()->first) {
+ArchiveAudit::ArchiveAudit(const DataSource& source, LedgerFileRange files)
+    : source_(source), files_(files), reference_node_(source.scanners.begin()->first) {
   std::map<uint16_t, std::future<ArchiveManifest>> scans;
   for (const auto& [node, scanner] : source.scanners) {
-    scans[node] = std::async(std::launch::async, &NodeScanner::scan_archive, scanner);
+    scans[node] = std::async(std::launch::async, &NodeScanner::scan_archive, scanner, files);
   }
   for (auto& [node, scan] : scans) {
     ArchiveManifest& manifest = manifests_[node];
@@ -28,67 +29,91 @@ ArchiveAudit::ArchiveAudit(const DataSource& source)
   }
 }
 
-void ArchiveAudit::check_archives(uint64_t required_sequence, Findings& findings) const {
-  const LedgerIndex& index = get_index();
-  const Ledger ledger(std::vector{source_.storage_nodes.at(reference_node_)});
-  size_t complete_count = 0;
+void ArchiveAudit::check_archives(const LedgerSummary& ledger, Findings& findings) {
   for (const auto& [node, manifest] : manifests_) {
-    const NodeId node_id{Role::kStorage, node};
-    const std::string name = format_node_id(node_id);
-    ErrorList& errors = index.is_storage_down(node) ? findings.warnings : findings.errors;
+    const std::string name = format_node_id({Role::kStorage, node});
+    ErrorList& errors = ledger.get_storage_node(node).down ? findings.warnings : findings.errors;
     errors.add_errors(name, manifest.errors);
-    if (is_reachable(node)) check_runs(node_id, *source_.storage_nodes.at(node), errors);
     // By the hash chain, archives that agree on their last common entry agree on all before it.
     const LedgerPosition end = manifest.index.position;
-    if (end.sequence > 0 &&
-        compute_crc64(ledger.read_entries(end.sequence).front()) != end.chain_hash) {
+    if (!is_in_reference(end)) {
       findings.errors.add_error("the ledger archives of {} and storage:{} differ at sequence={}",
                                 name, reference_node_, end.sequence);
-      continue;
-    }
-    if (manifest.errors.count == 0 && !has_intact_tail(node)) {
+      diverged_nodes_.insert(node);
+    } else if (manifest.errors.count == 0 && !has_intact_tail(node)) {
       errors.add_error("{}: the ledger archive is damaged after sequence={}", name, end.sequence);
     }
-    if (end.sequence >= required_sequence) {
+  }
+  if (const uint64_t count = get_index().misplaced_record_count; count > 0) {
+    findings.errors.add_error("{} ledger records lie outside their run or reuse a run number",
+                              count);
+  }
+}
+
+void ArchiveAudit::check_run(const RunIndex& run, Findings& findings) const {
+  const Bytes expected_summary = encode_run_summary(run);
+  size_t complete_count = 0;
+  for (const auto& [node, manifest] : manifests_) {
+    if (diverged_nodes_.contains(node)) continue;
+    const uint64_t sequence = manifest.index.position.sequence;
+    if (sequence >= run.last_sequence) {
       ++complete_count;
     } else if (!source_.only_run) {
-      findings.warnings.add_error("{}: the ledger archive ends at sequence={}, before {}", name,
-                                  end.sequence, required_sequence);
+      findings.warnings.add_error("storage:{}: the ledger archive ends at sequence={}, before {}",
+                                  node, sequence, run.last_sequence);
+    }
+    if (!is_reachable(node) || &run == &get_index().runs.back()) continue;
+    const auto summary = source_.storage_nodes.at(node)->read_run_summary(run.start.run);
+    if (summary && *summary != expected_summary) {
+      findings.errors.add_error("storage:{}: {} differs from the ledger", node,
+                                get_run_summary_path(run.start.run));
     }
   }
   if (complete_count < 2) {
     findings.errors.add_error("{} ledger archives reach sequence={}; expected at least 2",
-                              complete_count, required_sequence);
+                              complete_count, run.last_sequence);
   }
-  if (index.misplaced_record_count > 0) {
-    findings.errors.add_error("{} ledger records lie outside their run or reuse a run number",
-                              index.misplaced_record_count);
-  }
-  check_runs(kTriggerId, *source_.trigger, findings.errors);
+}
+
+Bytes ArchiveAudit::read_file(uint16_t node, uint64_t sequence) const {
+  const NodeFiles& files = *source_.storage_nodes.at(node);
+  return files.read_ledger_file(get_ledger_file_index(sequence)).value_or(Bytes{});
+}
+
+bool ArchiveAudit::is_in_reference(LedgerPosition position) const {
+  if (position.sequence == 0 || position == get_index().position) return true;
+  const Bytes contents = read_file(reference_node_, position.sequence);
+  const auto file = parse_ledger_file(contents, get_ledger_file_index(position.sequence));
+  const size_t index = (position.sequence - 1) % kLedgerFileEntries;
+  return file && index < file->entries.size() &&
+         compute_crc64(file->entries[index]) == position.chain_hash;
 }
 
 bool ArchiveAudit::has_intact_tail(uint16_t node) const {
-  const uint64_t next_sequence = manifests_.at(node).index.position.sequence + 1;
+  const uint64_t next_sequence =
+      std::max(manifests_.at(node).index.position.sequence + 1, get_first_sequence(files_.first));
   if (next_sequence > get_index().position.sequence) return true;
-  const auto read_file = [&](uint16_t holder) {
-    const NodeFiles& files = *source_.storage_nodes.at(holder);
-    return files.read_ledger_file(get_ledger_file_index(next_sequence)).value_or(Bytes{});
-  };
-  const Bytes file = read_file(node);
-  const Bytes reference = read_file(reference_node_);
+  const Bytes file = read_file(node, next_sequence);
+  const Bytes reference = read_file(reference_node_, next_sequence);
   const auto [file_end, reference_end] = std::ranges::mismatch(file, reference);
   return file_end == file.end() || reference_end == reference.end();
 }
 
-void ArchiveAudit::check_runs(NodeId node, const NodeFiles& files, ErrorList& errors) const {
-  const LedgerIndex& index = get_index();
-  for (const RunNumber run : files.list_runs()) {
-    const bool started_after_scan =
-        source_.live && (index.runs.empty() || run > index.runs.back().start.run);
-    if (index.find_run(run) == nullptr && !started_after_scan) {
+void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, Findings& findings) {
+  if (source.live) return;  // A run may have started since `ledger` was read.
+  const auto check_node = [&](NodeId node, const NodeFiles& files, ErrorList& errors) {
+    for (const RunNumber run : files.list_runs()) {
+      if ((run > 0 && run <= ledger.run) ||
+          (node != kTriggerId && files.list_segments(run, kAllEvents).empty()))
+        continue;
       errors.add_error("{} holds run={}, which is not in the ledger", format_node_id(node), run);
     }
+  };
+  for (const auto& [node, files] : source.storage_nodes) {
+    check_node({Role::kStorage, node}, *files,
+               ledger.get_storage_node(node).down ? findings.warnings : findings.errors);
   }
+  check_node(kTriggerId, *source.trigger, findings.errors);
 }
 
 }  // namespace talvik

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "ledger/ledger_file.h"
 #include "offline/audit/data_source.h"
 
 namespace talvik {
@@ -16,30 +17,41 @@ struct Findings {
   uint64_t recomputed_rejected_count = 0;
 };
 
-/// The ledger archives of all storage nodes.
+/// The same ledger files in the archives of all storage nodes.
 class ArchiveAudit {
  public:
-  /// Scans the archives in parallel. Throws std::runtime_error if no node is reachable.
-  explicit ArchiveAudit(const DataSource& source);
+  /// Scans the archives in parallel. Throws std::runtime_error if no node is reachable. `source`
+  /// must outlive it.
+  ArchiveAudit(const DataSource& source, LedgerFileRange files);
 
+  LedgerFileRange get_files() const { return files_; }
   /// Of the longest archive.
   const LedgerIndex& get_index() const { return manifests_.at(reference_node_).index; }
-  uint16_t get_reference_node() const { return reference_node_; }
   bool is_reachable(uint16_t node) const { return !unreachable_nodes_.contains(node); }
 
-  /// Checks that every archive is intact and a prefix of the longest, that two of them reach
-  /// `required_sequence`, and that no node holds a run that the ledger lacks.
-  void check_archives(uint64_t required_sequence, Findings& findings) const;
+  /// Checks that every archive is intact and a prefix of the longest. Damage on a node that is down
+  /// in `ledger` is only a warning.
+  void check_archives(const LedgerSummary& ledger, Findings& findings);
+  /// After check_archives, checks that two archives hold all of `run`, which is in get_index, and
+  /// that its summary files equal it.
+  void check_run(const RunIndex& run, Findings& findings) const;
 
  private:
+  Bytes read_file(uint16_t node, uint64_t sequence) const;
+  /// True if the longest archive passes through `position`.
+  bool is_in_reference(LedgerPosition position) const;
   /// Tells a torn last file, which is a prefix of the longest archive's, from a damaged one.
   bool has_intact_tail(uint16_t node) const;
-  void check_runs(NodeId node, const NodeFiles& files, ErrorList& errors) const;
 
   const DataSource& source_;
+  LedgerFileRange files_;
   std::map<uint16_t, ArchiveManifest> manifests_;
   std::set<uint16_t> unreachable_nodes_;
+  std::set<uint16_t> diverged_nodes_;
   uint16_t reference_node_ = 0;
 };
+
+/// Checks that no node holds a run after the last one of `ledger`.
+void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, Findings& findings);
 
 }  // namespace talvik

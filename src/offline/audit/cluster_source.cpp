@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include "offline/audit/data_routes.h"
 #include "offline/audit/data_source.h"
 #include "service/http/client.h"
@@ -21,6 +23,12 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
   std::optional<Bytes> read_ledger_file(uint64_t file_index) const override {
     return fetch_file(fmt::format("/v1/files/ledger/{}", file_index));
   }
+  std::optional<Bytes> read_ledger_summary(uint64_t file_index) const override {
+    return fetch_file(fmt::format("/v1/files/ledger/{}/summary", file_index));
+  }
+  std::optional<Bytes> read_run_summary(RunNumber run) const override {
+    return fetch_file(fmt::format("/v1/files/runs/{}/summary", run));
+  }
   uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const override {
     return fetch_value<uint32_t>(
         fmt::format("/v1/files/runs/{}/triggers?incarnation={}", run, incarnation));
@@ -28,25 +36,48 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const override {
     return fetch_file(fmt::format("/v1/files/runs/{}/triggers/{}", run, block));
   }
-  std::vector<SegmentFile> list_segments(RunNumber run) const override {
-    return fetch_value<std::vector<SegmentFile>>(fmt::format("/v1/files/runs/{}/segments", run));
+  std::vector<SegmentFile> list_segments(RunNumber run, EventInterval first_events) const override {
+    return fetch_value<std::vector<SegmentFile>>(
+        fmt::format("/v1/files/runs/{}/segments?first_event={}&end_event={}", run,
+                    first_events.first, first_events.end));
   }
 
-  void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
-                    MutableByteView buffer) const override {
-    for (size_t done = 0; done < buffer.size(); done += kMaxSegmentReadSize) {
-      const size_t size = std::min(buffer.size() - done, kMaxSegmentReadSize);
-      const std::string path = fmt::format("/v1/files/runs/{}/segments/{}?offset={}&size={}", run,
-                                           format_segment_name(name), offset + done, size);
-      const std::string body = send_request(path, kReadTimeout)->body;
-      if (body.size() != size) throw_malformed(path);
-      std::memcpy(&buffer[done], body.data(), size);
+  void read_segment_ranges(RunNumber run, const SegmentName& name,
+                           std::span<const ByteRange> ranges,
+                           MutableByteView buffer) const override {
+    std::vector<uint64_t> offsets;
+    std::vector<uint64_t> sizes;
+    size_t request_size = 0;
+    const auto request_ranges = [&] {
+      const std::string path =
+          fmt::format("/v1/files/runs/{}/segments/{}?offset={}&size={}", run,
+                      format_segment_name(name), fmt::join(offsets, "."), fmt::join(sizes, "."));
+      const httplib::Result result = send_request(path, kReadTimeout);
+      if (result->body.size() != request_size) throw_malformed(path);
+      std::memcpy(buffer.data(), result->body.data(), request_size);
+      buffer = buffer.subspan(std::exchange(request_size, 0));
+      offsets.clear();
+      sizes.clear();
+    };
+    for (ByteRange range : ranges) {
+      while (range.size > 0) {
+        const uint64_t size = std::min(range.size, kMaxSegmentReadSize - request_size);
+        offsets.push_back(range.offset);
+        sizes.push_back(size);
+        range = {range.offset + size, range.size - size};
+        request_size += size;
+        if (request_size == kMaxSegmentReadSize || sizes.size() == kMaxSegmentRangeCount)
+          request_ranges();
+      }
     }
+    if (request_size > 0) request_ranges();
   }
 
-  ArchiveManifest scan_archive() const override {
+  ArchiveManifest scan_archive(LedgerFileRange files) const override {
     count_ledger_files();  // Detects a silent node within kReadTimeout.
-    return fetch_value<ArchiveManifest>("/v1/scans/ledger", kScanTimeout);
+    return fetch_value<ArchiveManifest>(
+        fmt::format("/v1/scans/ledger?first_file={}&last_file={}", files.first, files.last),
+        kScanTimeout);
   }
   ScanManifest scan_events(const ScanRequest& request) const override {
     return fetch_value<ScanManifest>(

@@ -7,6 +7,8 @@ namespace talvik {
 
 /// The most bytes of a segment that one request may read.
 inline constexpr size_t kMaxSegmentReadSize = 8 << 20;
+/// The most ranges of a segment in one request, which bounds the length of its path.
+inline constexpr size_t kMaxSegmentRangeCount = 256;
 /// The status of a request for a file that does not exist.
 inline constexpr int kNoContentStatus = 204;
 

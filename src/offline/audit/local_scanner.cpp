@@ -9,28 +9,30 @@ namespace {
 
 constexpr uint64_t kReadSize = 1 << 20;
 
-/// Adds one file to `summary` and `builder`. Throws std::runtime_error at the first defect.
+/// Adds one file to `builder` and to `summary`, which is unset if the scan starts at this file.
+/// Throws std::runtime_error at the first defect.
 void scan_ledger_file(const NodeFiles& node, uint64_t file_index, bool is_last,
-                      LedgerSummary& summary, LedgerIndexBuilder& builder) {
+                      std::optional<LedgerSummary>& summary, LedgerIndexBuilder& builder) {
   const std::optional<Bytes> bytes = node.read_ledger_file(file_index);
   if (!bytes) throw std::runtime_error("the file is missing");
   const std::optional<LedgerFile> file = parse_ledger_file(*bytes, file_index);
   // A crash or a concurrent append tears the last file. ArchiveAudit tells that from damage.
   if (!file && is_last) return;
   if (!file) throw std::runtime_error("the summary is damaged");
-  if (encode(file->summary) != encode(summary)) {
+  if (!summary) summary = file->summary;
+  if (encode(file->summary) != encode(*summary)) {
     throw std::runtime_error("the summary or the hash chain contradicts the earlier entries");
   }
   for (const ByteView encoded : file->entries) {
     const LedgerEntry entry = decode_entry(encoded);
-    summary.apply(entry, encoded);
-    builder.add_entry(entry, summary.position);
+    summary->apply(entry, encoded);
+    builder.add_entry(entry, summary->position);
   }
   ByteView tail = ByteView(*bytes).subspan(file->valid_size);
   if (is_last ? read_record(tail, kLedgerEntryFormat).has_value()
               : !tail.empty() || file->entries.size() < kLedgerFileEntries) {
     throw std::runtime_error(fmt::format("entry sequence={} is damaged or breaks the hash chain",
-                                         summary.position.sequence + 1));
+                                         summary->position.sequence + 1));
   }
 }
 
@@ -158,12 +160,14 @@ void LocalScanner::throw_if_cancelled() const {
   if (cancelled_) throw std::runtime_error("the scan was cancelled");
 }
 
-ArchiveManifest LocalScanner::scan_archive() const {
+ArchiveManifest LocalScanner::scan_archive(LedgerFileRange files) const {
   ArchiveManifest manifest;
-  LedgerSummary summary;
+  std::optional<LedgerSummary> summary;
+  if (files.first == 0) summary.emplace();
   LedgerIndexBuilder builder;
   const uint64_t file_count = node_->count_ledger_files();
-  for (uint64_t index = 0; index < file_count && manifest.errors.count == 0; ++index) {
+  for (uint64_t index = files.first;
+       index < file_count && index <= files.last && manifest.errors.count == 0; ++index) {
     throw_if_cancelled();
     try {
       scan_ledger_file(*node_, index, index + 1 == file_count, summary, builder);
@@ -177,11 +181,8 @@ ArchiveManifest LocalScanner::scan_archive() const {
 
 std::vector<SegmentRead> LocalScanner::list_reads(const ScanRequest& request,
                                                   ErrorList& errors) const {
-  std::vector<SegmentFile> files = node_->list_segments(request.run);
-  std::erase_if(files, [&](const SegmentFile& file) {
-    return file.name.lowest_event > request.last_event ||
-           std::max(file.name.lowest_event, file.name.highest_event) < request.first_event;
-  });
+  const std::vector<SegmentFile> files = node_->list_segments(
+      request.run, {request.first_event, std::max(request.last_event, request.last_event + 1)});
   std::vector<std::vector<SegmentRead>> reads(files.size());
   std::vector<std::string> defects(files.size());
   run_in_parallel(files.size(), thread_count_, [&] {

@@ -20,7 +20,7 @@ class LocalScanner final : public NodeScanner {
   /// Takes the configuration of each run from `archives`.
   LocalScanner(NodeFilesPointer node, std::vector<NodeFilesPointer> archives, size_t thread_count);
 
-  ArchiveManifest scan_archive() const override;
+  ArchiveManifest scan_archive(LedgerFileRange files) const override;
   ScanManifest scan_events(const ScanRequest& request) const override;
   /// Makes the running and later scans throw. Thread-safe.
   void cancel_scans() { cancelled_ = true; }

@@ -7,6 +7,13 @@
 
 namespace talvik {
 
+/// The ledger files from `first` to `last` inclusive, as far as an archive has them.
+struct LedgerFileRange {
+  uint64_t first = 0;
+  uint64_t last = UINT64_MAX;
+  bool operator==(const LedgerFileRange&) const = default;
+};
+
 struct ArchiveManifest {
   LedgerIndex index;  ///< Of the longest prefix with an intact hash chain.
   ErrorList errors;
@@ -57,8 +64,8 @@ struct ScanManifest {
 class NodeScanner {
  public:
   virtual ~NodeScanner() = default;
-  /// Verifies the checksums, the hash chain and the file summaries of the ledger archive.
-  virtual ArchiveManifest scan_archive() const = 0;
+  /// Verifies the checksums, the hash chain and the file summaries of `files`.
+  virtual ArchiveManifest scan_archive(LedgerFileRange files) const = 0;
   /// Verifies every published byte of the selected batches. Recomputes the fragments of the
   /// synthetic source and the verdicts of the built-in selection.
   virtual ScanManifest scan_events(const ScanRequest& request) const = 0;

@@ -23,18 +23,23 @@ void append_row(fmt::memory_buffer& buffer, const DecidedBlock& block, uint32_t 
   const bool bound = latency && !block.is_latency_exact(time);
   append_number(buffer, outcome.first_event + index);
   if (kept == nullptr) {
-    buffer.append(bound ? ",rejected,,,latency_bound,"sv : ",rejected,,,,"sv);
+    buffer.append(",rejected,,,"sv);
   } else {
-    std::vector<std::string_view> flags;
-    if ((kept->flags & kEventSelectionError) != 0) flags.emplace_back("selection_error");
-    if (bound) flags.emplace_back("latency_bound");
     const auto [first_node, second_node] =
         std::minmax(outcome.storage_nodes[0], outcome.storage_nodes[1]);
-    fmt::format_to(fmt::appender(buffer), ",{},{},{} {},{},",
-                   get_outcome_name(get_outcome_kind(kept)),
+    fmt::format_to(fmt::appender(buffer), ",{},{},{} {},", get_outcome_name(get_outcome_kind(kept)),
                    fmt::join(list_sources(block.get_missing_ranges(index)), " "), first_node,
-                   second_node, fmt::join(flags, " "));
+                   second_node);
   }
+  const size_t flags_offset = buffer.size();
+  const auto append_flag = [&](std::string_view flag) {
+    if (buffer.size() > flags_offset) buffer.push_back(' ');
+    buffer.append(flag);
+  };
+  if (kept != nullptr && (kept->flags & kEventSelectionError) != 0) append_flag("selection_error");
+  if (bound) append_flag("latency_bound");
+  if (time.accuracy == TriggerTime::kLowerBound) append_flag("trigger_record_lost");
+  buffer.push_back(',');
   if (latency) append_number(buffer, round_up_microseconds(*latency));
   buffer.push_back('\n');
 }
@@ -49,6 +54,7 @@ void flush_buffer(fmt::memory_buffer& buffer, std::FILE* output) {
 }  // namespace
 
 ErrorList write_outcome_csv(const Dataset& dataset, RunNumber run, std::FILE* output) {
+  dataset.check_holds_run(run);
   const Ledger ledger(dataset);
   ErrorList errors;
   OutcomeStream outcomes(ledger, ledger.read_run_header(run), errors);

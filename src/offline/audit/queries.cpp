@@ -85,29 +85,15 @@ json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
         {"run", run},
         {"event", event},
         {"luminosity_block", block},
+        {"trigger_type", time.type},
+        {"trigger_record_lost", time.accuracy == TriggerTime::kLowerBound},
         {"time_s", time.accuracy == TriggerTime::kExact ? json(to_seconds(time.time)) : json()}};
   }
   throw InputError(fmt::format("run={} event={} is not in the trigger record", run, event));
 }
 
 json RunSummaryCache::query_summary(const Ledger& ledger, RunNumber run) {
-  if (run != run_ || run == 0) {
-    *this = {};
-    next_sequence_ = ledger.read_run_header(run, 0).start_sequence;
-    run_ = run;
-  }
-  const std::vector<RunIndex>& runs = builder_.get_index().runs;
-  LedgerCursor cursor(ledger, next_sequence_);
-  for (; next_sequence_ <= ledger.get_summary().position.sequence &&
-         (runs.empty() || runs.back().start.run <= run);
-       ++next_sequence_) {
-    const ByteView encoded = cursor.read_entry();
-    const LedgerEntry entry = decode_entry(encoded);
-    builder_.add_entry(entry, advance_position(entry.previous, encoded));
-  }
-  json summary = format_run_index(builder_.get_index().get_run(run));
-  summary["pruned"] = ledger.get_summary().is_pruned(run);
-  return summary;
+  return format_run_index(reader_.read_index(ledger, run));
 }
 
 }  // namespace talvik

@@ -4,7 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "offline/reader/ledger.h"
+#include "offline/reader/run_index_reader.h"
 
 namespace talvik {
 
@@ -22,9 +22,7 @@ class RunSummaryCache {
   nlohmann::json query_summary(const Ledger& ledger, RunNumber run);
 
  private:
-  RunNumber run_ = 0;
-  uint64_t next_sequence_ = 0;
-  LedgerIndexBuilder builder_;
+  RunIndexReader reader_;
 };
 
 }  // namespace talvik

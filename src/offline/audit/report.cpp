@@ -5,23 +5,23 @@
 #include "offline/audit/outcome_audit.h"
 #include "offline/audit/statistics.h"
 #include "offline/audit/storage_audit.h"
+#include "offline/reader/run_index_reader.h"
 
 namespace talvik {
 namespace {
 
 using nlohmann::json;
 
-RunNumber find_trigger_disk_fault(const LedgerIndex& index) {
-  RunNumber last_run = 0;
-  for (const RunIndex& run : index.runs) {
-    const Config config = parse_run_config(run.start);
-    for (const FaultConfig& fault : expand_faults(config, run.start.run)) {
-      if (fault.disk != DiskState::kIntact && is_fault_target(config, fault, kTriggerId)) {
-        last_run = run.start.run;
-      }
+/// True if the scenario of a run from `run` to `last_run` replaces the trigger's disk.
+bool has_trigger_disk_fault(const Ledger& ledger, RunNumber run, RunNumber last_run) {
+  for (; run <= last_run; ++run) {
+    const Config config = parse_run_config(ledger.read_run_header(run, 0).start);
+    for (const FaultConfig& fault : expand_faults(config, run)) {
+      if (fault.disk != DiskState::kIntact && is_fault_target(config, fault, kTriggerId))
+        return true;
     }
   }
-  return last_run;
+  return false;
 }
 
 /// A luminosity block that the ledger has not closed has no known end.
@@ -32,54 +32,134 @@ bool has_plausible_times(const RunIndex& run, const TriggerInterval& chunk) {
   return chunk.end_time <= run.luminosity_blocks[chunk.luminosity_block].interval.end_time;
 }
 
+/// What the report sums over its runs.
+struct ReportParts {
+  Findings findings;
+  uint64_t ledger_entry_count = 0;
+  Statistics total;
+  json details = json::array();
+  json series = json::array();
+};
+
+/// Reads only the ledger files of the selected runs, and the last one.
 class ReportBuilder {
  public:
-  ReportBuilder(const DataSource& source, const ReportOptions& options)
+  ReportBuilder(const DataSource& source, const ReportOptions& options, ReportParts& parts)
       : source_(source),
         options_(options),
-        archives_(source),
-        ledger_(std::vector{source.storage_nodes.at(archives_.get_reference_node())}) {}
+        parts_(parts),
+        findings_(parts.findings),
+        ledger_(source) {}
 
-  json build_report();
+  void add_runs();
 
  private:
-  std::vector<const RunIndex*> select_runs();
+  std::vector<RunNumber> select_runs();
+  /// Audits the ledger files of run `number`, and returns its index as they give it.
+  RunIndex audit_ledger(RunNumber number);
+  void scan_archives(LedgerFileRange files);
+  void add_run(RunNumber number);
   void read_run(const RunIndex& run, RunStatistics& statistics);
   std::optional<TriggerChunk> handle_lost_triggers(const RunIndex& run, uint32_t block);
   /// Reports an exception from `function` as an audit error, if there is an audit.
   void catch_defects(const std::function<void()>& function);
-  json format_audit() const;
 
   const DataSource& source_;
   const ReportOptions& options_;
-  ArchiveAudit archives_;
+  ReportParts& parts_;
+  Findings& findings_;
   Ledger ledger_;
-  Findings findings_;
-  /// The last run whose scenario replaces the trigger's disk, or 0. Computed when first needed.
-  std::optional<RunNumber> trigger_disk_fault_run_;
+  RunIndexReader index_reader_;
+  std::optional<ArchiveAudit> archives_;
+  std::optional<bool> has_trigger_disk_fault_;  ///< Of the current run; computed when first needed.
 };
 
-std::vector<const RunIndex*> ReportBuilder::select_runs() {
-  const LedgerIndex& index = archives_.get_index();
+std::vector<RunNumber> ReportBuilder::select_runs() {
+  const LedgerSummary& summary = ledger_.get_summary();
   std::set<RunNumber> numbers(options_.runs.begin(), options_.runs.end());
   if (numbers.empty() && source_.only_run) numbers.insert(*source_.only_run);
-  std::vector<const RunIndex*> runs;
+  std::vector<RunNumber> runs;
   for (const RunNumber number : numbers) {
-    if (options_.audit && index.find_run(number) == nullptr &&
+    if (options_.audit && !source_.live && number > summary.run &&
         std::ranges::count(source_.trigger->list_runs(), number) > 0) {
-      continue;  // The ledger has lost the run, which check_archives reports.
+      continue;  // The ledger has lost the run, which check_unknown_runs reports.
     }
-    runs.push_back(&index.get_run(number));
+    ledger_.check_run_exists(number);
+    source_.check_holds_run(number);
+    if (options_.audit && ledger_.is_retired(number)) {
+      throw InputError(fmt::format("run={} is retired; audit its transferred files", number));
+    }
+    runs.push_back(number);
   }
   if (!numbers.empty()) return runs;
-  for (const RunIndex& run : index.runs) {
-    if (source_.live && options_.audit && run.state != RunState::kStopped) {
-      findings_.warnings.add_error("run={} is in progress and was skipped", run.start.run);
+  // No entry starts two runs, which bounds the loop for a damaged summary.
+  const uint64_t last_run = std::min<uint64_t>(summary.run, summary.position.sequence);
+  for (uint64_t run = options_.audit ? summary.retention.last_retired_run + 1ULL : 1;
+       run <= last_run; ++run) {
+    if (source_.live && options_.audit && run == summary.run &&
+        summary.state != RunState::kStopped) {
+      findings_.warnings.add_error("run={} is in progress and was skipped", run);
     } else {
-      runs.push_back(&run);
+      runs.push_back(run);
     }
   }
   return runs;
+}
+
+RunIndex ReportBuilder::audit_ledger(RunNumber number) {
+  const Retention& retention = ledger_.get_summary().retention;
+  scan_archives({retention.get_first_file(number), retention.get_last_file(number)});
+  const RunIndex* scanned = archives_->get_index().find_run(number);
+  if (scanned == nullptr) {
+    throw std::runtime_error(fmt::format("no ledger archive is intact up to run={}", number));
+  }
+  archives_->check_run(*scanned, findings_);
+  RunIndex run = *scanned;
+  ledger_.set_retention(run);
+  return run;
+}
+
+void ReportBuilder::scan_archives(LedgerFileRange files) {
+  if (archives_ && archives_->get_files() == files) return;
+  const uint64_t counted_sequence = std::max(
+      archives_ ? archives_->get_index().position.sequence : 0, files.first * kLedgerFileEntries);
+  archives_.emplace(source_, files);
+  const uint64_t end_sequence = archives_->get_index().position.sequence;
+  parts_.ledger_entry_count += std::max(end_sequence, counted_sequence) - counted_sequence;
+  if (end_sequence > ledger_.get_summary().position.sequence) ledger_ = Ledger(source_);
+  archives_->check_archives(ledger_.get_summary(), findings_);
+}
+
+void ReportBuilder::add_run(RunNumber number) {
+  RunIndex run = options_.audit ? audit_ledger(number) : index_reader_.read_index(ledger_, number);
+  if (options_.audit) {
+    RunIndex header = ledger_.read_run_header(number);
+    run.moves = std::move(header.moves);
+    if (header.last_sequence > run.last_sequence &&
+        ledger_.count_archives(header.last_sequence) < 2) {
+      findings_.errors.add_error(
+          "run={}: only one ledger archive has its relocation at sequence={}", number,
+          header.last_sequence);
+    }
+  }
+  RunStatistics statistics(run);
+  if (run.retired) {
+    statistics.add_summary();
+  } else {
+    catch_defects([&] { read_run(run, statistics); });
+  }
+  statistics.finish_run();
+  parts_.total.add_statistics(statistics.get_statistics());
+  parts_.details.push_back(statistics.format_json());
+  statistics.append_series(parts_.series);
+}
+
+void ReportBuilder::add_runs() {
+  const std::vector<RunNumber> runs = select_runs();
+  if (options_.audit && ledger_.get_summary().run == 0) catch_defects([&] { scan_archives({}); });
+  for (const RunNumber run : runs) catch_defects([&] { add_run(run); });
+  if (options_.audit)
+    catch_defects([&] { check_unknown_runs(source_, ledger_.get_summary(), findings_); });
 }
 
 void ReportBuilder::catch_defects(const std::function<void()>& function) {
@@ -95,10 +175,12 @@ std::optional<TriggerChunk> ReportBuilder::handle_lost_triggers(const RunIndex& 
                                                                 uint32_t block) {
   const size_t closed_count = run.luminosity_blocks.size();
   if (block >= closed_count && run.state != RunState::kStopped) return std::nullopt;
-  if (!trigger_disk_fault_run_)
-    trigger_disk_fault_run_ = find_trigger_disk_fault(archives_.get_index());
-  const bool allowed = block < closed_count && (options_.allow_lost_trigger_record ||
-                                                run.start.run <= *trigger_disk_fault_run_);
+  if (!has_trigger_disk_fault_) {
+    has_trigger_disk_fault_ = has_trigger_disk_fault(
+        ledger_, run.start.run, source_.only_run.value_or(ledger_.get_summary().run));
+  }
+  const bool allowed =
+      block < closed_count && (options_.allow_lost_trigger_record || *has_trigger_disk_fault_);
   (allowed ? findings_.warnings : findings_.errors)
       .add_error("the trigger record {} is missing, truncated or damaged",
                  get_trigger_record_path(run.start.run, block));
@@ -111,6 +193,7 @@ std::optional<TriggerChunk> ReportBuilder::handle_lost_triggers(const RunIndex& 
 
 void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   const RunNumber number = run.start.run;
+  has_trigger_disk_fault_.reset();
   std::optional<OutcomeAudit> outcome_audit;
   std::optional<StorageAudit> storage_audit;
   if (options_.audit && run.state != RunState::kStopped) {
@@ -118,11 +201,16 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
                                get_run_state_name(run.state));
   } else if (options_.audit) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
-    if (!run.pruned) storage_audit.emplace(source_, archives_, run.start, findings_);
+    if (!run.pruned)
+      storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run.start, findings_);
   }
   TriggerStream triggers(source_.trigger, ledger_, number, findings_.errors,
                          run.luminosity_blocks.size());
-  triggers.set_loss_handler([&](uint32_t block) { return handle_lost_triggers(run, block); });
+  triggers.set_loss_handler([&](uint32_t block) {
+    std::optional<TriggerChunk> replacement = handle_lost_triggers(run, block);
+    if (replacement) statistics.add_lost_block(block);
+    return replacement;
+  });
   triggers.set_observer([&](const TriggerChunk& chunk) {
     if (has_plausible_times(run, chunk.interval)) {
       statistics.add_chunk(chunk);
@@ -148,46 +236,28 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   if (storage_audit) storage_audit->finish_audit();
 }
 
-json ReportBuilder::format_audit() const {
-  return {{"ok", findings_.errors.count == 0},
-          {"errors", findings_.errors.messages},
-          {"error_count", findings_.errors.count},
-          {"warnings", findings_.warnings.messages},
-          {"warning_count", findings_.warnings.count},
-          {"ledger_entries", archives_.get_index().position.sequence},
-          {"verified_bytes", findings_.verified_bytes},
-          {"verified_events", findings_.verified_event_count},
-          {"recomputed_kept_verdicts", findings_.recomputed_kept_count},
-          {"recomputed_rejected_verdicts", findings_.recomputed_rejected_count}};
+json format_audit(const ReportParts& parts) {
+  const Findings& findings = parts.findings;
+  return {{"ok", findings.errors.count == 0},
+          {"errors", findings.errors.messages},
+          {"error_count", findings.errors.count},
+          {"warnings", findings.warnings.messages},
+          {"warning_count", findings.warnings.count},
+          {"ledger_entries", parts.ledger_entry_count},
+          {"verified_bytes", findings.verified_bytes},
+          {"verified_events", findings.verified_event_count},
+          {"recomputed_kept_verdicts", findings.recomputed_kept_count},
+          {"recomputed_rejected_verdicts", findings.recomputed_rejected_count}};
 }
 
-json ReportBuilder::build_report() {
-  const std::vector<const RunIndex*> runs = select_runs();
-  if (options_.audit) {
-    uint64_t required_sequence = 0;
-    for (const RunIndex* run : runs) {
-      required_sequence = std::max(required_sequence, run->last_sequence);
-    }
-    catch_defects([&] { archives_.check_archives(required_sequence, findings_); });
-  }
-  Statistics total;
-  json details = json::array();
-  json series = json::array();
-  for (const RunIndex* run : runs) {
-    RunStatistics statistics(*run);
-    catch_defects([&] { read_run(*run, statistics); });
-    statistics.finish_run();
-    total.add_statistics(statistics.get_statistics());
-    details.push_back(statistics.format_json());
-    statistics.append_series(series);
-  }
-  json report = total.format_json();
-  report["runs"] = std::move(details);
-  report["series"] = std::move(series);
-  if (options_.audit) {
-    report["audit"] = format_audit();
-  } else if (findings_.errors.count > 0) {
-    report["defects"] = findings_.errors.messages;
+json format_report(ReportParts parts, bool has_audit) {
+  json report = parts.total.format_json();
+  report["runs"] = std::move(parts.details);
+  report["series"] = std::move(parts.series);
+  if (has_audit) {
+    report["audit"] = format_audit(parts);
+  } else if (parts.findings.errors.count > 0) {
+    report["defects"] = parts.findings.errors.messages;
   }
   // User text and file names need not be UTF-8, and json::dump throws on such strings.
   return json::parse(report.dump(-1, ' ', false, json::error_handler_t::replace));
@@ -196,7 +266,9 @@ json ReportBuilder::build_report() {
 }  // namespace
 
 json create_report(const DataSource& source, const ReportOptions& options) {
-  return ReportBuilder(source, options).build_report();
+  ReportParts parts;
+  ReportBuilder(source, options, parts).add_runs();
+  return format_report(std::move(parts), options.audit);
 }
 
 json create_report(const std::filesystem::path& data_directory, const ReportOptions& options) {

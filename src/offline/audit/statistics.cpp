@@ -24,9 +24,10 @@ std::array<Duration, 4> get_quantiles(const LatencyHistogram& histogram) {
           histogram.get_max()};
 }
 
-json format_quantiles(const std::array<Duration, 4>& quantiles) {
+json format_quantiles(const std::array<Duration, 4>& quantiles, bool is_unknown = false) {
   const auto get_milliseconds = [&](size_t index) {
-    return std::chrono::duration<double, std::milli>(quantiles[index]).count();
+    return is_unknown ? json()
+                      : json(std::chrono::duration<double, std::milli>(quantiles[index]).count());
   };
   return {{"p50", get_milliseconds(0)},
           {"p99", get_milliseconds(1)},
@@ -101,6 +102,10 @@ json format_run_index(const RunIndex& run) {
   result["run"] = run.start.run;
   result["state"] = get_run_state_name(run.state);
   result["pruned"] = run.pruned;
+  result["pruned_blocks"] =
+      run.pruned ? run.luminosity_blocks.size() : run.pruned_blocks.block_count;
+  result["raw_data_dropped"] = run.pruned_blocks.drops_raw_data;
+  result["retired"] = run.retired;
   result["first_event"] = run.start.first_event;
   result["source_count"] = run.start.source_count;
   result["unix_time_s"] = to_seconds(Duration(run.start.unix_time_ns));
@@ -132,6 +137,7 @@ void Statistics::add_statistics(const Statistics& other) {
   unknown_latency_count += other.unknown_latency_count;
   selection_error_count += other.selection_error_count;
   unconfirmed_count += other.unconfirmed_count;
+  has_retired_run |= other.has_retired_run;
   latency.add_samples(other.latency);
   accepted_latency.add_samples(other.accepted_latency);
   for (const auto& [source, count] : other.missing_sources) missing_sources[source] += count;
@@ -141,8 +147,9 @@ json Statistics::format_json() const {
   json result = totals.format_json();
   result["built_gb_per_s"] =
       divide(static_cast<double>(built_bytes) / 1e9, to_seconds(totals.active_time));
-  result["latency_ms"] = format_quantiles(get_quantiles(latency));
-  result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency));
+  const bool is_unknown = latency.get_sample_count() == 0 && unknown_latency_count > 0;
+  result["latency_ms"] = format_quantiles(get_quantiles(latency), is_unknown);
+  result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency), is_unknown);
   result["late"] = late_count + unknown_latency_count;
   result["unknown_latency"] = unknown_latency_count;
   result["reassigned"] = totals.counts.reassigned;
@@ -150,6 +157,10 @@ json Statistics::format_json() const {
   result["unconfirmed_triggers"] = unconfirmed_count;
   json& missing = result["missing_sources"] = json::object();
   for (const auto& [source, count] : missing_sources) missing[std::to_string(source)] = count;
+  if (has_retired_run) {
+    for (const char* name : {"built_gb_per_s", "late", "selection_errors", "missing_sources"})
+      result[name] = nullptr;
+  }
   return result;
 }
 
@@ -177,6 +188,15 @@ void RunStatistics::add_chunk(const TriggerChunk& chunk) {
   } while (start < interval.end_time);
 }
 
+void RunStatistics::add_summary() {
+  for (const LuminositySummary& block : run_.luminosity_blocks) {
+    statistics_.totals.add_interval(block.interval);
+    add_lost_block(block.interval.luminosity_block);
+  }
+  statistics_.unknown_latency_count = statistics_.totals.triggered;
+  statistics_.has_retired_run = true;
+}
+
 void RunStatistics::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
   const BlockOutcome& outcome = block.outcome;
   if (block.commit.time) {
@@ -201,7 +221,7 @@ void RunStatistics::add_block(const DecidedBlock& block, std::span<const Trigger
     }
     const TriggerTime& time = times[index];
     const std::optional<Duration> latency = block.get_latency(time);
-    if (!latency) {
+    if (!latency || lost_blocks_.contains(time.luminosity_block)) {
       ++statistics_.unknown_latency_count;
       return;
     }
@@ -237,7 +257,8 @@ json RunStatistics::format_json() const {
   for (json& block : result["luminosity_blocks"]) {
     const auto latency = block_latencies_.find(block["luminosity_block"]);
     block["latency_ms"] =
-        format_quantiles(latency != block_latencies_.end() ? latency->second : Quantiles{});
+        format_quantiles(latency != block_latencies_.end() ? latency->second : Quantiles{},
+                         lost_blocks_.contains(block["luminosity_block"]));
   }
   return result;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 
 #include "offline/audit/latency_histogram.h"
 #include "offline/reader/outcome_stream.h"
@@ -33,6 +34,7 @@ struct Statistics {
   uint64_t unknown_latency_count = 0;
   uint64_t selection_error_count = 0;
   uint64_t unconfirmed_count = 0;  ///< Counted as triggered, which they may not have been.
+  bool has_retired_run = false;    ///< The figures that need each outcome are then unknown.
   LatencyHistogram latency;
   LatencyHistogram accepted_latency;
   std::map<SourceId, uint64_t> missing_sources;
@@ -50,6 +52,10 @@ class RunStatistics {
   void add_chunk(const TriggerChunk& chunk);
   /// `times` has one element for each event of `block`.
   void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
+  /// The trigger record of `luminosity_block` is gone, so the latencies of its events are unknown.
+  void add_lost_block(uint32_t luminosity_block) { lost_blocks_.insert(luminosity_block); }
+  /// Takes the totals from the run's index, instead of from chunks and blocks.
+  void add_summary();
   /// Call it after the last chunk and block.
   void finish_run();
 
@@ -78,6 +84,7 @@ class RunStatistics {
   Statistics statistics_;
   std::map<int64_t, Second> seconds_;
   std::map<uint32_t, Quantiles> block_latencies_;
+  std::set<uint32_t> lost_blocks_;
   int64_t current_second_ = 0;
   uint32_t current_block_ = 0;
   LatencyHistogram second_latency_;

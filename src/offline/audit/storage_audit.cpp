@@ -15,16 +15,18 @@ constexpr uint64_t kMaxWindowBytes = 8'000'000'000;
 }  // namespace
 
 StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archives,
-                           const RunStart& run, Findings& findings)
+                           const LedgerSummary& ledger, const RunStart& run, Findings& findings)
     : source_(source),
       archives_(archives),
+      ledger_(ledger),
       run_(run.run),
       source_count_(run.source_count),
-      findings_(findings) {}
+      findings_(findings),
+      window_first_event_(ledger.get_pruned_end(run.run)) {}
 
 void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
   const BlockOutcome& outcome = block.outcome;
-  if (outcome.kept.empty()) return;
+  if (outcome.kept.empty() || outcome.first_event < window_first_event_) return;
   ExpectedBatch& batch = window_[outcome.first_event];
   batch.block = block;
   for (const KeptEvent& kept : outcome.kept) batch.kept_times.push_back(times[kept.index]);
@@ -60,7 +62,7 @@ void StorageAudit::check_window(EventNumber last_event) {
 
 void StorageAudit::add_copies(uint16_t node, ScanManifest manifest) {
   // A node that is down cannot delete the copies that were relocated from it.
-  const bool down = archives_.get_index().is_storage_down(node);
+  const bool down = ledger_.get_storage_node(node).down;
   ErrorList& errors = down ? findings_.warnings : findings_.errors;
   const std::string name = format_node_id({Role::kStorage, node});
   errors.add_errors(name, manifest.errors);

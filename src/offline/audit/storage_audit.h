@@ -9,9 +9,9 @@ namespace talvik {
 /// the run in windows of consecutive events, so its memory does not depend on the run's length.
 class StorageAudit {
  public:
-  /// The arguments must outlive it.
-  StorageAudit(const DataSource& source, const ArchiveAudit& archives, const RunStart& run,
-               Findings& findings);
+  /// It skips the batches that `ledger` has pruned. The arguments must outlive it.
+  StorageAudit(const DataSource& source, const ArchiveAudit& archives, const LedgerSummary& ledger,
+               const RunStart& run, Findings& findings);
 
   /// Blocks must be added in event order. `times` has one element for each event of `block`.
   void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
@@ -36,6 +36,7 @@ class StorageAudit {
 
   const DataSource& source_;
   const ArchiveAudit& archives_;
+  const LedgerSummary& ledger_;
   RunNumber run_;
   uint16_t source_count_;
   Findings& findings_;

@@ -18,7 +18,12 @@ std::string format_line(std::string_view label, std::string_view text) {
   return fmt::format("{:<18}{}\n", label, text);
 }
 
+std::string format_known(const json& number, int precision) {
+  return number.is_null() ? "unknown" : fmt::format("{:.{}f}", number.get<double>(), precision);
+}
+
 std::string format_latency(const json& latency) {
+  if (latency.at("max").is_null()) return "unknown";
   return fmt::format("p50 {:.1f} ms, p99 {:.1f} ms, p99.9 {:.1f} ms, max {:.1f} ms",
                      get_number(latency, "p50"), get_number(latency, "p99"),
                      get_number(latency, "p999"), get_number(latency, "max"));
@@ -57,18 +62,21 @@ std::string format_totals(const json& report) {
                                   100 * get_number(report, "accepted") / std::max(triggered, 1.0),
                                   get_count(report, "rejected"), get_count(report, "incomplete")));
   text += format_line("Throughput",
-                      fmt::format("{:.0f} Hz, {:.3f} GB/s", duration > 0 ? triggered / duration : 0,
-                                  get_number(report, "built_gb_per_s")));
+                      fmt::format("{:.0f} Hz, {} GB/s", duration > 0 ? triggered / duration : 0,
+                                  format_known(report.at("built_gb_per_s"), 3)));
   const std::string causes = format_largest(report.at("dead_time_by_cause"), 3, "s");
   text += format_line("Dead time",
                       fmt::format("{:.3f}%{}{}", 100 * get_number(report, "dead_time_fraction"),
                                   causes.empty() ? "" : ": ", causes));
   text += format_line("Latency", format_latency(report.at("latency_ms")));
   text += format_line("  when accepted", format_latency(report.at("accepted_latency_ms")));
-  text +=
-      format_line("Events", fmt::format("{} over 250 ms, {} reassigned, {} selection errors",
-                                        get_count(report, "late"), get_count(report, "reassigned"),
-                                        get_count(report, "selection_errors")));
+  if (const uint64_t count = get_count(report, "unknown_latency"); count > 0) {
+    text += format_line("  unknown", fmt::format("for {} events, which count as late", count));
+  }
+  text += format_line(
+      "Events", fmt::format("{} over 250 ms, {} reassigned, {} selection errors",
+                            format_known(report.at("late"), 0), get_count(report, "reassigned"),
+                            format_known(report.at("selection_errors"), 0)));
   if (!report.at("missing_sources").empty()) {
     text += format_line("Missing sources", format_largest(report["missing_sources"], 0, "events"));
   }

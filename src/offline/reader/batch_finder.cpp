@@ -5,18 +5,34 @@
 #include <algorithm>
 
 #include "base/system.h"
+#include "wire/message_types.h"
 
 namespace talvik {
 namespace {
 
 constexpr size_t kMaxCachedSegments = 256;
 /// Keeps a run with many lost batches from listing its segments for each of them.
-constexpr Duration kMinListingInterval = 1s;
+constexpr Duration kMinListingInterval = 200ms;
+
+/// Each request to a silent node takes a whole timeout.
+constexpr Duration kListingRetryDelay = 5s;
+
+void check_against_outcome(const BatchView& batch, const BlockOutcome& outcome) {
+  const auto matches = [&](const KeptEvent& kept, const StoredEventView& event) {
+    return event.header.event == outcome.first_event + kept.index &&
+           event.header.flags == kept.flags && event.header.paths == kept.paths;
+  };
+  if (!std::ranges::equal(outcome.kept, batch.events, matches)) {
+    throw std::runtime_error("the batch contradicts the ledger");
+  }
+}
 
 }  // namespace
 
-BatchFinder::BatchFinder(const Dataset& dataset, RunNumber run) {
-  for (const auto& [node, files] : dataset.storage_nodes) catalogs_.try_emplace(node, files, run);
+BatchFinder::BatchFinder(const Dataset& dataset, RunNumber run, EventInterval events) {
+  events.first -= std::min<EventNumber>(events.first, kMaxBlockEvents);
+  for (const auto& [node, files] : dataset.storage_nodes)
+    catalogs_.try_emplace(node, files, run, events);
 }
 
 std::vector<uint16_t> BatchFinder::rank_nodes(const BlockOutcome& outcome) const {
@@ -34,60 +50,122 @@ std::vector<uint16_t> BatchFinder::rank_nodes(const BlockOutcome& outcome) const
   return nodes;
 }
 
-BatchView BatchFinder::fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer) {
-  std::string failures;
-  for (const bool refresh : {false, true}) {
-    for (const uint16_t node : rank_nodes(outcome)) {
-      Catalog& catalog = catalogs_.at(node);
-      try {
-        return catalog.fetch_batch(outcome, refresh, buffer);
-      } catch (const std::runtime_error& error) {
-        if (std::ranges::count(outcome.storage_nodes, node) == 0) continue;
-        catalog.failed = true;
-        if (refresh) failures += fmt::format("; storage:{}: {}", node, error.what());
-      }
+std::optional<std::pair<uint16_t, BatchLocation>> BatchFinder::find_best_copy(
+    const BlockOutcome& outcome, bool refresh) {
+  for (const uint16_t node : rank_nodes(outcome)) {
+    Catalog& catalog = catalogs_.at(node);
+    try {
+      if (const auto location = catalog.locate_batch(outcome, refresh)) return {{node, *location}};
+    } catch (const std::runtime_error&) {
+      catalog.failed = true;
     }
   }
-  throw std::runtime_error(fmt::format(
-      "run={}: the kept events from {} to {} have no good copy on storage nodes {} and {}{}",
-      outcome.run, outcome.first_event, outcome.first_event + outcome.event_count - 1,
-      outcome.storage_nodes[0], outcome.storage_nodes[1], failures));
+  return std::nullopt;
 }
 
-BatchView BatchFinder::Catalog::fetch_batch(const BlockOutcome& outcome, bool refresh,
-                                            ReadBuffer& buffer) {
-  const BatchLocation location = locate_batch(outcome, refresh);
-  const MutableByteView bytes = buffer.allocate_bytes(location.entry.size);
-  files_->read_segment(run_, location.segment, location.entry.offset, bytes);
-  BatchView batch = verify_batch(bytes, run_, location);
-  const auto matches = [&](const KeptEvent& kept, const StoredEventView& event) {
-    return event.header.event == outcome.first_event + kept.index &&
-           event.header.flags == kept.flags && event.header.paths == kept.paths;
-  };
-  if (!std::ranges::equal(outcome.kept, batch.events, matches)) {
-    throw std::runtime_error("the batch contradicts the ledger");
+bool BatchFinder::is_published(const BlockOutcome& outcome) {
+  return find_best_copy(outcome, false) || find_best_copy(outcome, true);
+}
+
+std::vector<FetchedBatch> BatchFinder::fetch_batches(
+    const std::vector<const BlockOutcome*>& outcomes) {
+  std::vector<FetchedBatch> results(outcomes.size());
+  std::map<std::tuple<uint16_t, EventNumber, EventNumber, uint64_t>, std::vector<Request>>
+      by_segment;
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    if (const auto copy = find_best_copy(*outcomes[index], false)) {
+      const SegmentName& name = copy->second.segment;
+      by_segment[{copy->first, name.lowest_event, name.highest_event, name.segment_id}].push_back(
+          {*outcomes[index], copy->second, results[index]});
+    }
   }
-  return batch;
+  for (const auto& [segment, requests] : by_segment) {
+    catalogs_.at(std::get<0>(segment)).read_batches(requests);
+  }
+  for (size_t index = 0; index < outcomes.size(); ++index) {
+    if (!results[index].memory) results[index] = try_every_copy(*outcomes[index]);
+  }
+  return results;
 }
 
-BatchLocation BatchFinder::Catalog::locate_batch(const BlockOutcome& outcome, bool refresh) {
+FetchedBatch BatchFinder::try_every_copy(const BlockOutcome& outcome) {
+  std::string failures;
+  for (const uint16_t node : rank_nodes(outcome)) {
+    Catalog& catalog = catalogs_.at(node);
+    FetchedBatch result{.failure = "no readable segment has the batch"};
+    try {
+      if (const auto location = catalog.locate_batch(outcome, true)) {
+        catalog.read_batches({{outcome, *location, result}});
+      }
+    } catch (const std::runtime_error& error) {
+      result.failure = error.what();
+    }
+    if (result.memory) return result;
+    if (std::ranges::count(outcome.storage_nodes, node) > 0) {
+      failures += fmt::format("; storage:{}: {}", node, result.failure);
+    }
+  }
+  return {
+      .failure = fmt::format(
+          "run={}: the kept events from {} to {} have no good copy on storage nodes {} and {}{}",
+          outcome.run, outcome.first_event, outcome.first_event + outcome.event_count - 1,
+          outcome.storage_nodes[0], outcome.storage_nodes[1], failures)};
+}
+
+void BatchFinder::Catalog::read_batches(const std::vector<Request>& requests) {
+  std::vector<ByteRange> ranges;
+  uint64_t total_size = 0;
+  for (const Request& request : requests) {
+    ranges.push_back({request.location.entry.offset, round_up(request.location.entry.size, 8)});
+    total_size += ranges.back().size;
+  }
+  const std::shared_ptr<ReadBuffer> buffer = acquire_read_buffer();
+  const MutableByteView bytes = buffer->allocate_bytes(total_size);
+  try {
+    files_->read_segment_ranges(run_, requests.front().location.segment, ranges, bytes);
+  } catch (const std::runtime_error& error) {
+    failed = true;
+    for (const Request& request : requests) request.result.failure = error.what();
+    return;
+  }
+  uint64_t offset = 0;
+  for (const auto& [outcome, location, result] : requests) {
+    try {
+      result.view = verify_batch(bytes.subspan(offset, location.entry.size), run_, location);
+      check_against_outcome(result.view, outcome);
+      result.memory = buffer;
+    } catch (const std::runtime_error& error) {
+      failed = true;
+      result.failure = error.what();
+    }
+    offset += round_up(location.entry.size, 8);
+  }
+}
+
+std::optional<BatchLocation> BatchFinder::Catalog::locate_batch(const BlockOutcome& outcome,
+                                                                bool refresh) {
   for (const SegmentFile& file : find_segments(outcome.first_event, refresh)) {
     const Entries entries = load_entries(file);
     auto entry =
         std::ranges::lower_bound(*entries, outcome.first_event, {}, &SegmentEntry::first_event);
     for (; entry != entries->end() && entry->first_event == outcome.first_event; ++entry) {
-      if (entry->batch_id == outcome.batch_id) return {file.name, *entry};
+      if (entry->batch_id == outcome.batch_id) return BatchLocation{file.name, *entry};
     }
   }
-  throw std::runtime_error("no readable segment has the batch");
+  return std::nullopt;
 }
 
 std::vector<SegmentFile> BatchFinder::Catalog::find_segments(EventNumber first_event,
                                                              bool refresh) {
   const std::lock_guard lock(mutex_);
   if (!listing_time_ || (refresh && get_monotonic_time() - *listing_time_ >= kMinListingInterval)) {
+    try {
+      segments_ = files_->list_segments(run_, first_events_);
+    } catch (const std::runtime_error&) {
+      listing_time_ = get_monotonic_time() + kListingRetryDelay;
+      throw;
+    }
     listing_time_ = get_monotonic_time();
-    segments_ = files_->list_segments(run_);
     cached_entries_.clear();
     highest_events_.clear();
     EventNumber highest = 0;

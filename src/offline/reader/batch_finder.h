@@ -7,23 +7,43 @@
 
 namespace talvik {
 
+/// A verified batch, or the reason why no copy is good.
+struct FetchedBatch {
+  BatchView view;
+  std::shared_ptr<const ReadBuffer> memory;  ///< Null after a failure.
+  std::string failure;
+};
+
 /// Reads the batches of one run from whichever storage node has a good copy. Thread-safe.
 class BatchFinder {
  public:
-  BatchFinder(const Dataset& dataset, RunNumber run);
+  /// It finds only the batches that overlap `events`.
+  BatchFinder(const Dataset& dataset, RunNumber run, EventInterval events);
 
-  /// Reads the batch of `outcome` into `buffer`. Throws std::runtime_error if no copy is good.
-  BatchView fetch_batch(const BlockOutcome& outcome, ReadBuffer& buffer);
+  /// Returns the batch of each of `outcomes`. It reads each segment with one request.
+  std::vector<FetchedBatch> fetch_batches(const std::vector<const BlockOutcome*>& outcomes);
+  /// True if a segment's index lists the batch. The answer may be outdated by a fraction of a
+  /// second.
+  bool is_published(const BlockOutcome& outcome);
 
  private:
+  struct Request {
+    const BlockOutcome& outcome;
+    BatchLocation location;
+    FetchedBatch& result;
+  };
+
   /// The segments of one storage node.
   class Catalog {
    public:
-    Catalog(NodeFilesPointer files, RunNumber run) : files_(std::move(files)), run_(run) {}
+    Catalog(NodeFilesPointer files, RunNumber run, EventInterval first_events)
+        : files_(std::move(files)), run_(run), first_events_(first_events) {}
 
-    /// Throws std::runtime_error if the node has no good copy. With `refresh`, lists the segments
-    /// again: a running node replaces files.
-    BatchView fetch_batch(const BlockOutcome& outcome, bool refresh, ReadBuffer& buffer);
+    /// With `refresh`, lists the segments again: a running node adds and replaces files.
+    /// Throws std::runtime_error if the node is unreachable.
+    std::optional<BatchLocation> locate_batch(const BlockOutcome& outcome, bool refresh);
+    /// Sets the result of each of `requests`, which are all for one segment.
+    void read_batches(const std::vector<Request>& requests);
 
     /// Set by a failure, so that a node that is gone or silent is asked last from then on.
     std::atomic<bool> failed = false;
@@ -31,7 +51,6 @@ class BatchFinder {
    private:
     using Entries = std::shared_ptr<const std::vector<SegmentEntry>>;
 
-    BatchLocation locate_batch(const BlockOutcome& outcome, bool refresh);
     /// Returns the segments whose names cover `first_event`.
     std::vector<SegmentFile> find_segments(EventNumber first_event, bool refresh);
     /// Returns the index of `file`, sorted by first event; empty if it is unreadable.
@@ -39,6 +58,7 @@ class BatchFinder {
 
     NodeFilesPointer files_;
     RunNumber run_;
+    EventInterval first_events_;
     std::mutex mutex_;  ///< Guards the members below.
     std::optional<Time> listing_time_;
     std::vector<SegmentFile> segments_;
@@ -47,6 +67,9 @@ class BatchFinder {
   };
 
   std::vector<uint16_t> rank_nodes(const BlockOutcome& outcome) const;
+  std::optional<std::pair<uint16_t, BatchLocation>> find_best_copy(const BlockOutcome& outcome,
+                                                                   bool refresh);
+  FetchedBatch try_every_copy(const BlockOutcome& outcome);
 
   std::map<uint16_t, Catalog> catalogs_;
 };

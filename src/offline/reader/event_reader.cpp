@@ -1,20 +1,10 @@
-#include <algorithm>
-#include <deque>
-#include <future>
+#include "offline/reader/event_reader.h"
 
-#include "offline/reader/batch_finder.h"
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/kept_outcome_stream.h"
 #include "offline/reader/run_state.h"
 
 namespace talvik {
 namespace {
-
-/// One read task covers consecutive batches of about this size, to amortize its thread.
-constexpr uint64_t kTaskBytes = 4 << 20;
-constexpr size_t kMaxTaskCount = 8;
-
-/// An event, or the error that takes the position of the events with no good copy.
-using ReadResult = std::variant<StoredEvent, std::runtime_error>;
 
 StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
                          uint16_t source_count) {
@@ -35,92 +25,121 @@ StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
   return event;
 }
 
-class PrefetchingEventReader final : public EventReader {
+bool contains_event(EventSpan span, EventNumber event) {
+  return span.first_event <= event && event < span.end_event;
+}
+
+std::deque<ReadResult> read_events(BatchFinder& finder, const std::vector<DecidedBlock>& blocks,
+                                   EventSpan span) {
+  std::vector<const BlockOutcome*> outcomes(blocks.size());
+  std::ranges::transform(blocks, outcomes.begin(), [](auto& block) { return &block.outcome; });
+  const std::vector<FetchedBatch> batches = finder.fetch_batches(outcomes);
+  std::deque<ReadResult> results;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const FetchedBatch& batch = batches[index];
+    if (!batch.memory) {
+      results.emplace_back(std::runtime_error(batch.failure));
+      continue;
+    }
+    for (const StoredEventView& view : batch.view.events) {
+      if (!contains_event(span, view.header.event)) continue;
+      StoredEvent event = create_event(blocks[index], view, batch.view.header.source_count);
+      event.memory = batch.memory;
+      results.emplace_back(std::move(event));
+    }
+  }
+  return results;
+}
+
+/// Plans the reads of the requested events of a run on the storage nodes.
+class StoredRunPlanner {
  public:
-  PrefetchingEventReader(RunStatePointer run, EventSpan span, std::optional<uint64_t> path_mask)
+  StoredRunPlanner(RunStatePointer run, EventSpan span, std::optional<uint64_t> path_mask)
       : run_(std::move(run)),
         span_(span),
         path_mask_(path_mask),
-        outcomes_(run_->ledger, run_->header, errors_, span.first_event),
-        finder_(run_->dataset, run_->info.run) {}
+        outcomes_(run_->ledger, run_->header, span, errors_),
+        finder_(run_->dataset, run_->info.run, {span.first_event, span.end_event}) {}
 
-  std::optional<StoredEvent> read_event() override {
-    while (results_.empty()) {
-      while (!exhausted_ && tasks_.size() < kMaxTaskCount) start_task();
-      if (tasks_.empty()) {
-        errors_.throw_first_error();
-        return std::nullopt;
-      }
-      auto task = std::move(tasks_.front());
-      tasks_.pop_front();
-      results_ = task.get();
+  ReadTask plan_task(uint64_t size_bytes) {
+    std::optional<EventNumber> first_event;
+    const auto read_block = [&] {
+      std::optional<DecidedBlock> block = outcomes_.read_block();
+      while (block && !is_requested(block->outcome)) block = outcomes_.read_block();
+      if (block && !first_event) first_event = block->outcome.first_event;
+      return block;
+    };
+    ReadTask task =
+        plan_batch_reads(finder_, read_block, span_, run_->info.source_count, size_bytes);
+    if (!task) {
+      errors_.throw_first_error();
+      return {};
     }
-    ReadResult result = std::move(results_.front());
-    results_.pop_front();
-    if (const auto* error = std::get_if<std::runtime_error>(&result)) throw *error;
-    return std::get<StoredEvent>(std::move(result));
+    return [this, task = std::move(task), first_event] {
+      std::deque<ReadResult> results = task();
+      explain_failures(results, *first_event);
+      std::erase_if(results, [this](const ReadResult& result) {
+        const auto* event = std::get_if<StoredEvent>(&result);
+        return event != nullptr && path_mask_ && (event->paths & *path_mask_) == 0;
+      });
+      return results;
+    };
   }
 
  private:
-  bool is_requested(EventNumber event, uint64_t paths) const {
-    return span_.first_event <= event && event < span_.end_event &&
-           (!path_mask_ || (paths & *path_mask_) != 0);
+  bool is_requested(const BlockOutcome& outcome) const {
+    return std::ranges::any_of(outcome.kept, [&](const KeptEvent& kept) {
+      return contains_event(span_, outcome.first_event + kept.index) &&
+             (!path_mask_ || (kept.paths & *path_mask_) != 0);
+    });
   }
 
-  void start_task() {
-    std::vector<DecidedBlock> blocks;
-    for (uint64_t size = 0; size < kTaskBytes && !exhausted_;) {
-      std::optional<DecidedBlock> block = outcomes_.read_block();
-      exhausted_ = !block || block->get_end_event() >= span_.end_event;
-      if (!block || std::ranges::none_of(block->outcome.kept, [&](const KeptEvent& kept) {
-            return is_requested(block->outcome.first_event + kept.index, kept.paths);
-          })) {
-        continue;
+  void explain_failures(std::deque<ReadResult>& results, EventNumber first_event) const {
+    std::optional<std::string> hint;
+    for (ReadResult& result : results) {
+      if (const auto* error = std::get_if<std::runtime_error>(&result)) {
+        if (!hint) hint = find_hint(first_event);
+        result = std::runtime_error(error->what() + *hint);
       }
-      size += estimate_batch_size(block->outcome, run_->info.source_count);
-      blocks.push_back(std::move(*block));
     }
-    tasks_.push_back(std::async(std::launch::async, [this, blocks = std::move(blocks)] {
-      std::deque<ReadResult> results;
-      for (const DecidedBlock& block : blocks) read_events(block, results);
-      return results;
-    }));
   }
 
-  void read_events(const DecidedBlock& block, std::deque<ReadResult>& results) {
-    try {
-      const auto buffer = std::make_shared<ReadBuffer>();
-      const BatchView batch = finder_.fetch_batch(block.outcome, *buffer);
-      for (const StoredEventView& view : batch.events) {
-        if (!is_requested(view.header.event, view.header.paths)) continue;
-        StoredEvent event = create_event(block, view, batch.header.source_count);
-        event.memory = buffer;
-        results.emplace_back(std::move(event));
-      }
-    } catch (const std::runtime_error& error) {
-      const char* hint =
-          run_->info.stopped ? "" : " (the run is not stopped, so they may be staged)";
-      results.emplace_back(std::runtime_error(error.what() + std::string(hint)));
+  std::string find_hint(EventNumber first_event) const {
+    if (first_event < Ledger(run_->dataset).get_summary().get_pruned_end(run_->info.run)) {
+      return " (they have been pruned since this reader was opened)";
     }
+    return run_->info.stopped ? "" : " (the run is not stopped, so they may be staged)";
   }
 
   RunStatePointer run_;
   EventSpan span_;
   std::optional<uint64_t> path_mask_;
   ErrorList errors_;
-  OutcomeStream outcomes_;
+  KeptOutcomeStream outcomes_;
   BatchFinder finder_;
-  bool exhausted_ = false;
-  std::deque<ReadResult> results_;
-  /// Last, so that its destructor waits for the threads before the other members are destroyed.
-  std::deque<std::future<std::deque<ReadResult>>> tasks_;
 };
 
 }  // namespace
 
+ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
+                          uint16_t source_count, uint64_t size_bytes) {
+  std::vector<DecidedBlock> blocks;
+  for (uint64_t size = 0; size < size_bytes;) {
+    std::optional<DecidedBlock> block = outcomes();
+    if (!block) break;
+    size += estimate_batch_size(block->outcome, source_count) +
+            kEventOverheadBytes * block->outcome.kept.size();
+    blocks.push_back(std::move(*block));
+  }
+  if (blocks.empty()) return {};
+  return [&finder, blocks = std::move(blocks), span] { return read_events(finder, blocks, span); };
+}
+
 std::unique_ptr<EventReader> create_event_reader(RunStatePointer run, EventSpan span,
                                                  std::optional<uint64_t> path_mask) {
-  return std::make_unique<PrefetchingEventReader>(std::move(run), span, path_mask);
+  const auto planner = std::make_shared<StoredRunPlanner>(std::move(run), span, path_mask);
+  return create_prefetching_reader(
+      [planner](uint64_t size_bytes) { return planner->plan_task(size_bytes); });
 }
 
 }  // namespace talvik

@@ -6,6 +6,10 @@
 
 namespace talvik {
 
+constexpr uint64_t get_first_sequence(uint64_t file_index) {
+  return file_index * kLedgerFileEntries + 1;
+}
+
 /// A snapshot of the ledger. It reads each file from the most advanced archive in which that file
 /// is intact. The readers throw std::runtime_error if there is none. Thread-safe.
 class Ledger {
@@ -18,13 +22,26 @@ class Ledger {
   const LedgerSummary& get_summary() const { return summary_; }
   /// Returns the entries from `first_sequence` to the end of its file; at least one.
   std::vector<Bytes> read_entries(uint64_t first_sequence) const;
-  /// Returns the first sequence number of the last file whose summary fails `is_reached`, a
-  /// predicate that never changes from true to false along the ledger.
-  uint64_t find_file(const std::function<bool(const LedgerSummary&)>& is_reached) const;
+  /// Returns the bytes of a file, with all its entries in this snapshot.
+  Bytes read_whole_file(uint64_t file_index) const;
+  /// Returns a sequence number before which no entry decides any of `events` of `run`.
+  uint64_t find_first_entry(const RunIndex& run, EventInterval events) const;
+  /// Returns the number of archives that hold entry `sequence`, or a later one.
+  size_t count_archives(uint64_t sequence) const;
+  /// Throws InputError if the ledger has no such run.
+  void check_run_exists(RunNumber run) const;
+  bool is_retired(RunNumber run) const { return run <= summary_.retention.last_retired_run; }
 
-  /// Returns the `start`, `start_sequence`, `state`, `pruned` and `moves` of `run`, without reading
-  /// its outcomes. With `event`, `moves` may lack those of other batches. Throws InputError if the
-  /// ledger has no such run.
+  /// Returns all that the ledger says about `run`, also about a retired one, except that `moves`
+  /// may be incomplete. Throws InputError if there is no such run. See RunIndexReader.
+  RunIndex read_run_index(RunNumber run) const;
+  /// Returns the first intact summary file of `run`, if any.
+  std::optional<RunIndex> read_stored_summary(RunNumber run) const;
+  /// Sets `pruned`, `pruned_blocks` and `retired`.
+  void set_retention(RunIndex& run) const;
+  /// Returns the `start`, `start_sequence`, `state`, retention and `moves` of `run`, without
+  /// reading its outcomes. With `event`, `moves` may lack those of other batches. Throws InputError
+  /// if the ledger has no such run, or if it is retired.
   RunIndex read_run_header(RunNumber run, std::optional<EventNumber> event = {}) const;
   /// Returns the trigger process of the last TriggerReservation of `run`, or 0 if there is none.
   uint64_t find_trigger_incarnation(RunNumber run) const;
@@ -38,9 +55,16 @@ class Ledger {
   static std::optional<FileContent> read_file(const NodeFiles& archive, uint64_t file_index);
   /// Returns the longest valid prefix of the file, which has at least `min_entry_count` entries.
   FileContent read_best_file(uint64_t file_index, size_t min_entry_count) const;
+  uint64_t count_entries(uint64_t file_index) const;
+  LedgerSummary read_file_summary(uint64_t file_index) const;
+  /// Returns the index of the last file of `run` whose summary fails `is_reached`, a predicate that
+  /// never changes from true to false along the ledger. It reads no file of another run.
+  uint64_t find_file(RunNumber run,
+                     const std::function<bool(const LedgerSummary&)>& is_reached) const;
   void read_moves(const RelocationSpan& span, RunIndex& run) const;
 
   std::vector<NodeFilesPointer> archives_;  ///< The most advanced first.
+  std::vector<uint64_t> archive_lengths_;
   LedgerSummary summary_;
 };
 

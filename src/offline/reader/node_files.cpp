@@ -1,37 +1,20 @@
 #include "offline/reader/node_files.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
 #include <fstream>
 
-#include "base/system.h"
 #include "format/trigger_lineage.h"
 #include "ledger/ledger_file.h"
+#include "ledger/run_summary_file.h"
+#include "offline/reader/local_files.h"
 
 namespace talvik {
 namespace {
 
 namespace fs = std::filesystem;
-
-/// Returns the sorted names in `directory`, or nothing if it does not exist.
-std::vector<std::string> list_names(const fs::path& directory) {
-  std::error_code error;
-  std::vector<std::string> names;
-  for (const fs::directory_entry& entry : fs::directory_iterator(directory, error)) {
-    names.push_back(entry.path().filename());
-  }
-  if (error && error != std::errc::no_such_file_or_directory &&
-      error != std::errc::not_a_directory) {
-    throw std::system_error(error, "list " + directory.string());
-  }
-  std::ranges::sort(names);
-  return names;
-}
 
 /// Returns the number after the last hyphen of `name`, or 0 if there is none.
 template <class Number>
@@ -39,31 +22,6 @@ Number parse_name_suffix(const std::string& name) {
   Number number = 0;
   std::from_chars(name.data() + (name.rfind('-') + 1), name.data() + name.size(), number);
   return number;
-}
-
-/// Returns the number of bytes read, which is less than `buffer.size()` only at the end of file.
-size_t read_range(const FileDescriptor& file, const fs::path& path, uint64_t offset,
-                  MutableByteView buffer) {
-  size_t total = 0;
-  while (total < buffer.size()) {
-    const ssize_t count = pread(file.get(), buffer.data() + total, buffer.size() - total,
-                                static_cast<off_t>(offset + total));
-    if (count == 0) break;
-    if (count < 0 && errno == EINTR) continue;
-    check_system_call(count > 0, "read " + path.string());
-    total += count;
-  }
-  return total;
-}
-
-std::optional<Bytes> read_whole_file(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (!file && errno == ENOENT) return std::nullopt;
-  struct stat status {};
-  check_system_call(file && fstat(file.get(), &status) == 0, "open " + path.string());
-  Bytes content(status.st_size);
-  content.resize(read_range(file, path, 0, content));
-  return content;
 }
 
 class LocalNodeFiles final : public NodeFiles {
@@ -75,7 +33,7 @@ class LocalNodeFiles final : public NodeFiles {
     for (const std::string& name :
          list_names(role_ == Role::kStorage ? directory_ / kEventDirectory : directory_)) {
       const std::optional<RunNumber> run = parse_run_directory_name(name);
-      if (run && (role_ != Role::kStorage || !list_segments(*run).empty())) runs.push_back(*run);
+      if (run) runs.push_back(*run);
     }
     std::ranges::sort(runs);
     return runs;
@@ -94,12 +52,22 @@ class LocalNodeFiles final : public NodeFiles {
   }
 
   std::optional<Bytes> read_ledger_file(uint64_t file_index) const override {
-    return read_whole_file(directory_ / get_ledger_file_path(file_index));
+    return read_local_file(directory_ / get_ledger_file_path(file_index));
+  }
+
+  std::optional<Bytes> read_ledger_summary(uint64_t file_index) const override {
+    const fs::path path = directory_ / get_ledger_file_path(file_index);
+    const std::optional<Bytes> header = read_local_file(path, kRecordHeaderSize);
+    return header ? read_local_file(path, get_record_size(*header)) : std::nullopt;
+  }
+
+  std::optional<Bytes> read_run_summary(RunNumber run) const override {
+    return read_local_file(directory_ / get_run_summary_path(run));
   }
 
   uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const override {
     const TriggerLineage lineage = parse_lineage_file(
-        read_whole_file(directory_ / get_trigger_lineage_path(run)).value_or(Bytes{}));
+        read_local_file(directory_ / get_trigger_lineage_path(run)).value_or(Bytes{}));
     uint32_t count = 0;
     for (const std::string& name : list_names(directory_ / get_run_directory_name(run))) {
       const auto block = parse_name_suffix<uint32_t>(name);
@@ -112,31 +80,34 @@ class LocalNodeFiles final : public NodeFiles {
   }
 
   std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const override {
-    return read_whole_file(directory_ / get_trigger_record_path(run, block));
+    return read_local_file(directory_ / get_trigger_record_path(run, block));
   }
 
-  std::vector<SegmentFile> list_segments(RunNumber run) const override {
+  std::vector<SegmentFile> list_segments(RunNumber run, EventInterval first_events) const override {
     const fs::path directory = directory_ / get_event_directory(run);
     std::vector<SegmentFile> segments;
     for (const std::string& name : list_names(directory)) {
       const std::optional<SegmentName> segment = parse_segment_name(name);
+      if (!segment || segment->lowest_event >= first_events.end ||
+          std::max(segment->lowest_event, segment->highest_event) < first_events.first) {
+        continue;
+      }
       std::error_code removed;
-      const uint64_t size = segment ? fs::file_size(directory / name, removed) : 0;
-      if (segment && !removed) segments.push_back({*segment, size});
+      const uint64_t size = fs::file_size(directory / name, removed);
+      if (!removed) segments.push_back({*segment, size});
     }
     std::ranges::stable_sort(segments, {},
                              [](const SegmentFile& file) { return file.name.lowest_event; });
     return segments;
   }
 
-  void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
-                    MutableByteView buffer) const override {
-    const fs::path path = directory_ / get_segment_path(run, name);
-    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-    check_system_call(static_cast<bool>(file), "open " + path.string());
-    if (read_range(file, path, offset, buffer) != buffer.size()) {
-      throw std::runtime_error(
-          fmt::format("{} ends before offset={}", path.string(), offset + buffer.size()));
+  void read_segment_ranges(RunNumber run, const SegmentName& name,
+                           std::span<const ByteRange> ranges,
+                           MutableByteView buffer) const override {
+    const InputFile file(directory_ / get_segment_path(run, name));
+    for (const ByteRange& range : ranges) {
+      file.read_exactly(range.offset, buffer.first(range.size));
+      buffer = buffer.subspan(range.size);
     }
   }
 
@@ -156,6 +127,12 @@ std::vector<NodeFilesPointer> Dataset::list_archives() const {
   archives.reserve(storage_nodes.size());
   for (const auto& [index, files] : storage_nodes) archives.push_back(files);
   return archives;
+}
+
+void Dataset::check_holds_run(RunNumber run) const {
+  if (only_run.value_or(run) == run) return;
+  throw InputError(
+      fmt::format("run={} is not in this directory, a copy of run {}", run, *only_run));
 }
 
 std::string get_segment_path(RunNumber run, const SegmentName& name) {

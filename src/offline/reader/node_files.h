@@ -10,6 +10,8 @@
 
 namespace talvik {
 
+inline constexpr EventInterval kAllEvents{0, UINT64_MAX};
+
 struct SegmentFile {
   SegmentName name;
   uint64_t size = 0;
@@ -20,22 +22,35 @@ struct SegmentFile {
 class NodeFiles {
  public:
   virtual ~NodeFiles() = default;
-  /// Returns the sorted runs that have a trigger record or published events.
+  /// Returns the sorted runs that have a directory for their trigger record or events.
   virtual std::vector<RunNumber> list_runs() const = 0;
   /// Returns the highest index of a ledger file plus 1.
   virtual uint64_t count_ledger_files() const = 0;
   /// Returns `std::nullopt` if the file does not exist.
   virtual std::optional<Bytes> read_ledger_file(uint64_t file_index) const = 0;
+  /// Like read_ledger_file, for only its first record.
+  virtual std::optional<Bytes> read_ledger_summary(uint64_t file_index) const = 0;
+  /// Returns `std::nullopt` if the file does not exist.
+  virtual std::optional<Bytes> read_run_summary(RunNumber run) const = 0;
   /// Returns the highest luminosity block of `run` that has a trigger record, plus 1. Omits the
   /// blocks that `incarnation`, the result of Ledger::find_trigger_incarnation, has superseded.
   virtual uint32_t count_trigger_records(RunNumber run, uint64_t incarnation) const = 0;
   /// Returns `std::nullopt` if the file does not exist.
   virtual std::optional<Bytes> read_trigger_record(RunNumber run, uint32_t block) const = 0;
-  /// Returns the published segments of `run`, sorted by their lowest event.
-  virtual std::vector<SegmentFile> list_segments(RunNumber run) const = 0;
-  /// Fills `buffer`. Throws if the segment does not exist or ends first.
-  virtual void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
-                            MutableByteView buffer) const = 0;
+  /// Returns the published segments of `run` that may hold a batch whose first event is in
+  /// `first_events`, sorted by their lowest event.
+  virtual std::vector<SegmentFile> list_segments(RunNumber run,
+                                                 EventInterval first_events) const = 0;
+  /// Fills `buffer` with the concatenated `ranges`. Throws if the segment does not exist or ends
+  /// first.
+  virtual void read_segment_ranges(RunNumber run, const SegmentName& name,
+                                   std::span<const ByteRange> ranges,
+                                   MutableByteView buffer) const = 0;
+
+  void read_segment(RunNumber run, const SegmentName& name, uint64_t offset,
+                    MutableByteView buffer) const {
+    read_segment_ranges(run, name, std::array{ByteRange{offset, buffer.size()}}, buffer);
+  }
 };
 
 using NodeFilesPointer = std::shared_ptr<const NodeFiles>;
@@ -51,6 +66,8 @@ struct Dataset {
   std::optional<RunNumber> only_run;
 
   std::vector<NodeFilesPointer> list_archives() const;
+  /// Throws InputError if `only_run` is another run.
+  void check_holds_run(RunNumber run) const;
 };
 
 /// The file in which a directory records Dataset::only_run.

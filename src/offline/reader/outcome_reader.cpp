@@ -44,8 +44,11 @@ class LedgerOutcomeReader final : public OutcomeReader {
     const bool bound = latency && !block_->is_latency_exact(time);
     columns.event.push_back(event);
     columns.outcome.push_back(static_cast<uint8_t>(get_outcome_kind(kept)));
-    columns.flags.push_back((error ? OutcomeColumns::kSelectionError : 0) |
-                            (bound ? OutcomeColumns::kLatencyBound : 0));
+    columns.flags.push_back(
+        (error ? OutcomeColumns::kSelectionError : 0) |
+        (bound ? OutcomeColumns::kLatencyBound : 0) |
+        (time.accuracy == TriggerTime::kLowerBound ? OutcomeColumns::kTriggerRecordLost : 0));
+    columns.trigger_type.push_back(time.type);
     columns.paths.push_back(kept != nullptr ? kept->paths : 0);
     columns.trigger_time_ns.push_back(time.accuracy == TriggerTime::kExact ? time.time.count()
                                                                            : -1);

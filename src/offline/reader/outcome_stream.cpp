@@ -5,9 +5,8 @@
 #include "wire/message_types.h"
 
 namespace talvik {
-namespace {
 
-bool is_well_formed(const BlockOutcome& outcome) {
+bool has_valid_indices(const BlockOutcome& outcome) {
   uint32_t next_index = 0;
   for (const KeptEvent& kept : outcome.kept) {
     if (kept.index < next_index || kept.index >= outcome.event_count) return false;
@@ -15,21 +14,11 @@ bool is_well_formed(const BlockOutcome& outcome) {
   }
   const auto is_in_block = [&](const MissingRange& range) {
     return uint64_t{range.first_index} + range.count <= outcome.event_count &&
-           range.reason <= MissingReason::kMasked;
+           range.reason <= MissingReason::kDesynchronized;
   };
   return outcome.event_count > 0 && outcome.event_count <= kMaxBlockEvents &&
          std::ranges::all_of(outcome.missing, is_in_block);
 }
-
-/// Returns a sequence number before which no entry decides any of `events`.
-uint64_t find_first_entry(const Ledger& ledger, const RunIndex& run, EventInterval events) {
-  if (events.first == 0) return run.start_sequence;
-  return std::max(run.start_sequence, ledger.find_file([&](const LedgerSummary& summary) {
-    return summary.is_decided(run.start.run, events);
-  }));
-}
-
-}  // namespace
 
 std::vector<MissingRange> DecidedBlock::get_missing_ranges(uint32_t index) const {
   std::vector<MissingRange> ranges;
@@ -82,7 +71,7 @@ std::vector<DecidedBlock> CommitStream::read_blocks() {
 
 OutcomeStream::OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorList& errors,
                              EventNumber start_event)
-    : commits_(ledger, run, find_first_entry(ledger, run, {start_event, UINT64_MAX})),
+    : commits_(ledger, run, ledger.find_first_entry(run, {start_event, UINT64_MAX})),
       run_(run.start.run),
       stopped_(run.state == RunState::kStopped),
       errors_(errors),
@@ -99,7 +88,7 @@ void OutcomeStream::fill_buffer() {
     exhausted_ = blocks.empty();
     for (DecidedBlock& block : blocks) {
       const EventNumber first_event = block.outcome.first_event;
-      if (is_well_formed(block.outcome)) {
+      if (has_valid_indices(block.outcome)) {
         if (block.get_end_event() > start_event_) buffer_.emplace(first_event, std::move(block));
       } else {
         errors_.add_error("run={}: the outcome at first_event={} is malformed", run_, first_event);
@@ -132,11 +121,11 @@ std::optional<DecidedBlock> find_decided_block(const Ledger& ledger, const RunIn
                                                EventNumber event) {
   const EventInterval events{event, event + 1};
   if (!ledger.get_summary().is_decided(run.start.run, events)) return std::nullopt;
-  CommitStream commits(ledger, run, find_first_entry(ledger, run, events));
+  CommitStream commits(ledger, run, ledger.find_first_entry(run, events));
   for (auto blocks = commits.read_blocks(); !blocks.empty(); blocks = commits.read_blocks()) {
     for (DecidedBlock& block : blocks) {
       if (block.outcome.first_event <= event && event < block.get_end_event() &&
-          is_well_formed(block.outcome)) {
+          has_valid_indices(block.outcome)) {
         return std::move(block);
       }
     }
@@ -155,7 +144,8 @@ std::string_view get_outcome_name(OutcomeKind kind) {
 }
 
 std::string_view get_reason_name(MissingReason reason) {
-  constexpr std::array<std::string_view, 4> kNames = {"lost", "corrupt", "down", "masked"};
+  constexpr std::array<std::string_view, 5> kNames = {"lost", "corrupt", "down", "masked",
+                                                      "desynchronized"};
   return kNames.at(static_cast<size_t>(reason));
 }
 

@@ -33,6 +33,9 @@ struct DecidedBlock {
   }
 };
 
+/// True if `outcome` has a possible size, and all its indices lie in it.
+bool has_valid_indices(const BlockOutcome& outcome);
+
 /// Yields the outcomes of one run in ledger order.
 class CommitStream {
  public:

@@ -18,18 +18,15 @@ RunReader::State::State(Dataset source, RunNumber run)
            .stopped = header.state == RunState::kStopped,
            .pruned = header.pruned,
            .configuration = header.start.configuration,
-           .plugins = header.start.plugins} {
-  if (dataset.only_run && *dataset.only_run != run) {
-    throw InputError(
-        fmt::format("run={} is not in this directory, a copy of run {}", run, *dataset.only_run));
-  }
-}
+           .plugins = header.start.plugins} {}
 
 RunReader::RunReader(const std::filesystem::path& data_directory, uint32_t run)
     : RunReader(open_data_directory(data_directory), run) {}
 
-RunReader::RunReader(const Dataset& dataset, uint32_t run)
-    : state_(std::make_shared<const State>(dataset, run)) {}
+RunReader::RunReader(const Dataset& dataset, uint32_t run) {
+  dataset.check_holds_run(run);
+  state_ = std::make_shared<const State>(dataset, run);
+}
 
 const RunInfo& RunReader::get_info() const { return state_->info; }
 
@@ -45,6 +42,13 @@ std::unique_ptr<EventReader> RunReader::open_events(
     EventSpan span, const std::optional<std::string>& stream) const {
   if (state_->info.pruned) {
     throw InputError(fmt::format("run={} is pruned: only its outcomes remain", state_->info.run));
+  }
+  const EventNumber pruned_end = state_->header.pruned_blocks.end_event;
+  if (std::max(span.first_event, state_->info.first_event) < pruned_end) {
+    throw InputError(
+        fmt::format("run={}: the events below {} are pruned; read the transferred files, or start "
+                    "at that event",
+                    state_->info.run, pruned_end));
   }
   return create_event_reader(
       state_, span, stream ? std::optional(state_->paths.get_stream_mask(*stream)) : std::nullopt);

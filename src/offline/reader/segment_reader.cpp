@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <mutex>
+
 #include <algorithm>
 
 namespace talvik {
@@ -48,6 +50,29 @@ MutableByteView ReadBuffer::allocate_bytes(size_t size) {
     }
   }
   return {memory_.get(), size};
+}
+
+std::shared_ptr<ReadBuffer> acquire_read_buffer() {
+  constexpr size_t kMaxFreeCount = 16;
+  constexpr size_t kMaxFreeCapacity = 16 << 20;
+  struct Pool {
+    std::mutex mutex;
+    std::vector<std::unique_ptr<ReadBuffer>> buffers;
+  };
+  static const auto kPool = std::make_shared<Pool>();
+  std::unique_ptr<ReadBuffer> buffer;
+  if (const std::lock_guard lock(kPool->mutex); !kPool->buffers.empty()) {
+    buffer = std::move(kPool->buffers.back());
+    kPool->buffers.pop_back();
+  }
+  if (!buffer) buffer = std::make_unique<ReadBuffer>();
+  return {buffer.release(), [pool = kPool](ReadBuffer* released) {
+            std::unique_ptr<ReadBuffer> owned(released);
+            const std::lock_guard lock(pool->mutex);
+            if (pool->buffers.size() < kMaxFreeCount && owned->get_capacity() <= kMaxFreeCapacity) {
+              pool->buffers.push_back(std::move(owned));
+            }
+          }};
 }
 
 BatchView verify_batch(ByteView bytes, RunNumber run, const BatchLocation& location) {

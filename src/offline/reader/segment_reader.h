@@ -13,11 +13,16 @@ class ReadBuffer {
  public:
   /// Returns `size` bytes. The previous contents are lost.
   MutableByteView allocate_bytes(size_t size);
+  size_t get_capacity() const { return capacity_; }
 
  private:
   std::unique_ptr<uint8_t, decltype(&free)> memory_{nullptr, &free};
   size_t capacity_ = 0;
 };
+
+/// Returns a buffer that an earlier user may have released, which saves its page faults.
+/// Thread-safe.
+std::shared_ptr<ReadBuffer> acquire_read_buffer();
 
 struct BatchLocation {
   SegmentName segment;

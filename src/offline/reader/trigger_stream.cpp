@@ -17,10 +17,8 @@ bool is_consistent(const TriggerChunk& chunk) {
 
 std::vector<TriggerChunk> parse_trigger_chunks(ByteView& input, RunNumber run, uint32_t block) {
   std::vector<TriggerChunk> chunks;
-  for (ByteView rest = input; const auto body = read_record(rest, kTriggerRecordFormat);) {
-    std::optional<TriggerChunk> chunk = decode<TriggerChunk>(*body);
-    if (!chunk || chunk->run != run || chunk->interval.luminosity_block != block ||
-        !is_consistent(*chunk)) {
+  for (ByteView rest = input; std::optional<TriggerChunk> chunk = read_trigger_chunk(rest);) {
+    if (chunk->run != run || chunk->interval.luminosity_block != block || !is_consistent(*chunk)) {
       break;
     }
     chunks.push_back(std::move(*chunk));

@@ -10,12 +10,13 @@ namespace talvik {
 struct TriggerTime {
   enum Accuracy : uint8_t {
     kExact,
-    kLowerBound,  ///< The trigger lost its disk, and recovered only the event number.
+    kLowerBound,  ///< The record was lost, and only the event number was recovered.
     kAbsent,      ///< The trigger record does not have the event.
   };
   Duration time{};
   uint32_t luminosity_block = 0;
   Accuracy accuracy = kAbsent;
+  uint16_t type = 0;
 };
 
 /// Returns the chunks of one luminosity block's file up to the first that is torn or inconsistent,
@@ -29,7 +30,8 @@ inline TriggerTime get_trigger_time(const TriggerChunk& chunk, EventNumber event
     return {interval.start_time, interval.luminosity_block, TriggerTime::kLowerBound};
   }
   return {interval.start_time + Duration(chunk.time_offsets[event - interval.first_event]),
-          interval.luminosity_block, TriggerTime::kExact};
+          interval.luminosity_block, TriggerTime::kExact,
+          chunk.types.empty() ? uint16_t{0} : chunk.types[event - interval.first_event]};
 }
 
 /// Reads the trigger record of one run in order, with one luminosity block in memory.

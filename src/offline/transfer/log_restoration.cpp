@@ -14,13 +14,30 @@ struct ReplayedLedger {
   LogHead head;
 };
 
+/// Returns the state in the last RunCheckpoint, or that of the empty ledger.
+LedgerState read_last_checkpoint(const Ledger& ledger) {
+  const auto& locations = ledger.get_summary().retention.checkpoints;
+  if (locations.empty()) return {};
+  std::optional<LedgerState> state;
+  for (const Bytes& encoded :
+       ledger.read_entries(get_first_sequence(locations.back().file_index))) {
+    for (const LedgerRecord& record : decode_entry(encoded).records) {
+      if (const auto* checkpoint = std::get_if<RunCheckpoint>(&record))
+        state = decode_checkpoint(checkpoint->state);
+    }
+  }
+  if (state) return std::move(*state);
+  throw std::runtime_error(
+      fmt::format("the checkpoint of run={} is damaged", locations.back().run));
+}
+
 ReplayedLedger replay_archives(const Dataset& dataset) {
   // An unreachable node throws here: it may have the longest archive.
   for (const NodeFilesPointer& archive : dataset.list_archives()) archive->count_ledger_files();
   const Ledger ledger(dataset);
-  ReplayedLedger replayed;
+  ReplayedLedger replayed{read_last_checkpoint(ledger)};
   LedgerState& state = replayed.state;
-  for (LedgerCursor cursor(ledger, 1);
+  for (LedgerCursor cursor(ledger, state.position.sequence + 1);
        cursor.get_next_sequence() <= ledger.get_summary().position.sequence;) {
     const ByteView encoded = cursor.read_entry();
     const LedgerEntry entry = decode_entry(encoded);

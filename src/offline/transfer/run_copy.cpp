@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "offline/audit/parallel.h"
 #include "offline/audit/report.h"
@@ -56,16 +57,31 @@ void copy_trigger_record(const NodeFiles& trigger, const Ledger& ledger, RunNumb
   }
 }
 
-void copy_archive(const NodeFiles& node, const NodeWriter& writer) {
-  const uint64_t file_count = node.count_ledger_files();
-  for (uint64_t index = 0; index < file_count; ++index) {
-    const std::optional<Bytes> bytes = node.read_ledger_file(index);
-    if (bytes) writer.write_bytes(get_ledger_file_path(index), *bytes);
+/// Returns the ledger files of `run`, those that relocate its batches, and the last one.
+std::set<uint64_t> list_ledger_files(const LedgerSummary& ledger, RunNumber run) {
+  const uint64_t last_file = get_ledger_file_index(ledger.position.sequence);
+  std::set<uint64_t> files = {last_file};
+  for (uint64_t index = ledger.retention.get_first_file(run);
+       index <= std::min(ledger.retention.get_last_file(run), last_file); ++index) {
+    files.insert(index);
+  }
+  for (const RelocationSpan& span : ledger.relocations) {
+    if (span.run == run) files.insert(span.file_index);
+  }
+  return files;
+}
+
+/// Writes two archives. Each file comes from a node on which it is intact.
+void copy_ledger(const Ledger& ledger, RunNumber run, const std::array<NodeWriter, 2>& writers) {
+  for (const uint64_t index : list_ledger_files(ledger.get_summary(), run)) {
+    const Bytes contents = ledger.read_whole_file(index);
+    for (const NodeWriter& writer : writers)
+      writer.write_bytes(get_ledger_file_path(index), contents);
   }
 }
 
 void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& writer) {
-  const std::vector<SegmentFile> segments = node.list_segments(run);
+  const std::vector<SegmentFile> segments = node.list_segments(run, kAllEvents);
   run_in_parallel(segments.size(), kCopyThreadCount, [&] {
     return [&, buffer = ReadBuffer()](size_t index) mutable {
       const SegmentFile& segment = segments[index];
@@ -82,19 +98,11 @@ void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& write
 
 void copy_run(const Dataset& source, const Ledger& ledger, RunNumber run,
               const fs::path& destination) {
-  NodeWriter(destination).write_bytes(kOnlyRunFile, view_text(fmt::format("{}\n", run)));
-  std::multimap<uint64_t, uint16_t, std::greater<>> nodes_by_length;
+  copy_run_records(source, ledger, run, destination);
   for (const auto& [node, files] : source.storage_nodes) {
     if (ledger.get_summary().get_storage_node(node).down) continue;
-    nodes_by_length.emplace(Ledger(std::vector{files}).get_summary().position.sequence, node);
+    copy_segments(*files, run, create_writer(destination, {Role::kStorage, node}));
   }
-  size_t archive_count = 0;
-  for (const auto& [length, node] : nodes_by_length) {
-    const NodeWriter writer = create_writer(destination, {Role::kStorage, node});
-    if (++archive_count <= 2) copy_archive(*source.storage_nodes.at(node), writer);
-    copy_segments(*source.storage_nodes.at(node), run, writer);
-  }
-  copy_trigger_record(*source.trigger, ledger, run, create_writer(destination, kTriggerId));
 }
 
 /// Throws InputError unless `destination` is a copy of `run` from before any pruning.
@@ -103,7 +111,9 @@ void check_destination(const RunStart& run, const fs::path& destination) {
     const Dataset copy = open_data_directory(destination);
     if (copy.only_run == run.run) {
       const RunIndex header = Ledger(copy).read_run_header(run.run);
-      if (!header.pruned && encode(header.start) == encode(run)) return;
+      if (!header.pruned && header.pruned_blocks.block_count == 0 &&
+          encode(header.start) == encode(run))
+        return;
     }
   }
   throw InputError(fmt::format("{} is neither empty nor a copy of run={} of this cluster",
@@ -111,6 +121,15 @@ void check_destination(const RunStart& run, const fs::path& destination) {
 }
 
 }  // namespace
+
+void copy_run_records(const Dataset& source, const Ledger& ledger, RunNumber run,
+                      const fs::path& destination) {
+  NodeWriter(destination).write_bytes(kOnlyRunFile, view_text(fmt::format("{}\n", run)));
+  copy_ledger(ledger, run,
+              {create_writer(destination, {Role::kStorage, 0}),
+               create_writer(destination, {Role::kStorage, 1})});
+  copy_trigger_record(*source.trigger, ledger, run, create_writer(destination, kTriggerId));
+}
 
 nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs::path& destination,
                                   bool allow_lost_trigger_record) {
@@ -121,6 +140,10 @@ nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs
   }
   if (!fs::exists(destination) || (fs::is_directory(destination) && fs::is_empty(destination))) {
     if (header.pruned) throw InputError(fmt::format("run={} is already pruned", run));
+    if (header.pruned_blocks.block_count > 0) {
+      throw InputError(
+          fmt::format("run={} is partly pruned; `talvik transfer` moves the rest", run));
+    }
     copy_run(source, ledger, run, destination);
   }
   check_destination(header.start, destination);

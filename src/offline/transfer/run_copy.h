@@ -2,9 +2,14 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "offline/reader/node_files.h"
+#include "offline/reader/ledger.h"
 
 namespace talvik {
+
+/// Makes `destination` a data directory with the trigger record and the ledger files of `run`, but
+/// no events, and syncs it.
+void copy_run_records(const Dataset& source, const Ledger& ledger, RunNumber run,
+                      const std::filesystem::path& destination);
 
 /// Makes `destination` a data directory with the trigger record, the ledger and both event copies
 /// of `run`, syncs it and audits it. If it already is a copy of that run, only audits it.

@@ -84,6 +84,9 @@ void add_trigger_members(json& outcome, const json& trigger) {
   const json commit_time = outcome.at("commit_time_s");
   outcome["luminosity_block"] = trigger.at("luminosity_block");
   outcome["trigger_time_s"] = time;
+  if (trigger.contains("trigger_type")) outcome["trigger_type"] = trigger["trigger_type"];
+  if (trigger.value("trigger_record_lost", false))
+    outcome["flags"].push_back("trigger_record_lost");
   if (time.is_null() || commit_time.is_null()) return;
   outcome["latency_s"] = commit_time.get<double>() - time.get<double>();
 }

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <nlohmann/json.hpp>
 
+#include <sstream>
 #include "offline/audit/data_routes.h"
 #include "offline/audit/local_scanner.h"
 #include "offline/audit/parallel.h"
@@ -34,6 +35,15 @@ Number parse_number(const std::string& text, std::string_view name) {
 
 uint64_t get_parameter(const Request& request, const char* name) {
   return parse_number<uint64_t>(request.get_param_value(name), name);
+}
+
+/// Parses numbers that are separated by periods, which need no escaping in a query.
+std::vector<uint64_t> get_list_parameter(const Request& request, const char* name) {
+  std::istringstream list(request.get_param_value(name));
+  std::vector<uint64_t> numbers;
+  for (std::string text; std::getline(list, text, '.');)
+    numbers.push_back(parse_number<uint64_t>(text, name));
+  return numbers;
 }
 
 RunNumber get_run(const Request& request) {
@@ -129,27 +139,50 @@ class DataServer::Implementation {
       return files_->read_ledger_file(parse_number<uint64_t>(request.matches[1], "file_index"));
     });
     add_binary_route(R"(/v1/files/runs/(\d+)/segments)", [this](const Request& request) {
-      return encode(files_->list_segments(get_run(request)));
+      return encode(files_->list_segments(get_run(request), {get_parameter(request, "first_event"),
+                                                             get_parameter(request, "end_event")}));
     });
-    add_binary_route(R"(/v1/files/runs/(\d+)/segments/([0-9a-f-]{1,64}\.tve))",
-                     [this](const Request& request) { return read_segment(request); });
+    add_binary_route(R"(/v1/files/ledger/(\d+)/summary)", [this](const Request& request) {
+      return files_->read_ledger_summary(parse_number<uint64_t>(request.matches[1], "file_index"));
+    });
+    add_binary_route(R"(/v1/files/runs/(\d+)/summary)", [this](const Request& request) {
+      return files_->read_run_summary(get_run(request));
+    });
+    server_.Get(R"(/v1/files/runs/(\d+)/segments/([0-9a-f-]{1,64}\.tve))",
+                [this](const Request& request, Response& response) {
+                  response.body = read_segment(request);
+                  response.set_header("Content-Type", "application/octet-stream");
+                });
   }
 
-  Bytes read_segment(const Request& request) const {
+  std::string read_segment(const Request& request) const {
     const std::optional<SegmentName> name = parse_segment_name(request.matches[2].str());
-    const uint64_t size = get_parameter(request, "size");
     if (!name) throw InputError("the segment name is malformed");
-    if (size > kMaxSegmentReadSize) {
-      throw InputError(fmt::format("size={} exceeds the limit of {}", size, kMaxSegmentReadSize));
+    const std::vector<uint64_t> offsets = get_list_parameter(request, "offset");
+    const std::vector<uint64_t> sizes = get_list_parameter(request, "size");
+    if (offsets.size() != sizes.size())
+      throw InputError("offset and size must list equally many numbers");
+    std::vector<ByteRange> ranges;
+    uint64_t total_size = 0;
+    for (size_t index = 0; index < sizes.size(); ++index) {
+      if (sizes[index] > kMaxSegmentReadSize - total_size) {
+        throw InputError(
+            fmt::format("the sum of size exceeds the limit of {}", kMaxSegmentReadSize));
+      }
+      ranges.push_back({offsets[index], sizes[index]});
+      total_size += sizes[index];
     }
-    Bytes bytes(size);
-    files_->read_segment(get_run(request), *name, get_parameter(request, "offset"), bytes);
+    std::string bytes(total_size, 0);
+    files_->read_segment_ranges(get_run(request), *name, ranges,
+                                {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()});
     return bytes;
   }
 
   void add_scan_routes() {
-    add_binary_route("/v1/scans/ledger", [this](auto&) {
-      return run_at_low_priority([this] { return encode(scanner_.scan_archive()); });
+    add_binary_route("/v1/scans/ledger", [this](const Request& request) {
+      const LedgerFileRange files{get_parameter(request, "first_file"),
+                                  get_parameter(request, "last_file")};
+      return run_at_low_priority([&] { return encode(scanner_.scan_archive(files)); });
     });
     add_binary_route(R"(/v1/scans/runs/(\d+))", [this](const Request& request) {
       const ScanRequest scan{get_run(request), get_parameter(request, "first_event"),

@@ -36,6 +36,7 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
   Hdf5Column time(file, "outcomes/trigger_time_ns", H5T_NATIVE_INT64);
   Hdf5Column latency(file, "outcomes/latency_us", H5T_NATIVE_INT64);
   Hdf5Column block(file, "outcomes/luminosity_block", H5T_NATIVE_INT32);
+  Hdf5Column type(file, "outcomes/trigger_type", H5T_NATIVE_UINT16);
   uint64_t count = 0;
   for (OutcomeColumns rows; !(rows = reader.read_rows(kOutcomeChunkRows)).event.empty();) {
     event.append_values(rows.event);
@@ -45,9 +46,10 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
     time.append_values(rows.trigger_time_ns);
     latency.append_values(rows.latency_us);
     block.append_values(rows.luminosity_block);
+    type.append_values(rows.trigger_type);
     count += rows.event.size();
   }
-  for (Hdf5Column* column : {&event, &outcome, &flags, &paths, &time, &latency, &block}) {
+  for (Hdf5Column* column : {&event, &outcome, &flags, &paths, &time, &latency, &block, &type}) {
     column->flush_rows();
   }
   return count;

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "offline/reader/batch_finder.h"
+#include "offline/reader/outcome_stream.h"
+#include "offline/reader/prefetching_reader.h"
+
+namespace talvik {
+
+/// Yields outcomes that keep events, and `std::nullopt` at the end.
+using KeptOutcomeSource = std::function<std::optional<DecidedBlock>()>;
+
+/// Takes outcomes with about `size_bytes` of batches from `outcomes`. Returns a task that reads
+/// their events in `span`, or an empty function at the end. `finder` must outlive the task.
+ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
+                          uint16_t source_count, uint64_t size_bytes);
+
+}  // namespace talvik

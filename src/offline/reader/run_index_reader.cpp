@@ -1,0 +1,38 @@
+#include "offline/reader/run_index_reader.h"
+
+#include <fmt/core.h>
+
+namespace talvik {
+
+RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
+  ledger.check_run_exists(run);
+  std::optional<RunIndex> index = ledger.read_stored_summary(run);
+  if (!index && ledger.is_retired(run)) {
+    throw std::runtime_error(
+        fmt::format("run={} is retired, and no storage node has its summary", run));
+  }
+  if (!index) index = build_index(ledger, run);
+  ledger.set_retention(*index);
+  return std::move(*index);
+}
+
+RunIndex RunIndexReader::build_index(const Ledger& ledger, RunNumber run) {
+  const uint64_t first_file = ledger.get_summary().retention.get_first_file(run);
+  if (first_file != first_file_) {
+    builder_ = {};
+    first_file_ = first_file;
+    next_sequence_ = get_first_sequence(first_file);
+  }
+  const std::vector<RunIndex>& runs = builder_.get_index().runs;
+  LedgerCursor cursor(ledger, next_sequence_);
+  for (; next_sequence_ <= ledger.get_summary().position.sequence &&
+         (runs.empty() || runs.back().start.run <= run);
+       ++next_sequence_) {
+    const ByteView encoded = cursor.read_entry();
+    const LedgerEntry entry = decode_entry(encoded);
+    builder_.add_entry(entry, advance_position(entry.previous, encoded));
+  }
+  return builder_.get_index().get_run(run);
+}
+
+}  // namespace talvik

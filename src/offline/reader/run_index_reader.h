@@ -1,0 +1,22 @@
+#pragma once
+
+#include "offline/reader/ledger.h"
+
+namespace talvik {
+
+/// Reads the whole RunIndex of runs: from a run's summary file if there is one, and otherwise from
+/// its own ledger files. A repeated call reads only the entries that were added since the last.
+class RunIndexReader {
+ public:
+  /// Throws InputError if the ledger has no such run.
+  RunIndex read_index(const Ledger& ledger, RunNumber run);
+
+ private:
+  RunIndex build_index(const Ledger& ledger, RunNumber run);
+
+  uint64_t first_file_ = 0;
+  uint64_t next_sequence_ = 1;
+  LedgerIndexBuilder builder_;
+};
+
+}  // namespace talvik
