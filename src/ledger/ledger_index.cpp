@@ -112,6 +112,11 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
   run->counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   run->counts.payload_bytes += outcome.payload_bytes;
   unclosed_events_.push_back(outcome.get_events());
+  for (const MissingRange& range : outcome.missing) {
+    if (range.reason == MissingReason::kMasked) continue;
+    const EventNumber first = outcome.first_event + range.first_index;
+    unclosed_missing_[range.source].push_back({first, first + range.count});
+  }
 }
 
 void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
@@ -157,6 +162,10 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_events_.clear();
   unclosed_accepted_.clear();
   unclosed_incomplete_.clear();
+  unclosed_missing_.clear();
+  if (start.run != 1) return;
+  index_.runs.back().actions = initial_index_.actions;
+  index_.runs.back().notices = initial_index_.notices;
 }
 
 void LedgerIndexBuilder::add_record(const RunStateChange& change) {
@@ -172,6 +181,10 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   summary.incomplete = close_intervals(unclosed_incomplete_, block.interval);
   summary.rejected =
       close_intervals(unclosed_events_, block.interval) - summary.accepted - summary.incomplete;
+  for (auto& [source, intervals] : unclosed_missing_) {
+    const uint64_t event_count = close_intervals(intervals, block.interval);
+    if (event_count > 0) summary.missing_sources.push_back({source, event_count});
+  }
 }
 
 void LedgerIndexBuilder::add_record(const SourceChange& change) {
@@ -196,9 +209,18 @@ void LedgerIndexBuilder::add_record(const RunPrune& prune) {
   }
 }
 
+RunIndex* LedgerIndexBuilder::find_history(RunNumber run) {
+  if (run == 0) return &initial_index_;
+  const auto found = std::ranges::find(index_.runs, run, get_run_number);
+  return found == index_.runs.end() ? nullptr : &*found;
+}
+
 void LedgerIndexBuilder::add_record(const OperatorAction& action) {
-  const auto run = std::ranges::find(index_.runs, action.run, get_run_number);
-  if (run != index_.runs.end()) run->actions.push_back(action);
+  if (RunIndex* run = find_history(action.run)) run->actions.push_back(action);
+}
+
+void LedgerIndexBuilder::add_record(const Notice& notice) {
+  if (RunIndex* run = find_history(notice.run)) run->notices.push_back(notice);
 }
 
 void LedgerIndexBuilder::add_record(const TriggerRestart& restart) {

@@ -1,6 +1,8 @@
 // What a reader must know about the ledger before it streams the outcomes of one run.
 #pragma once
 
+#include <map>
+
 #include "ledger/records.h"
 
 namespace talvik {
@@ -8,13 +10,20 @@ namespace talvik {
 /// Throws std::runtime_error if `encoded_entry` is malformed.
 LedgerEntry decode_entry(ByteView encoded_entry);
 
+struct MissingCount {
+  SourceId source = 0;
+  uint64_t event_count = 0;
+  TALVIK_FIELDS(source, event_count)
+};
+
 struct LuminositySummary {
   TriggerInterval interval;
   /// Of the outcomes that precede the luminosity block's record in the ledger.
   uint64_t accepted = 0;
   uint64_t rejected = 0;
   uint64_t incomplete = 0;
-  TALVIK_FIELDS(interval, accepted, rejected, incomplete)
+  std::vector<MissingCount> missing_sources;  ///< For any reason but a mask; by source.
+  TALVIK_FIELDS(interval, accepted, rejected, incomplete, missing_sources)
 };
 
 /// The events that a SourceChange of kind kDown, kGap or kMask covers.
@@ -52,11 +61,12 @@ struct RunIndex {
   std::vector<BatchMove> moves;  ///< In ledger order.
   std::vector<OperatorAction> actions;
   std::vector<TriggerRestart> trigger_restarts;
+  std::vector<Notice> notices;
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
   BlockPrune pruned_blocks;
   bool retired = false;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
-                luminosity_blocks, outages, moves, actions, trigger_restarts)
+                luminosity_blocks, outages, moves, actions, trigger_restarts, notices)
 };
 
 struct LedgerIndex {
@@ -79,6 +89,8 @@ class LedgerIndexBuilder {
   /// Adds the next entry; `position` is the position after it.
   void add_entry(const LedgerEntry& entry, LedgerPosition position);
   const LedgerIndex& get_index() const { return index_; }
+  /// Holds only the actions and notices before run 1, whose index also gets them.
+  const RunIndex& get_initial_index() const { return initial_index_; }
 
  private:
   void add_record(const BlockOutcome& outcome);
@@ -98,19 +110,24 @@ class LedgerIndexBuilder {
   void add_record(const OperatorAction& action);
   void add_record(const TriggerReservation& /*reservation*/) {}
   void add_record(const TriggerRestart& restart);
+  void add_record(const Notice& notice);
   void add_record(const Resync& /*resync*/) {}
 
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.
   RunIndex* update_run(RunNumber run);
+  /// Returns the index that lists the actions and notices of `run`, or null.
+  RunIndex* find_history(RunNumber run);
   /// Returns the run in progress if its number is `run`. Otherwise counts a misplaced record.
   RunIndex* update_current_run(RunNumber run);
 
   LedgerIndex index_;
+  RunIndex initial_index_;
   bool has_first_entry_ = false;
   // The outcomes with events after the last luminosity block. A duplicate is listed twice.
   std::vector<EventInterval> unclosed_events_;
   std::vector<EventInterval> unclosed_accepted_;
   std::vector<EventInterval> unclosed_incomplete_;
+  std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
 };
 

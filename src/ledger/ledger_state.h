@@ -94,6 +94,7 @@ struct LedgerState {
   void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
   void apply(const TriggerReservation& next);
+  void apply(const Notice& /*notice*/) {}
   void apply(const TriggerRestart& restart);
   void apply(const Resync& resync);
 };

@@ -6,6 +6,7 @@
 
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
+#include "ledger/notice.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
 #include "ledger/trigger_state.h"
@@ -194,7 +195,7 @@ struct TriggerRestart {
 using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
                                   SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
                                   FilterChange, TriggerReservation, TriggerRestart, RejectedEvents,
-                                  BlockPrune, RunCheckpoint, RunRetirement, Resync>;
+                                  BlockPrune, RunCheckpoint, RunRetirement, Resync, Notice>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -37,6 +37,7 @@ const std::vector<CommandSpec>& get_command_specs() {
       {Command::kPrune, "prune", "", RunScope::kStopped},
       {Command::kPruneBlocks, "prune_blocks", "", RunScope::kStopped},
       {Command::kRetireRun, "retire_run", "", RunScope::kStopped},
+      {Command::kRecordNotices, "record_notices", "", RunScope::kCluster},
   };
   // clang-format on
   return specs;

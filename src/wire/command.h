@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/node_id.h"
+#include "ledger/notice.h"
 #include "ledger/retention.h"
 
 namespace talvik {
@@ -21,6 +22,7 @@ struct Command {
     kPrune,
     kPruneBlocks,
     kRetireRun,
+    kRecordNotices,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -37,7 +39,8 @@ struct Command {
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;
-  BlockPrune pruned_blocks;  ///< kPruneBlocks. Its own `run` is ignored.
+  BlockPrune pruned_blocks;     ///< kPruneBlocks. Its own `run` is ignored.
+  std::vector<Notice> notices;  ///< kRecordNotices, which gets no OperatorAction.
 
   std::string get_target_name() const;
   std::vector<uint16_t> get_target_indices() const;

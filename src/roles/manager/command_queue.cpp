@@ -40,9 +40,11 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
                     fmt::format("cannot {}: {}", describe_command(command), *reason), ledger_.run});
       continue;
     }
-    records.emplace_back(OperatorAction{ledger_.run + (command.kind == Command::kStart ? 1 : 0),
-                                        command.unix_time_ns, command.request_id,
-                                        describe_command(command), command.user, command.comment});
+    if (command.kind != Command::kRecordNotices) {
+      records.emplace_back(OperatorAction{
+          ledger_.run + (command.kind == Command::kStart ? 1 : 0), command.unix_time_ns,
+          command.request_id, describe_command(command), command.user, command.comment});
+    }
     std::ranges::move(std::get<Records>(translation), std::back_inserter(records));
     if (command.kind == Command::kStart) records.emplace_back(create_run_checkpoint(ledger_));
     is_first_in_flight_ = true;
@@ -53,6 +55,8 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
 
 void CommandQueue::handle_commit() {
   if (!std::exchange(is_first_in_flight_, false)) return;
+  if (pending_.front().command.kind == Command::kRecordNotices)
+    return answer_first({.run = ledger_.run});
   const CommittedRequest& request = ledger_.recent_requests.back();
   answer_first({.run = request.run, .event = request.event});
 }
@@ -97,6 +101,11 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
     case Command::kDrain:
     case Command::kUndrain:
       return change_drain(command);
+    case Command::kRecordNotices: {
+      Records records(command.notices.begin(), command.notices.end());
+      for (LedgerRecord& record : records) std::get<Notice>(record).run = ledger_.run;
+      return records.empty() ? Translation("it has no notice") : records;
+    }
     case Command::kPrune:
     case Command::kPruneBlocks:
     case Command::kRetireRun:

@@ -16,8 +16,8 @@ constexpr double kMaxDurationSeconds = 366 * 86400;
 /// Removes the members that it reads, so that those left over can be reported.
 class MemberReader {
  public:
-  explicit MemberReader(const std::string& body) : object_(json::parse(body, nullptr, false)) {
-    if (!object_.is_object()) throw InputError("the request body is not a JSON object");
+  MemberReader(json object, const std::string& name) : object_(std::move(object)) {
+    if (!object_.is_object()) throw InputError(name + " is not a JSON object");
   }
 
   std::string take_text(const std::string& key, size_t max_length) {
@@ -34,6 +34,12 @@ class MemberReader {
           fmt::format("{} has {} characters; the limit is {}", key, length, max_length));
     }
     return text;
+  }
+
+  json take_array(const char* key, size_t max_size) {
+    json value = take_member(key);
+    if (value.is_array() && value.size() <= max_size) return value;
+    throw InputError(fmt::format("{} must be an array of at most {} elements", key, max_size));
   }
 
   bool take_flag(const char* key) {
@@ -110,6 +116,28 @@ void parse_target(std::string name, const std::vector<Role>& roles, const Config
   command.target_name = std::move(name);
 }
 
+json encode_notice(const Notice& notice) {
+  return {{"unix_time_ns", notice.unix_time_ns},
+          {"kind", notice.kind},
+          {"severity", notice.severity},
+          {"code", notice.code},
+          {"node", notice.node},
+          {"message", notice.message}};
+}
+
+Notice decode_notice(json object) {
+  MemberReader reader(std::move(object), "a notice");
+  return {
+      .unix_time_ns =
+          static_cast<int64_t>(reader.take_number<uint64_t>("unix_time_ns", INT64_MAX).value_or(0)),
+      .kind = Notice::Kind{reader.take_number<uint8_t>("kind", Notice::kLeadership).value_or(0)},
+      .severity = Severity{reader.take_number("severity", static_cast<uint8_t>(Severity::kCritical))
+                               .value_or(0)},
+      .code = reader.take_text("code", kMaxNameLength),
+      .node = reader.take_text("node", kMaxNameLength),
+      .message = reader.take_text("message", kMaxCommentLength)};
+}
+
 Duration take_duration(MemberReader& reader) {
   const double seconds = reader.take_number("duration_s", kMaxDurationSeconds).value_or(0);
   const auto duration = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
@@ -132,6 +160,7 @@ std::string encode_command(const Command& command) {
     object["end_event"] = command.pruned_blocks.end_event;
     object["drops_raw_data"] = command.pruned_blocks.drops_raw_data;
   }
+  for (const Notice& notice : command.notices) object["notices"].push_back(encode_notice(notice));
   try {
     return object.dump();
   } catch (const json::type_error& error) {
@@ -140,7 +169,7 @@ std::string encode_command(const Command& command) {
 }
 
 Command decode_command(const std::string& body, const Config& config) {
-  MemberReader reader(body);
+  MemberReader reader(json::parse(body, nullptr, false), "the request body");
   const CommandSpec& spec = find_command_spec(reader.take_text("command", kMaxNameLength));
   Command command{.kind = spec.kind,
                   .run = reader.take_number<RunNumber>("run").value_or(0),
@@ -168,6 +197,11 @@ Command decode_command(const std::string& body, const Config& config) {
     command.pruned_blocks = {command.run, reader.take_number<uint32_t>("block_count").value_or(0),
                              reader.take_number<EventNumber>("end_event").value_or(0),
                              reader.take_flag("drops_raw_data")};
+  }
+  if (spec.kind == Command::kRecordNotices) {
+    for (json& notice : reader.take_array("notices", kMaxNoticesPerCommand)) {
+      command.notices.push_back(decode_notice(std::move(notice)));
+    }
   }
   reader.check_empty(spec.name);
   return command;

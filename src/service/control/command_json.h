@@ -11,6 +11,7 @@ namespace talvik {
 /// In Unicode characters.
 inline constexpr size_t kMaxUserLength = 64;
 inline constexpr size_t kMaxCommentLength = 1024;
+inline constexpr size_t kMaxNoticesPerCommand = 64;
 
 /// Throws InputError if a text is not UTF-8.
 std::string encode_command(const Command& command);

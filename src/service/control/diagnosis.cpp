@@ -147,11 +147,6 @@ Finding describe_run_state(const ClusterStatus& status) {
 
 }  // namespace
 
-std::string_view get_severity_name(Severity severity) {
-  constexpr std::array<std::string_view, 4> kNames = {"ok", "notice", "warning", "critical"};
-  return kNames.at(static_cast<size_t>(severity));
-}
-
 Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& activity,
                          const std::vector<Finding>& alarms) {
   // With any of these alarms, the busy cause in `status` is out of date.

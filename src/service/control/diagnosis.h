@@ -8,9 +8,6 @@ namespace talvik {
 /// A readout with a larger lag is a straggler.
 inline constexpr Duration kLagLimit = 40ms;
 
-enum class Severity : uint8_t { kOk, kNotice, kWarning, kCritical };
-std::string_view get_severity_name(Severity severity);
-
 struct Finding {
   Severity severity = Severity::kOk;
   std::string_view code;  ///< Stable; one of those in docs/operations.md.
