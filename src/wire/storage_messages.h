@@ -101,9 +101,10 @@ struct StorageStatus {
   uint64_t unsynced_bytes = 0;
   NodeCounters counters;
   std::vector<LostEvents> lost_events;  ///< A part of the missing batches.
+  uint64_t lost_ledger_file_count = 0;  ///< Of earlier runs, and intact on no node that is up.
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, stored_bytes,
-                unsynced_bytes, counters, lost_events)
+                unsynced_bytes, counters, lost_events, lost_ledger_file_count)
 };
 
 /// Manager to storage: consecutive committed entries, encoded.

@@ -37,7 +37,7 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   requested_.erase(request);
   if (!arrival) {
     fetch.is_absent_on_other_holder |=
-        response.is_loaded && peer.index == fetch.placement.other_holder;
+        response.is_conclusive && peer.index == fetch.placement.other_holder;
     return waiting_.push_front(std::move(fetch));
   }
   largest_size_ = std::max(largest_size_, arrival->header.size);
@@ -76,6 +76,7 @@ Time BatchFetcher::advance(Time now) {
          now >= next_request_time_) {
     Fetch fetch = std::move(waiting_.front());
     waiting_.pop_front();
+    if (context_.get_pruning_ledger().is_pruned(fetch.key)) continue;
     const std::optional<uint16_t> peer = select_peer(fetch);
     if (!peer || !writer_.is_writable()) {
       ++failure_count_;

@@ -185,14 +185,18 @@ void LedgerArchive::apply_entries(size_t entry_count) {
     context_.ledger.apply(unsynced_.front().entry, unsynced_.front().encoded);
     handle_entry_(unsynced_.front().entry);
   }
+  const uint64_t first_kept_file = context_.ledger.retention.get_first_kept_file();
+  damaged_files_.erase(damaged_files_.begin(), damaged_files_.lower_bound(first_kept_file));
+  lost_files_.erase(lost_files_.begin(), lost_files_.lower_bound(first_kept_file));
   std::optional<LedgerSummary>& unarchived = context_.unarchived_ledger;
   if (unarchived && unarchived->position == context_.ledger.position) unarchived.reset();
 }
 
 void LedgerArchive::repair_file(uint64_t file_index) {
+  if (file_index < context_.ledger.retention.get_first_kept_file()) return;
   if (file_index == file_index_) {
     rewrite_needed_ = true;
-  } else if (damaged_files_.insert(file_index).second) {
+  } else if (damaged_files_.try_emplace(file_index).second && !is_lost(file_index)) {
     spdlog::warn("{} is missing or damaged", get_ledger_file_path(file_index));
   }
 }
@@ -208,16 +212,25 @@ void LedgerArchive::serve_file(NodeId peer, uint64_t file_index) {
       },
       [=, this](std::optional<Bytes>& contents, Time /*now*/) {
         const ByteView payload = contents ? ByteView(*contents) : ByteView{};
-        context_.transport.send(peer, LedgerFileResponse{file_index}, {&payload, 1});
+        const uint64_t resume_index = std::max(context_.ledger.retention.get_first_kept_file(),
+                                               is_lost(file_index) ? file_index + 1 : 0);
+        context_.transport.send(peer, LedgerFileResponse{file_index, resume_index}, {&payload, 1});
       });
 }
 
-void LedgerArchive::handle_file(NodeId peer, uint64_t file_index, Bytes contents, Time now) {
+void LedgerArchive::handle_file(NodeId peer, const LedgerFileResponse& response, Bytes contents,
+                                Time now) {
   if (requested_peer_ != peer.index) return;
   requested_peer_.reset();
   request_time_ = now;
+  const uint64_t file_index = response.file_index;
   const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
   const uint64_t first_sequence = file_index * kLedgerFileEntries + 1;
+  resume_file_index_ = std::max(resume_file_index_, response.resume_file_index);
+  if (file && !file->entries.empty() && file_index == resume_file_index_ &&
+      first_sequence > received_.sequence + 1 && !job_running_) {
+    skip_entries(file->summary);
+  }
   if (file && first_sequence <= received_.sequence + 1 && file->end.sequence > received_.sequence &&
       is_successor(received_, file->entries[received_.sequence + 1 - first_sequence])) {
     for (uint64_t sequence = received_.sequence + 1; sequence <= file->end.sequence; ++sequence) {
@@ -232,19 +245,48 @@ void LedgerArchive::handle_file(NodeId peer, uint64_t file_index, Bytes contents
   }
   if (file && file->entries.size() == kLedgerFileEntries && damaged_files_.erase(file_index) > 0) {
     install_file(file_index, std::move(contents));
+    lost_files_.erase(file_index);
   } else {
+    record_failed_repair(file_index, peer.index);
     request_time_ = now + kRequestInterval;
   }
   preferred_peer_ = peer.index + 1;
 }
 
+void LedgerArchive::skip_entries(const LedgerSummary& summary) {
+  spdlog::info("the archive continues at sequence={}: the entries after {} are retired or lost",
+               summary.position.sequence + 1, received_.sequence);
+  unsynced_.clear();
+  rewrite_needed_ = false;
+  received_ = summary.position;
+  context_.ledger = summary;
+  context_.unarchived_ledger.reset();
+}
+
+void LedgerArchive::record_failed_repair(uint64_t file_index, uint16_t peer) {
+  const auto damaged = damaged_files_.find(file_index);
+  const LedgerSummary& ledger = context_.ledger;
+  if (damaged == damaged_files_.end() || file_index >= ledger.retention.get_first_file(ledger.run))
+    return;
+  damaged->second.insert({peer, context_.index});
+  for (size_t node = 0; node < ledger.storage_nodes.size(); ++node) {
+    if (!ledger.storage_nodes[node].down && !damaged->second.contains(node)) return;
+  }
+  damaged_files_.erase(damaged);  // The next scrub asks again.
+  if (lost_files_.insert(file_index).second) {
+    spdlog::error("{} is missing or damaged on every storage node",
+                  get_ledger_file_path(file_index));
+  }
+}
+
 void LedgerArchive::install_file(uint64_t file_index, Bytes contents) {
   queue_.submit(
-      [file_index, contents = std::move(contents)](FileSystem& disk) {
+      [file_index, contents = std::move(contents),
+       is_next_lost = is_lost(file_index + 1)](FileSystem& disk) {
         // The next file's summary authenticates the chain. Files are repaired newest first.
         const auto next = parse_ledger_summary(read_ledger_file(disk, file_index + 1));
         const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
-        if (next && file && next->position == file->end) {
+        if (next ? file && next->position == file->end : is_next_lost) {
           replace_ledger_file(disk, file_index, contents);
         }
       },
@@ -278,7 +320,8 @@ Time LedgerArchive::request_file(Time now) {
   const auto peer = context_.peers.lower_bound(preferred_peer_);
   requested_peer_ = peer != context_.peers.end() ? *peer : *context_.peers.begin();
   const uint64_t file_index =
-      has_gap ? get_ledger_file_index(received_.sequence + 1) : *damaged_files_.rbegin();
+      has_gap ? std::max(get_ledger_file_index(received_.sequence + 1), resume_file_index_)
+              : damaged_files_.rbegin()->first;
   context_.transport.send(get_storage_id(*requested_peer_), LedgerFileRequest{file_index});
   return request_time_ = now + get_transfer_timeout(0);
 }

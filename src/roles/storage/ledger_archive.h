@@ -23,11 +23,15 @@ class LedgerArchive {
   bool is_healthy() const { return loaded_ && !failing_ && !diverged_; }
   uint64_t get_received_sequence() const { return received_.sequence; }
 
+  /// True if the file belongs to an earlier run, and is intact on no node that is up.
+  bool is_lost(uint64_t file_index) const { return lost_files_.contains(file_index); }
+  size_t get_lost_file_count() const { return lost_files_.size(); }
+
   void add_entries(LedgerEntries& message);
   /// Replaces file `file_index`, which is missing or damaged on this node.
   void repair_file(uint64_t file_index);
   void serve_file(NodeId peer, uint64_t file_index);
-  void handle_file(NodeId peer, uint64_t file_index, Bytes contents, Time now);
+  void handle_file(NodeId peer, const LedgerFileResponse& response, Bytes contents, Time now);
   /// Extends the timeout of the outstanding request: `size_bytes` from `peer` begin to arrive.
   void handle_payload_start(NodeId peer, uint64_t size_bytes, Time now);
   void handle_disconnect(NodeId peer);
@@ -45,6 +49,9 @@ class LedgerArchive {
   void rewind_stream();
   void write_entries(Time now);
   void apply_entries(size_t entry_count);
+  /// Continues the archive from `summary`, after entries that no node has any more.
+  void skip_entries(const LedgerSummary& summary);
+  void record_failed_repair(uint64_t file_index, uint16_t peer);
   void install_file(uint64_t file_index, Bytes contents);
   Time request_file(Time now);
 
@@ -70,7 +77,9 @@ class LedgerArchive {
   uint64_t buffered_bytes_ = 0;
   bool stream_truncated_ = false;  // Entries from the manager exceeded the buffer.
 
-  std::set<uint64_t> damaged_files_;
+  std::map<uint64_t, std::set<uint16_t>> damaged_files_;  // With the peers that lack each too.
+  std::set<uint64_t> lost_files_;
+  uint64_t resume_file_index_ = 0;
   std::optional<uint16_t> requested_peer_;
   uint16_t preferred_peer_ = 0;
   Time request_time_;  // The timeout of the outstanding request, or the earliest next one.

@@ -16,7 +16,10 @@ struct LedgerFileRequest {
 struct LedgerFileResponse {
   static constexpr MessageType kType = get_storage_message_type(1);
   uint64_t file_index = 0;
-  TALVIK_FIELDS(file_index)
+  /// If above `file_index`, no node has the rest of the ledger before this file: it is retired or
+  /// lost.
+  uint64_t resume_file_index = 0;
+  TALVIK_FIELDS(file_index, resume_file_index)
 };
 
 struct FetchRequest {
@@ -29,8 +32,10 @@ struct FetchRequest {
 struct FetchResponse {
   static constexpr MessageType kType = get_storage_message_type(3);
   BatchKey key;
-  bool is_loaded = true;  ///< False if the sender has not read its staging directory yet.
-  TALVIK_FIELDS(key, is_loaded)
+  /// False if an empty payload shows no loss: the sender has not read its staging directory yet, or
+  /// knows that the batch is pruned.
+  bool is_conclusive = true;
+  TALVIK_FIELDS(key, is_conclusive)
 };
 
 /// The surviving holder to the new one; the payload is the batch. The sender cites the result only
@@ -50,6 +55,19 @@ struct CopyResponse {
   bool synced = false;
   uint64_t incarnation = 0;
   TALVIK_FIELDS(key, term, synced, incarnation)
+};
+
+struct RunSummaryRequest {
+  static constexpr MessageType kType = get_storage_message_type(9);
+  RunNumber run = 0;
+  TALVIK_FIELDS(run)
+};
+
+/// The payload is the sender's summary file of `run`. It is empty if there is none.
+struct RunSummaryResponse {
+  static constexpr MessageType kType = get_storage_message_type(10);
+  RunNumber run = 0;
+  TALVIK_FIELDS(run)
 };
 
 }  // namespace talvik

@@ -27,18 +27,29 @@ void add_relocation(const Relocation& relocation, uint16_t node, uint64_t sequen
   for (const BatchKey& key : relocation.batches) placements[key] = placement;
 }
 
+/// True if `ledger` has pruned every batch of its prefix `earlier`.
+bool has_pruned_prefix(const LedgerSummary& ledger, const LedgerSummary& earlier) {
+  const EventNumber decided_end = earlier.decided.empty() ? 0 : earlier.decided.back().end;
+  if (earlier.run == 0 || decided_end >= ledger.get_pruned_end(earlier.run)) return false;
+  for (RunNumber run = earlier.run - 1; run > ledger.retention.last_retired_run; --run) {
+    if (!ledger.is_pruned(run)) return false;
+  }
+  return true;
+}
+
 /// Returns nothing, and sets `inventory.damaged_ledger_file`, if the file is damaged.
-Placements read_placements(FileSystem& disk, uint64_t end_sequence, uint64_t file_index,
+Placements read_placements(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
                            uint16_t node, Inventory& inventory) {
   const Bytes contents = read_ledger_file(disk, file_index);
   inventory.read_bytes += contents.size();
   const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
   const uint64_t entry_count =
-      std::min(kLedgerFileEntries, end_sequence - file_index * kLedgerFileEntries);
+      std::min(kLedgerFileEntries, ledger.position.sequence - file_index * kLedgerFileEntries);
   if (!file || file->entries.size() < entry_count) {
     inventory.damaged_ledger_file = file_index;
     return {};
   }
+  inventory.are_earlier_files_pruned |= has_pruned_prefix(ledger, file->summary);
   Placements placements;
   for (const ByteView encoded : std::span(file->entries).first(entry_count)) {
     if (const auto entry = decode<LedgerEntry>(encoded)) add_placements(*entry, node, placements);
@@ -75,12 +86,13 @@ void add_placements(const LedgerEntry& entry, uint16_t node, Placements& placeme
 Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
                          uint16_t node, SegmentFinder& finder) {
   Inventory inventory;
-  const uint64_t end_sequence = ledger.position.sequence;
+  if (file_index < ledger.retention.get_first_kept_file())
+    return {.are_earlier_files_pruned = true};
   Placements& placements = inventory.placements;
-  placements = read_placements(disk, end_sequence, file_index, node, inventory);
-  std::erase_if(placements, [&](const auto& pair) { return ledger.is_pruned(pair.first.run); });
+  placements = read_placements(disk, ledger, file_index, node, inventory);
+  std::erase_if(placements, [&](const auto& pair) { return ledger.is_pruned(pair.first); });
   for (const uint64_t later_index : find_later_relocation_files(ledger, file_index, placements)) {
-    for (const auto& later : read_placements(disk, end_sequence, later_index, node, inventory)) {
+    for (const auto& later : read_placements(disk, ledger, later_index, node, inventory)) {
       placements.erase(later.first);
     }
   }

@@ -32,7 +32,8 @@ struct Inventory {
   /// A ledger file that was needed but is damaged. Nothing else is valid then.
   std::optional<uint64_t> damaged_ledger_file;
   bool found_damaged_segment = false;
-  uint64_t read_bytes = 0;  ///< Of ledger files.
+  bool are_earlier_files_pruned = false;  ///< They place no batch that is still stored.
+  uint64_t read_bytes = 0;                ///< Of ledger files.
 };
 
 /// Blocking. Compares ledger file `file_index`, as of `ledger`, with the published segments.

@@ -97,6 +97,8 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
         check_->job_running = false;
         if (inventory && inventory->damaged_ledger_file) {
           parts_.archive.repair_file(*inventory->damaged_ledger_file);
+          // Nothing can be checked, and the later runs must not wait for it.
+          if (parts_.archive.is_lost(*inventory->damaged_ledger_file)) return;
         }
         if (!inventory || inventory->damaged_ledger_file) {
           check_->result.unchecked = true;
@@ -107,6 +109,10 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
               std::max(next_scrub_time_,
                        now + get_transfer_time(inventory->read_bytes, context_.config.scrub_rate));
         }
+        if (inventory->are_earlier_files_pruned && sweep_sequence_ &&
+            sweep_end_ == check_->file_index) {
+          sweep_end_ = 0;  // The scrub still verifies those files.
+        }
         if (inventory->found_damaged_segment) start_sweep();
         apply_inventory(*inventory);
       });
@@ -116,8 +122,7 @@ void Reconciler::apply_inventory(Inventory& inventory) {
   std::set<BatchKey> removed;
   std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder to replace.
   for (const auto& [key, placement] : inventory.placements) {
-    if (check_->superseded.contains(key) || context_.get_pruning_ledger().is_pruned(key.run))
-      continue;
+    if (check_->superseded.contains(key) || context_.get_pruning_ledger().is_pruned(key)) continue;
     const bool published = inventory.published.contains(key);
     if (!placement.other_holder) {
       check_->result.unchecked |= !parts_.staging.unplace_batch(key);
@@ -191,6 +196,7 @@ Time Reconciler::start_next_check(Time now) {
   if (sweep_sequence_ || now >= next_scrub_time_) {
     if (sweep_end_ == 0) sweep_end_ = get_ledger_file_index(context_.ledger.position.sequence) + 1;
     start_check(--sweep_end_, false);
+    if (sweep_end_ <= context_.ledger.retention.get_first_kept_file()) sweep_end_ = 0;
     if (sweep_end_ == 0) next_scrub_time_ = now + context_.config.scrub_interval;
     return kNever;
   }

@@ -11,22 +11,34 @@ namespace {
 constexpr size_t kMaxRemovalsPerJob = 16;
 constexpr Duration kMeasurementInterval = 5s;
 
-/// Returns true if no file of `pruned_runs` is left.
-bool remove_some_files(FileSystem& disk, const std::vector<RunNumber>& pruned_runs) {
-  const std::vector<RunNumber> runs = list_runs(disk);
-  const auto run = std::ranges::find_first_of(runs, pruned_runs);
-  if (run == runs.end()) return true;
-  const std::string directory = get_event_directory(*run);
-  std::vector<std::string> names = disk.list_directory(directory);
-  if (names.empty()) {
-    disk.remove_file(directory);
-    disk.sync_directory(kEventDirectory);
-    return false;
+/// `name` may also be that of a quarantined segment, which has a further suffix.
+bool holds_only_pruned_batches(std::string_view name, EventNumber pruned_end) {
+  constexpr std::string_view kSuffix = ".tve";
+  const auto segment = parse_segment_name(name.substr(0, name.find(kSuffix) + kSuffix.size()));
+  return pruned_end == UINT64_MAX || (segment && segment->highest_event < pruned_end);
+}
+
+/// Returns true if no file is left to remove.
+bool remove_some_files(FileSystem& disk, const LedgerSummary& ledger) {
+  for (const RunNumber run : list_runs(disk)) {
+    const EventNumber pruned_end = ledger.get_pruned_end(run);
+    if (pruned_end == 0) continue;
+    const std::string directory = get_event_directory(run);
+    std::vector<std::string> names = disk.list_directory(directory);
+    if (names.empty() && ledger.is_pruned(run)) {
+      disk.remove_file(directory);
+      disk.sync_directory(kEventDirectory);
+      return false;
+    }
+    std::erase_if(names, [&](const std::string& name) {
+      return !holds_only_pruned_batches(name, pruned_end);
+    });
+    names.resize(std::min(names.size(), kMaxRemovalsPerJob));
+    for (const std::string& name : names) disk.remove_file((directory + "/").append(name));
+    disk.sync_directory(directory);
+    if (!names.empty()) return false;
   }
-  names.resize(std::min(names.size(), kMaxRemovalsPerJob));
-  for (const std::string& name : names) disk.remove_file((directory + "/").append(name));
-  disk.sync_directory(directory);
-  return false;
+  return true;
 }
 
 uint64_t sum_file_sizes(FileSystem& disk) {
@@ -41,16 +53,25 @@ uint64_t sum_file_sizes(FileSystem& disk) {
 
 }  // namespace
 
+SpaceManager::PruneState SpaceManager::get_prune_state() const {
+  const LedgerSummary& ledger = context_.get_pruning_ledger();
+  EventNumber end_sum = 0;
+  for (const BlockPrune& prune : ledger.retention.block_prunes) end_sum += prune.end_event;
+  return {ledger.retention.last_retired_run, ledger.pruned_runs.size(), end_sum};
+}
+
 void SpaceManager::prune_files() {
   job_running_ = true;
-  const std::vector<RunNumber>& runs = context_.get_pruning_ledger().pruned_runs;
   submit_job(
-      queue_, [runs](FileSystem& disk) { return remove_some_files(disk, runs); },
-      [this, run_count = runs.size()](std::optional<bool> finished, Time now) {
+      queue_,
+      [ledger = context_.get_pruning_ledger()](FileSystem& disk) {
+        return remove_some_files(disk, ledger);
+      },
+      [this, state = get_prune_state()](std::optional<bool> finished, Time now) {
         job_running_ = false;
         if (!finished) next_prune_time_ = now + kRetryInterval;
         if (!finished.value_or(false)) return;
-        pruned_count_ = run_count;
+        deleted_ = state;
         measurement_needed_ = true;
         next_measurement_time_ = now;
       });

@@ -181,7 +181,7 @@ bool StagingArea::may_be_placed(const BatchKey& key) const {
   const Batch& batch = batches_.at(key);
   const LedgerSummary& ledger = context_.ledger;
   if (!batch.synced) return true;
-  if (context_.get_pruning_ledger().is_pruned(key.run)) return false;
+  if (context_.get_pruning_ledger().is_pruned(key)) return false;
   return (batch.recovered && keep_recovered_) || !ledger.is_decided(key.run, batch.events) ||
          std::ranges::any_of(batch.claims, [&](const CopyClaim& claim) {
            return claim.term == get_relocation_term(ledger, claim.kept_node);
@@ -211,8 +211,10 @@ Time StagingArea::get_close_time(const Segment& segment) const {
 
 void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
   std::vector<SegmentEntry> entries;
-  if (!context_.get_pruning_ledger().is_pruned(segment.run)) {
-    for (const BatchKey& key : segment.keys) entries.push_back(batches_.at(key).location.entry);
+  for (const BatchKey& key : segment.keys) {
+    // A repair may end after the deletion of the files that its batch would have shared.
+    const bool is_pruned = context_.get_pruning_ledger().is_pruned(key);
+    if (!is_pruned) entries.push_back(batches_.at(key).location.entry);
   }
   std::ranges::sort(entries, {}, &SegmentEntry::offset);
   segment.frozen = true;

@@ -6,6 +6,7 @@
 #include "roles/storage/credit_issuer.h"
 #include "roles/storage/payload_receiver.h"
 #include "roles/storage/reconciler.h"
+#include "roles/storage/run_archiver.h"
 #include "roles/storage/scrubber.h"
 #include "roles/storage/space_manager.h"
 #include "wire/manager_messages.h"
@@ -52,7 +53,7 @@ class StorageNode final : public Node {
     }
     if (frame.peer.role != Role::kStorage ||
         (frame.type != LedgerFileResponse::kType && frame.type != FetchResponse::kType &&
-         frame.type != CopyRequest::kType)) {
+         frame.type != CopyRequest::kType && frame.type != RunSummaryResponse::kType)) {
       return {PayloadTarget::kReject};
     }
     archive_.handle_payload_start(frame.peer, frame.payload_size, now);
@@ -69,7 +70,7 @@ class StorageNode final : public Node {
                                       : route<WriteCreditRequest, WriteCreditReturn>(frame, now);
       case Role::kStorage:
         return route<LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse,
-                     CopyRequest, CopyResponse>(frame, now);
+                     CopyRequest, CopyResponse, RunSummaryRequest, RunSummaryResponse>(frame, now);
       default:
         return false;
     }
@@ -88,7 +89,7 @@ class StorageNode final : public Node {
     // In this order, each part sees what the earlier ones have just finished.
     wake_time = std::min({wake_time, fetcher_.advance(now), relocator_.advance(now),
                           reconciler_.advance(now), staging_.advance(now), space_.advance(now),
-                          scrubber_.advance(now)});
+                          scrubber_.advance(now), run_archiver_.advance(now)});
     if (status_requested_ && staging_.is_loaded()) send_status();
     return wake_time;
   }
@@ -132,7 +133,8 @@ class StorageNode final : public Node {
         .counters = {.malformed_frames =
                          context_.transport.get_malformed_frame_count() + invalid_batch_count_,
                      .other_run_messages = other_run_message_count_},
-        .lost_events = reconciler_.list_lost_events()});
+        .lost_events = reconciler_.list_lost_events(),
+        .lost_ledger_file_count = archive_.get_lost_file_count()});
   }
 
   /// Returns the payload that `peer` has just sent, if it is an intact batch with `key`.
@@ -209,7 +211,8 @@ class StorageNode final : public Node {
   }
 
   void handle(NodeId peer, const FetchRequest& request, Time /*now*/) {
-    const FetchResponse response{request.key, staging_.is_loaded()};
+    const FetchResponse response{
+        request.key, staging_.is_loaded() && !context_.get_pruning_ledger().is_pruned(request.key)};
     reader_.read(request.key, [this, peer, response](ByteView batch, Time /*now*/) {
       context_.transport.send(peer, response, {&batch, 1});
     });
@@ -226,7 +229,16 @@ class StorageNode final : public Node {
   void handle(NodeId peer, const LedgerFileResponse& response, Time now) {
     const std::shared_ptr<BufferPool::Buffer> buffer = receiver_.take_payload(peer);
     const ByteView contents = buffer ? buffer->get_view() : ByteView{};
-    archive_.handle_file(peer, response.file_index, {contents.begin(), contents.end()}, now);
+    archive_.handle_file(peer, response, {contents.begin(), contents.end()}, now);
+  }
+
+  void handle(NodeId peer, const RunSummaryRequest& request, Time /*now*/) {
+    run_archiver_.serve_summary(peer, request.run);
+  }
+
+  void handle(NodeId peer, const RunSummaryResponse& response, Time /*now*/) {
+    if (const auto buffer = receiver_.take_payload(peer))
+      run_archiver_.handle_summary(response.run, buffer->get_view());
   }
 
   Context context_;
@@ -252,6 +264,7 @@ class StorageNode final : public Node {
   Reconciler reconciler_{context_, {archive_, staging_, fetcher_, relocator_, *maintenance_queue_}};
   Scrubber scrubber_{context_.config, *maintenance_queue_, report_loss_};
   SpaceManager space_{context_, *maintenance_queue_};
+  RunArchiver run_archiver_{context_, *maintenance_queue_};
 
   std::set<NodeId> managers_without_witness_;
   bool status_requested_ = false;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "format/segment_file.h"
+#include "ledger/ledger_state.h"
 #include "roles/common/failure_domains.h"
 #include "roles/storage/storage_node.h"
 #include "support/batch_builder.h"
@@ -129,13 +130,20 @@ const StorageStatus& StorageCluster::get_status(uint16_t index) const {
 }
 
 void StorageCluster::commit(LedgerRecord record) {
-  entries_.push_back(encode(LedgerEntry{.previous = position_, .epoch = 1, .records = {record}}));
+  LedgerEntry entry{.previous = position_, .epoch = 1, .records = {record}};
+  if (const auto* start = std::get_if<RunStart>(&record)) {
+    entry.records.emplace_back(RunCheckpoint{start->run, encode(LedgerState{})});
+  }
+  entries_.push_back(encode(entry));
   position_ = advance_position(position_, entries_.back());
   if (const auto* change = std::get_if<StorageChange>(&record)) {
     hosts_[change->node]->change = *change;
     storage_change_sequence_ = position_.sequence;
   } else if (const auto* prune = std::get_if<RunPrune>(&record)) {
     std::erase_if(holders_, [&](const auto& pair) { return pair.first.run == prune->run; });
+  } else if (const auto* blocks = std::get_if<BlockPrune>(&record)) {
+    holders_.erase(holders_.lower_bound({blocks->run}),
+                   holders_.lower_bound({blocks->run, blocks->end_event}));
   }
 }
 

@@ -1,0 +1,150 @@
+// Pruning by luminosity block, retirement, and ledger files that are lost on every node.
+#include <gmock/gmock.h>
+
+#include "ledger/ledger_file.h"
+#include "ledger/run_summary_file.h"
+#include "unit/storage/storage_cluster.h"
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+constexpr uint16_t kNodeCount = 3;
+
+class RetentionTest : public testing::Test {
+ protected:
+  RetentionTest() {
+    cluster.commit(RunStart{.run = 1});
+    expect_settled();
+  }
+
+  void expect_settled() {
+    EXPECT_TRUE(cluster.run_until([this] { return cluster.is_settled(); }));
+  }
+
+  /// Publishes the events from `first_event` to `end_event` as one segment on nodes 0 and 1.
+  void store_segment(RunNumber run, EventNumber first_event, EventNumber end_event) {
+    for (EventNumber event = first_event; event < end_event; ++event) {
+      const BatchKey key{run, event, event + 1};
+      for (const uint16_t node : {0, 1}) ASSERT_TRUE(cluster.write_batch(node, key));
+      cluster.commit_outcome(key, {0, 1});
+    }
+    expect_settled();
+  }
+
+  /// Leaves runs 1 and 2 stopped, with two ledger files each, and run 3 open in file 4.
+  void store_three_runs() {
+    for (RunNumber run = 1; run < 3; ++run) {
+      store_segment(run, 0, 3);
+      cluster.commit_empty_entries(2 * kLedgerFileEntries);
+      cluster.commit(RunStateChange{run, RunState::kStopped});
+      cluster.commit(RunStart{.run = run + 1});
+    }
+  }
+
+  void retire_run(RunNumber run) {
+    cluster.commit(RunPrune{run});
+    cluster.commit(RunRetirement{run});
+  }
+
+  void expect_only_summaries_of_retired_runs(uint16_t node) {
+    ASSERT_TRUE(cluster.run_until([&] {
+      return cluster.is_settled() && cluster.list_files(node, ".tvr").size() == 2 &&
+             cluster.list_files(node, ".tvl").size() == 1;
+    }));
+    EXPECT_THAT(cluster.list_files(node, ".tvl"), ElementsAre(get_ledger_file_path(4)));
+    for (const RunNumber run : {1, 2}) {
+      const auto& files = cluster.get_disk(node).get_durable_files();
+      const auto summary = parse_run_summary(files.at(get_run_summary_path(run))->durable, run);
+      EXPECT_EQ(summary.value().counts.accepted, 3);
+    }
+    EXPECT_EQ(cluster.read_published(node), cluster.get_placed(node));
+  }
+
+  StorageCluster cluster{kNodeCount,
+                         {.memory = 64 << 10, .reserved_space = 1 << 20, .scrub_interval = 5s}};
+};
+
+TEST_F(RetentionTest, delete_only_segments_whose_batches_are_all_pruned) {
+  for (const EventNumber first_event : {0, 5, 10}) store_segment(1, first_event, first_event + 5);
+  cluster.commit(BlockPrune{1, 1, 9});
+  expect_settled();
+  EXPECT_THAT(cluster.read_published(0), SizeIs(10));
+  cluster.commit(BlockPrune{1, 2, 10});
+  expect_settled();
+  EXPECT_EQ(cluster.read_published(0), cluster.get_placed(0));
+}
+
+TEST_F(RetentionTest, report_no_loss_and_leave_no_file_when_pruning_overtakes_repair) {
+  for (EventNumber step_count = 0; step_count < 150; step_count += 5) {
+    store_segment(1, step_count, step_count + 5);
+    cluster.replace_disk(0);
+    cluster.start_node(0);
+    for (size_t step = 0; step < step_count; ++step) cluster.step();
+    cluster.commit(BlockPrune{1, 1, step_count + 5});
+    ASSERT_TRUE(cluster.run_until([this] {
+      EXPECT_THAT(cluster.get_status(0).lost_events, IsEmpty());
+      return cluster.is_settled();
+    }));
+    EXPECT_THAT(cluster.read_published(0), IsEmpty()) << "step_count=" << step_count;
+  }
+}
+
+TEST_F(RetentionTest, keep_summaries_of_runs_that_are_retired_before_they_are_summarized) {
+  store_three_runs();
+  retire_run(1);
+  retire_run(2);
+  for (uint16_t node = 0; node < kNodeCount; ++node) expect_only_summaries_of_retired_runs(node);
+}
+
+TEST_F(RetentionTest, rebuild_empty_and_old_disk_after_retirement) {
+  cluster.kill_node(2);
+  store_three_runs();
+  store_segment(3, 0, 3);
+  retire_run(1);
+  retire_run(2);
+  for (const uint16_t node : {0, 1}) expect_only_summaries_of_retired_runs(node);
+  cluster.trim_log();
+  cluster.replace_disk(0);
+  for (const uint16_t node : {0, 2}) cluster.start_node(node);
+  for (const uint16_t node : {0, 2}) expect_only_summaries_of_retired_runs(node);
+}
+
+TEST_F(RetentionTest, restart_without_reading_ledger_files_of_pruned_runs) {
+  store_three_runs();
+  for (const RunNumber run : {1, 2}) cluster.commit(RunPrune{run});
+  expect_settled();
+  cluster.kill_node(0);
+  cluster.get_disk(0).inject_fault = [](std::string_view operation, const std::string& path) {
+    const bool fails =
+        operation == "read" && path.ends_with(".tvl") && path != get_ledger_file_path(4);
+    return fails ? std::optional(std::errc::io_error) : std::nullopt;
+  };
+  cluster.start_node(0);
+  expect_settled();
+}
+
+TEST_F(RetentionTest, settle_and_rebuild_disk_with_old_ledger_file_lost_on_every_node) {
+  store_three_runs();
+  store_segment(3, 0, 3);
+  cluster.trim_log();
+  for (uint16_t node = 0; node < kNodeCount; ++node) {
+    cluster.kill_node(node);
+    cluster.get_disk(node).remove_file(get_ledger_file_path(1));
+    cluster.start_node(node);
+  }
+  expect_settled();
+  EXPECT_EQ(cluster.get_status(1).lost_ledger_file_count, 1);
+
+  cluster.replace_disk(0);
+  cluster.start_node(0);
+  expect_settled();
+  EXPECT_EQ(cluster.read_published(0), cluster.get_placed(0));
+  EXPECT_EQ(cluster.list_files(0, ".tvl"), cluster.list_files(1, ".tvl"));
+}
+
+}  // namespace
+}  // namespace talvik
