@@ -15,4 +15,5 @@ add_executable(talvik_simulation_tests race_test.cpp seed_test.cpp)
 target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main)
 add_test(NAME simulation_races COMMAND talvik_simulation_tests)
 
+add_subdirectory(farm)
 add_subdirectory(planted_bugs)

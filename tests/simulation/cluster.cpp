@@ -40,6 +40,7 @@ Config create_config(const ClusterSettings& settings) {
   const uint32_t max_size = settings.workload.max_payload_size;
   overrides.push_back(fmt::format("fragments.mean_size={}B", max_size / 4));
   overrides.push_back(fmt::format("fragments.max_size={}B", max_size));
+  overrides.emplace_back(kSeparateAddresses);
   return parse_config(kBaseConfig, "simulation", overrides);
 }
 
@@ -64,6 +65,11 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   log_.on_request = [this](const LogWrite& write) { checker_.check_request(write); };
   log_.on_commit = [this](const LogWrite& write) { checker_.check_commit(write); };
   log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
+  if (settings.hardware) {
+    hardware_ =
+        std::make_unique<TriggerHardware>(simulator, *settings.hardware, config_.trigger.rate);
+    checker_.get_events().attach_hardware(*hardware_);
+  }
 
   for (const auto& [id, node] : config_.nodes) {
     if (id.role == Role::kEtcd) continue;
@@ -100,7 +106,18 @@ void Cluster::start_node(NodeId node) {
   Host& host = *hosts_.at(node);
   if (host.process.is_running()) return;
   simulator_.trace("fault: start {}", format_node_id(node));
-  host.start_node({simulator_, config_, workload_, checker_.get_events(), log_});
+  EventChecker& observer = checker_.get_events();
+  const auto create_pool = [&] {
+    return create_selection(workload_, config_.filter.memory, config_.selection.slots, simulator_,
+                            host.process, observer);
+  };
+  host.start_node({.simulator = simulator_,
+                   .config = config_,
+                   .log = log_,
+                   .create_source = [&] { return create_source(workload_, node.index, observer); },
+                   .create_selection = create_pool,
+                   .create_disk_queue = [&host] { return host.disk.create_queue(); },
+                   .hardware = hardware_.get()});
   network_.handle_start(node);
 }
 

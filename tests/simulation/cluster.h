@@ -12,6 +12,7 @@ struct ClusterSettings {
   Duration max_network_delay = 300us;
   Duration max_disk_delay = 1ms;
   Duration max_log_delay = 1ms;
+  std::optional<HardwareSettings> hardware;  ///< Absent means the built-in generator.
 };
 
 Config create_config(const ClusterSettings& settings);
@@ -35,6 +36,8 @@ class Cluster {
   Network& get_network() { return network_; }
   LogModel& get_log() { return log_; }
   LedgerChecker& get_checker() { return checker_; }
+  /// Null with the built-in generator.
+  TriggerHardware* get_hardware() { return hardware_.get(); }
   Process& get_process(NodeId node) { return hosts_.at(node)->process; }
   Disk& get_disk(NodeId node) { return hosts_.at(node)->disk; }
   /// The history of the latest run.
@@ -68,6 +71,7 @@ class Cluster {
   LedgerChecker checker_;
   Network network_;
   LogModel log_;
+  std::unique_ptr<TriggerHardware> hardware_;
   std::vector<NodeId> nodes_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   uint64_t request_count_ = 0;

@@ -7,19 +7,10 @@ namespace talvik::simulation {
 namespace {
 
 constexpr EventNumber kMaxRunEvents = 1'000'000;
+constexpr int kDriftDivisor = 1000;  // Two clocks differ by less than this share of an interval.
 
 SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
 bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
-
-// Only a replaced disk that no node could tell from an intact one may hide a trigger, and only one
-// that the ledger has declared as unverified.
-bool may_be_forgotten(const RunHistory& run, EventNumber event) {
-  return run.has_lost_record &&
-         std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& restart) {
-           return !restart.is_record_lost && restart.known_end <= event &&
-                  event < restart.possible_end;
-         });
-}
 
 }  // namespace
 
@@ -70,28 +61,33 @@ bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) con
   return contains(run.excluded_sources, source) || run.has_lost_record;
 }
 
-void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
+void EventChecker::attach_hardware(TriggerHardware& hardware) {
+  hardware_ = &hardware;
+  hardware.on_fire = [this](const talvik_trigger& trigger) { check_trigger(trigger); };
+}
+
+void EventChecker::check_trigger(const talvik_trigger& trigger) {
   EventHistory& event = get_event(trigger.run, trigger.event);
   const RunHistory& run = runs_.at(trigger.run);
-  simulator_.require(trigger.event < run.reserved_end, "unreserved trigger: run={} event={}",
-                     trigger.run, trigger.event);
-  if (event.trigger_time_ns.value_or(trigger.time_ns) != trigger.time_ns) {
-    // Without its record, the trigger can learn of an event only from the ledger or a live source.
-    const bool was_untraceable =
-        !event.is_decided && (event.triggered_sources & ~run.excluded_sources) == 0;
-    simulator_.require(may_be_forgotten(run, trigger.event) &&
-                           (was_untraceable || contains(run.excluded_sources, source)),
-                       "reused number: run={} event={} has two trigger times", trigger.run,
-                       trigger.event);
-    if (!was_untraceable) return;
-  }
-  simulator_.require(
-      run.state != RunState::kStopped || event.is_decided ||
-          (may_be_forgotten(run, trigger.event) && contains(run.excluded_sources, source)),
-      "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
-      trigger.event);
+  simulator_.require(hardware_ != nullptr || trigger.event < run.reserved_end,
+                     "unreserved trigger: run={} event={}", trigger.run, trigger.event);
+  simulator_.require(event.trigger_time_ns.value_or(trigger.time_ns) == trigger.time_ns,
+                     "reused number: run={} event={} has two trigger times", trigger.run,
+                     trigger.event);
+  simulator_.require(run.state != RunState::kStopped || event.is_decided,
+                     "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
+                     trigger.event);
+  const Duration elapsed_time = simulator_.get_time() - run.start_time;
+  simulator_.require(Duration(trigger.time_ns) <= elapsed_time + elapsed_time / kDriftDivisor + 1ms,
+                     "early trigger: run={} event={} has time={:.4f}s after {:.4f}s", trigger.run,
+                     trigger.event, to_seconds(Duration(trigger.time_ns)),
+                     to_seconds(elapsed_time));
   event.trigger_time_ns = trigger.time_ns;
-  event.triggered_sources |= get_bit(source);
+}
+
+void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
+  check_trigger(trigger);
+  get_event(trigger.run, trigger.event).triggered_sources |= get_bit(source);
 }
 
 void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigger) {
@@ -165,11 +161,15 @@ void EventChecker::check_record(const LedgerRecord& record) {
 
 void EventChecker::check_restart(const TriggerRestart& restart) {
   RunHistory& run = runs_.back();
-  simulator_.require(run.has_lost_record || !restart.is_record_lost,
+  // A record that the hardware has handed over dies with the process.
+  const bool may_lose_records =
+      hardware_ != nullptr &&
+      (run.trigger_stop_count > 0 || hardware_->get_run(restart.run).overflow_count > 0);
+  simulator_.require(run.has_lost_record || may_lose_records || !restart.is_record_lost,
                      "wrong restart: run={} declares an intact record lost", restart.run);
   simulator_.require(
       config_.trigger.reservation_time != 0ns || restart.possible_end == restart.known_end,
-      "wrong restart: run={} has unconfirmed events with reservation_time=0", restart.run);
+      "wrong restart: run={} has unconfirmed events", restart.run);
   run.trigger_restarts.push_back(restart);
 }
 
@@ -227,8 +227,9 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kDown:
       return is_covered(down_outages_, source, event);
     case MissingReason::kCorrupt:
-      return fault == FragmentFault::kCorrupt ||
-             (may_be_forgotten(run, event) && run.excluded_sources != 0);
+      return fault == FragmentFault::kCorrupt;
+    case MissingReason::kDesynchronized:
+      return workload_.get_fault(source, get_run(), event - 1) == FragmentFault::kMisnumber;
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
       if (fault != FragmentFault::kDelay) unexplained_losses_.emplace_back(source, event);
@@ -245,6 +246,7 @@ void EventChecker::start_run(const RunStart& start) {
                      "wrong state: run={} starts before run={} stops", start.run, get_run());
   gaps_.clear();
   RunHistory& run = runs_.emplace_back();
+  run.start_time = simulator_.get_time();
   run.first_event = run.decided_below = run.luminosity.end_event = start.first_event;
   for (std::vector<Outage>* outages : {&masks_, &down_outages_}) {
     std::erase_if(*outages, [](const Outage& outage) { return outage.end_event != UINT64_MAX; });
@@ -273,13 +275,26 @@ void EventChecker::change_state(const RunStateChange& change) {
                      end_event, run.decided_below);
   for (size_t index = end_event - run.first_event; index < run.events.size(); ++index) {
     const EventHistory& event = run.events[index];
-    const bool is_traceable = may_be_forgotten(run, run.first_event + index)
-                                  ? (event.triggered_sources & ~run.excluded_sources) != 0
-                                  : event.trigger_time_ns.has_value();
-    simulator_.require(!event.is_decided && !is_traceable,
+    simulator_.require(!event.is_decided && !event.trigger_time_ns,
                        "unbalanced: run={} stopped at event={} and omits event={}", change.run,
                        end_event, run.first_event + index);
   }
+  if (hardware_ != nullptr) check_hardware_counters();
+}
+
+void EventChecker::check_hardware_counters() {
+  const RunHistory& run = runs_.back();
+  const HardwareRun& expected = hardware_->get_run(get_run());
+  if (expected.trigger_times_ns.empty()) return;  // The run may have stopped before it started.
+  simulator_.require(expected.is_stopped, "unbalanced: run={} stopped before the hardware",
+                     get_run());
+  simulator_.require(
+      run.vetoed_count == expected.vetoed_count &&
+          std::chrono::abs(run.inactive_time - Duration(expected.dead_time_ns)) < 1ms,
+      "wrong dead time: run={} has vetoed_count={} and {:.4f}s dead or paused, the hardware {} and "
+      "{:.4f}s",
+      get_run(), run.vetoed_count, to_seconds(run.inactive_time), expected.vetoed_count,
+      to_seconds(Duration(expected.dead_time_ns)));
 }
 
 void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
@@ -293,10 +308,14 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
       "wrong luminosity block: run={} block={} events=[{}, {})", block.run,
       interval.luminosity_block, interval.first_event, interval.end_event);
   // A restarted trigger draws other Poisson times.
-  if (!run.has_lost_record && config_.trigger.arrivals == Arrivals::kPeriodic) {
+  if (hardware_ == nullptr && !run.has_lost_record &&
+      config_.trigger.arrivals == Arrivals::kPeriodic) {
     check_offered_count(interval);
   }
   run.luminosity = interval;
+  run.vetoed_count += interval.vetoed_count;
+  run.inactive_time += interval.paused_time;
+  for (const DeadTime& dead_time : interval.dead_times) run.inactive_time += dead_time.duration;
   ++run.luminosity_block_count;
 }
 
@@ -371,8 +390,7 @@ void EventChecker::check_chunk_times(const TriggerChunk& chunk) {
   EventNumber event = chunk.interval.first_event;
   for (const uint32_t offset : chunk.time_offsets) {
     const int64_t time_ns = chunk.interval.start_time.count() + offset;
-    simulator_.require(get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns ||
-                           may_be_forgotten(run, event),
+    simulator_.require(get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns,
                        "wrong time: the record of run={} event={} differs from the sent trigger",
                        chunk.run, event);
     ++event;

@@ -7,6 +7,7 @@
 #include "config/config.h"
 #include "ledger/ledger_file.h"
 #include "simulation/network.h"
+#include "simulation/trigger_hardware.h"
 #include "simulation/workload.h"
 #include "support/memory_disk.h"
 #include "wire/pull_messages.h"
@@ -29,6 +30,9 @@ struct RunHistory {
   EventNumber decided_below = 0;
   std::vector<EventHistory> events;  ///< From `first_event` on.
   TriggerInterval luminosity;        ///< The last committed block.
+  uint64_t vetoed_count = 0;         ///< Of the committed blocks.
+  Duration inactive_time{};          ///< Their dead and paused time.
+  Duration start_time{};             ///< The simulated time of the RunStart's commit.
   uint32_t luminosity_block_count = 0;
   uint32_t trigger_stop_count = 0;
   uint64_t accepted_count = 0;
@@ -52,6 +56,9 @@ class EventChecker final : public WorkloadObserver {
   bool is_decided(RunNumber run, EventNumber event) const;
   bool is_masked(SourceId source, EventNumber event) const;
   SourceSet get_down_sources() const { return down_sources_; }
+
+  /// Makes the log of `hardware` the truth about each run.
+  void attach_hardware(TriggerHardware& hardware);
 
   void observe_trigger(SourceId source, const talvik_trigger& trigger) override;
   void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
@@ -80,6 +87,7 @@ class EventChecker final : public WorkloadObserver {
   static void end_outages(std::vector<Outage>& outages, const SourceChange& change);
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
+  void check_trigger(const talvik_trigger& trigger);
   void check_chunk_times(const TriggerChunk& chunk);
   void check_restart(const TriggerRestart& restart);
   void check_outcome(const BlockOutcome& outcome);
@@ -89,11 +97,13 @@ class EventChecker final : public WorkloadObserver {
   void change_state(const RunStateChange& change);
   void check_luminosity_block(const LuminosityBlock& block);
   void check_offered_count(const TriggerInterval& interval);
+  void check_hardware_counters();
   void change_source(const SourceChange& change);
 
   Simulator& simulator_;
   const Config& config_;
   const Workload& workload_;
+  TriggerHardware* hardware_ = nullptr;
   std::vector<RunHistory> runs_;
   SourceSet down_sources_ = 0;
   std::vector<Outage> masks_;

@@ -24,6 +24,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::corrupt_disk, 1},
       {&FaultInjector::corrupt_payloads, 1},
       {&FaultInjector::impair_log, 3},
+      {&FaultInjector::impair_hardware_link, cluster.get_hardware() != nullptr ? 3 : 0},
       {&FaultInjector::issue_command, 8}};
   while (faults_.empty()) {
     for (const auto& [fault, weight] : weights) {
@@ -201,6 +202,16 @@ void FaultInjector::impair_log(Duration duration) {
     log_fault_probabilities_[manager] = probability;
     schedule_end(duration, [=, this] { log_fault_probabilities_[manager] = 0; });
   }
+}
+
+void FaultInjector::impair_hardware_link(Duration duration) {
+  TriggerHardware& hardware = *cluster_.get_hardware();
+  hardware.loss_probability = simulator_.draw_choice({0.0, 0.3, 1.0});
+  hardware.late_probability = simulator_.draw_choice({0.1, 1.0});
+  simulator_.trace("fault: impair the hardware's link loss_probability={} for {:.3f}s",
+                   hardware.loss_probability, to_seconds(duration));
+  schedule_end(duration,
+               [&hardware] { hardware.loss_probability = hardware.late_probability = 0; });
 }
 
 void FaultInjector::issue_command(Duration duration) {

@@ -32,6 +32,7 @@ class FaultInjector {
   void corrupt_payloads(Duration duration);
   void corrupt_disk(Duration duration);
   void impair_log(Duration duration);
+  void impair_hardware_link(Duration duration);
   void issue_command(Duration duration);
 
   NodeId draw_node();

@@ -14,13 +14,16 @@ void Host::start_node(const Environment& environment) {
   const uint64_t incarnation = environment.simulator.get_random().draw_bits();
   switch (id.role) {
     case Role::kTrigger:
-      disk_queue = disk.create_queue();
+      disk_queue = environment.create_disk_queue();
       return process.start(std::make_unique<Trigger>(config, incarnation, *transport, *disk_queue));
     case Role::kReadout:
-      source = create_source(environment.workload, id.index, environment.observer);
-      buffer.assign(config.nodes.at(id).buffer_size, 0);
+      source = environment.create_source();
+      if (environment.hardware != nullptr) {
+        source = environment.hardware->create_front_end(process, std::move(source));
+      }
+      buffer = ZeroedMemory(config.nodes.at(id).buffer_size);
       return process.start(
-          std::make_unique<Readout>(config, id.index, *transport, *source, buffer));
+          std::make_unique<Readout>(config, id.index, *transport, *source, buffer.get_bytes()));
     case Role::kManager: {
       log = environment.log.create_client(process);
       auto manager = std::make_unique<Manager>(config, id.index, "{}", *transport, *log);
@@ -28,13 +31,11 @@ void Host::start_node(const Environment& environment) {
       return process.start(std::move(manager));
     }
     case Role::kFilter:
-      selection =
-          create_selection(environment.workload, config.filter.memory, config.selection.slots,
-                           environment.simulator, process, environment.observer);
+      selection = environment.create_selection();
       return process.start(std::make_unique<Filter>(config, incarnation, *transport, *selection));
     default:
       return process.start(create_storage_node(config, id.index, incarnation, *transport,
-                                               [this] { return disk.create_queue(); }));
+                                               environment.create_disk_queue));
   }
 }
 

@@ -1,22 +1,32 @@
 #pragma once
 
 #include "config/config.h"
+#include "plugin/interface/selection_pool.h"
 #include "simulation/disk.h"
 #include "simulation/log_model.h"
-#include "simulation/workload.h"
+#include "simulation/trigger_hardware.h"
+#include "simulation/zeroed_memory.h"
 #include "wire/control.h"
 
 namespace talvik::simulation {
 
+/// The override that gives each node an address of its own, as in production.
+inline constexpr std::string_view kSeparateAddresses =
+    "host=[{address='127.0.0.1',address_per_node=true,"
+    "nodes=['trigger','readout','manager','filter','storage','etcd']}]";
+
 /// The machine of one node: the counterpart of src/node/run_node.cpp.
 struct Host {
-  /// What the nodes share. It must outlive them.
+  /// What a node runs on. The references must outlive it, and so must those of
+  /// `create_disk_queue`.
   struct Environment {
     Simulator& simulator;
     const Config& config;
-    const Workload& workload;
-    WorkloadObserver& observer;
     LogModel& log;
+    std::function<std::unique_ptr<FragmentSource>()> create_source;
+    std::function<std::unique_ptr<SelectionPool>()> create_selection;
+    std::function<std::unique_ptr<DiskQueue>()> create_disk_queue;
+    TriggerHardware* hardware = nullptr;  ///< Null means the built-in generator.
   };
 
   Host(Simulator& simulator, NodeId id, Duration max_disk_delay)
@@ -32,7 +42,7 @@ struct Host {
   // The resources of the running node.
   std::unique_ptr<DiskQueue> disk_queue;
   std::unique_ptr<FragmentSource> source;
-  Bytes buffer;
+  ZeroedMemory buffer;
   std::unique_ptr<OutcomeLog> log;
   ControlTarget* control = nullptr;
   std::unique_ptr<SelectionPool> selection;

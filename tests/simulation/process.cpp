@@ -8,6 +8,7 @@ namespace {
 constexpr int64_t kMaxDriftPpm = 200;
 constexpr Duration kLoopTime = 20us;
 constexpr uint32_t kMaxSpinCount = 2000;
+constexpr size_t kMaxBatchSize = 64;
 
 }  // namespace
 
@@ -16,8 +17,20 @@ Process::Process(Simulator& simulator, NodeId id) : simulator_(simulator), id_(i
 }
 
 Time Process::get_local_time() const {
-  const Duration time = simulator_.get_time();
+  const Duration time = get_work_end_time();
   return Time(clock_offset_ + time + time * drift_ppm_ / 1'000'000);
+}
+
+void Process::set_loop_model(const LoopModel& model) {
+  model_ = model;
+  drift_ppm_ = 0;
+}
+
+void Process::consume_cpu(Duration duration) {
+  const auto time = std::chrono::duration_cast<Duration>(duration * model_->time_factor);
+  work_end_time_ = get_work_end_time() + time;
+  ready_time_ = std::max(ready_time_, work_end_time_);
+  cpu_time_ += time;
 }
 
 void Process::start(std::unique_ptr<Node> node) {
@@ -42,15 +55,40 @@ void Process::reset_clock() {
 
 void Process::resume() {
   if (!std::exchange(is_paused_, false)) return;
+  if (model_) return schedule_batch();
   post(simulator_.draw_duration(0ns, 100us), [](Time) {});
   for (auto& task : std::exchange(backlog_, {})) {
     post(simulator_.draw_duration(0ns, 200us), std::move(task));
   }
 }
 
+void Process::begin_batch() {
+  if (!model_) return;
+  const Duration time = simulator_.get_time();
+  if (time - ready_time_ < model_->coalescing_interval / 2 && backlog_.size() < kMaxBatchSize) {
+    ready_time_ = time + model_->coalescing_interval;
+  }
+  consume_cpu(model_->wakeup_time);
+}
+
+void Process::schedule_batch() {
+  if (is_paused_ || std::exchange(is_batch_scheduled_, true)) return;
+  simulator_.schedule(ready_time_ - simulator_.get_time(), [this] {
+    is_batch_scheduled_ = false;
+    if (!is_responsive()) return;
+    begin_batch();
+    for (size_t count = 0; count < kMaxBatchSize && !backlog_.empty(); ++count) {
+      backlog_.front()(get_local_time());
+      backlog_.pop_front();
+    }
+    advance_node();
+    if (!backlog_.empty()) schedule_batch();
+  });
+}
+
 // An event loop may handle several inputs before it calls Node::advance.
 void Process::finish_task() {
-  if (simulator_.draw_chance(0.9)) return advance_node();
+  if (model_ || simulator_.draw_chance(0.9)) return advance_node();
   deadline_ = std::min(deadline_, simulator_.get_time() + 200us);
   arm_timer();
 }
@@ -67,7 +105,7 @@ void Process::advance_node() {
   // epoll_wait has a resolution of 1 ms.
   const Duration timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);
-  deadline_ = simulator_.get_time() + timeout + kLoopTime;
+  deadline_ = get_work_end_time() + timeout + kLoopTime;
   arm_timer();
 }
 
@@ -79,7 +117,8 @@ void Process::arm_timer() {
     if (simulator_.get_time() != timer_time_) return;
     timer_time_ = Duration::max();
     if (is_paused_) return;
-    simulator_.get_time() >= deadline_ ? advance_node() : arm_timer();
+    if (simulator_.get_time() < deadline_) return arm_timer();
+    model_ ? submit([](Time) {}) : advance_node();
   });
 }
 

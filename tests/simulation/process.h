@@ -1,9 +1,18 @@
 #pragma once
 
+#include <deque>
+
 #include "simulation/simulator.h"
 #include "wire/node.h"
 
 namespace talvik::simulation {
+
+/// An event loop on a core of its own, whose inputs queue while it works.
+struct LoopModel {
+  Duration wakeup_time{};          ///< The CPU time of each batch of inputs.
+  Duration coalescing_interval{};  ///< See EventLoop::set_coalescing_interval.
+  double time_factor = 1;          ///< Multiplies all CPU time.
+};
 
 /// The event loop and the clock of one node, over all of its restarts.
 class Process {
@@ -18,30 +27,48 @@ class Process {
   uint64_t get_generation() const { return generation_; }
   Time get_local_time() const;
 
+  /// Without a model, tasks take no time, the clock drifts, and some orders are random.
+  void set_loop_model(const LoopModel& model);
+  /// Charges `duration` to the running task. Requires a LoopModel.
+  void consume_cpu(Duration duration);
+  /// The simulated time at which the work that was charged so far ends; never in the past.
+  Duration get_work_end_time() const { return std::max(simulator_.get_time(), work_end_time_); }
+  Duration get_cpu_time() const { return cpu_time_; }
+
   void start(std::unique_ptr<Node> node);
   /// Destroys the node and drops its tasks.
   void stop();
   /// Draws a new offset and drift, as a reboot does.
   void reset_clock();
   void pause() { is_paused_ = is_running(); }
-  /// Runs the tasks that became due during the pause, in random order.
+  /// Runs the tasks that became due during the pause; without a LoopModel, in random order.
   void resume();
 
   /// Runs `task(Time now)` after `delay`, then Node::advance, unless the process stops first.
   template <class Task>
   void post(Duration delay, Task task) {
     simulator_.schedule(delay, [this, generation = generation_, task = std::move(task)]() mutable {
-      if (generation != generation_) return;
-      if (is_paused_) {
-        backlog_.emplace_back(std::move(task));
-      } else {
-        task(get_local_time());
-        finish_task();
-      }
+      if (generation == generation_) submit(std::move(task));
     });
   }
 
+  /// Like `post` without a delay, but runs `task` inside the call if the loop is idle. The process
+  /// must be running, and none of its tasks may be the caller.
+  template <class Task>
+  void submit(Task task) {
+    if (is_paused_ || !backlog_.empty() || simulator_.get_time() < ready_time_) {
+      backlog_.emplace_back(std::move(task));
+      schedule_batch();
+    } else {
+      begin_batch();
+      task(get_local_time());
+      finish_task();
+    }
+  }
+
  private:
+  void begin_batch();
+  void schedule_batch();
   void finish_task();
   void advance_node();
   void arm_timer();
@@ -51,7 +78,12 @@ class Process {
   std::unique_ptr<Node> node_;
   uint64_t generation_ = 0;
   bool is_paused_ = false;
-  std::vector<std::function<void(Time)>> backlog_;
+  std::deque<std::function<void(Time)>> backlog_;
+  std::optional<LoopModel> model_;
+  Duration work_end_time_{};
+  Duration ready_time_{};  // The earliest start of the next batch.
+  Duration cpu_time_{};
+  bool is_batch_scheduled_ = false;
   Duration clock_offset_{};
   int64_t drift_ppm_ = 0;
   Duration deadline_ = Duration::max();    // Of the next Node::advance call, in simulated time.

@@ -46,7 +46,6 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("trigger.luminosity_block", {"50ms", "400ms", "10s"});
   draw_value("trigger.tick", {"10ms", "20ms", "25ms"});
   draw_value("trigger.busy_delay", {"0ms", "0ms", "30ms"});
-  draw_value("trigger.reservation_time", {"0ms", "0ms", "0ms", "0ms", "100ms", "3s"});
   set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
@@ -60,6 +59,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("manager.flush_timeout", {"0ms", "20ms"});
   draw_value("filter.blocks", {"1", "2", "4"});
   draw_value("filter.straggler_mitigation", {"true", "true", "false"});
+  draw_value("selection.slots", {"1", "1", "2", "5", "16"});
   draw_value("storage.timeout", {"400ms", "400ms", "10s"});
   draw_value("storage.memory", {"4096B", "1MB"});
   draw_value("storage.segment_size", {"12kB", "64kB", "256kB"});
@@ -106,11 +106,7 @@ SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
   return statistics;
 }
 
-}  // namespace
-
-SeedResult run_seed(uint64_t seed, bool is_tracing) {
-  spdlog::set_level(is_tracing ? spdlog::level::info : spdlog::level::off);
-  Simulator simulator(mix_bits(seed), is_tracing);
+SeedStatistics run_scenario(Simulator& simulator) {
   Cluster cluster(simulator, draw_settings(simulator));
   FaultInjector injector(cluster);
   if (simulator.draw_chance(0.9)) {
@@ -126,6 +122,20 @@ SeedResult run_seed(uint64_t seed, bool is_tracing) {
   const SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
   if (simulator.draw_chance(0.1) && !simulator.has_failed()) {
     check_log_rollback(cluster, old_contents);
+  }
+  return statistics;
+}
+
+}  // namespace
+
+SeedResult run_seed(uint64_t seed, bool is_tracing) {
+  spdlog::set_level(is_tracing ? spdlog::level::info : spdlog::level::off);
+  Simulator simulator(mix_bits(seed), is_tracing);
+  SeedStatistics statistics;
+  try {
+    statistics = run_scenario(simulator);
+  } catch (const AssertionFailure& failure) {
+    simulator.trace("{}", failure.what());  // The simulator has recorded it.
   }
   return {simulator.get_failure(), simulator.get_digest(), statistics};
 }

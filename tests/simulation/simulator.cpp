@@ -2,7 +2,27 @@
 
 #include <algorithm>
 
+#include "base/assert.h"
+
 namespace talvik::simulation {
+namespace {
+
+Simulator* current_simulator = nullptr;
+
+// The failure is recorded first, so a role that catches the exception cannot hide it.
+void handle_assertion(const std::string& message) {
+  if (current_simulator != nullptr) current_simulator->require(false, "assertion: {}", message);
+  throw AssertionFailure(message);
+}
+
+}  // namespace
+
+Simulator::Simulator(uint64_t seed, bool is_tracing) : random_(seed), is_tracing_(is_tracing) {
+  current_simulator = this;
+  set_assertion_handler(handle_assertion);
+}
+
+Simulator::~Simulator() { current_simulator = nullptr; }
 
 void Simulator::schedule(Duration delay, Task task) {
   if (free_task_indices_.empty()) {

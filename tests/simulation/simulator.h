@@ -13,11 +13,18 @@
 
 namespace talvik::simulation {
 
+struct AssertionFailure : std::logic_error {
+  using std::logic_error::logic_error;
+};
+
 class Simulator {
  public:
   using Task = std::function<void()>;
 
-  Simulator(uint64_t seed, bool is_tracing) : random_(seed), is_tracing_(is_tracing) {}
+  /// Until its destruction, a failed TALVIK_ASSERT is a failure of this simulator, and throws
+  /// AssertionFailure.
+  Simulator(uint64_t seed, bool is_tracing);
+  ~Simulator();
 
   Duration get_time() const { return time_; }
   uint64_t get_step_count() const { return step_count_; }

@@ -1,0 +1,7 @@
+# Constant checksums save most of the time per byte; the CPU model charges for the real ones.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(talvik_simulate_farm ${sources}
+  ${PROJECT_SOURCE_DIR}/tests/fuzz/constant_checksum.cpp
+  ${PROJECT_SOURCE_DIR}/src/testbed/bench/rate_search.cpp)
+target_include_directories(talvik_simulate_farm PRIVATE ${PROJECT_SOURCE_DIR}/plugins)
+target_link_libraries(talvik_simulate_farm PRIVATE talvik_simulation nlohmann_json::nlohmann_json)

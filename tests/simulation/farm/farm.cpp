@@ -1,0 +1,223 @@
+#include "simulation/farm/farm.h"
+
+#include <nlohmann/json.hpp>
+
+#include "config/load.h"
+#include "simulation/farm/latency_report.h"
+#include "simulation/farm/timed_faults.h"
+#include "simulation/trace.h"
+
+namespace talvik::simulation {
+namespace {
+
+using nlohmann::ordered_json;
+
+constexpr Duration kControlCoalescingInterval = 1ms;  // As in src/node/run_node.cpp.
+constexpr Duration kStartTimeout = 30s;
+constexpr Duration kDrainTimeout = 60s;
+constexpr Duration kPollInterval = 50ms;
+
+}  // namespace
+
+Config load_farm_config(const std::string& path, std::vector<std::string> overrides) {
+  overrides.emplace_back(kSeparateAddresses);
+  Config scenario = load_config(path, overrides);
+  const SelectionConfig& selection = scenario.selection;
+  if (!selection.plugin.empty() || !scenario.fragments.plugin.empty() ||
+      !selection.overrides.empty() || !scenario.fragments.overrides.empty() ||
+      !scenario.network.cross_traffic.empty() ||
+      selection.throw_fraction + selection.crash_fraction + selection.hang_fraction > 0) {
+    throw InputError(path +
+                     ": the simulator has no model of plug-ins, timed overrides, cross traffic or "
+                     "failing selections");
+  }
+  return scenario;
+}
+
+Farm::Farm(Config config, const FarmOptions& options)
+    : config_(std::move(config)),
+      options_(options),
+      simulator_(config_.seed, false),
+      timeline_(config_.trigger.first_event),
+      context_{simulator_, config_, options_.costs, timeline_},
+      network_(simulator_, config_, options_.costs),
+      log_(simulator_, options_.costs.commit_time) {
+  network_.on_send = std::bind_front(&Farm::observe_message, this);
+  log_.on_request = [](const LogWrite&) {};
+  log_.on_commit = std::bind_front(&Farm::observe_commit, this);
+  log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
+  for (const auto& [id, node] : config_.nodes) {
+    if (id.role == Role::kEtcd) continue;
+    Host& host = *(hosts_[id] = std::make_unique<Host>(simulator_, id, 0ns));
+    const bool coalesces = id.role == Role::kTrigger || id.role == Role::kManager;
+    host.process.set_loop_model({options_.costs.wakeup_time,
+                                 coalesces ? kControlCoalescingInterval : 0ns,
+                                 options_.costs.cpu_factor / node.speed});
+    host.transport = &network_.add_process(host.process);
+  }
+  for (const auto& [id, host] : hosts_) start_node(id);
+}
+
+ClusterStatus Farm::get_status() const {
+  const Host& host = *hosts_.at(get_leader());
+  if (!host.process.is_responsive()) return {};
+  return host.control->get_cluster_status(host.process.get_local_time());
+}
+
+void Farm::start_node(NodeId node) {
+  Host& host = *hosts_.at(node);
+  Process& process = host.process;
+  if (process.is_running()) return;
+  host.start_node({.simulator = simulator_,
+                   .config = config_,
+                   .log = log_,
+                   .create_source = [&] { return create_farm_source(context_, process); },
+                   .create_selection = [&] { return create_farm_selection(context_, process); },
+                   .create_disk_queue =
+                       [this, &host, node] {
+                         return create_farm_disk_queue(context_, host.process,
+                                                       host.disk.get_file_system(),
+                                                       extra_sync_times_[node]);
+                       }});
+  network_.handle_start(node);
+}
+
+void Farm::stop_node(NodeId node) {
+  Host& host = *hosts_.at(node);
+  host.process.stop();
+  host.disk_queue.reset();
+  network_.handle_stop(node);
+}
+
+void Farm::observe_message(const Process& sender, NodeId receiver, MessageType type,
+                           ByteView body) {
+  const Duration time = sender.get_work_end_time();
+  ++message_counts_[static_cast<size_t>(sender.get_id().role)][static_cast<size_t>(receiver.role)];
+  if (type == TriggerStatus::kType) {
+    // Each status gives an upper bound of the origin.
+    const TriggerStatus status = decode<TriggerStatus>(body).value();
+    if (status.run_time)
+      timeline_.run_origin = std::min(timeline_.run_origin, time - *status.run_time);
+  } else if (type == Assignment::kType) {
+    const EventRange events = decode<Assignment>(body).value().events;
+    ++assignment_count_;
+    assigned_event_count_ += events.count;
+    for (EventNumber event = events.first; event < events.get_end(); ++event) {
+      EventTimes& times = timeline_.get_event(event);
+      if (times.assignment_count++ == 0) times.assignment_time = time;
+    }
+  }
+  const Duration run_time = time - timeline_.run_origin;
+  if (run_time >= options_.trace_start_time && run_time < options_.trace_end_time) {
+    fmt::print("{:.6f} {}\n", to_seconds(run_time),
+               describe_message({sender.get_id(), receiver, type, {body.begin(), body.end()}}));
+  }
+}
+
+void Farm::observe_commit(const LogWrite& write) {
+  if (write.entry.empty()) return;
+  ledger_bytes_ += write.entry.size();
+  const LedgerEntry entry = decode<LedgerEntry>(write.entry).value();
+  for (const LedgerRecord& record : entry.records) {
+    for_each_outcome(record, std::bind_front(&Farm::observe_outcome, this));
+    if (const auto* block = std::get_if<LuminosityBlock>(&record)) {
+      trigger_totals_.extend(block->interval);
+    } else if (const auto* change = std::get_if<RunStateChange>(&record)) {
+      has_stopped_ = change->state == RunState::kStopped;
+    }
+  }
+}
+
+void Farm::observe_outcome(const BlockOutcome& outcome) {
+  // The ledger's commit time is that of the log's answer.
+  const Duration time = simulator_.get_time() + options_.costs.commit_time / 2;
+  for (uint32_t index = 0; index < outcome.event_count; ++index) {
+    EventTimes& times = timeline_.get_event(outcome.first_event + index);
+    times.commit_time = time;
+    late_count_ += time - timeline_.run_origin - times.trigger_time > kMaxLatency ? 1 : 0;
+  }
+  for (const KeptEvent& kept : outcome.kept) {
+    EventTimes& times = timeline_.get_event(outcome.first_event + kept.index);
+    times.is_incomplete = (kept.flags & kEventIncomplete) != 0;
+    times.is_accepted = !times.is_incomplete;
+  }
+}
+
+void Farm::start_run() {
+  const bool is_ready =
+      simulator_.run_until([this] { return get_status().ready; }, kStartTimeout, kPollInterval);
+  simulator_.require(is_ready, "no progress: the cluster is not ready");
+  Host& leader = *hosts_.at(get_leader());
+  leader.process.post(0ns, [&](Time now) {
+    const auto check_result = [this](const CommandResult& result) {
+      simulator_.require(result.status == CommandResult::kCommitted, "start: {}", result.message);
+    };
+    leader.control->submit_command({.duration = config_.trigger.duration}, check_result, now);
+  });
+  const bool has_started = simulator_.run_until(
+      [this] { return timeline_.run_origin != Duration::max(); }, kStartTimeout);
+  simulator_.require(has_started, "no progress: the run does not start");
+}
+
+ordered_json Farm::take_run() {
+  start_run();
+  schedule_faults(*this);
+  const Duration duration = config_.trigger.duration;
+  const double max_late_count =
+      2 * kMaxLateFraction * get_sustained_rate(config_.trigger) * to_seconds(duration);
+  const bool is_cut_short = simulator_.run_until(
+      [&] { return options_.stops_when_late && static_cast<double>(late_count_) > max_late_count; },
+      duration, kPollInterval);
+  const Duration elapsed_time = simulator_.get_time() - timeline_.run_origin;
+  const ordered_json resources = measure_resources(elapsed_time);
+  if (!is_cut_short) {
+    simulator_.run_until([this] { return has_stopped_; }, kDrainTimeout, kPollInterval);
+  }
+  if (simulator_.has_failed()) throw std::runtime_error(simulator_.get_failure());
+
+  ordered_json report{{"rate_hz", config_.trigger.rate},
+                      {"duration_s", to_seconds(std::min(duration, elapsed_time))},
+                      {"has_stopped", has_stopped_},
+                      {"vetoed", trigger_totals_.vetoed_count}};
+  Duration dead_time{};
+  for (const auto& [cause, time] : trigger_totals_.dead_times) {
+    dead_time += time;
+    report["dead_time_by_cause"][format_node_id(cause)] = to_seconds(time);
+  }
+  report["dead_time_fraction"] = to_seconds(dead_time) / to_seconds(duration);
+  report.update(summarize_latencies(timeline_, elapsed_time));
+  report.update(resources);
+  report["missed"] = find_missed_limits(report);
+  return report;
+}
+
+ordered_json Farm::measure_resources(Duration duration) {
+  const double seconds = to_seconds(duration);
+  const double slot_count = static_cast<double>(config_.selection.slots) * config_.cluster.filters;
+  const auto [link_name, link_time] = network_.get_fabric().find_busiest_link();
+  ordered_json report{
+      {"mean_block_events", static_cast<double>(assigned_event_count_) /
+                                static_cast<double>(std::max<uint64_t>(assignment_count_, 1))},
+      {"slot_utilization", to_seconds(timeline_.slot_time) / seconds / slot_count},
+      {"link_drops", network_.get_fabric().get_drop_count()},
+      {"busiest_link", {{link_name, to_seconds(link_time) / seconds}}},
+      {"ledger_bytes_per_s", static_cast<double>(ledger_bytes_) / seconds}};
+  ordered_json& cores = report["max_cores"] = ordered_json::object();
+  for (const auto& [id, host] : hosts_) {
+    const std::string role(get_role_name(id.role));
+    cores[role] =
+        std::max(cores.value(role, 0.0), to_seconds(host->process.get_cpu_time()) / seconds);
+  }
+  for (size_t sender = 0; sender < kRoleCount; ++sender) {
+    for (size_t receiver = 0; receiver < kRoleCount; ++receiver) {
+      if (message_counts_[sender][receiver] == 0) continue;
+      const std::string name = fmt::format("{}>{}", get_role_name(static_cast<Role>(sender)),
+                                           get_role_name(static_cast<Role>(receiver)));
+      report["messages_per_s"][name] =
+          std::llround(static_cast<double>(message_counts_[sender][receiver]) / seconds);
+    }
+  }
+  return report;
+}
+
+}  // namespace talvik::simulation

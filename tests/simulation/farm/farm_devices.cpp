@@ -1,0 +1,270 @@
+#include "simulation/farm/farm_devices.h"
+
+#include "random_draws.h"
+#include "simulation/zeroed_memory.h"
+
+namespace talvik::simulation {
+namespace {
+
+/// Returns the generator of the properties of `event` that all nodes share.
+Random create_event_random(const Config& config, EventNumber event) {
+  return Random(combine_seeds(config.seed, event));
+}
+
+/// Must be the first draw of `random`. Returns null for an event in no class.
+const EventClass* draw_event_class(const Config& config, Random& random) {
+  double draw = random.draw_uniform();
+  for (const EventClass& event_class : config.fragments.classes) {
+    if (draw < event_class.fraction) return &event_class;
+    draw -= event_class.fraction;
+  }
+  return nullptr;
+}
+
+class Source final : public FragmentSource {
+ public:
+  Source(const FarmContext& context, Process& process)
+      : context_(context),
+        process_(process),
+        source_(process.get_id().index),
+        max_payload_size_(context.config.nodes.at(process.get_id()).max_payload_size),
+        sizes_(get_source_sizes(context.config.fragments, source_)),
+        source_factors_(sizes_.distribution, sizes_.sigma),
+        event_factors_(Distribution::kLognormal, context.config.fragments.event_sigma),
+        random_(combine_seeds(~context.config.seed, source_)) {}
+
+  void add_triggers(std::span<const talvik_trigger> triggers, Time /*now*/) override {
+    pending_.insert(pending_.end(), triggers.begin(), triggers.end());
+  }
+
+  bool read_fragment(FragmentHeader* fragment, Time /*now*/) override {
+    if (pending_.empty()) return false;
+    const talvik_trigger trigger = pending_.front();
+    pending_.pop_front();
+    context_.timeline.get_event(trigger.event).trigger_time = Duration(trigger.time_ns);
+    *fragment = {.payload_size = draw_size(trigger.event),
+                 .event = trigger.event,
+                 .trigger_time_ns = trigger.time_ns,
+                 .run = trigger.run,
+                 .source = source_};
+    process_.consume_cpu(get_byte_time(fragment->payload_size, context_.costs.source_ns_per_byte));
+    return true;
+  }
+
+ private:
+  uint32_t draw_size(EventNumber event) {
+    if (random_.draw_uniform() < sizes_.empty_fraction) return 0;
+    Random event_random = create_event_random(context_.config, event);
+    const EventClass* event_class = draw_event_class(context_.config, event_random);
+    const double size = static_cast<double>(sizes_.mean_size) *
+                        source_factors_.draw_factor(random_) *
+                        event_factors_.draw_factor(event_random) *
+                        (event_class != nullptr ? event_class->size_multiplier : 1);
+    return static_cast<uint32_t>(std::min<double>(size, max_payload_size_));
+  }
+
+  const FarmContext& context_;
+  Process& process_;
+  SourceId source_;
+  uint32_t max_payload_size_;
+  FragmentSizes sizes_;
+  FactorDistribution source_factors_;
+  FactorDistribution event_factors_;
+  Random random_;
+  std::deque<talvik_trigger> pending_;
+};
+
+class Selection final : public SelectionPool {
+ public:
+  Selection(const FarmContext& context, Process& process)
+      : context_(context),
+        settings_(context.config.selection),
+        process_(process),
+        speed_(context.config.nodes.at(process.get_id()).speed),
+        time_factors_(settings_.extra_time_distribution, settings_.extra_time_sigma),
+        memory_(context.config.filter.memory),
+        free_slot_count_(settings_.slots) {}
+
+  MutableByteView get_event_memory() override { return memory_.get_bytes(); }
+  uint32_t get_slot_count() const override { return settings_.slots; }
+
+  JobId submit(SelectionJob job, Callback callback) override {
+    const auto* table =
+        reinterpret_cast<const FragmentLocation*>(&memory_.get_bytes()[job.table_offset]);
+    const auto shared_callback = std::make_shared<Callback>(std::move(callback));
+    ++job_count_;
+    for (const uint32_t index : job.event_indices) {
+      size_t event_size = 0;
+      for (size_t source = 0; source < job.source_count; ++source) {
+        event_size += table[source * job.event_count + index].payload_size;
+      }
+      tasks_.push_back({job_count_, index, job.first_event + index, event_size,
+                        context_.simulator.get_time(), shared_callback});
+    }
+    start_tasks();
+    return job_count_;
+  }
+
+  void cancel_events(JobId job, uint32_t first_index, uint32_t end_index) override {
+    std::erase_if(tasks_, [&](const Task& task) {
+      if (task.job != job || task.index < first_index || task.index >= end_index) return false;
+      post_result(task, {.event_index = task.index, .is_abandoned = true});
+      return true;
+    });
+  }
+
+ private:
+  struct Task {
+    JobId job;
+    uint32_t index;
+    EventNumber event;
+    size_t event_size;
+    Duration submit_time;
+    std::shared_ptr<Callback> callback;
+  };
+
+  // A worker takes its next task without the filter's thread.
+  void start_tasks() {
+    for (; free_slot_count_ > 0 && !tasks_.empty(); --free_slot_count_, tasks_.pop_front()) {
+      const EventResult result = draw_result(tasks_.front());
+      context_.simulator.schedule(result.selection_time,
+                                  [this, &process = process_, task = tasks_.front(), result,
+                                   generation = process_.get_generation()] {
+                                    if (process.get_generation() == generation) {
+                                      finish_task(task, result);
+                                    }
+                                  });
+    }
+  }
+
+  void finish_task(const Task& task, const EventResult& result) {
+    context_.timeline.slot_time += result.selection_time;
+    ++free_slot_count_;
+    start_tasks();
+    post_result(task, result);
+  }
+
+  void post_result(const Task& task, const EventResult& result) {
+    process_.post(0ns, [this, task, result, end_time = context_.simulator.get_time()](Time now) {
+      EventTimes& times = context_.timeline.get_event(task.event);
+      if (!result.is_abandoned && times.selection_end_time == 0ns) {
+        times.build_end_time = task.submit_time;
+        times.selection_start_time = end_time - result.selection_time;
+        times.selection_end_time = end_time;
+        times.filter = process_.get_id().index;
+      }
+      (*task.callback)({&result, 1}, now);
+    });
+  }
+
+  // As in the testbed, `speed` stretches computation but not sleep.
+  EventResult draw_result(const Task& task) const {
+    Random event_random = create_event_random(context_.config, task.event);
+    const EventClass* event_class = draw_event_class(context_.config, event_random);
+    Random random(combine_seeds(event_random.draw_bits(), context_.config.seed));
+    const double accept_fraction =
+        event_class != nullptr ? event_class->accept_fraction.value_or(settings_.accept_fraction)
+                               : settings_.accept_fraction;
+    const bool is_accepted = random.draw_uniform() < accept_fraction;
+    const double mean_seconds = to_seconds(draw_mean_time(random));
+    const Duration extra_time =
+        std::min(from_seconds(mean_seconds * time_factors_.draw_factor(random) +
+                              to_seconds(settings_.extra_time_per_mb * task.event_size) / 1e6),
+                 settings_.extra_time_max.value_or(Duration::max()));
+    const Duration sleep_time =
+        settings_.extra_time_mode == ExtraTimeMode::kSleep ? extra_time : 0ns;
+    const Duration cpu_time = extra_time - sleep_time + context_.costs.slot_overhead +
+                              get_byte_time(task.event_size, context_.costs.selection_ns_per_byte);
+    const Duration time = sleep_time + from_seconds(to_seconds(cpu_time) / speed_);
+    EventResult result{.event_index = task.index,
+                       .selection_time = std::min(time, settings_.timeout)};
+    result.verdict.error = time > settings_.timeout;
+    if (is_accepted && !result.verdict.error) result.verdict.paths = 1;
+    return result;
+  }
+
+  Duration draw_mean_time(Random& random) const {
+    double draw = random.draw_uniform();
+    for (const SelectionTail& tail : settings_.tails) {
+      if (draw < tail.fraction) return tail.extra_time;
+      draw -= tail.fraction;
+    }
+    return settings_.extra_time;
+  }
+
+  const FarmContext& context_;
+  const SelectionConfig& settings_;
+  Process& process_;
+  double speed_;
+  FactorDistribution time_factors_;
+  ZeroedMemory memory_;
+  uint32_t free_slot_count_;
+  JobId job_count_ = 0;
+  std::deque<Task> tasks_;  // Not yet started.
+};
+
+class TimedDiskQueue final : public DiskQueue {
+ public:
+  TimedDiskQueue(const FarmContext& context, Process& process, MemoryFileSystem& file_system,
+                 const Duration& extra_sync_time)
+      : context_(context),
+        process_(process),
+        file_system_(file_system),
+        extra_sync_time_(extra_sync_time),
+        jobs_(std::make_shared<ManualDiskQueue>(file_system)) {}
+
+  void submit(Job job, Completion completion) override {
+    jobs_->submit(std::move(job), std::move(completion));
+    context_.simulator.schedule(0ns, [this, jobs = std::weak_ptr(jobs_)] {
+      if (!jobs.expired()) run_job();
+    });
+  }
+
+ private:
+  // The job takes effect at once, and its operations determine when it completes.
+  void run_job() {
+    Simulator& simulator = context_.simulator;
+    const CostModel& costs = context_.costs;
+    end_time_ = std::max(end_time_, simulator.get_time());
+    file_system_.inject_fault = [&](std::string_view operation, const std::string& /*path*/) {
+      if (operation.starts_with("sync")) {
+        end_time_ += simulator.draw_duration(costs.sync_time / 2, costs.sync_time * 3 / 2) +
+                     extra_sync_time_;
+      }
+      return std::nullopt;
+    };
+    const auto free_bytes = static_cast<double>(file_system_.get_free_bytes());
+    jobs_->run_job();
+    file_system_.inject_fault = nullptr;
+    const double written_bytes = free_bytes - static_cast<double>(file_system_.get_free_bytes());
+    end_time_ += from_seconds(std::max(written_bytes, 0.0) / costs.disk_bytes_per_second);
+    process_.post(end_time_ - simulator.get_time(), [jobs = std::weak_ptr(jobs_)](Time now) {
+      if (!jobs.expired()) jobs.lock()->run_completion(now);
+    });
+  }
+
+  const FarmContext& context_;
+  Process& process_;
+  MemoryFileSystem& file_system_;
+  const Duration& extra_sync_time_;
+  std::shared_ptr<ManualDiskQueue> jobs_;
+  Duration end_time_{};
+};
+
+}  // namespace
+
+std::unique_ptr<FragmentSource> create_farm_source(const FarmContext& context, Process& readout) {
+  return std::make_unique<Source>(context, readout);
+}
+
+std::unique_ptr<SelectionPool> create_farm_selection(const FarmContext& context, Process& filter) {
+  return std::make_unique<Selection>(context, filter);
+}
+
+std::unique_ptr<DiskQueue> create_farm_disk_queue(const FarmContext& context, Process& process,
+                                                  MemoryFileSystem& file_system,
+                                                  const Duration& extra_sync_time) {
+  return std::make_unique<TimedDiskQueue>(context, process, file_system, extra_sync_time);
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,230 @@
+#include "simulation/farm/farm_network.h"
+
+#include <utility>
+
+#include "simulation/farm/tcp_stream.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr size_t kFrameHeaderSize = 16;
+constexpr Duration kLinuxRetransmissionTimeout = 200ms;
+constexpr Duration kRedialDelay = 20ms;
+
+}  // namespace
+
+/// The messages of one direction of a connection.
+class FarmNetwork::Channel final : public TcpStream {
+ public:
+  Channel(FarmNetwork& network, NodeId sender, Process& receiver)
+      : TcpStream(network.simulator_, network.fabric_, network.fabric_.get_attachment(sender),
+                  network.fabric_.get_attachment(receiver.get_id()),
+                  network.min_retransmission_timeout_),
+        network_(network),
+        sender_id_(sender),
+        process_(receiver) {}
+
+  Channel* opposite = nullptr;
+
+  /// `bytes` holds the body and then the payload. They enter the stream `delay` after `time`.
+  void send_message(MessageType type, size_t body_size, Bytes bytes, Duration time,
+                    Duration delay) {
+    const size_t size = kFrameHeaderSize + bytes.size();
+    end_offset_ += size;
+    messages_.push_back({type, body_size, end_offset_, std::move(bytes)});
+    if (delay == 0ns) return write_bytes(size, time);
+    Simulator& simulator = network_.simulator_;
+    simulator.schedule(time + delay - simulator.get_time(),
+                       [this, size] { write_bytes(size, network_.simulator_.get_time()); });
+  }
+
+  void resume_receive() {
+    if (!std::exchange(is_deferred_, false)) return;
+    process_.post(0ns, [this](Time) { receive_messages(); });
+  }
+
+ private:
+  struct Message {
+    MessageType type;
+    size_t body_size;
+    uint64_t end_offset;
+    Bytes bytes;
+  };
+
+  bool is_readable() const {
+    return !is_closed() && !is_deferred_ && !messages_.empty() &&
+           messages_.front().end_offset <= get_delivered_offset();
+  }
+
+  void handle_delivery() override {
+    if (!is_readable() || std::exchange(is_submitted_, true)) return;
+    process_.submit([this](Time) { receive_messages(); });
+  }
+
+  void receive_messages() {
+    is_submitted_ = false;
+    const CostModel& costs = network_.costs_;
+    Node& node = process_.get_node();
+    while (is_readable()) {
+      Message& message = messages_.front();
+      const ByteView payload = ByteView(message.bytes).subspan(message.body_size);
+      const Frame frame{
+          sender_id_, message.type, {message.bytes.data(), message.body_size}, payload.size()};
+      const PayloadTarget target = payload.empty()
+                                       ? PayloadTarget{PayloadTarget::kDiscard}
+                                       : node.get_payload_target(frame, process_.get_local_time());
+      is_deferred_ = target.action == PayloadTarget::kDefer;
+      if (is_deferred_ || is_closed()) return;
+      if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload, target.buffer);
+      process_.consume_cpu(costs.receive_time +
+                           get_byte_time(message.bytes.size(), costs.receive_ns_per_byte));
+      if (target.action == PayloadTarget::kReject ||
+          !node.handle_message(frame, process_.get_local_time())) {
+        network_.simulator_.require(false, "malformed: {} refused a message of type={} from {}",
+                                    format_node_id(process_.get_id()),
+                                    static_cast<int>(message.type), format_node_id(sender_id_));
+      }
+      network_.free_buffers_.push_back(std::move(message.bytes));
+      messages_.pop_front();
+    }
+  }
+
+  FarmNetwork& network_;
+  NodeId sender_id_;
+  Process& process_;
+  std::deque<Message> messages_;
+  uint64_t end_offset_ = 0;
+  bool is_submitted_ = false;
+  bool is_deferred_ = false;
+};
+
+class FarmNetwork::Port final : public Transport {
+ public:
+  Port(FarmNetwork& network, Process& process) : process(process), network_(network) {}
+
+  Process& process;
+  Duration response_delay{};
+
+  struct Peer {
+    Channel* channel = nullptr;  ///< Towards the peer; null once it is closed.
+    bool is_announced = false;   ///< Between Node::handle_connect and Node::handle_disconnect.
+  };
+
+  Peer& get_peer(NodeId peer) {
+    std::vector<Peer>& peers = peers_[static_cast<size_t>(peer.role)];
+    if (peer.index >= peers.size()) peers.resize(peer.index + 1);
+    return peers[peer.index];
+  }
+
+  void announce_connection(NodeId peer, bool is_connected, Duration delay) {
+    if (!process.is_running()) return;
+    process.post(delay, [=, this](Time now) {
+      get_peer(peer).is_announced = is_connected;
+      Node& node = process.get_node();
+      is_connected ? node.handle_connect(peer, now) : node.handle_disconnect(peer, now);
+    });
+  }
+
+  void send_frame(NodeId peer, MessageType type, ByteView body,
+                  std::span<const ByteView> payload) override {
+    const auto [channel, is_announced] = get_peer(peer);
+    if (channel == nullptr || !is_announced) return;
+    Bytes bytes = network_.acquire_buffer();
+    bytes.assign(body.begin(), body.end());
+    for (const ByteView part : payload) bytes.insert(bytes.end(), part.begin(), part.end());
+    const CostModel& costs = network_.costs_;
+    process.consume_cpu(costs.send_time + get_byte_time(bytes.size(), costs.send_ns_per_byte));
+    network_.on_send(process, peer, type, body);
+    channel->send_message(type, body.size(), std::move(bytes), process.get_work_end_time(),
+                          peer.role == Role::kFilter ? response_delay : 0ns);
+  }
+
+  void disconnect(NodeId peer) override {
+    Channel* channel = std::exchange(get_peer(peer).channel, nullptr);
+    if (channel == nullptr) return;
+    channel->close();
+    channel->opposite->close();
+    Port& remote = *network_.ports_.at(peer);
+    remote.get_peer(process.get_id()).channel = nullptr;
+    announce_connection(peer, false, 0ns);
+    remote.announce_connection(process.get_id(), false, network_.costs_.network_delay);
+    network_.simulator_.schedule(kRedialDelay,
+                                 [this, &remote] { network_.connect_ports(*this, remote); });
+  }
+
+  void resume_receive(NodeId peer) override {
+    if (Channel* channel = get_peer(peer).channel) channel->opposite->resume_receive();
+  }
+
+  uint64_t get_malformed_frame_count() const override { return 0; }
+
+  LossCounts count_lost_packets(NodeId peer) override {
+    const Channel* channel = get_peer(peer).channel;
+    if (channel == nullptr) return {};
+    const uint32_t count = channel->get_retransmission_count();
+    return {count + channel->opposite->get_retransmission_count(), count};
+  }
+
+ private:
+  FarmNetwork& network_;
+  std::array<std::vector<Peer>, kRoleCount> peers_;
+};
+
+FarmNetwork::FarmNetwork(Simulator& simulator, const Config& config, const CostModel& costs)
+    : simulator_(simulator),
+      costs_(costs),
+      min_retransmission_timeout_(config.tcp.min_retransmission_timeout > 0ns
+                                      ? config.tcp.min_retransmission_timeout
+                                      : kLinuxRetransmissionTimeout),
+      fabric_(simulator, config, costs.network_delay) {}
+
+FarmNetwork::~FarmNetwork() = default;
+
+Transport& FarmNetwork::add_process(Process& process) {
+  return *(ports_[process.get_id()] = std::make_unique<Port>(*this, process));
+}
+
+void FarmNetwork::handle_start(NodeId node) {
+  Port& port = *ports_.at(node);
+  for (const auto& [peer, remote] : ports_) {
+    if (should_dial(node, peer) || should_dial(peer, node)) connect_ports(port, *remote);
+  }
+}
+
+void FarmNetwork::handle_stop(NodeId node) {
+  Port& port = *ports_.at(node);
+  for (const auto& [peer, remote] : ports_) {
+    port.disconnect(peer);
+    port.get_peer(peer).is_announced = false;
+  }
+}
+
+void FarmNetwork::add_response_delay(NodeId readout, Duration delay) {
+  ports_.at(readout)->response_delay += delay;
+}
+
+void FarmNetwork::connect_ports(Port& first, Port& second) {
+  if (!first.process.is_running() || !second.process.is_running() ||
+      first.get_peer(second.process.get_id()).channel != nullptr) {
+    return;
+  }
+  const auto open_channel = [&](Port& sender, Port& receiver) {
+    const NodeId peer = receiver.process.get_id();
+    channels_.push_back(
+        std::make_unique<Channel>(*this, sender.process.get_id(), receiver.process));
+    sender.announce_connection(peer, true, 0ns);
+    return sender.get_peer(peer).channel = channels_.back().get();
+  };
+  Channel* forward = open_channel(first, second);
+  forward->opposite = open_channel(second, first);
+  forward->opposite->opposite = forward;
+}
+
+Bytes FarmNetwork::acquire_buffer() {
+  if (free_buffers_.empty()) return {};
+  Bytes buffer = std::move(free_buffers_.back());
+  free_buffers_.pop_back();
+  return buffer;
+}
+
+}  // namespace talvik::simulation

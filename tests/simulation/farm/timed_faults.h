@@ -1,0 +1,11 @@
+#pragma once
+
+#include "simulation/farm/farm.h"
+
+namespace talvik::simulation {
+
+/// Schedules the [[fault]] tables of the farm's scenario, counting from now. Throws InputError for
+/// a fault that has no model.
+void schedule_faults(Farm& farm);
+
+}  // namespace talvik::simulation

@@ -1,0 +1,273 @@
+#include "simulation/trigger_hardware.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr int64_t kMaxDriftPpm = 250;
+constexpr Duration kMaxLateDelay = 600ms;
+constexpr Duration kWriteInterval = 2ms;
+
+}  // namespace
+
+/// Sends its whole state every kWriteInterval, so a lost message needs no other repair.
+class TriggerHardware::Device final : public TriggerDevice {
+ public:
+  Device(TriggerHardware& hardware, Process& process) : hardware_(hardware), process_(process) {}
+
+  int apply_transition(const talvik_trigger_transition& transition, Time now,
+                       std::string& error) override {
+    if (transition.sequence != sequence_) begin_transition(transition);
+    if (result_ != TALVIK_OK) send_write(now);
+    if (result_ == TALVIK_FAILED) error = "the hardware has a higher fencing token";
+    return result_;
+  }
+
+  void set_credit_limit(EventNumber limit, Time now) override {
+    write_.credit_limit = limit;
+    send_write(now);
+  }
+
+  int read_counters(talvik_trigger_counters& counters, Time /*now*/) override {
+    if (result_ == TALVIK_NO_RUN) return TALVIK_NO_RUN;
+    if (!counters_) return TALVIK_PENDING;
+    counters = *counters_;
+    return TALVIK_OK;
+  }
+
+  size_t read_records(std::span<talvik_trigger_record> records) override {
+    size_t count = 0;
+    for (; count < records.size() && !records_.empty(); records_.pop_front()) {
+      records[count++] = records_.front();
+    }
+    return count;
+  }
+
+ private:
+  void begin_transition(const talvik_trigger_transition& transition) {
+    sequence_ = transition.sequence;
+    result_ = TALVIK_PENDING;
+    next_write_time_ = {};
+    reply_number_ = write_.number;
+    write_.fencing_token = transition.fencing_token;
+    write_.credit_limit = transition.credit_limit;
+    write_.transition = transition;
+    write_.transition->counters = nullptr;
+    if (transition.kind != TALVIK_TRANSITION_START && transition.kind != TALVIK_TRANSITION_JOIN) {
+      return;
+    }
+    write_.initial_counters = *transition.counters;
+    write_.acknowledged_end = transition.counters->next_event;
+    counters_.reset();
+    records_.clear();
+  }
+
+  void send_write(Time now) {
+    if (now < next_write_time_) return;
+    next_write_time_ = now + kWriteInterval;
+    ++write_.number;
+    Simulator& simulator = hardware_.simulator_;
+    if (simulator.draw_chance(hardware_.loss_probability)) return;
+    const Duration max_delay = hardware_.settings_.max_link_delay;
+    const bool is_late = simulator.draw_chance(hardware_.late_probability);
+    // The device may be destroyed before the write arrives.
+    simulator.schedule(simulator.draw_duration(10us, is_late ? kMaxLateDelay : max_delay),
+                       [this, &simulator, &hardware = hardware_, &process = process_, max_delay,
+                        generation = process_.get_generation(), write = write_] {
+                         std::optional<Reply> reply = hardware.apply_write(write);
+                         if (!reply || process.get_generation() != generation ||
+                             simulator.draw_chance(hardware.loss_probability)) {
+                           return;
+                         }
+                         process.post(
+                             simulator.draw_duration(10us, max_delay),
+                             [this, reply = std::move(*reply)](Time) { handle_reply(reply); });
+                       });
+  }
+
+  void handle_reply(const Reply& reply) {
+    if (reply.write_number <= reply_number_) return;
+    reply_number_ = reply.write_number;
+    result_ = reply.result;
+    if (result_ != TALVIK_OK) return;
+    write_.transition.reset();
+    std::ranges::copy_if(reply.records, std::back_inserter(records_), [&](const auto& record) {
+      return record.event >= write_.acknowledged_end;
+    });
+    write_.acknowledged_end = std::max(write_.acknowledged_end, reply.counters.next_event);
+    counters_ = reply.counters;
+  }
+
+  TriggerHardware& hardware_;
+  Process& process_;
+  Write write_;
+  Time next_write_time_;
+  std::optional<uint64_t> sequence_;
+  uint64_t reply_number_ = 0;  // Replies to this write and earlier ones are stale.
+  int result_ = TALVIK_PENDING;
+  std::optional<talvik_trigger_counters> counters_;
+  std::deque<talvik_trigger_record> records_;
+};
+
+class TriggerHardware::FrontEnd final : public FragmentSource {
+ public:
+  FrontEnd(TriggerHardware& hardware, Process& process, std::unique_ptr<FragmentSource> source)
+      : hardware_(hardware), process_(process), source_(std::move(source)) {
+    hardware.front_ends_[process.get_id().index] = this;
+  }
+  FrontEnd(const FrontEnd&) = delete;
+  FrontEnd& operator=(const FrontEnd&) = delete;
+  ~FrontEnd() override {
+    std::erase_if(hardware_.front_ends_,
+                  [this](const auto& entry) { return entry.second == this; });
+  }
+
+  SourceProperties get_properties() const override {
+    return {.needs_triggers = false,
+            .has_flow_control = hardware_.settings_.has_flow_control,
+            .max_unread_fragments = hardware_.settings_.max_unread_fragments};
+  }
+
+  TransitionResult apply_transition(const talvik_transition& transition, Time /*now*/) override {
+    if (hardware_.simulator_.draw_chance(0.5)) return {TransitionResult::kPending};
+    run_ = transition.run;
+    return {};
+  }
+
+  bool read_fragment(FragmentHeader* fragment, Time now) override {
+    const bool has_fragment = source_->read_fragment(fragment, now);
+    unread_count_ = has_fragment && unread_count_ > 0 ? unread_count_ - 1 : 0;
+    return has_fragment;
+  }
+
+  void handle_trigger(const talvik_trigger& trigger) {
+    if (!process_.is_running() || trigger.run != run_ ||
+        unread_count_ >= hardware_.settings_.max_unread_fragments) {
+      return;
+    }
+    ++unread_count_;
+    source_->add_triggers({&trigger, 1}, process_.get_local_time());
+  }
+
+ private:
+  TriggerHardware& hardware_;
+  Process& process_;
+  std::unique_ptr<FragmentSource> source_;
+  RunNumber run_ = 0;
+  uint64_t unread_count_ = 0;
+};
+
+TriggerHardware::TriggerHardware(Simulator& simulator, const HardwareSettings& settings,
+                                 double rate)
+    : simulator_(simulator),
+      settings_(settings),
+      rate_(rate),
+      drift_ppm_(static_cast<int64_t>(simulator.get_random().draw_below(2 * kMaxDriftPpm + 1)) -
+                 kMaxDriftPpm) {
+  offer_trigger();
+}
+
+std::unique_ptr<TriggerDevice> TriggerHardware::create_device(Process& trigger) {
+  return std::make_unique<Device>(*this, trigger);
+}
+
+std::unique_ptr<FragmentSource> TriggerHardware::create_front_end(
+    Process& readout, std::unique_ptr<FragmentSource> source) {
+  return std::make_unique<FrontEnd>(*this, readout, std::move(source));
+}
+
+std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& write) {
+  if (write.fencing_token < last_write_.first) return Reply{write.number, TALVIK_FAILED};
+  if (std::pair(write.fencing_token, write.number) <= last_write_) return std::nullopt;
+  last_write_ = {write.fencing_token, write.number};
+  advance_counters();
+  if (write.transition) {
+    const int result = apply_transition(*write.transition, write.initial_counters);
+    simulator_.trace("hardware: transition kind={} run={} token={} result={}",
+                     write.transition->kind, write.transition->run, write.fencing_token, result);
+    if (result != TALVIK_OK) return Reply{write.number, result};
+  }
+  credit_limit_ = write.credit_limit;
+  while (!records_.empty() && records_.front().event < write.acknowledged_end) records_.pop_front();
+  const HardwareRun& run = runs_[run_];
+  return Reply{
+      .write_number = write.number,
+      .counters = {.struct_size = sizeof(talvik_trigger_counters),
+                   .luminosity_block = static_cast<uint32_t>(time_ns_ / luminosity_block_ns_),
+                   .luminosity_block_start_ns = time_ns_ - time_ns_ % luminosity_block_ns_,
+                   .time_ns = time_ns_,
+                   .next_event = run.get_next_event(),
+                   .vetoed_count = run.vetoed_count,
+                   .dead_time_ns = run.dead_time_ns,
+                   .clock_ns = read_clock_ns()},
+      .records = {records_.begin(), records_.end()}};
+}
+
+int TriggerHardware::apply_transition(const talvik_trigger_transition& transition,
+                                      const talvik_trigger_counters& initial_counters) {
+  if (transition.run_id != run_id_ || run_ == 0) {
+    if (transition.kind != TALVIK_TRANSITION_START) return TALVIK_NO_RUN;
+    simulator_.require(runs_[run_].is_stopped && runs_[transition.run].trigger_times_ns.empty(),
+                       "counter reset: START of run={} discards the counters of run={}",
+                       transition.run, run_);
+    run_ = transition.run;
+    run_id_ = transition.run_id;
+    runs_[run_] = {.first_event = initial_counters.next_event,
+                   .vetoed_count = initial_counters.vetoed_count,
+                   .dead_time_ns = initial_counters.dead_time_ns};
+    mode_ = TALVIK_TRANSITION_RESUME;
+    resync_count_ = transition.resync_count;
+    luminosity_block_ns_ = transition.luminosity_block_ns;
+    time_ns_ = initial_counters.time_ns;
+    clock_offset_ns_ += time_ns_ - read_clock_ns();
+    records_.clear();
+  }
+  HardwareRun& run = runs_[run_];
+  if (transition.kind == TALVIK_TRANSITION_RESYNC) {
+    if (transition.resync_count != resync_count_) run.reset_events.push_back(run.get_next_event());
+    resync_count_ = transition.resync_count;
+  } else if (transition.kind != TALVIK_TRANSITION_START &&
+             transition.kind != TALVIK_TRANSITION_JOIN && !run.is_stopped) {
+    mode_ = transition.kind;
+    run.is_stopped = mode_ == TALVIK_TRANSITION_STOP;
+  }
+  return TALVIK_OK;
+}
+
+void TriggerHardware::offer_trigger() {
+  const Duration interval = from_seconds(simulator_.get_random().draw_exponential(1 / rate_));
+  simulator_.schedule(interval + 25ns, [this] { offer_trigger(); });
+  if (mode_ == TALVIK_TRANSITION_STOP || mode_ == TALVIK_TRANSITION_PAUSE) return;
+  advance_counters();
+  HardwareRun& run = runs_[run_];
+  if (!can_fire()) {
+    ++run.vetoed_count;
+    return;
+  }
+  const talvik_trigger trigger{run.get_next_event(), time_ns_, run_};
+  simulator_.trace("hardware: fire event={}", trigger.event);
+  run.trigger_times_ns.push_back(time_ns_);
+  if (records_.size() < settings_.record_capacity) {
+    records_.push_back({trigger.event, time_ns_});
+  } else {
+    ++run.overflow_count;
+  }
+  if (on_fire) on_fire(trigger);
+  for (const auto& [source, front_end] : front_ends_) front_end->handle_trigger(trigger);
+}
+
+int64_t TriggerHardware::read_clock_ns() const {
+  const int64_t time_ns = simulator_.get_time().count();
+  return clock_offset_ns_ + time_ns + time_ns * drift_ppm_ / 1'000'000;
+}
+
+bool TriggerHardware::can_fire() {
+  return mode_ == TALVIK_TRANSITION_RESUME && runs_[run_].get_next_event() < credit_limit_;
+}
+
+void TriggerHardware::advance_counters() {
+  if (mode_ == TALVIK_TRANSITION_STOP) return;
+  if (!can_fire()) runs_[run_].dead_time_ns += read_clock_ns() - time_ns_;
+  time_ns_ = read_clock_ns();
+}
+
+}  // namespace talvik::simulation

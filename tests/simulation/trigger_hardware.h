@@ -1,0 +1,103 @@
+// Trigger hardware with the guarantees of talvik/trigger.h and no more, and its front ends.
+#pragma once
+
+#include <map>
+
+#include "plugin/interface/fragment_source.h"
+#include "plugin/interface/trigger_device.h"
+#include "simulation/process.h"
+
+namespace talvik::simulation {
+
+struct HardwareSettings {
+  Duration max_link_delay = 500us;  ///< One way, between the trigger node and the hardware.
+  /// Further records are lost until the trigger node has acknowledged some.
+  size_t record_capacity = SIZE_MAX;
+  /// A front end's further fragments are lost until the readout has read some.
+  uint64_t max_unread_fragments = UINT64_MAX;
+  bool has_flow_control = false;
+};
+
+/// The hardware's own log of a run.
+struct HardwareRun {
+  EventNumber first_event = 0;
+  std::vector<int64_t> trigger_times_ns;
+  uint64_t vetoed_count = 0;
+  int64_t dead_time_ns = 0;               ///< Pauses included.
+  uint64_t overflow_count = 0;            ///< The records that it had no room for.
+  std::vector<EventNumber> reset_events;  ///< The next event at each reset of the front ends.
+  bool is_stopped = false;
+
+  EventNumber get_next_event() const { return first_event + trigger_times_ns.size(); }
+};
+
+/// It outlives the processes of the trigger and the readouts, and its clock drifts.
+class TriggerHardware {
+ public:
+  /// Offers Poisson triggers at `rate` Hz.
+  TriggerHardware(Simulator& simulator, const HardwareSettings& settings, double rate);
+
+  /// Called for each trigger that fires, before the front ends get it.
+  std::function<void(const talvik_trigger&)> on_fire;
+  /// Of each message between the trigger node and the hardware.
+  double loss_probability = 0;
+  /// Of each write: it arrives up to 600 ms late, also if its process has stopped by then.
+  double late_probability = 0;
+
+  /// The plug-in of a trigger process.
+  std::unique_ptr<TriggerDevice> create_device(Process& trigger);
+  /// The source of a readout process. It needs no triggers from the readout: once that has started
+  /// or joined the run, the hardware passes them to `source`.
+  std::unique_ptr<FragmentSource> create_front_end(Process& readout,
+                                                   std::unique_ptr<FragmentSource> source);
+
+  /// An empty log if the hardware never started `run`.
+  const HardwareRun& get_run(RunNumber run) { return runs_[run]; }
+  EventNumber get_credit_limit() const { return credit_limit_; }
+
+ private:
+  class Device;
+  class FrontEnd;
+
+  struct Write {
+    uint64_t fencing_token = 0;
+    uint64_t number = 0;  // Orders the writes with one token.
+    EventNumber credit_limit = 0;
+    EventNumber acknowledged_end = 0;  // The process has the lower records.
+    std::optional<talvik_trigger_transition> transition;
+    talvik_trigger_counters initial_counters{};
+  };
+  struct Reply {
+    uint64_t write_number = 0;
+    int result = TALVIK_OK;
+    talvik_trigger_counters counters{};
+    std::vector<talvik_trigger_record> records;
+  };
+
+  std::optional<Reply> apply_write(const Write& write);
+  int apply_transition(const talvik_trigger_transition& transition,
+                       const talvik_trigger_counters& initial_counters);
+  void offer_trigger();
+  int64_t read_clock_ns() const;
+  bool can_fire();
+  void advance_counters();
+
+  Simulator& simulator_;
+  HardwareSettings settings_;
+  double rate_;
+  int64_t drift_ppm_;
+  std::map<RunNumber, HardwareRun> runs_{{0, {.is_stopped = true}}};
+  std::map<SourceId, FrontEnd*> front_ends_;
+  std::deque<talvik_trigger_record> records_;
+  std::pair<uint64_t, uint64_t> last_write_;  // Its token and number.
+  RunNumber run_ = 0;
+  uint64_t run_id_ = 0;
+  uint32_t mode_ = TALVIK_TRANSITION_STOP;  // PAUSE, HOLD, RESUME or STOP.
+  uint32_t resync_count_ = 0;
+  EventNumber credit_limit_ = 0;
+  int64_t luminosity_block_ns_ = 1;
+  int64_t clock_offset_ns_ = 0;
+  int64_t time_ns_ = 0;  // Up to which the counters have advanced.
+};
+
+}  // namespace talvik::simulation
