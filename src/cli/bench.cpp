@@ -16,7 +16,7 @@ SubcommandAction define_bench(CLI::App& parser) {
   parser.add_option("--data", options->parent_directory, "Where each run's directory is created");
   parser.add_option("--probe-duration", options->probe_duration, "The length of a probe");
   parser.add_option("--confirm-duration", options->confirm_duration,
-                    "The length of the confirming run");
+                    "The length of each of the three confirming runs");
   parser.add_option("--precision", options->precision, "The relative step at which to stop")
       ->check(CLI::Range(0.005, 1.0));
   return [options] { return run_interruptible([&] { return search_rated_rate(*options); }); };

@@ -24,35 +24,77 @@ using nlohmann::json;
 constexpr int kMaxConfirmationCount = 6;
 constexpr int kBadInputStatus = 2;
 
+std::string format_probe(const json& probe) {
+  const auto format_latency = [&](const char* key) {
+    const json& latency = probe.at(key).at("p999");
+    return latency.is_number() ? fmt::format("{:.0f} ms", latency.get<double>()) : "unknown";
+  };
+  const auto missed = probe.at("missed").get<std::vector<std::string>>();
+  return fmt::format(
+      "{} Hz for {:.0f} s: decided {:.0f} Hz, dead time {:.3f}%, p99.9 {} (accepted: {}); {}{}",
+      probe.at("rate_hz").get<double>(), probe.at("duration_s").get<double>(),
+      probe.at("throughput_hz").get<double>(), 100 * probe.at("dead_time_fraction").get<double>(),
+      format_latency("latency_ms"), format_latency("accepted_latency_ms"),
+      missed.empty() ? "passed" : "failed: ", fmt::join(missed, ", "));
+}
+
 /// Takes each run in a `talvik run` process of its own, in a new directory and with a new seed.
 class ProbeRunner {
  public:
   ProbeRunner(const BenchOptions& options, uint64_t first_seed)
       : options_(options), next_seed_(first_seed) {}
 
-  /// Returns true if the run meets every criterion. Throws if it fails or its audit does.
-  bool run_probe(double rate, const std::string& duration) {
-    const uint64_t seed = next_seed_++;
-    report_ = take_run({fmt::format("trigger.rate={}Hz", rate), "trigger.duration=" + duration,
-                        "trigger.runs=1", fmt::format("seed={}", seed)});
-    const std::vector<std::string> missed = find_missed_criteria(report_);
-    json& probe = probes_.emplace_back(json{{"rate_hz", rate},
-                                            {"seed", seed},
-                                            {"throughput_hz", measure_throughput(report_)},
-                                            {"missed", missed}});
-    for (const char* key : {"duration_s", "dead_time_fraction", "latency_ms", "cpu_seconds"}) {
-      probe[key] = report_.at(key);
-    }
-    fmt::print(stderr, "{} Hz for {}: decided {:.0f} Hz; {}{}\n", rate, duration,
-               measure_throughput(report_),
-               missed.empty() ? "passed" : "failed: ", fmt::join(missed, ", "));
-    return missed.empty();
+  /// Returns true if one short run meets the criteria. Throws if the run or its audit fails.
+  bool run_probe(double rate) {
+    report_ = measure_rate(rate, options_.probe_duration);
+    return judge_run(report_, {}, probes_.back());
   }
 
+  /// Takes all the consecutive runs of a confirmation, and returns true if enough of them pass.
+  bool confirm_rate(double rate) {
+    const size_t first_index = probes_.size();
+    std::vector<json> reports(kConfirmationRunCount);
+    for (json& report : reports) report = measure_rate(rate, options_.confirm_duration);
+    report_ = reports.back();
+    confirmation_ = json::array();
+    size_t pass_count = 0;
+    for (size_t index = 0; index < reports.size(); ++index) {
+      json& probe = probes_[first_index + index];
+      if (judge_run(reports[index], reports, probe)) {
+        ++pass_count;
+        report_ = reports[index];
+      }
+      confirmation_.push_back(probe);
+    }
+    return pass_count >= kRequiredPassCount;
+  }
+
+  /// The last run that passed in the last confirmation, or else the last run.
   const json& get_last_report() const { return report_; }
   const json& get_probes() const { return probes_; }
+  const json& get_confirmation() const { return confirmation_; }
 
  private:
+  /// Takes a run, appends its figures to `probes_`, and returns its report.
+  json measure_rate(double rate, const std::string& duration) {
+    const uint64_t seed = next_seed_++;
+    json report = take_run({fmt::format("trigger.rate={}Hz", rate), "trigger.duration=" + duration,
+                            "trigger.runs=1", fmt::format("seed={}", seed)});
+    json& probe = probes_.emplace_back(
+        json{{"rate_hz", rate}, {"seed", seed}, {"throughput_hz", measure_throughput(report)}});
+    for (const char* key : {"duration_s", "dead_time_fraction", "triggered", "late", "latency_ms",
+                            "accepted", "accepted_late", "accepted_latency_ms", "cpu_seconds"}) {
+      probe[key] = report.at(key);
+    }
+    return report;
+  }
+
+  static bool judge_run(const json& report, const std::vector<json>& pool, json& probe) {
+    probe["missed"] = find_missed_criteria(report, pool);
+    fmt::print(stderr, "{}\n", format_probe(probe));
+    return probe["missed"].empty();
+  }
+
   json take_run(const std::vector<std::string>& probe_overrides) {
     const fs::path directory = create_run_directory();
     SpawnOptions run{.arguments = {"run", options_.scenario, "--data", directory, "--report",
@@ -103,18 +145,19 @@ class ProbeRunner {
   SignalReceiver signals_;
   json report_;
   json probes_ = json::array();
+  json confirmation_ = json::array();
 };
 
 /// Returns the confirmed rate, or 0.
 double find_rated_rate(const BenchOptions& options, double start_rate, ProbeRunner& runner) {
   RateSearch search(std::max(start_rate, 1.0), options.precision);
   while (const std::optional<double> rate = search.get_next_rate()) {
-    const bool passed = runner.run_probe(std::round(*rate), options.probe_duration);
+    const bool passed = runner.run_probe(std::round(*rate));
     search.record_probe(passed, measure_throughput(runner.get_last_report()));
   }
   double rate = std::round(search.get_passed_rate());
   for (int attempt = 1; attempt <= kMaxConfirmationCount && rate > 0; ++attempt) {
-    if (runner.run_probe(rate, options.confirm_duration)) return rate;
+    if (runner.confirm_rate(rate)) return rate;
     rate = std::floor(rate / (1 + attempt * options.precision));
   }
   return 0;
@@ -140,9 +183,12 @@ int search_rated_rate(const BenchOptions& options) {
   json report = runner.get_last_report();
   report["rated_rate_hz"] = rated_rate;
   report["probes"] = runner.get_probes();
+  report["confirmation"] = runner.get_confirmation();
   if (!options.report.empty()) write_report(options.report, report);
   if (rated_rate == 0) throw std::runtime_error("no rate meets the criteria of the rated rate");
-  fmt::print("{}rated rate: {} Hz\n", format_summary(report), rated_rate);
+  fmt::print("{}", format_summary(report));
+  for (const json& probe : runner.get_confirmation()) fmt::print("{}\n", format_probe(probe));
+  fmt::print("rated rate: {} Hz\n", rated_rate);
   return 0;
 }
 

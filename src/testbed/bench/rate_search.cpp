@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <span>
 
 namespace talvik {
 namespace {
@@ -12,7 +13,10 @@ namespace {
 using nlohmann::json;
 
 constexpr double kMaxDeadTimeFraction = 0.001;
-constexpr double kMaxLatencyMs = 250;
+/// At most one in this many events may be late.
+constexpr uint64_t kEventsPerLateEvent = 1000;
+/// Below this count, a few late events would decide the rule on accepted events.
+constexpr uint64_t kMinAcceptedCount = 3000;
 /// Occupancy grows if it rises by both this factor and this much trigger time during a run.
 constexpr double kGrowthFactor = 1.25;
 constexpr double kGrowthSeconds = 0.025;
@@ -45,9 +49,24 @@ double get_median_readout_bytes(std::vector<json> samples) {
   return get_bytes(samples[samples.size() / 2]);
 }
 
+/// Appends to `missed` if too many of the events of all `reports` together are late. The reports
+/// count an event of unknown latency as late.
+void check_late_share(std::span<const json> reports, const char* late_key, const char* total_key,
+                      std::vector<std::string>& missed) {
+  uint64_t late_count = 0;
+  uint64_t total_count = 0;
+  for (const json& report : reports) {
+    late_count += report.at(late_key).get<uint64_t>();
+    total_count += report.at(total_key).get<uint64_t>();
+  }
+  if (late_count * kEventsPerLateEvent <= total_count) return;
+  missed.push_back(fmt::format("{}={} of {} {}{}", late_key, late_count, total_count, total_key,
+                               reports.size() > 1 ? " (pooled)" : ""));
+}
+
 }  // namespace
 
-std::vector<std::string> find_missed_criteria(const json& report) {
+std::vector<std::string> find_missed_criteria(const json& report, const std::vector<json>& pool) {
   std::vector<std::string> missed;
   const auto check_limit = [&](const std::string& pointer, double limit) {
     const json& value = report.at(json::json_pointer(pointer));
@@ -57,8 +76,10 @@ std::vector<std::string> find_missed_criteria(const json& report) {
   };
   check_limit("/dead_time_fraction", kMaxDeadTimeFraction);
   check_limit("/incomplete", 0);
-  check_limit("/latency_ms/p999", kMaxLatencyMs);
-  check_limit("/accepted_latency_ms/p999", kMaxLatencyMs);
+  check_late_share({&report, 1}, "late", "triggered", missed);
+  const bool is_pooled = report.at("accepted") < kMinAcceptedCount;
+  check_late_share(is_pooled ? std::span(pool) : std::span(&report, 1), "accepted_late", "accepted",
+                   missed);
   if (report.at("triggered") == 0) missed.emplace_back("no event was triggered");
   if (report.at("audit").at("ok") != true) missed.emplace_back("the audit failed");
 

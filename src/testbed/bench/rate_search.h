@@ -9,8 +9,15 @@
 
 namespace talvik {
 
-/// Returns the criteria of the rated rate that the run of `report` misses, with their values.
-std::vector<std::string> find_missed_criteria(const nlohmann::json& report);
+/// The consecutive runs that confirm a rate, and how many of them must pass.
+inline constexpr size_t kConfirmationRunCount = 3;
+inline constexpr size_t kRequiredPassCount = 2;
+
+/// Returns the criteria of the rated rate that the run of `report` misses, with their values. If it
+/// accepted under 3,000 events, the latency of accepted events is judged on all of `pool`, the
+/// reports of the consecutive runs to which it belongs. With an empty `pool` it is then not judged.
+std::vector<std::string> find_missed_criteria(const nlohmann::json& report,
+                                              const std::vector<nlohmann::json>& pool);
 
 /// Returns the events decided per second in the last two thirds of the run of `report`. Unlike the
 /// trigger count, it excludes the events that only fill the readout buffers.

@@ -27,14 +27,9 @@ SearchResult search_model(double start_rate, double rated_rate, double peak_rate
 
 /// Returns the report of a 10 s run at 1 kHz and 1 GB/s.
 json create_run_report(double occupancy_growth_per_second) {
-  json report = {{"duration_s", 10},
-                 {"dead_time_fraction", 0.001},
-                 {"triggered", 10000},
-                 {"incomplete", 0},
-                 {"built_gb_per_s", 1},
-                 {"latency_ms", {{"p999", 250}}},
-                 {"accepted_latency_ms", {{"p999", 250}}},
-                 {"audit", {{"ok", true}}}};
+  json report = {{"duration_s", 10}, {"dead_time_fraction", 0.001}, {"triggered", 10000},
+                 {"incomplete", 0},  {"built_gb_per_s", 1},         {"late", 10},
+                 {"accepted", 3000}, {"accepted_late", 3},          {"audit", {{"ok", true}}}};
   for (int second = 0; second < 10; ++second) {
     report["samples"].push_back({{"state", "running"},
                                  {"time_s", second},
@@ -66,7 +61,7 @@ TEST(RateSearch, EndsIfEveryProbeFailsOrPasses) {
 }
 
 TEST(RatedRateCriteria, AcceptRunAtEachLimit) {
-  EXPECT_THAT(find_missed_criteria(create_run_report(0)), ElementsAre());
+  EXPECT_THAT(find_missed_criteria(create_run_report(0), {}), ElementsAre());
   EXPECT_DOUBLE_EQ(measure_throughput(create_run_report(0)), 1000);
 }
 
@@ -74,15 +69,29 @@ TEST(RatedRateCriteria, NameEachMiss) {
   for (const auto& [pointer, value, text] : std::vector<std::tuple<std::string, json, std::string>>{
            {"/dead_time_fraction", 0.0011, "dead_time_fraction"},
            {"/incomplete", 1, "incomplete"},
-           {"/latency_ms/p999", 251, "latency_ms"},
-           {"/accepted_latency_ms/p999", 251, "accepted_latency_ms"},
+           {"/late", 11, "late=11 of 10000"},
+           {"/accepted_late", 4, "accepted_late=4 of 3000"},
            {"/triggered", 0, "no event"},
            {"/audit/ok", false, "audit"}}) {
     json report = create_run_report(0);
+    report["late"] = 0;
     report[json::json_pointer(pointer)] = value;
-    EXPECT_THAT(find_missed_criteria(report), ElementsAre(HasSubstr(text)));
+    EXPECT_THAT(find_missed_criteria(report, {}), ElementsAre(HasSubstr(text)));
   }
-  EXPECT_THAT(find_missed_criteria(create_run_report(10e6)), ElementsAre(HasSubstr("occupancy")));
+  EXPECT_THAT(find_missed_criteria(create_run_report(10e6), {}),
+              ElementsAre(HasSubstr("occupancy")));
+}
+
+TEST(RatedRateCriteria, PoolAcceptedEventsOfRunsWithFewOfThem) {
+  std::vector<json> runs(3, create_run_report(0));
+  for (json& run : runs) run.update({{"accepted", 700}, {"accepted_late", 0}});
+  runs[0]["accepted_late"] = 2;
+  EXPECT_THAT(find_missed_criteria(runs[0], runs), ElementsAre());
+  runs[1]["accepted_late"] = 1;
+  EXPECT_THAT(find_missed_criteria(runs[2], runs),
+              ElementsAre("accepted_late=3 of 2100 accepted (pooled)"));
+  runs[2].update({{"accepted", 3000}, {"accepted_late", 3}});
+  EXPECT_THAT(find_missed_criteria(runs[2], runs), ElementsAre());
 }
 
 }  // namespace
