@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "config/etcd_config.h"
@@ -35,6 +36,11 @@ struct Config {
   std::vector<HostConfig> hosts;  ///< Empty means that all nodes are on 127.0.0.1.
   std::vector<NodeOverride> node_overrides;
   std::map<NodeId, NodeConfig> nodes;  ///< Every process of the cluster.
+  /// From `cluster.retired`. These nodes keep their indices and ports, but do not run.
+  std::set<NodeId> retired_nodes;
+  /// The value of each key, defaults included, in one notation: {"trigger.step.0.rate", "2kHz"}.
+  /// A path is reduced to its file name.
+  std::map<std::string, std::string> resolved_keys;
   std::string text;  ///< TOML that parses to this configuration, overrides included; no secrets.
 };
 

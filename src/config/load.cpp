@@ -12,6 +12,8 @@ namespace {
 
 constexpr size_t kMaxFileSize = 1 << 20;
 constexpr size_t kMinSecretSize = 16;
+/// An event travels to storage in one message of at most 1 GiB, with its index and products.
+constexpr uint64_t kMaxEventSize = 1'000'000'000;
 
 void read_root(TableReader& root, Config& config) {
   const auto bind_config = [&](void (*reader)(TableReader&, Config&)) {
@@ -68,18 +70,44 @@ std::string read_secret(const std::filesystem::path& path, std::string_view key)
   return secret;
 }
 
+Config read_config(std::string_view text, const std::string& name,
+                   const std::vector<std::string>& overrides,
+                   TableReader::UnknownKeys unknown_keys) {
+  Config config;
+  TableReader::Document document = TableReader::read_document(
+      text, name, overrides, unknown_keys, [&](TableReader& root) { read_root(root, config); });
+  config.text = std::move(document.text);
+  config.resolved_keys = std::move(document.resolved_keys);
+  return config;
+}
+
+/// These conditions apply to a file that is to be run, but not to the record of an earlier run.
+void check_runnable(const Config& config, const std::filesystem::path& path) {
+  if (config.text.find('=') == std::string::npos) {
+    throw InputError(fmt::format("{} is empty: it sets no key", path.string()));
+  }
+  if (const uint64_t size = get_max_event_size(config); size > kMaxEventSize) {
+    throw InputError(fmt::format(
+        "{}: the largest event is {} (the sum of fragments.max_size over {} readouts), above the "
+        "limit of {} for a stored event; lower fragments.max_size or fragments.mean_size",
+        path.string(), format_size(size), config.cluster.readouts, format_size(kMaxEventSize)));
+  }
+}
+
 }  // namespace
 
 Config parse_config(std::string_view text, const std::string& name,
                     const std::vector<std::string>& overrides) {
-  Config config;
-  config.text = TableReader::read_document(text, name, overrides,
-                                           [&](TableReader& root) { read_root(root, config); });
-  return config;
+  return read_config(text, name, overrides, TableReader::UnknownKeys::kRefuse);
+}
+
+Config parse_recorded_config(std::string_view text, const std::string& name) {
+  return read_config(text, name, {}, TableReader::UnknownKeys::kRemove);
 }
 
 Config load_config(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
   Config config = parse_config(read_text_file(path, "the configuration"), path, overrides);
+  check_runnable(config, path);
   config.cluster.secret = read_secret(config.security.secret_file, "security.secret_file");
   config.security.api_token =
       read_secret(config.security.api_token_file, "security.api_token_file");

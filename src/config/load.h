@@ -13,6 +13,10 @@ namespace talvik {
 Config parse_config(std::string_view text, const std::string& name = "config",
                     const std::vector<std::string>& overrides = {});
 
+/// Parses a configuration that this or an earlier release has stored. Keys that no longer exist are
+/// removed, also from Config::text.
+Config parse_recorded_config(std::string_view text, const std::string& name);
+
 /// Parses the file at `path`, and reads the secret and the API token that it names.
 Config load_config(const std::filesystem::path& path,
                    const std::vector<std::string>& overrides = {});
@@ -27,7 +31,8 @@ struct LocalDeployment {
   /// If set, returns the IPv4 address of a node in the launcher's private network, which needs no
   /// credentials. Equal or consecutive addresses for consecutive nodes keep Config::text small.
   std::function<std::string(NodeId)> get_address;
-  std::optional<uint64_t> initial_pull_window;  ///< Used unless the scenario sets one.
+  /// The most that all filters together allocate at start.
+  uint64_t total_resident_limit = UINT64_MAX;
 };
 
 /// The number of ports that all nodes together listen on.

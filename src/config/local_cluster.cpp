@@ -70,8 +70,9 @@ Config resolve_local_cluster(const Config& scenario, const LocalDeployment& depl
         fmt::format("readout.total_buffer_limit={}",
                     std::min(*limit, scenario.readout.total_buffer_limit.value_or(*limit))));
   }
-  if (deployment.initial_pull_window && !scenario.pull.initial_window) {
-    overrides.push_back(fmt::format("pull.initial_window={}", *deployment.initial_pull_window));
+  if (const uint64_t limit = deployment.total_resident_limit / scenario.cluster.filters;
+      limit < scenario.filter.resident_memory) {
+    overrides.push_back(fmt::format("filter.resident_memory={}", limit));
   }
   Config config = parse_config(scenario.text, "cluster.toml", overrides);
   config.cluster.secret = scenario.cluster.secret;

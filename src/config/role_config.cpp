@@ -23,13 +23,7 @@ constexpr uint64_t kFilterMemorySlack = 1 << 20;
 constexpr double kReserveFactor = 1.5;
 /// On one address, each processor works on about this many fragment requests at a time.
 constexpr uint32_t kRequestsPerProcessor = 250;
-constexpr uint16_t kMinPinnedReadoutCount = 128;
-/// A pinned filter shares its core with a dozen readouts, and has as much work as all of them.
-constexpr int kPinnedFilterNice = 1;
-constexpr Duration kReadoutCoalescingInterval = 16ms;
-constexpr Duration kFilterCoalescingInterval = 2ms;
 constexpr Duration kResidentTime = 750ms;
-constexpr double kMaxResidentSize = 12e9;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
@@ -61,27 +55,11 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
   }
 }
 
-/// The manager uses a filter only when those with a lower index are busy, so a large farm that
-/// shares one host allocates memory only for its first filters.
-void derive_resident_memory(Config& config) {
-  const double total_size =
-      std::min(to_seconds(kResidentTime) * get_mean_byte_rate(config), kMaxResidentSize);
-  FilterConfig& filter = config.filter;
-  const double size = std::min({total_size, static_cast<double>(filter.memory),
-                                std::max(total_size / config.cluster.filters,
-                                         static_cast<double>(config.manager.max_block_size))});
-  filter.resident_memory = static_cast<uint64_t>(size);
-  filter.resident_filters = size > 0 && shares_one_address(config)
-                                ? static_cast<uint16_t>(std::min<double>(
-                                      std::ceil(total_size / size), config.cluster.filters))
-                                : config.cluster.filters;
-}
-
-/// True if the cluster needs its one host to itself, and each filter can have a core of its own.
-bool should_pin_to_cores(const Config& config) {
-  return shares_one_address(config) && config.cluster.readouts >= kMinPinnedReadoutCount &&
-         config.cluster.filters <= std::thread::hardware_concurrency() &&
-         config.selection.slots == 1;
+void read_scheduling(TableReader& table, SchedulingConfig& scheduling) {
+  table.read_integer("nice", scheduling.nice, 0, 19);
+  bool pin_to_core = false;
+  table.read_boolean("pin_to_core", pin_to_core);
+  if (table.contains("pin_to_core")) scheduling.pin_to_core = pin_to_core;
 }
 
 }  // namespace
@@ -99,11 +77,8 @@ void read_readout(TableReader& table, Config& config) {
   table.read_size("buffer_size", readout.buffer_size, 1);
   table.read_size("total_buffer_limit", readout.total_buffer_limit, 1);
   table.read_duration("gap_timeout", readout.gap_timeout, 1ms);
-  if (shares_one_address(config)) readout.coalescing_interval = kReadoutCoalescingInterval;
   table.read_duration("coalescing_interval", readout.coalescing_interval, 0s, 20ms);
-  table.read_integer("nice", readout.nice, 0, 19);
-  readout.pin_to_core = should_pin_to_cores(config);
-  table.read_boolean("pin_to_core", readout.pin_to_core);
+  read_scheduling(table, readout.scheduling);
   table.read_boolean("zero_copy", readout.zero_copy);
   for (auto& [node, settings] : config.nodes) {
     if (!readout.buffer_size || node.role != Role::kReadout || settings.buffer_size != 0) continue;
@@ -120,7 +95,6 @@ void read_manager(TableReader& table, Config& config) {
   table.read_duration("failover_timeout", manager.failover_timeout, 30ms);
   table.read_duration("commit_interval", manager.commit_interval, 0s, 1s);
   table.read_duration("hedge_timeout", manager.hedge_timeout, 1ms);
-  if (!shares_one_address(config)) manager.flush_timeout = 0s;
   table.read_boolean("assign_ahead", manager.assign_ahead);
   table.read_duration("flush_timeout", manager.flush_timeout);
   table.read_duration("block_time", manager.block_time, 1ms);
@@ -147,16 +121,13 @@ void read_filter(TableReader& table, Config& config) {
     table.fail("memory",
                fmt::format("must be at least {}B, for two events of maximum size", min_memory));
   }
-  derive_resident_memory(config);
-  if (table.contains("resident_memory")) filter.resident_filters = config.cluster.filters;
+  filter.resident_memory = static_cast<uint64_t>(
+      std::min(to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
+               static_cast<double>(filter.memory)));
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
   table.read_integer("blocks", filter.blocks, 1, 1024);
-  if (shares_one_address(config)) filter.coalescing_interval = kFilterCoalescingInterval;
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
-  filter.pin_to_core = should_pin_to_cores(config);
-  table.read_boolean("pin_to_core", filter.pin_to_core);
-  if (filter.pin_to_core) filter.nice = kPinnedFilterNice;
-  table.read_integer("nice", filter.nice, 0, 19);
+  read_scheduling(table, filter.scheduling);
   table.read_boolean("shaping", filter.shaping);
   table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }

@@ -7,6 +7,12 @@
 
 namespace talvik {
 
+/// The keys `nice` and `pin_to_core`. Only the launcher reads them, and it chooses the defaults.
+struct SchedulingConfig {
+  std::optional<int> nice;
+  std::optional<bool> pin_to_core;
+};
+
 struct ReadoutConfig {
   /// Credit reserves the maximum fragment size, by default 4 times the mean, so a readout can be
   /// silent for about a third of this time without dead time (journal/failure-costs.md).
@@ -14,16 +20,9 @@ struct ReadoutConfig {
   std::optional<uint64_t> buffer_size;  ///< Replaces `buffer_time`. See NodeConfig::buffer_size.
   /// Scales down the buffers derived from `buffer_time` so that their sum fits.
   std::optional<uint64_t> total_buffer_limit;
-  Duration gap_timeout = 100ms;  ///< A fragment is lost this long after a later one has arrived.
-  /// See EventLoop::set_coalescing_interval. Off across a network, where a filter's window may
-  /// hold much less than this interval of data.
-  Duration coalescing_interval{};
-  /// Readouts and filters can use every core. The other roles are on the path of every commit.
-  int nice = 5;
-  /// Runs the node on one core, chosen by its index, which halves the latency tail of a nearly
-  /// saturated host. A pinned node cannot leave a core that other work takes, so it is on only for
-  /// a large cluster on one host; turn it on for others that fill a host (journal/rated-rate.md).
-  bool pin_to_core = false;
+  Duration gap_timeout = 100ms;    ///< A fragment is lost this long after a later one has arrived.
+  Duration coalescing_interval{};  ///< See EventLoop::set_coalescing_interval.
+  SchedulingConfig scheduling;
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
@@ -33,7 +32,7 @@ struct ManagerConfig {
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
   Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
-  Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
+  Duration flush_timeout{};           ///< The longest wait for a block to fill.
   Duration block_time = 80ms;         ///< The time that a filter should need for one block.
   uint64_t max_block_size = 136'000'000;
   /// On one address, a backlog waits in the readouts while this many blocks are being built.
@@ -50,11 +49,10 @@ struct FilterConfig {
   /// The part of `memory` that is allocated at start. Default: the filter's share of 0.75 s of
   /// data.
   uint64_t resident_memory = 0;
-  uint16_t resident_filters = 0;   ///< Not a key: the filters, from index 0, that allocate it.
+  uint16_t resident_filters = UINT16_MAX;
   uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
   Duration coalescing_interval{};  ///< As for the readout.
-  int nice = 5;                    ///< As for the readout; the selection inherits it.
-  bool pin_to_core = false;        ///< As for the readout; the selection inherits it.
+  SchedulingConfig scheduling;     ///< The selection inherits it.
   bool shaping = true;
   bool straggler_mitigation = true;
 };

@@ -27,7 +27,10 @@ bool is_from_file(const toml::node& node) { return node.source().begin.line != 0
 struct TableReader::State {
   toml::table& table;
   const std::string& file_name;
-  std::string prefix;  ///< Such as "trigger.".
+  UnknownKeys unknown_keys;
+  std::map<std::string, std::string>& resolved_keys;
+  std::string prefix;          ///< Such as "trigger.step.".
+  std::string indexed_prefix;  ///< Such as "trigger.step.0.".
   std::vector<std::string_view> known_keys;
 
   toml::node* take_node(std::string_view key) {
@@ -35,13 +38,18 @@ struct TableReader::State {
     return table.get(key);
   }
   State create_child(toml::table& child, std::string_view key) const {
-    return {child, file_name, fmt::format("{}{}.", prefix, key)};
+    return {child,
+            file_name,
+            unknown_keys,
+            resolved_keys,
+            fmt::format("{}{}.", prefix, key),
+            fmt::format("{}{}.", indexed_prefix, key)};
   }
 };
 
-std::string TableReader::read_document(std::string_view text, const std::string& name,
-                                       const std::vector<std::string>& overrides,
-                                       const Visitor& visitor) {
+TableReader::Document TableReader::read_document(std::string_view text, const std::string& name,
+                                                 const std::vector<std::string>& overrides,
+                                                 UnknownKeys unknown_keys, const Visitor& visitor) {
   toml::table document;
   try {
     document = toml::parse(text);
@@ -54,18 +62,26 @@ std::string TableReader::read_document(std::string_view text, const std::string&
         fmt::format("{}:{}: {}\n  {:.200}", name, line_number, error.description(), line.c_str()));
   }
   for (const std::string& assignment : overrides) apply_override(document, assignment);
-  visit_table({document, name}, visitor);
+  Document result;
+  visit_table({document, name, unknown_keys, result.resolved_keys}, visitor);
   std::ostringstream stream;
   stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
-  return stream.str();
+  result.text = stream.str();
+  return result;
 }
 
 void TableReader::visit_table(State state, const Visitor& visitor) {
   TableReader reader(state);
   visitor(reader);
-  for (const auto& [key, value] : state.table) {
-    if (std::ranges::find(state.known_keys, key.str()) != state.known_keys.end()) continue;
-    reader.fail(key, fmt::format("unknown key; expected {}", fmt::join(state.known_keys, ", ")));
+  for (auto entry = state.table.begin(); entry != state.table.end();) {
+    if (std::ranges::count(state.known_keys, entry->first.str()) > 0) {
+      ++entry;
+    } else if (state.unknown_keys == UnknownKeys::kRemove) {
+      entry = state.table.erase(entry);
+    } else {
+      reader.fail(entry->first,
+                  fmt::format("unknown key; expected {}", fmt::join(state.known_keys, ", ")));
+    }
   }
 }
 
@@ -91,8 +107,10 @@ void TableReader::read_tables(std::string_view key, const Visitor& visitor) {
   if (array == nullptr || !(array->empty() || array->is_array_of_tables())) {
     fail(key, fmt::format("expected [[{}{}]] tables", state_.prefix, key));
   }
-  for (toml::node& element : *array) {
-    visit_table(state_.create_child(*element.as_table(), key), visitor);
+  for (size_t index = 0; index < array->size(); ++index) {
+    State child = state_.create_child(*array->get_as<toml::table>(index), key);
+    child.indexed_prefix += fmt::format("{}.", index);
+    visit_table(std::move(child), visitor);
   }
 }
 
@@ -117,10 +135,15 @@ void TableReader::fail(std::string_view key, std::string_view message) const {
   throw InputError(fmt::format("{}: {}{}{}: {}", location, state_.prefix, key, value, message));
 }
 
+void TableReader::record_value(std::string_view key, std::string value) {
+  state_.resolved_keys[state_.indexed_prefix + std::string(key)] = std::move(value);
+}
+
 void TableReader::visit_scalars(std::string_view key, bool allow_array,
                                 const std::function<void(std::string_view)>& visitor) {
   const toml::node* node = state_.take_node(key);
   if (node == nullptr) return;
+  record_value(key, format_scalar(*node));
   const auto visit_scalar = [&](const toml::node& scalar) {
     if (!scalar.is_value()) fail(key, "expected a value, not a table or an array");
     const std::string text = format_scalar(scalar);
@@ -160,15 +183,17 @@ void TableReader::read_path(std::string_view key, std::filesystem::path& target)
     *node.as_string() = path.string();
     return path;
   });
+  record_value(key, target.filename());
 }
 
 void TableReader::read_json(std::string_view key, std::string& target) {
-  const toml::node* node = state_.take_node(key);
-  if (node == nullptr) return;
-  if (!node->is_table()) fail(key, "expected a [table]");
-  std::ostringstream stream;
-  stream << toml::json_formatter(*node);
-  target = stream.str();
+  if (const toml::node* node = state_.take_node(key)) {
+    if (!node->is_table()) fail(key, "expected a [table]");
+    std::ostringstream stream;
+    stream << toml::json_formatter(*node);
+    target = stream.str();
+  }
+  record_value(key, target);
 }
 
 std::string TableReader::format_integer(uint64_t value) { return fmt::to_string(value); }

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <functional>
 #include <limits>
+#include <map>
 #include <optional>
 
 #include "config/units.h"
@@ -18,11 +19,17 @@ class TableReader {
  public:
   using Visitor = std::function<void(TableReader&)>;
 
-  /// Parses `text`, applies `overrides` and visits the root table. Returns the document as TOML
-  /// without comments and with absolute paths. See parse_config for the parameters.
-  static std::string read_document(std::string_view text, const std::string& name,
-                                   const std::vector<std::string>& overrides,
-                                   const Visitor& visitor);
+  enum class UnknownKeys : uint8_t { kRefuse, kRemove };
+  struct Document {
+    std::string text;  ///< TOML without comments and with absolute paths.
+    std::map<std::string, std::string> resolved_keys;  ///< See Config::resolved_keys.
+  };
+
+  /// Parses `text`, applies `overrides` and visits the root table. See parse_config for the
+  /// parameters.
+  static Document read_document(std::string_view text, const std::string& name,
+                                const std::vector<std::string>& overrides, UnknownKeys unknown_keys,
+                                const Visitor& visitor);
 
   /// Visits [key], or an empty table if it is absent.
   void read_table(std::string_view key, const Visitor& visitor);
@@ -78,6 +85,7 @@ class TableReader {
   void read_enum(std::string_view key, Enum& target, const std::vector<std::string_view>& names) {
     read_value(key, target,
                [&](std::string_view text) { return static_cast<Enum>(find_name(text, names)); });
+    record_value(key, std::string(names.at(static_cast<size_t>(target))));
   }
   void read_rate(std::string_view key, double& target, double min, double max);
   void read_boolean(std::string_view key, bool& target);
@@ -99,6 +107,7 @@ class TableReader {
   static std::string format_integer(uint64_t value);
   static std::string format_number(double value);
   static size_t find_name(std::string_view text, const std::vector<std::string_view>& names);
+  void record_value(std::string_view key, std::string value);
   void visit_scalars(std::string_view key, bool allow_array,
                      const std::function<void(std::string_view)>& visitor);
 
@@ -111,6 +120,7 @@ class TableReader {
       if (value > max) throw InputError("must be at most " + formatter(max));
       return value;
     });
+    if (const std::optional<Value> value = target) record_value(key, formatter(*value));
   }
 
   State& state_;

@@ -92,7 +92,7 @@ std::optional<Config> read_previous_cluster(const fs::path& directory, const Con
         path.string()));
   }
   if (!node_directory) return std::nullopt;
-  Config previous = parse_config(text, path);
+  Config previous = parse_recorded_config(text, path);
   check_topology(directory, previous.cluster, scenario.cluster);
   return previous;
 }

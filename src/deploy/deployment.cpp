@@ -11,10 +11,6 @@
 namespace talvik {
 namespace {
 
-/// The default window protects a switch port. Without one, its small requests only saturate the
-/// host for the first second (journal/failure-costs.md).
-constexpr uint64_t kLoopbackInitialWindow = 4'000'000;
-
 void check_ports(const Deployment& deployment) {
   for (const NodeId node : deployment.nodes) {
     check_node_ports(node, deployment.config.nodes.at(node));
@@ -41,12 +37,12 @@ Deployment deploy_scenario(const Config& scenario, const std::filesystem::path& 
   deployment.paths = {get_cluster_file_path(directory), directory / "logs"};
   const HostLimits limits = acquire_host_limits();
   LocalDeployment placement{.data_directory = directory,
-                            .total_buffer_limit = get_total_buffer_limit(limits)};
+                            .total_buffer_limit = get_total_buffer_limit(limits),
+                            .total_resident_limit = get_total_resident_limit(limits)};
   check_resources(resolve_local_cluster(scenario, placement), deployment.nodes, limits);
   if (needs_private_network(scenario)) {
     enter_private_network();
     placement.get_address = get_private_address;
-    if (!has_link_on_data_path(scenario)) placement.initial_pull_window = kLoopbackInitialWindow;
   }
   check_node_requirements(scenario, deployment.nodes);
 

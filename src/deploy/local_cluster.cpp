@@ -20,6 +20,7 @@ LocalCluster::LocalCluster(const Config& config, const std::vector<NodeId>& node
     : config_(config),
       paths_(std::move(paths)),
       console_(console),
+      scheduling_(config, nodes, list_allowed_cores()),
       testbed_(config),
       processes_(nodes) {
   std::filesystem::create_directories(paths_.log_directory);
@@ -63,7 +64,9 @@ void LocalCluster::start_node(NodeId node) {
                                         paths_.config_file, "--id", std::to_string(node.index)},
                           .environment = std::move(environment.variables),
                           .log_path = get_log_path(node),
-                          .prepare = [descriptor = environment.network_namespace] {
+                          .prepare = [descriptor = environment.network_namespace,
+                                      scheduling = scheduling_.get_scheduling(node)] {
+                            apply_scheduling(scheduling);
                             return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
                           }});
   last_start_time_ = get_monotonic_time();

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "deploy/console.h"
+#include "deploy/host_scheduling.h"
 #include "deploy/process_table.h"
 #include "testbed/faults/testbed.h"
 
@@ -55,6 +56,7 @@ class LocalCluster {
   const Config& config_;
   Paths paths_;
   Console& console_;
+  HostScheduling scheduling_;
   Testbed testbed_;
   ProcessTable processes_;
   std::map<NodeId, PendingStart> pending_starts_;

@@ -15,6 +15,7 @@ namespace talvik {
 namespace {
 
 constexpr double kBufferMemoryShare = 0.4;
+constexpr double kResidentMemoryShare = 0.1;
 constexpr uint64_t kSpareFileCount = 64;
 /// Kernel and process memory for one end of an idle connection.
 constexpr uint64_t kSocketBytes = 8'000;
@@ -60,9 +61,7 @@ void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64
   uint64_t process_bytes = 0;
   for (const NodeId node : nodes) {
     if (node.role == Role::kFilter) {
-      const bool is_resident = node.index < config.filter.resident_filters;
-      filter_bytes +=
-          (is_resident ? config.filter.resident_memory : 0) + config.selection.slots * kSlotBytes;
+      filter_bytes += config.filter.resident_memory + config.selection.slots * kSlotBytes;
     }
     process_bytes +=
         kProcessBytes[static_cast<size_t>(node.role)] + count_sockets(config, node) * kSocketBytes;
@@ -107,6 +106,10 @@ HostLimits acquire_host_limits() {
 
 uint64_t get_total_buffer_limit(const HostLimits& limits) {
   return static_cast<uint64_t>(static_cast<double>(limits.memory_bytes) * kBufferMemoryShare);
+}
+
+uint64_t get_total_resident_limit(const HostLimits& limits) {
+  return static_cast<uint64_t>(static_cast<double>(limits.memory_bytes) * kResidentMemoryShare);
 }
 
 uint64_t sum_buffer_sizes(const Config& config, const std::vector<NodeId>& nodes) {

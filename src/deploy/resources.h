@@ -18,6 +18,9 @@ HostLimits acquire_host_limits();
 /// The most memory that the readout buffers derived from `readout.buffer_time` may take.
 uint64_t get_total_buffer_limit(const HostLimits& limits);
 
+/// The most memory that the filters may allocate at start.
+uint64_t get_total_resident_limit(const HostLimits& limits);
+
 uint64_t sum_buffer_sizes(const Config& config, const std::vector<NodeId>& nodes);
 
 /// Throws InputError with the numbers if `nodes` cannot run within `limits`.

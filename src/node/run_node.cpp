@@ -1,6 +1,5 @@
 #include "node/run_node.h"
 
-#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/signalfd.h>
@@ -34,27 +33,6 @@ constexpr Duration kControlCoalescingInterval = 1ms;
 /// For settings that a node can run without, and that a container or service manager may refuse.
 void warn_on_failure(bool succeeded, std::string_view operation) {
   if (!succeeded) spdlog::warn("{} failed: {}", operation, std::strerror(errno));
-}
-
-/// Lowers the priority of a readout or filter, and of its children. On one host, batch scheduling
-/// also keeps a message from making its receiver preempt its sender.
-void lower_priority(const Config& config, int increment) {
-  errno = 0;
-  warn_on_failure(nice(increment) != -1 || errno == 0, "nice");
-  if (!shares_one_address(config)) return;
-  const sched_param parameters{};
-  warn_on_failure(sched_setscheduler(0, SCHED_BATCH, &parameters) == 0, "setting SCHED_BATCH");
-}
-
-/// Restricts this process and its children to one of its cores; consecutive indices take turns.
-void pin_to_core(uint16_t index) {
-  cpu_set_t cores;
-  check_system_call(sched_getaffinity(0, sizeof cores, &cores) == 0, "sched_getaffinity");
-  const int kept_position = index % CPU_COUNT(&cores);
-  for (int core = 0, position = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &cores) && position++ != kept_position) CPU_CLR(core, &cores);
-  }
-  warn_on_failure(sched_setaffinity(0, sizeof cores, &cores) == 0, "sched_setaffinity");
 }
 
 /// The resources that every role needs. Construct it before any thread starts.
@@ -150,12 +128,6 @@ int run_node(const Config& config, NodeId id) {
   check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");
   if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
 
-  if (id.role == Role::kReadout) lower_priority(config, config.readout.nice);
-  if (id.role == Role::kFilter) lower_priority(config, config.filter.nice);
-  if ((id.role == Role::kReadout && config.readout.pin_to_core) ||
-      (id.role == Role::kFilter && config.filter.pin_to_core)) {
-    pin_to_core(id.index);
-  }
   NodeProcess process(config, id);
   if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout();

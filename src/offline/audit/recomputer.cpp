@@ -31,7 +31,7 @@ Verdict select_fragments(Selector& selector, const talvik_trigger& trigger, uint
 Config parse_run_config(const RunStart& start) {
   const std::string name = fmt::format("the recorded configuration of run={}", start.run);
   try {
-    Config config = parse_config(start.configuration, name);
+    Config config = parse_recorded_config(start.configuration, name);
     if (config.cluster.readouts == start.source_count) return config;
   } catch (const InputError& error) {
     throw std::runtime_error(error.what());

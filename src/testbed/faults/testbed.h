@@ -13,8 +13,6 @@ namespace talvik {
 /// True if `scenario` has links, a partition or a throttle. Its nodes then need the addresses of
 /// get_private_address, and are unreachable from outside the launcher's process tree.
 bool needs_private_network(const Config& scenario);
-/// False if all readouts and filters share one namespace of the private network.
-bool has_link_on_data_path(const Config& scenario);
 
 /// Returns the address of `node` in the private network, which lies in 127.0.0.0/8.
 std::string get_private_address(NodeId node);

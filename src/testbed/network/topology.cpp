@@ -97,18 +97,6 @@ bool needs_private_network(const Config& scenario) {
          has_fault(scenario, FaultAction::kThrottle) || !find_nodes_with_own_link(scenario).empty();
 }
 
-bool has_link_on_data_path(const Config& scenario) {
-  const auto carries_fragments = [](NodeId node) {
-    return node.role == Role::kReadout || node.role == Role::kFilter;
-  };
-  const Topology topology = plan_topology(scenario);
-  std::set<size_t> hosts;
-  for (const auto& [node, host] : topology.node_vertices) {
-    if (carries_fragments(node)) hosts.insert(host);
-  }
-  return hosts.size() > 1;
-}
-
 std::string get_private_address(NodeId node) {
   const unsigned number = node.index + 1U;
   return fmt::format("127.{}.{}.{}", static_cast<unsigned>(node.role) + 1, number / 256,

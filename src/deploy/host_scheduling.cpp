@@ -1,0 +1,64 @@
+#include "deploy/host_scheduling.h"
+
+#include <sched.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+
+#include "base/system.h"
+
+namespace talvik {
+namespace {
+
+constexpr int kDefaultNice = 5;
+/// A pinned filter shares its core with a dozen readouts, and has as much work as all of them.
+constexpr int kPinnedFilterNice = 1;
+constexpr int kMinPinnedReadoutCount = 128;
+
+}  // namespace
+
+HostScheduling::HostScheduling(const Config& config, const std::vector<NodeId>& nodes,
+                               std::vector<int> cores)
+    : cores_(std::move(cores)),
+      readouts_(config.readout.scheduling),
+      filters_(config.filter.scheduling) {
+  const auto readout_count = std::ranges::count(nodes, Role::kReadout, &NodeId::role);
+  const auto filter_count = std::ranges::count(nodes, Role::kFilter, &NodeId::role);
+  has_both_roles_ = readout_count > 0 && filter_count > 0;
+  pins_by_default_ = has_both_roles_ && readout_count >= kMinPinnedReadoutCount &&
+                     filter_count <= std::ssize(cores_) && config.selection.slots == 1;
+}
+
+ProcessScheduling HostScheduling::get_scheduling(NodeId node) const {
+  const bool is_filter = node.role == Role::kFilter;
+  if (!is_filter && node.role != Role::kReadout) return {};
+  const SchedulingConfig& keys = is_filter ? filters_ : readouts_;
+  const bool is_pinned = keys.pin_to_core.value_or(pins_by_default_);
+  return {.nice_increment =
+              keys.nice.value_or(is_filter && is_pinned ? kPinnedFilterNice : kDefaultNice),
+          .uses_batch_policy = has_both_roles_,
+          .core = is_pinned ? std::optional(cores_[node.index % cores_.size()]) : std::nullopt};
+}
+
+std::vector<int> list_allowed_cores() {
+  cpu_set_t allowed;
+  check_system_call(sched_getaffinity(0, sizeof allowed, &allowed) == 0, "sched_getaffinity");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void apply_scheduling(const ProcessScheduling& scheduling) {
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + scheduling.nice_increment);
+  const sched_param parameters{};
+  if (scheduling.uses_batch_policy) sched_setscheduler(0, SCHED_BATCH, &parameters);
+  if (!scheduling.core) return;
+  cpu_set_t cores;
+  CPU_ZERO(&cores);
+  CPU_SET(*scheduling.core, &cores);
+  sched_setaffinity(0, sizeof cores, &cores);
+}
+
+}  // namespace talvik

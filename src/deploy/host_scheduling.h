@@ -1,0 +1,45 @@
+// How the launcher shares one host's cores among many nodes. Nodes never change their own priority.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "config/config.h"
+
+namespace talvik {
+
+struct ProcessScheduling {
+  int nice_increment = 0;
+  bool uses_batch_policy = false;  ///< SCHED_BATCH
+  std::optional<int> core;
+  bool operator==(const ProcessScheduling&) const = default;
+};
+
+/// Chooses the scheduling of the nodes of one host.
+/// - Readouts and filters can fill every core, so they yield to the roles on the commit path.
+/// - Where both run, batch scheduling keeps a request from making its receiver preempt its sender.
+/// - A host that they fill pins them, if each filter needs and can have one core. That halves the
+///   latency tail, but a pinned node cannot leave a core that other work takes.
+class HostScheduling {
+ public:
+  /// `nodes` are those of this host, and `cores` the numbers of the cores that they may use.
+  HostScheduling(const Config& config, const std::vector<NodeId>& nodes, std::vector<int> cores);
+
+  ProcessScheduling get_scheduling(NodeId node) const;
+
+ private:
+  std::vector<int> cores_;
+  SchedulingConfig readouts_;
+  SchedulingConfig filters_;
+  bool has_both_roles_;
+  bool pins_by_default_;
+};
+
+/// Returns the numbers of the cores on which this process may run.
+std::vector<int> list_allowed_cores();
+
+/// Applies `scheduling` to this process and its later children, as far as the kernel permits.
+/// Async-signal-safe.
+void apply_scheduling(const ProcessScheduling& scheduling);
+
+}  // namespace talvik

@@ -1,0 +1,45 @@
+#include "deploy/host_scheduling.h"
+
+#include <gtest/gtest.h>
+
+#include "config/load.h"
+#include "deploy/local_cluster.h"
+
+namespace talvik {
+namespace {
+
+const NodeId kReadout{Role::kReadout, 4};
+const NodeId kFilter{Role::kFilter, 2};
+
+Config create_large_cluster(const std::string& setting = "seed=1") {
+  return parse_config("cluster = {readouts = 200, filters = 3}", "test", {setting});
+}
+
+ProcessScheduling get_scheduling(const Config& config, NodeId node) {
+  return HostScheduling(config, list_nodes(config), {2, 5, 7}).get_scheduling(node);
+}
+
+TEST(HostScheduling, pin_readouts_and_filters_that_fill_the_host) {
+  const Config config = create_large_cluster();
+  EXPECT_EQ(get_scheduling(config, kReadout), (ProcessScheduling{5, true, 5}));
+  EXPECT_EQ(get_scheduling(config, kFilter), (ProcessScheduling{1, true, 7}));
+  EXPECT_EQ(get_scheduling(config, kTriggerId), ProcessScheduling{});
+}
+
+TEST(HostScheduling, leave_filter_with_many_slots_unpinned) {
+  EXPECT_EQ(get_scheduling(create_large_cluster("selection.slots=8"), kFilter),
+            (ProcessScheduling{5, true}));
+}
+
+TEST(HostScheduling, prefer_keys_to_defaults) {
+  EXPECT_FALSE(get_scheduling(create_large_cluster("readout.pin_to_core=false"), kReadout).core);
+  EXPECT_EQ(get_scheduling(create_large_cluster("filter.nice=9"), kFilter).nice_increment, 9);
+}
+
+TEST(HostScheduling, count_only_the_nodes_of_this_host) {
+  const HostScheduling host(create_large_cluster(), {kReadout}, {0, 1, 2});
+  EXPECT_EQ(host.get_scheduling(kReadout), (ProcessScheduling{5, false}));
+}
+
+}  // namespace
+}  // namespace talvik
