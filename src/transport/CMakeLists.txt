@@ -1,1 +1,1 @@
-talvik_add_library(transport talvik_config talvik_runtime OpenSSL::Crypto)
+talvik_add_library(transport talvik_config talvik_runtime talvik_version OpenSSL::Crypto)

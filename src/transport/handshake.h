@@ -1,13 +1,15 @@
-// The first messages of a connection. The dialer sends a Hello, the listener answers with a Hello
-// that has its proof, and the dialer sends a second Hello with its own.
+// The first four messages of a connection. The dialer sends a Hello, the listener answers with its
+// proof, and the dialer sends its own. The listener's last Hello admits or refuses the dialer.
 #pragma once
 
-#include "config/config.h"
+#include <functional>
+
+#include "transport/admission.h"
 #include "wire/message_types.h"
 
 namespace talvik {
 
-inline constexpr size_t kMaxHelloSize = 1024;
+inline constexpr size_t kMaxHelloSize = 8192;
 
 struct Hello {
   std::string cluster_name;
@@ -17,28 +19,37 @@ struct Hello {
   /// HMAC-SHA256, keyed by the cluster secret, of this message without its proof followed by the
   /// peer's nonce. Empty in the first message, and in a cluster without a secret.
   Bytes proof;
-  TALVIK_FIELDS(cluster_name, sender, receiver, nonce, proof)
+  NodeProfile profile;  ///< Of the dialer.
+  std::string refusal;  ///< In the last message. Empty means that the dialer is admitted.
+  TALVIK_FIELDS(cluster_name, sender, receiver, nonce, proof, profile, refusal)
 };
 
 class Handshake {
  public:
-  /// `peer` is set on the dialing side only.
-  Handshake(const Config& config, NodeId self, std::optional<NodeId> peer);
+  /// `peer` is set on the dialing side only. `is_connected` tells whether the listener already has
+  /// a connection to a node. `admission` must outlive the handshake.
+  Handshake(Admission& admission, std::optional<NodeId> peer,
+            std::function<bool(NodeId)> is_connected = {});
 
   /// The encoded Hello that the dialer sends first.
   Bytes create_greeting() const;
   /// Returns false if `body` is not the expected message. Sets `reply` if one is to be sent.
-  [[nodiscard]] bool handle_hello(ByteView body, Bytes& reply);
-  bool is_complete() const { return complete_; }
+  [[nodiscard]] bool handle_hello(ByteView body, Bytes& reply, Time now);
+  bool is_complete() const { return state_ == State::kComplete; }
+  /// After a refusal the dialer closes the connection.
+  bool is_refused() const { return state_ == State::kRefused; }
   NodeId get_peer() const { return own_.receiver; }
 
  private:
+  enum class State : uint8_t { kInitial, kProofSent, kComplete, kRefused };
+
+  bool check_sender(const Hello& hello, Time now);
   Bytes compute_proof(Hello hello, const std::array<uint64_t, 2>& challenge) const;
 
-  const Config& config_;
+  Admission& admission_;
+  std::function<bool(NodeId)> is_connected_;
   bool is_dialer_;
-  bool has_replied_ = false;
-  bool complete_ = false;
+  State state_ = State::kInitial;
   Hello own_;
 };
 

@@ -23,6 +23,7 @@ constexpr Duration kHandshakeCheckInterval = 50ms;
 constexpr Duration kMinRedialDelay = 10ms;
 constexpr Duration kMaxRedialDelay = 100ms;
 constexpr Duration kRedialDelayPerPeer = 2ms;  // Bounds the dial rate when many peers are down.
+constexpr Duration kRefusalRedialDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 50ms;
 // Accepted connections in their handshake are limited to this many plus one per node.
 constexpr size_t kSpareHandshakeCount = 256;
@@ -44,7 +45,9 @@ class TcpTransport::Connection final : public FrameHandler {
         socket_(std::move(socket)),
         reader_(socket_.get()),
         writer_(socket_.get(), owner.zero_copy_memory_),
-        handshake_(std::make_unique<Handshake>(owner.config_, owner.self_, dialed_peer)),
+        handshake_(std::make_unique<Handshake>(
+            owner.admission_, dialed_peer,
+            [&owner](NodeId peer) { return owner.find_connection(peer) != nullptr; })),
         peer_(dialed_peer.value_or(NodeId{})),
         dialed_(dialed_peer.has_value()),
         connecting_(dialed_),
@@ -113,13 +116,14 @@ class TcpTransport::Connection final : public FrameHandler {
 
   /// Tells the node of the disconnection, and returns the key of this connection.
   int detach(Time now) {
+    const bool is_refused = handshake_ && handshake_->is_refused();
     if (handshake_) {
       finish_handshake();
     } else if (Peer& peer = *owner_.find_peer(peer_); peer.connection == this) {
       peer.connection = nullptr;
       owner_.node_->handle_disconnect(peer_, now);
     }
-    if (dialed_) owner_.schedule_dial(peer_, now);
+    if (dialed_) owner_.schedule_dial(peer_, is_refused ? now + kRefusalRedialDelay : now);
     return socket_.get();
   }
 
@@ -137,8 +141,10 @@ class TcpTransport::Connection final : public FrameHandler {
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
     Bytes reply;
-    if (header.type != MessageType::kHello || !handshake_->handle_hello(body, reply)) return false;
+    if (header.type != MessageType::kHello || !handshake_->handle_hello(body, reply, now_))
+      return false;
     if (!reply.empty()) send(MessageType::kHello, reply, {});
+    if (dialed_ && handshake_->is_refused()) close();
     if (handshake_->is_complete()) establish();
     return true;
   }
@@ -182,7 +188,7 @@ class TcpTransport::Connection final : public FrameHandler {
     finish_handshake();
     if (!dialed_)
       set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
-    Peer& peer = *owner_.find_peer(peer_);
+    Peer& peer = owner_.add_peer(peer_);
     if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
       replaced->close();
       owner_.node_->handle_disconnect(peer_, now_);
@@ -224,10 +230,15 @@ TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
   if (local_address_.sin_port != 0) {
     listener_ = open_listener(config.nodes.at(self).endpoint, config.tcp);
   }
-  for (const auto& [id, node] : config.nodes) {
-    std::vector<Peer>& peers = peers_.at(static_cast<size_t>(id.role));
-    peers.resize(id.index + 1);
-    if (should_dial(self, id)) dial_times_.emplace(Time{}, id);
+  set_members(config);
+}
+
+void TcpTransport::set_members(const Config& members) {
+  admission_.set_members(members.nodes);
+  retired_nodes_ = members.retired_nodes;
+  for (const auto& [id, node] : members.nodes) {
+    if (find_peer(id) == nullptr && should_dial(self_, id)) dial_times_.emplace(Time{}, id);
+    add_peer(id);
   }
 }
 
@@ -257,6 +268,12 @@ void TcpTransport::resume_receive(NodeId peer) {
 LossCounts TcpTransport::count_lost_packets(NodeId peer) {
   const Connection* connection = find_connection(peer);
   return connection != nullptr ? read_loss_counts(connection->get_socket()) : LossCounts{};
+}
+
+TcpTransport::Peer& TcpTransport::add_peer(NodeId peer) {
+  std::vector<Peer>& peers = peers_.at(static_cast<size_t>(peer.role));
+  if (peer.index >= peers.size()) peers.resize(peer.index + 1);
+  return peers[peer.index];
 }
 
 TcpTransport::Peer* TcpTransport::find_peer(NodeId peer) {
@@ -309,7 +326,8 @@ void TcpTransport::accept_connections(Time now) {
 }
 
 void TcpTransport::dial(NodeId peer, Time now) {
-  const auto address = resolver_.find_address(config_.nodes.at(peer).endpoint, now);
+  if (retired_nodes_.contains(peer)) return schedule_dial(peer, now + kRefusalRedialDelay);
+  const auto address = resolver_.find_address(admission_.get_members().at(peer).endpoint, now);
   if (auto socket =
           address ? start_connection(local_address_, *address, config_.tcp) : FileDescriptor()) {
     add_connection(std::move(socket), peer, get_monotonic_time());

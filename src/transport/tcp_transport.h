@@ -5,6 +5,7 @@
 
 #include "base/shared_memory.h"
 #include "runtime/event_loop.h"
+#include "transport/admission.h"
 #include "transport/host_resolver.h"
 #include "transport/sockets.h"
 #include "wire/node.h"
@@ -21,6 +22,10 @@ class TcpTransport final : public Transport {
   /// Starts to drive `node` from the loop. Call it once.
   void attach(Node& node);
 
+  /// Admits and dials the nodes of `members`, which has at least the present ones, and must stay
+  /// valid until the next call. A retired node keeps its connection, but is not dialed again.
+  void set_members(const Config& members);
+
   /// Sends large payloads that lie in `memory` by reference. The peer then reads whatever `memory`
   /// holds when the bytes leave the kernel, so it must be able to detect a change.
   void enable_zero_copy(const SharedMemory& memory) { zero_copy_memory_ = &memory; }
@@ -31,6 +36,9 @@ class TcpTransport final : public Transport {
   void resume_receive(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override { return malformed_frame_count_; }
   LossCounts count_lost_packets(NodeId peer) override;
+  std::vector<RefusedPeer> list_refused_peers(Time now) const override {
+    return admission_.list_refusals(now);
+  }
 
  private:
   class Connection;
@@ -40,6 +48,7 @@ class TcpTransport final : public Transport {
     int quick_dial_count = 0;  // That remain.
   };
 
+  Peer& add_peer(NodeId peer);
   Peer* find_peer(NodeId peer);
   Connection* find_connection(NodeId peer);
   Time poll(Time now);
@@ -54,6 +63,8 @@ class TcpTransport final : public Transport {
   const Config& config_;
   NodeId self_;
   EventLoop& loop_;
+  Admission admission_{config_, self_};
+  std::set<NodeId> retired_nodes_;
   Node* node_ = nullptr;
   sockaddr_in local_address_;
   HostResolver resolver_{resolve_endpoint};

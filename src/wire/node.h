@@ -21,6 +21,20 @@ struct LossCounts {
   uint32_t received_per_sent = 1;  ///< The ratio of the data packets of the two directions.
 };
 
+/// A node with which no connection is kept, because the two disagree.
+struct RefusedPeer {
+  NodeId node;
+  std::string reason;
+};
+
+/// The filters and storage nodes, which `talvik reload` can add and retire.
+struct Membership {
+  uint16_t filter_count = 0;
+  std::vector<uint16_t> storage_domains;  ///< The failure domain of each storage node.
+  std::vector<NodeId> retired_nodes;      ///< Sorted.
+  bool is_retired(NodeId node) const { return std::ranges::binary_search(retired_nodes, node); }
+};
+
 /// Keeps one connection to each peer (see should_dial) and reopens it after a failure. Messages
 /// arrive in order; they are lost only if the connection closes, which each side learns through
 /// Node::handle_disconnect, possibly much later. No method calls back into the Node.
@@ -41,6 +55,8 @@ class Transport {
 
   /// The counts of the connection to `peer`. It costs a system call.
   virtual LossCounts count_lost_packets(NodeId /*peer*/) { return {}; }
+
+  virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
 
   template <class Message>
   void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {}) {
@@ -80,6 +96,8 @@ class Node {
 
   virtual void handle_connect(NodeId peer, Time now) = 0;
   virtual void handle_disconnect(NodeId peer, Time now) = 0;
+  /// Called after a reload, before any connection to an added node. No count ever decreases.
+  virtual void handle_membership(const Membership& /*members*/, Time /*now*/) {}
   /// Called before handle_message for each frame with `payload_size` > 0.
   virtual PayloadTarget get_payload_target(const Frame& /*frame*/, Time /*now*/) { return {}; }
   /// Returns false if the message is malformed, which closes the connection.

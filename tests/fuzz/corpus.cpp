@@ -31,7 +31,8 @@ void append_frame(Bytes& stream, MessageType type, ByteView body, ByteView paylo
 
 Bytes create_handshake_stream() {
   Bytes stream{100};
-  const Bytes greeting = Handshake(get_config(), {Role::kFilter, 0}, kStorage0).create_greeting();
+  Admission admission(get_config(), {Role::kFilter, 0});
+  const Bytes greeting = Handshake(admission, kStorage0).create_greeting();
   append_frame(stream, MessageType::kHello, greeting);
   append_frame(stream, MessageType::kHello, greeting);
   return stream;

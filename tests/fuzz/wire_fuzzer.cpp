@@ -29,13 +29,15 @@ class Listener final : public FrameHandler {
     check_invariant(body.size() == header.body_size && body.size() <= get_max_body_size());
     if (handshake_.is_complete()) return true;
     Bytes reply;
-    if (header.type != MessageType::kHello || !handshake_.handle_hello(body, reply)) return false;
-    check_invariant(get_config().nodes.contains(handshake_.get_peer()));
+    if (header.type != MessageType::kHello || !handshake_.handle_hello(body, reply, Time()))
+      return false;
+    check_invariant(admission_.is_possible_dialer(handshake_.get_peer()));
     return true;
   }
 
  private:
-  Handshake handshake_{get_config(), {Role::kStorage, 0}, std::nullopt};
+  Admission admission_{get_config(), {Role::kStorage, 0}};
+  Handshake handshake_{admission_, std::nullopt};
   bool should_defer_ = false;
   Bytes payload_;
 };

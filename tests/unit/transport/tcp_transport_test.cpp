@@ -117,6 +117,7 @@ class TcpTransportTest : public testing::Test {
     EXPECT_THROW(loop_.run(), LoopExit);
   }
 
+  EventLoop& get_loop() { return loop_; }
   void start_listener() { listener.emplace(config, kListenerId, loop_); }
   void start_dialer(NodeId id = kDialerId) { dialer.emplace(config, id, loop_); }
   void wait_for_calls(size_t count) {
@@ -147,12 +148,16 @@ class TcpTransportTest : public testing::Test {
     return connection;
   }
 
+  Bytes create_greeting(NodeId sender, NodeId receiver) const {
+    Admission admission(config, sender);
+    return Handshake(admission, receiver).create_greeting();
+  }
+
   /// Without a secret, the dialer's two Hello messages are equal.
   FileDescriptor open_connection(NodeId id = kDialerId) {
     FileDescriptor client = open_socket();
     const size_t call_count = listener->calls.size();
-    const Bytes hello =
-        encode_frame(MessageType::kHello, Handshake(config, id, kListenerId).create_greeting());
+    const Bytes hello = encode_frame(MessageType::kHello, create_greeting(id, kListenerId));
     write_bytes(client, hello);
     write_bytes(client, hello);
     wait_until([&] { return listener->calls.size() > call_count; });
@@ -224,12 +229,12 @@ TEST_F(TcpTransportTest, close_and_count_only_the_connection_with_a_malformed_fr
 TEST_F(TcpTransportTest, refuse_invalid_first_frame) {
   start_listener();
   const auto encode_hello = [&](NodeId sender, NodeId receiver) {
-    return encode_frame(MessageType::kHello, Handshake(config, sender, receiver).create_greeting());
+    return encode_frame(MessageType::kHello, create_greeting(sender, receiver));
   };
   for (const Bytes& frame :
        {encode_frame(kType, {}), encode_frame(MessageType::kHello, Bytes(kMaxHelloSize + 1)),
-        encode_hello({Role::kFilter, 9}, kListenerId), encode_hello(kListenerId, kListenerId),
-        encode_hello(kDialerId, {Role::kReadout, 1})}) {
+        encode_hello({Role::kFilter, kMaxFilters}, kListenerId),
+        encode_hello(kListenerId, kListenerId), encode_hello(kDialerId, {Role::kReadout, 1})}) {
     const FileDescriptor client = open_socket();
     write_bytes(client, frame);
     wait_for_close(client);
@@ -244,6 +249,28 @@ TEST_F(TcpTransportTest, refuse_other_cluster_name) {
   start_dialer();
   wait_until([&] { return listener->transport.get_malformed_frame_count() >= 2; });
   EXPECT_EQ(listener->calls.size() + dialer->calls.size(), 0);
+}
+
+TEST_F(TcpTransportTest, tell_both_sides_which_shared_setting_differs) {
+  config.resolved_keys = {{"cluster.readouts", "8"}, {"filter.memory", "1MB"}};
+  start_listener();
+  config.resolved_keys = {{"cluster.readouts", "9"}, {"filter.memory", "2MB"}};
+  start_dialer();
+  wait_until([&] { return !dialer->transport.list_refused_peers(get_monotonic_time()).empty(); });
+  for (const RecordingNode* node : {&*listener, &*dialer}) {
+    EXPECT_THAT(node->calls, ElementsAre());
+    EXPECT_EQ(node->transport.list_refused_peers(Time()).at(0).reason,
+              "filter:0 has cluster.readouts=9, but readout:0 has cluster.readouts=8");
+  }
+}
+
+TEST_F(TcpTransportTest, keep_earlier_of_two_live_processes_with_one_id) {
+  connect_nodes();
+  RecordingNode duplicate(config, kDialerId, get_loop());
+  wait_until([&] { return !duplicate.transport.list_refused_peers(get_monotonic_time()).empty(); });
+  wait_until([&] { return dialer->calls.size() == 3; });
+  EXPECT_THAT(duplicate.calls, ElementsAre("connect", "disconnect"));
+  expect_delivery({});
 }
 
 TEST_F(TcpTransportTest, connect_only_with_the_same_secret) {
@@ -262,7 +289,7 @@ TEST_F(TcpTransportTest, refuse_dialer_that_sends_no_proof) {
   config.cluster.secret = "the secret of the listener";
   start_listener();
   const FileDescriptor client = open_socket();
-  const Bytes hello = Handshake(config, kDialerId, kListenerId).create_greeting();
+  const Bytes hello = create_greeting(kDialerId, kListenerId);
   write_bytes(client, encode_frame(MessageType::kHello, hello));
   write_bytes(client, encode_frame(MessageType::kHello, hello));
   wait_for_close(client);
