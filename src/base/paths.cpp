@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
 #include <cstdlib>
 #include <sstream>
 
@@ -30,6 +31,36 @@ void create_durable_directories(const std::filesystem::path& path) {
   create_durable_directories(parent);
   std::filesystem::create_directory(path);
   sync_path(parent);
+}
+
+std::optional<std::string> read_file_if_exists(const std::filesystem::path& path) {
+  const std::string operation = "read " + path.string();
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file && errno == ENOENT) return std::nullopt;
+  check_system_call(static_cast<bool>(file), operation);
+  std::string contents;
+  std::array<char, 4096> chunk{};
+  while (const ssize_t size = read(file.get(), chunk.data(), chunk.size())) {
+    check_system_call(size > 0, operation);
+    contents.append(chunk.data(), size);
+  }
+  return contents;
+}
+
+void replace_file(const std::filesystem::path& path, std::string_view contents) {
+  const std::string temporary_path = path.string() + ".tmp";
+  const std::string operation = "write " + temporary_path;
+  const FileDescriptor file(
+      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+  check_system_call(static_cast<bool>(file), operation);
+  while (!contents.empty()) {
+    const ssize_t size = write(file.get(), contents.data(), contents.size());
+    check_system_call(size > 0, operation);
+    contents.remove_prefix(size);
+  }
+  check_system_call(fsync(file.get()) == 0, operation);
+  std::filesystem::rename(temporary_path, path);
+  sync_path(std::filesystem::absolute(path).parent_path());
 }
 
 std::optional<std::string> find_executable(const std::string& program) {

@@ -8,7 +8,7 @@ namespace {
 
 struct NodeOptions {
   std::string role;
-  std::string config_path;
+  NodePaths paths;
   std::string log_path;
   uint16_t index = 0;
 };
@@ -17,17 +17,19 @@ SubcommandAction define_node(CLI::App& parser) {
   auto options = std::make_shared<NodeOptions>();
   parser.add_option("role", options->role, "trigger, readout, manager, filter, storage or etcd")
       ->required();
-  parser.add_option("--config", options->config_path, "The cluster file")->required();
+  parser.add_option("--config", options->paths.config_file, "The cluster file")->required();
   parser.add_option("--id", options->index, "The index of the node within its role")->required();
   parser.add_option("--log", options->log_path,
                     "Log to this file, which rotates (default: stderr)");
+  parser.add_option("--run-lock", options->paths.run_lock,
+                    "A file that a readout locks while a run needs its buffer");
   return [options] {
     const std::optional<Role> role = parse_role(options->role);
     if (!role) throw InputError("unknown role: " + options->role);
-    const Config config = load_config(options->config_path);
+    const Config config = load_config(options->paths.config_file);
     const NodeId node{*role, options->index};
     start_node_log(format_node_id(node), options->log_path);
-    return run_node(config, node);
+    return run_node(config, node, options->paths);
   };
 }
 

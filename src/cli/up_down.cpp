@@ -1,6 +1,8 @@
 #include "cli/subcommand.h"
+#include "config/units.h"
 #include "deploy/service.h"
 #include "deploy/signals.h"
+#include "testbed/network/topology.h"
 
 namespace talvik {
 namespace {
@@ -14,17 +16,39 @@ std::shared_ptr<ServiceOptions> add_service_options(CLI::App& parser) {
   return options;
 }
 
+int start_cluster(const ServiceOptions& options) {
+  const Config config = load_service_config(options);
+  if (needs_private_network(config)) {
+    throw InputError(
+        "[network], partition and throttle need a private network, which no operator could reach; "
+        "use talvik run");
+  }
+  if (!config.faults.empty())
+    std::cerr << "only the fragment faults of [[fault]] apply; the rest need talvik run\n";
+  return start_service(config, options);
+}
+
+void add_timeout_option(CLI::App& parser, ServiceOptions& options) {
+  parser.add_option_function<std::string>(
+      "--timeout", [&options](const std::string& text) { options.timeout = parse_duration(text); },
+      "The longest wait without progress");
+}
+
 SubcommandAction define_up(CLI::App& parser) {
   auto options = add_service_options(parser);
   parser.get_option("file")->required();
   parser.add_option("--set", options->overrides, "Override a key: TABLE.KEY=VALUE")
       ->allow_extra_args(false);
   parser.add_flag("--foreground", options->foreground, "Supervise until SIGTERM or SIGINT");
-  return [options] { return run_interruptible([&] { return start_service(*options); }); };
+  return [options] { return run_interruptible([&] { return start_cluster(*options); }); };
 }
 
 SubcommandAction define_down(CLI::App& parser) {
-  return [options = add_service_options(parser)] { return stop_service(*options); };
+  auto options = add_service_options(parser);
+  add_timeout_option(parser, *options);
+  parser.add_flag("--force", options->force,
+                  "After the timeout, discard the undecided events and stop");
+  return [options] { return stop_service(*options); };
 }
 
 const bool kRegistered =

@@ -46,6 +46,23 @@ void read_cluster(TableReader& table, Config& config) {
   table.read_value("name", cluster.name, parse_name);
   table.read_path("data_directory", cluster.data_directory);
   table.read_integer("base_port", cluster.base_port, 1);
+  std::vector<NodeSelector> retired;
+  table.read_list("retired", retired,
+                  [&](auto text) { return parse_static_selector(text, cluster); });
+  for (const NodeSelector& selector : retired) {
+    if (selector.role != Role::kFilter && selector.role != Role::kStorage) {
+      table.fail("retired",
+                 "expected filters or storage nodes, like [\"filter:3\", \"storage:0\"]");
+    }
+    for (const NodeId node : select_nodes(config, selector)) config.retired_nodes.insert(node);
+  }
+  const auto count_remaining = [&](Role role) {
+    return get_node_count(cluster, role) -
+           std::ranges::count(config.retired_nodes, role, &NodeId::role);
+  };
+  if (count_remaining(Role::kFilter) < 1 || count_remaining(Role::kStorage) < 2) {
+    table.fail("retired", "must leave one filter and two storage nodes");
+  }
 }
 
 void read_security(TableReader& table, Config& config) {

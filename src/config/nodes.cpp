@@ -184,8 +184,10 @@ void read_nodes(TableReader& root, Config& config) {
   });
   if (config.hosts.empty()) {
     HostConfig host = create_default_host(config.cluster);
-    for (size_t role = 0; role < kRoleCount; ++role) {
-      host.nodes.push_back({.role = static_cast<Role>(role)});
+    // Storage nodes are last, so that adding one changes no other node's port.
+    for (const Role role : {Role::kTrigger, Role::kReadout, Role::kManager, Role::kEtcd,
+                            Role::kFilter, Role::kStorage}) {
+      host.nodes.push_back({.role = role});
     }
     root.inspect_table("cluster", [&](TableReader& table) { assigner.add_host(table, host); });
   }

@@ -1,2 +1,2 @@
-talvik_add_library(deploy talvik_config talvik_control talvik_audit talvik_plugin talvik_etcd
-  talvik_testbed_faults nlohmann_json::nlohmann_json)
+talvik_add_library(deploy talvik_config talvik_control talvik_plugin talvik_etcd
+  nlohmann_json::nlohmann_json)

@@ -16,7 +16,7 @@ namespace talvik {
 namespace {
 
 constexpr int kExecFailureStatus = 127;
-constexpr std::streamoff kLogTailBytes = 4096;
+constexpr std::streamoff kLogTailBytes = 16384;
 
 /// Returns the null-terminated array that execve takes. It points into `strings`.
 std::vector<char*> get_pointers(std::vector<std::string>& strings) {
@@ -47,6 +47,7 @@ bool prepare_child(const SpawnOptions& options, int log_descriptor, pid_t parent
   prctl(PR_SET_PDEATHSIG, SIGKILL);
   sigset_t signals;
   sigemptyset(&signals);
+  sigaddset(&signals, SIGHUP);  // A request to reload waits until the child can handle it.
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   return getppid() == parent;
 }
@@ -92,14 +93,14 @@ std::string describe_wait_status(int wait_status) {
                      strsignal(WTERMSIG(wait_status)));
 }
 
-std::string read_last_line(const std::filesystem::path& log_path) {
+std::vector<std::string> read_last_lines(const std::filesystem::path& log_path) {
   std::ifstream file(log_path, std::ios::ate);
   file.seekg(std::max<std::streamoff>(0, file.tellg() - kLogTailBytes));
-  std::string last_line;
+  std::vector<std::string> lines(1);
   for (std::string line; std::getline(file, line);) {
-    if (!line.empty()) last_line = line;
+    if (!line.empty()) lines.push_back(line);
   }
-  return last_line;
+  return lines;
 }
 
 }  // namespace talvik

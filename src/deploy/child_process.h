@@ -11,6 +11,12 @@
 
 namespace talvik {
 
+/// What a node's process gets beyond the launcher's own environment.
+struct ProcessEnvironment {
+  int network_namespace = -1;  ///< A descriptor that its provider owns, or -1 for the launcher's.
+  std::vector<std::string> variables;  ///< "NAME=VALUE"; each replaces an inherited variable.
+};
+
 struct SpawnOptions {
   std::vector<std::string> arguments;    ///< Those after the program name.
   std::vector<std::string> environment;  ///< "NAME=VALUE" entries; they override inherited ones.
@@ -29,7 +35,7 @@ std::pair<FileDescriptor, FileDescriptor> create_pipe();
 /// Returns a text such as "exited with status 2" for a status from waitpid.
 std::string describe_wait_status(int wait_status);
 
-/// Returns the last non-empty line of a log file, or "" if there is none.
-std::string read_last_line(const std::filesystem::path& log_path);
+/// Returns an empty string, followed by the non-empty lines at the end of a log file.
+std::vector<std::string> read_last_lines(const std::filesystem::path& log_path);
 
 }  // namespace talvik

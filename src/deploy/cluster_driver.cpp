@@ -2,18 +2,17 @@
 
 #include <fmt/core.h>
 
-#include <nlohmann/json.hpp>
-
 #include "deploy/status_text.h"
+#include "service/http/access_policy.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kLoopInterval = 10ms;
-constexpr Duration kWaitingPollInterval = 20ms;
-constexpr Duration kRunningPollInterval = 250ms;
-constexpr Duration kCommandTimeout = 30s;
-/// Added to the timeouts after which the cluster itself gives up on a node.
+constexpr Duration kRequestTimeout = 2s;
+/// How long start-up waits, once all nodes report, for a cluster that gets no closer to being
+/// ready.
+constexpr Duration kReadinessTimeout = 15s;
 constexpr Duration kStallMargin = 30s;
 
 /// Returns numbers of which one changes whenever the cluster gets closer to being settled.
@@ -30,21 +29,26 @@ std::vector<uint64_t> get_progress_marks(const ClusterStatus& status) {
   return marks;
 }
 
+/// False for a run that an earlier process of the trigger began: the cluster closes that one.
+bool is_taking_data(const ClusterStatus& status) {
+  const TriggerStatus& trigger = status.trigger.status;
+  return is_run_in_progress(status) && trigger.run == status.run && trigger.run_time &&
+         !trigger.finished;
+}
+
 }  // namespace
 
 ClusterDriver::ClusterDriver(const Deployment& deployment, SignalReceiver& signals,
-                             Console& console)
-    : config_(deployment.config),
-      nodes_(deployment.nodes),
+                             Console& console, Hooks hooks)
+    : deployment_(deployment),
       signals_(signals),
       console_(console),
-      cluster_(config_, deployment.nodes, deployment.paths, console),
-      injector_(config_, deployment.data_directory, cluster_, console),
-      recorder_(cluster_.get_processes()) {}
+      hooks_(std::move(hooks)),
+      cluster_(deployment, console, hooks_.get_environment) {}
 
 void ClusterDriver::start_nodes(const std::set<NodeId>& absent_nodes) {
   launch_time_ = get_monotonic_time();
-  for (const NodeId node : nodes_) {
+  for (const NodeId node : deployment_.nodes) {
     if (!absent_nodes.contains(node)) cluster_.request_start(node);
   }
   cluster_.supervise(launch_time_);
@@ -54,177 +58,138 @@ void ClusterDriver::wait_for_cluster() {
   start_monitor();
   const size_t started_count = cluster_.get_processes().get_process_ids().size();
   RunNumber interrupted_run = 0;
+  bool is_ready = false;
   wait_until("start", [&](const ClusterStatus& status) {
-    if (is_run_in_progress(status) && std::exchange(interrupted_run, status.run) == 0) {
-      console_.print_message(fmt::format("closing the interrupted run {}", status.run));
+    if (is_taking_data(status)) return is_ready = true;
+    if (is_run_in_progress(status)) {
+      if (status.trigger.status.finished && std::exchange(interrupted_run, status.run) == 0) {
+        console_.print_message(fmt::format("closing the interrupted run {}", status.run));
+      }
+      return false;
     }
     // `ready` needs only one filter, while the others may still be dialing hundreds of readouts.
-    const bool is_connected = status.ready && find_blocked_filters(status).empty() &&
-                              status.trigger.status.silent_sources.empty();
-    return is_settled(status) && (is_connected || started_count < nodes_.size());
+    is_ready = (status.ready && find_blocked_filters(status).empty() &&
+                status.trigger.status.silent_sources.empty()) ||
+               (started_count < deployment_.nodes.size() && status.settled);
+    const bool needs_operator =
+        status.settled && std::ranges::all_of(status.filters, &FilterReport::draining);
+    return has_all_reports(status) &&
+           (is_ready || needs_operator || get_time_without_progress() > kReadinessTimeout);
   });
+  is_starting_ = false;
   startup_time_ = get_monotonic_time() - launch_time_;
-  const NodeConfig& manager = config_.nodes.at({Role::kManager, 0});
-  console_.print_message(fmt::format("{} nodes ready in {:.1f} s; console at http://{}:{}/",
-                                     started_count, to_seconds(*startup_time_),
-                                     manager.endpoint.host, manager.second_port));
+  console_.print_message(fmt::format("{} nodes {} in {:.1f} s; console at {}/", started_count,
+                                     is_ready ? "ready" : "started", to_seconds(*startup_time_),
+                                     get_http_origin(deployment_.config, {Role::kManager, 0})));
+  if (!is_ready) console_.print_message("the cluster is not ready for a run: " + describe_wait());
 }
 
 void ClusterDriver::wait_for_nodes(Duration duration) {
   const Time deadline = get_monotonic_time() + duration;
   while (get_monotonic_time() < deadline) advance(deadline);
-  startup_time_ = get_monotonic_time() - launch_time_;
-  console_.print_message(fmt::format("{} nodes started", nodes_.size()));
-}
-
-void ClusterDriver::supervise_until_interrupted() {
-  monitor_.reset();
-  while (signals_.get_interrupt_count() == 0) advance(kNever);
-}
-
-void ClusterDriver::finish_run() {
-  start_monitor();
-  wait_for_drain();
-}
-
-void ClusterDriver::take_runs() {
-  do {
-    take_run();
-  } while (runs_.size() < config_.trigger.runs && signals_.get_interrupt_count() == 0);
+  is_starting_ = false;
+  console_.print_message(fmt::format("{} nodes started", deployment_.nodes.size()));
 }
 
 void ClusterDriver::stop_cluster() {
-  monitor_.reset();
+  stop_monitor();
   cluster_.stop_all();
 }
 
-void ClusterDriver::add_to_report(nlohmann::json& report) {
-  recorder_.add_to_report(report);
-  report["process_count"] = config_.nodes.size();
-  report["startup_s"] = to_seconds(startup_time_.value_or(Duration{}));
-  report["link_drops"] = cluster_.get_testbed().count_link_drops();
-  report["faults"] = injector_.format_records();
-  report["crashes"] = nlohmann::json::array();
-  for (const LocalCluster::Crash& crash : cluster_.get_crashes()) {
-    report["crashes"].push_back({{"node", format_node_id(crash.node)},
-                                 {"description", crash.description},
-                                 {"restarted", crash.restarted}});
+void ClusterDriver::advance(Time deadline) {
+  const Time now = get_monotonic_time();
+  if (hooks_.advance) deadline = std::min(deadline, hooks_.advance(now));
+  deadline = std::min({deadline, now + kLoopInterval, cluster_.supervise(now)});
+  signals_.wait_for(deadline - get_monotonic_time());
+  if (is_starting_) check_startup();
+  if (signals_.is_abort_requested())
+    throw Interrupted("aborted; the next start in this directory closes the run");
+  if (monitor_) read_snapshot(get_monotonic_time());
+}
+
+void ClusterDriver::wait_until(std::string_view goal, const StatusPredicate& predicate) {
+  for (advance(); get_status() == nullptr || !predicate(*get_status()); advance()) {
+    if (get_time_without_progress() <= get_stall_timeout()) continue;
+    throw std::runtime_error(fmt::format("the cluster did not {}: no progress for {} s: {}", goal,
+                                         to_seconds(get_stall_timeout()), describe_wait()));
   }
 }
 
-void ClusterDriver::start_monitor() {
-  monitor_.emplace(config_, [this](const StatusMonitor::Snapshot& snapshot) {
-    if (snapshot.status) recorder_.record_status(*snapshot.status, snapshot.request_time);
-  });
-}
-
-void ClusterDriver::take_run() {
-  const Duration duration = config_.trigger.duration;
-  recorder_.begin_cpu_interval();
-  const CommandResult start = submit_command({.kind = Command::kStart, .duration = duration});
-  if (start.status != CommandResult::kCommitted) {
-    throw std::runtime_error("the run did not start: " + start.message);
-  }
-  const RunNumber run = runs_.emplace_back(start.run);
-  const Time start_time = get_monotonic_time();
-  const Time end_time = duration > Duration{} ? start_time + duration : kNever;
-  next_progress_time_ = start_time + console_.get_progress_interval();
-  injector_.begin_run(run, start_time);
-  monitor_->set_interval(kRunningPollInterval);
-  const auto has_ended = [&] {
-    const auto snapshot = monitor_->get_snapshot();
-    const std::optional<ClusterStatus>& status = snapshot->status;
-    return status && status->run == run && status->state >= RunState::kDraining;
-  };
-  while (get_monotonic_time() < end_time && !has_ended() && signals_.get_interrupt_count() == 0) {
-    advance(end_time);
-  }
-  injector_.end_run(get_monotonic_time());
-  recorder_.end_cpu_interval();
-  wait_for_drain();
-  next_progress_time_ = kNever;
-}
-
-void ClusterDriver::wait_for_drain() {
-  monitor_->set_interval(kWaitingPollInterval);
-  bool stop_sent = false;
-  wait_until("drain", [&](const ClusterStatus& status) {
-    if (signals_.get_interrupt_count() > 0 && is_run_in_progress(status) && !stop_sent) {
-      console_.print_message("stopping the run; interrupt again to abort");
-      stop_sent = submit_command({.kind = Command::kStop}).status != CommandResult::kNotActive;
-    }
-    return (runs_.empty() || status.run >= runs_.back()) && is_settled(status);
-  });
-}
-
-CommandResult ClusterDriver::submit_command(Command command) {
+CommandResult ClusterDriver::submit_command(Command command, Duration timeout) {
   command.user = "launcher";
   command.request_id = draw_system_random();
-  ControlClient client(config_);
-  const Time deadline = get_monotonic_time() + kCommandTimeout;
+  ControlClient client(deployment_.config);
+  const Time deadline = get_monotonic_time() + timeout;
   while (true) {
-    CommandResult result = client.submit_command(command, 1s);
+    CommandResult result = client.submit_command(command, kRequestTimeout);
     if (result.status != CommandResult::kNotActive || get_monotonic_time() > deadline)
       return result;
     advance(Time());
   }
 }
 
-void ClusterDriver::wait_until(std::string_view goal, const StatusPredicate& predicate) {
-  const Duration timeout = kStallMargin + config_.manager.source_timeout + config_.storage.timeout;
-  Time progress_time = get_monotonic_time();
-  Time checked_time = progress_time;
-  std::vector<uint64_t> progress_marks;
-  while (true) {
-    advance(kNever);
-    const auto snapshot = monitor_->get_snapshot();
-    const std::optional<ClusterStatus>& status = snapshot->status;
-    const Time now = get_monotonic_time();
-    if (status && snapshot->request_time > std::max(checked_time, cluster_.get_last_start_time())) {
-      checked_time = snapshot->request_time;
-      if (predicate(*status)) return;
-      std::vector<uint64_t> marks = get_progress_marks(*status);
-      if (marks != progress_marks || status->state == RunState::kPaused) progress_time = now;
-      progress_marks = std::move(marks);
-    }
-    if (now - progress_time > timeout) {
-      throw std::runtime_error(
-          fmt::format("the cluster did not {}: no progress for {} s: {}", goal, to_seconds(timeout),
-                      status ? describe_obstacles(*status) : snapshot->failure));
-    }
-  }
+void ClusterDriver::start_monitor(Duration interval) {
+  snapshot_.reset();
+  progress_time_ = monitor_time_ = get_monotonic_time();
+  if (!monitor_) monitor_.emplace(deployment_.config, hooks_.observe_status);
+  monitor_->set_interval(interval);
 }
 
-void ClusterDriver::advance(Time deadline) {
-  const Time now = get_monotonic_time();
-  const Time fault_time = injector_.advance(now);
-  const Time next_time =
-      std::min({deadline, now + kLoopInterval, fault_time, cluster_.supervise(now)});
-  if (!startup_time_ && !cluster_.get_crashes().empty()) {
-    throw std::runtime_error("the cluster did not start: " +
-                             cluster_.get_crashes().front().description);
-  }
-  if (now >= next_progress_time_) print_progress(now);
-  signals_.wait_for(next_time - get_monotonic_time());
-  if (signals_.get_interrupt_count() > (startup_time_ ? 1 : 0)) {
-    throw Interrupted(startup_time_ ? "aborted; the next start in this directory closes the run"
-                                    : "interrupted during start-up");
-  }
+void ClusterDriver::stop_monitor() {
+  monitor_.reset();
+  snapshot_.reset();
 }
 
-void ClusterDriver::print_progress(Time now) {
-  next_progress_time_ = now + console_.get_progress_interval();
-  const auto snapshot = monitor_->get_snapshot();
-  if (!snapshot->status) return console_.print_progress("no active manager answers");
-  console_.print_progress(format_progress(*snapshot->status, printed_status_));
-  printed_status_ = *snapshot->status;
+const ClusterStatus* ClusterDriver::get_status() const {
+  return snapshot_ && snapshot_->status &&
+                 snapshot_->request_time > std::max(monitor_time_, cluster_.get_last_start_time())
+             ? &*snapshot_->status
+             : nullptr;
+}
+
+Duration ClusterDriver::get_stall_timeout() const {
+  const Config& config = deployment_.config;
+  return kStallMargin + config.manager.source_timeout + config.storage.timeout +
+         config.selection.timeout;
+}
+
+std::string ClusterDriver::describe_wait() const {
+  if (!snapshot_) return "no manager has answered yet";
+  return snapshot_->status ? describe_obstacles(*snapshot_->status) : snapshot_->failure;
 }
 
 bool ClusterDriver::is_settled(const ClusterStatus& status) {
+  return !is_run_in_progress(status) && status.settled && has_all_reports(status);
+}
+
+bool ClusterDriver::has_all_reports(const ClusterStatus& status) {
   const auto is_running = [&](NodeId node) { return cluster_.get_processes().is_running(node); };
-  return !is_run_in_progress(status) && status.settled && injector_.is_idle() &&
-         !cluster_.has_pending_starts() &&
+  return !cluster_.has_pending_starts() &&
          std::ranges::none_of(find_silent_nodes(status), is_running);
+}
+
+void ClusterDriver::read_snapshot(Time now) {
+  const auto previous = std::exchange(snapshot_, monitor_->get_snapshot());
+  if (previous == snapshot_ || get_status() == nullptr) return;
+  std::vector<uint64_t> marks = get_progress_marks(*get_status());
+  if (marks != progress_marks_ || get_status()->state == RunState::kPaused) progress_time_ = now;
+  progress_marks_ = std::move(marks);
+}
+
+void ClusterDriver::check_startup() {
+  const auto& crashes = cluster_.get_crashes();
+  const auto failure = std::ranges::find_if(
+      crashes, [](const auto& crash) { return !crash.is_signal || !crash.restarted; });
+  if (failure == crashes.end() && !signals_.is_stop_requested()) return;
+  // An operator may have started a run since the last status.
+  const auto status =
+      monitor_ ? ControlClient(deployment_.config).get_status(kRequestTimeout) : std::nullopt;
+  if (status && is_taking_data(*status)) {
+    is_starting_ = false;
+    return;
+  }
+  if (failure == crashes.end()) throw Interrupted("interrupted during start-up");
+  throw std::runtime_error("the cluster did not start: " + failure->description);
 }
 
 }  // namespace talvik

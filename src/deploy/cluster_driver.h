@@ -1,62 +1,81 @@
 #pragma once
 
-#include "deploy/deployment.h"
-#include "deploy/run_recorder.h"
+#include "deploy/local_cluster.h"
 #include "deploy/signals.h"
 #include "deploy/status_monitor.h"
-#include "testbed/faults/fault_injector.h"
 
 namespace talvik {
 
-/// Starts the nodes of a deployment, takes runs on them, and stops them.
+/// Starts and supervises the nodes of a deployment, and follows the cluster's status.
 class ClusterDriver {
  public:
-  ClusterDriver(const Deployment& deployment, SignalReceiver& signals, Console& console);
+  /// Each member may be empty.
+  struct Hooks {
+    LocalCluster::EnvironmentSource get_environment;
+    std::function<Time(Time now)> advance;  ///< Returns the latest time for its next call.
+    StatusMonitor::Observer observe_status;
+  };
+  using StatusPredicate = std::function<bool(const ClusterStatus&)>;
 
-  /// Until one of the two waits below returns, the exit of a node or an interrupt is an error.
+  /// The references must outlive the driver.
+  ClusterDriver(const Deployment& deployment, SignalReceiver& signals, Console& console,
+                Hooks hooks = {});
+
+  /// Until one of the two waits below returns, `advance` throws if a node refuses to start or a
+  /// stop is requested, unless the cluster is already taking data.
   void start_nodes(const std::set<NodeId>& absent_nodes = {});
-  /// Returns once every started node reports and any interrupted run is closed.
+  /// Returns once every started node reports, any interrupted run is closed, and the cluster is
+  /// ready or makes no more progress toward that; it then prints the obstacles.
   void wait_for_cluster();
   /// Returns once the nodes have been running for `duration`, without asking the managers.
   void wait_for_nodes(Duration duration);
-  /// Restarts crashed nodes until the first interrupt.
-  void supervise_until_interrupted();
-  /// Stops the run in progress, if any, and waits for it to settle. Throws like take_runs.
-  void finish_run();
-  /// Returns once the last run has settled. The first interrupt stops the run early, and the
-  /// second throws Interrupted. Throws std::runtime_error, naming the cause, on a stall.
-  void take_runs();
   void stop_cluster();
 
-  const std::vector<RunNumber>& get_runs() const { return runs_; }
-  /// Adds what the launcher has measured. Call it after stop_cluster.
-  void add_to_report(nlohmann::json& report);
-
- private:
-  using StatusPredicate = std::function<bool(const ClusterStatus&)>;
-
-  void start_monitor();
-  void take_run();
-  void wait_for_drain();
-  CommandResult submit_command(Command command);
+  /// Restarts crashed nodes, reads the latest status, and sleeps briefly, until `deadline` at most.
+  /// Throws Interrupted if an abort is requested.
+  void advance(Time deadline = kNever);
+  /// Calls `advance` until a status satisfies `predicate`. Throws std::runtime_error, naming `goal`
+  /// and the cause, after get_stall_timeout() without progress.
   void wait_until(std::string_view goal, const StatusPredicate& predicate);
-  void advance(Time deadline);
-  void print_progress(Time now);
+  /// Repeats `command` for up to `timeout` while no manager is active.
+  CommandResult submit_command(Command command, Duration timeout);
+
+  /// Polls the status at `interval`. The deployment must not change until stop_monitor.
+  void start_monitor(Duration interval = 20ms);
+  void stop_monitor();
+  /// Returns the latest status that was requested after the last start of the monitor or of a node.
+  /// Returns null if there is none, or no manager answered. Valid until the next `advance`.
+  const ClusterStatus* get_status() const;
+  /// Since the cluster last got closer to being ready or settled, or the monitor was started.
+  Duration get_time_without_progress() const { return get_monotonic_time() - progress_time_; }
+  /// Exceeds the timeouts after which the cluster itself gives up on a node or an event.
+  Duration get_stall_timeout() const;
+  /// Names what the cluster is waiting for.
+  std::string describe_wait() const;
+  /// True if every running node reports, and no run, repair or start of a node is in progress.
   bool is_settled(const ClusterStatus& status);
 
-  const Config& config_;
-  const std::vector<NodeId>& nodes_;
+  LocalCluster& get_cluster() { return cluster_; }
+  Duration get_startup_time() const { return startup_time_.value_or(Duration{}); }
+
+ private:
+  bool has_all_reports(const ClusterStatus& status);
+  void read_snapshot(Time now);
+  void check_startup();
+
+  const Deployment& deployment_;
   SignalReceiver& signals_;
   Console& console_;
+  Hooks hooks_;
   LocalCluster cluster_;
-  FaultInjector injector_;
-  RunRecorder recorder_;
   std::optional<StatusMonitor> monitor_;
-  std::vector<RunNumber> runs_;
+  std::shared_ptr<const StatusMonitor::Snapshot> snapshot_;
+  Time monitor_time_;
+  std::vector<uint64_t> progress_marks_;
+  Time progress_time_;
   Time launch_time_;
   std::optional<Duration> startup_time_;
-  Time next_progress_time_ = kNever;
-  ClusterStatus printed_status_;
+  bool is_starting_ = true;
 };
 
 }  // namespace talvik

@@ -1,11 +1,7 @@
 #include "deploy/data_directory.h"
 
-#include <fcntl.h>
 #include <fmt/core.h>
-#include <unistd.h>
 
-#include <cstring>
-#include <fstream>
 #include <regex>
 
 #include "base/paths.h"
@@ -45,67 +41,52 @@ void check_topology(const fs::path& directory, const ClusterConfig& previous,
 
 }  // namespace
 
-FileDescriptor lock_data_directory(const fs::path& directory) {
-  const auto refuse = [&](const std::string& cause) {
-    throw InputError(
-        fmt::format("cannot use the data directory {}: {}", directory.string(), cause));
-  };
+FileLock lock_data_directory(const fs::path& directory) {
+  std::string cause;
   try {
     create_durable_directories(directory);
+    FileLock lock(directory / kLockName);
+    if (lock.set_mode(FileLock::Mode::kExclusive)) return lock;
+    cause = fmt::format("it is in use by process {}", find_launcher(directory).value_or(0));
   } catch (const std::system_error& error) {
-    refuse(error.code().message());
+    cause = error.code().message();
   }
-  FileDescriptor file(open((directory / kLockName).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
-  if (!file) refuse(std::strerror(errno));
-  struct flock lock = {.l_type = F_WRLCK};
-  if (fcntl(file.get(), F_SETLK, &lock) != 0) {
-    const std::string cause = std::strerror(errno);
-    const std::optional<pid_t> holder = find_lock_holder(directory);
-    refuse(holder ? fmt::format("it is in use by process {}", *holder) : cause);
-  }
-  return file;
+  throw InputError(fmt::format("cannot use the data directory {}: {}", directory.string(), cause));
 }
 
-std::optional<pid_t> find_lock_holder(const fs::path& directory) {
-  const FileDescriptor file(open((directory / kLockName).c_str(), O_RDONLY | O_CLOEXEC));
-  struct flock lock = {.l_type = F_WRLCK};
-  if (!file || fcntl(file.get(), F_GETLK, &lock) != 0 || lock.l_type == F_UNLCK) return {};
-  return lock.l_pid;
+std::optional<pid_t> find_launcher(const fs::path& directory) {
+  return find_lock_holder(directory / kLockName);
 }
+
+fs::path get_run_lock_path(const fs::path& directory) { return directory / "run.lock"; }
+
+fs::path get_log_directory(const fs::path& directory) { return directory / "logs"; }
 
 fs::path get_cluster_file_path(const fs::path& directory) { return directory / "cluster.toml"; }
 
 std::optional<Config> read_previous_cluster(const fs::path& directory, const Config& scenario) {
   const fs::path path = get_cluster_file_path(directory);
   const std::optional<fs::path> node_directory = find_node_directory(directory);
-  if (!fs::exists(path)) {
+  const std::optional<std::string> text = read_file_if_exists(path);
+  if (!text) {
     if (!node_directory) return std::nullopt;
     throw InputError(fmt::format("{} exists without {}; use a new data directory",
                                  node_directory->string(), path.string()));
   }
-  std::ifstream file(path);
-  const std::string text(std::istreambuf_iterator<char>(file), {});
-  if (!text.starts_with(kClusterFileHeader)) {
+  if (!text->starts_with(kClusterFileHeader)) {
     throw InputError(fmt::format(
         "{} was not written by the launcher and would be replaced; move it or use another data "
         "directory",
         path.string()));
   }
   if (!node_directory) return std::nullopt;
-  Config previous = parse_recorded_config(text, path);
+  Config previous = parse_recorded_config(*text, path);
   check_topology(directory, previous.cluster, scenario.cluster);
   return previous;
 }
 
 void write_cluster_file(const fs::path& directory, const Config& config) {
-  const fs::path path = get_cluster_file_path(directory);
-  const fs::path temporary_path = fs::path(path) += ".tmp";
-  std::ofstream file(temporary_path);
-  file << kClusterFileHeader << config.text << std::flush;
-  check_system_call(file.good(), "write " + temporary_path.string());
-  sync_path(temporary_path);
-  fs::rename(temporary_path, path);
-  sync_path(directory);
+  replace_file(get_cluster_file_path(directory), std::string(kClusterFileHeader) + config.text);
 }
 
 }  // namespace talvik

@@ -1,19 +1,21 @@
 #pragma once
 
-#include <sys/types.h>
-
-#include "base/system.h"
+#include "base/file_lock.h"
 #include "config/config.h"
 
 namespace talvik {
 
 /// Creates `directory` and locks it for this process until the result is closed.
 /// Throws InputError if it is not writable or another launcher holds it.
-FileDescriptor lock_data_directory(const std::filesystem::path& directory);
+FileLock lock_data_directory(const std::filesystem::path& directory);
 
 /// Returns the launcher that holds the lock of `directory`.
-std::optional<pid_t> find_lock_holder(const std::filesystem::path& directory);
+std::optional<pid_t> find_launcher(const std::filesystem::path& directory);
 
+/// Each readout of the launcher holds a shared lock on this file while a run needs its buffer.
+std::filesystem::path get_run_lock_path(const std::filesystem::path& directory);
+
+std::filesystem::path get_log_directory(const std::filesystem::path& directory);
 std::filesystem::path get_cluster_file_path(const std::filesystem::path& directory);
 
 /// Returns the cluster whose data is in `directory`, or nothing if it holds no data. Throws

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 
-#include "config/load.h"
+#include "config/membership.h"
 #include "deploy/data_directory.h"
 #include "deploy/resources.h"
+#include "transport/local_address.h"
 
 namespace talvik {
 namespace {
@@ -19,39 +20,55 @@ void check_ports(const Deployment& deployment) {
 
 /// A continued cluster keeps its ports if they are free, so that its console keeps its address.
 uint16_t choose_base_port(const Config& scenario, const std::optional<Config>& previous,
-                          PortChoice port_choice, Deployment& deployment) {
+                          bool prefers_default, Deployment& deployment) {
   if (scenario.cluster.base_port != ClusterConfig().base_port) return scenario.cluster.base_port;
   std::optional<uint16_t> preferred_port;
-  if (port_choice == PortChoice::kDefaultIfFree) preferred_port = scenario.cluster.base_port;
+  if (prefers_default) preferred_port = scenario.cluster.base_port;
   if (previous) preferred_port = previous->cluster.base_port;
   return deployment.ports.emplace(count_ports(scenario), preferred_port).get_first_port();
+}
+
+std::vector<NodeId> list_host_nodes(const Config& cluster, const std::vector<HostConfig>& hosts) {
+  std::vector<NodeId> nodes;
+  for (const HostConfig& host : hosts) {
+    for (const NodeSelector& selector : host.nodes) {
+      std::ranges::copy_if(select_nodes(cluster, selector), std::back_inserter(nodes),
+                           [&](NodeId node) { return !cluster.retired_nodes.contains(node); });
+    }
+  }
+  return nodes;
+}
+
+/// True if `file` is the one that the nodes of `directory` read.
+bool is_cluster_file(const std::filesystem::path& file, const std::filesystem::path& directory) {
+  std::error_code ignored_error;
+  return std::filesystem::equivalent(file, get_cluster_file_path(directory), ignored_error);
 }
 
 }  // namespace
 
 Deployment deploy_scenario(const Config& scenario, const std::filesystem::path& data_directory,
-                           PortChoice port_choice, Console& console) {
+                           const PlacementOptions& options, Console& console) {
   Deployment deployment{.nodes = list_nodes(scenario),
                         .data_directory = std::filesystem::absolute(data_directory)};
   const std::filesystem::path& directory = deployment.data_directory;
-  deployment.paths = {get_cluster_file_path(directory), directory / "logs"};
   const HostLimits limits = acquire_host_limits();
   LocalDeployment placement{.data_directory = directory,
                             .total_buffer_limit = get_total_buffer_limit(limits),
+                            .get_address = options.get_address,
                             .total_resident_limit = get_total_resident_limit(limits)};
   check_resources(resolve_local_cluster(scenario, placement), deployment.nodes, limits);
-  if (needs_private_network(scenario)) {
-    enter_private_network();
-    placement.get_address = get_private_address;
-  }
   check_node_requirements(scenario, deployment.nodes);
 
   deployment.lock = lock_data_directory(directory);
   const std::optional<Config> previous = read_previous_cluster(directory, scenario);
+  if (previous && options.check_continuation) options.check_continuation();
   placement.cluster_name =
       previous ? previous->cluster.name
                : fmt::format("{}-{:08x}", scenario.cluster.name, draw_system_random() >> 32);
-  placement.base_port = choose_base_port(scenario, previous, port_choice, deployment);
+  placement.base_port =
+      choose_base_port(scenario, previous, options.prefers_default_ports, deployment);
+  deployment.placement = placement;
   deployment.config = resolve_local_cluster(scenario, placement);
   check_ports(deployment);
   write_cluster_file(directory, deployment.config);
@@ -81,25 +98,42 @@ std::vector<HostConfig> find_hosts(const Config& cluster, const std::string& nam
 Deployment deploy_hosts(const Config& cluster, const std::filesystem::path& file,
                         const std::vector<HostConfig>& hosts) {
   const std::filesystem::path& directory = hosts.front().data_directory;
-  Deployment deployment{.config = cluster,
-                        .data_directory = directory,
-                        .paths = {get_cluster_file_path(directory), directory / "logs"}};
-  for (const HostConfig& host : hosts) {
-    for (const NodeSelector& selector : host.nodes) {
-      std::ranges::copy(select_nodes(cluster, selector), std::back_inserter(deployment.nodes));
-    }
-  }
+  Deployment deployment{
+      .config = cluster, .nodes = list_host_nodes(cluster, hosts), .data_directory = directory};
   check_resources(cluster, deployment.nodes, acquire_host_limits());
   check_node_requirements(cluster, deployment.nodes);
   deployment.lock = lock_data_directory(directory);
   check_ports(deployment);
   // The nodes read a copy, so that an edit of `file` does not reach only those that restart.
-  const bool has_copy = std::filesystem::exists(deployment.paths.config_file);
-  if (has_copy && std::filesystem::equivalent(file, deployment.paths.config_file))
-    return deployment;
-  if (has_copy) read_previous_cluster(directory, cluster);
+  if (is_cluster_file(file, directory)) return deployment;
+  if (std::filesystem::exists(get_cluster_file_path(directory)))
+    read_previous_cluster(directory, cluster);
   write_cluster_file(directory, cluster);
   return deployment;
+}
+
+void change_members(Deployment& deployment, const Config& next, const std::filesystem::path& file,
+                    const std::string& host) {
+  if (deployment.placement.has_value() != next.hosts.empty()) {
+    throw InputError("adding the first [[host]] table or removing the last needs a restart");
+  }
+  Config config = deployment.placement ? resolve_local_cluster(next, *deployment.placement) : next;
+  check_membership_change(deployment.config, config);
+  std::vector<NodeId> nodes =
+      deployment.placement ? list_nodes(config) : list_host_nodes(config, find_hosts(config, host));
+  std::vector<NodeId> added_nodes = nodes;
+  std::erase_if(added_nodes,
+                [&](NodeId node) { return std::ranges::count(deployment.nodes, node) > 0; });
+  check_resources(config, added_nodes, acquire_host_limits());
+  check_node_requirements(config, added_nodes);
+  for (const NodeId node : added_nodes) {
+    if (!deployment.config.nodes.contains(node)) check_node_ports(node, config.nodes.at(node));
+  }
+  if (deployment.placement || !is_cluster_file(file, deployment.data_directory)) {
+    write_cluster_file(deployment.data_directory, config);
+  }
+  deployment.config = std::move(config);
+  deployment.nodes = std::move(nodes);
 }
 
 }  // namespace talvik

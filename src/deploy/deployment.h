@@ -1,6 +1,8 @@
 #pragma once
 
-#include "deploy/local_cluster.h"
+#include "base/file_lock.h"
+#include "config/load.h"
+#include "deploy/console.h"
 #include "deploy/ports.h"
 
 namespace talvik {
@@ -8,20 +10,26 @@ namespace talvik {
 /// A checked cluster, with the data directory and ports that its nodes on this host need.
 struct Deployment {
   Config config;
-  std::vector<NodeId> nodes;  ///< Those on this host.
+  std::vector<NodeId> nodes;  ///< Those on this host that are not retired.
   std::filesystem::path data_directory;
-  LocalCluster::Paths paths;
-  FileDescriptor lock{-1};
+  /// Set if the launcher, not the file's [[host]] tables, has placed the nodes.
+  std::optional<LocalDeployment> placement;
+  std::optional<FileLock> lock;
   std::optional<PortReservation> ports;
 };
 
-/// Where the ports start unless the scenario changes `cluster.base_port` or continues a cluster.
-enum class PortChoice : uint8_t { kAny, kDefaultIfFree };
+struct PlacementOptions {
+  /// Unless it is set, or the scenario sets `cluster.base_port`, a new cluster gets random ports.
+  bool prefers_default_ports = false;
+  std::function<std::string(NodeId)> get_address;  ///< See LocalDeployment::get_address.
+  /// Called before anything is written if the directory holds a cluster's data. It may throw.
+  std::function<void()> check_continuation;
+};
 
 /// Places all nodes of `scenario` on this host and writes the cluster file to `data_directory`.
-/// Throws InputError if anything that the nodes need is missing. Call it before any thread starts.
+/// Throws InputError if anything that the nodes need is missing.
 Deployment deploy_scenario(const Config& scenario, const std::filesystem::path& data_directory,
-                           PortChoice port_choice, Console& console);
+                           const PlacementOptions& options, Console& console);
 
 /// Returns the [[host]] tables with the address `name`, or if `name` is empty those with an address
 /// of this machine. Throws InputError if there is none.
@@ -30,5 +38,11 @@ std::vector<HostConfig> find_hosts(const Config& cluster, const std::string& nam
 /// Like deploy_scenario, for the nodes that `cluster`, read from `file`, places on `hosts`.
 Deployment deploy_hosts(const Config& cluster, const std::filesystem::path& file,
                         const std::vector<HostConfig>& hosts);
+
+/// Gives `deployment` and its cluster file the members of `next`, read from `file`. `host` is as
+/// for find_hosts. Throws InputError, and changes nothing, if running nodes cannot follow that
+/// change.
+void change_members(Deployment& deployment, const Config& next, const std::filesystem::path& file,
+                    const std::string& host);
 
 }  // namespace talvik

@@ -2,31 +2,49 @@
 
 #include <fmt/core.h>
 #include <sched.h>
+#include <sys/wait.h>
 
 #include <algorithm>
+
+#include "deploy/data_directory.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kStopTimeout = 2s;
+constexpr Duration kSpawnRetryDelay = 2s;
 /// The roles that others depend on start first.
 constexpr std::array kStartOrder = {Role::kEtcd,    Role::kManager, Role::kStorage,
                                     Role::kTrigger, Role::kReadout, Role::kFilter};
 
+/// Returns the last line of a node's log. If etcd or a plug-in printed something just before it,
+/// that is usually the cause, and its last line is added.
+std::string describe_log_end(const std::filesystem::path& log_path) {
+  constexpr ptrdiff_t kSearchedLineCount = 4;
+  const std::vector<std::string> lines = read_last_lines(log_path);
+  const auto end = lines.rbegin() + std::min(kSearchedLineCount, std::ssize(lines));
+  const auto output = std::find_if(lines.rbegin(), end, [](const std::string& line) {
+    return line.find(" output info: ") != std::string::npos;
+  });
+  return output == end || output == lines.rbegin()
+             ? lines.back()
+             : fmt::format("{}; before it: {}", lines.back(), *output);
+}
+
 }  // namespace
 
-LocalCluster::LocalCluster(const Config& config, const std::vector<NodeId>& nodes, Paths paths,
-                           Console& console)
-    : config_(config),
-      paths_(std::move(paths)),
+LocalCluster::LocalCluster(const Deployment& deployment, Console& console,
+                           EnvironmentSource get_environment)
+    : deployment_(deployment),
       console_(console),
-      scheduling_(config, nodes, list_allowed_cores()),
-      testbed_(config),
-      processes_(nodes) {
-  std::filesystem::create_directories(paths_.log_directory);
+      scheduling_(deployment.config, deployment.nodes, list_allowed_cores()),
+      get_environment_(std::move(get_environment)),
+      processes_(deployment.nodes) {
+  std::filesystem::create_directories(get_log_directory(deployment.data_directory));
 }
 
 void LocalCluster::request_start(NodeId node, std::function<void()> before_start) {
+  processes_.add_node(node);
   if (processes_.is_running(node)) return;
   pending_starts_[node] = {Time(), std::move(before_start)};
 }
@@ -40,15 +58,19 @@ Time LocalCluster::supervise(Time now) {
   for (const NodeExit& exit : processes_.reap()) handle_crash(exit, now);
   Time next_time = kNever;
   for (const Role role : kStartOrder) {
-    std::erase_if(pending_starts_, [&](const auto& entry) {
-      const auto& [node, start] = entry;
-      if (node.role != role) return false;
+    for (auto entry = pending_starts_.lower_bound({role, 0});
+         entry != pending_starts_.end() && entry->first.role == role;) {
+      auto& [node, start] = *entry++;
+      if (start.time <= now && !processes_.has_processes(node)) {
+        if (start.before_start) std::exchange(start.before_start, {})();
+        if (start_node(node)) {
+          pending_starts_.erase(NodeId(node));
+          continue;
+        }
+        start.time = now + kSpawnRetryDelay;
+      }
       if (start.time > now) next_time = std::min(next_time, start.time);
-      if (start.time > now || processes_.has_processes(node)) return false;
-      if (start.before_start) start.before_start();
-      start_node(node);
-      return true;
-    });
+    }
   }
   return next_time;
 }
@@ -58,30 +80,45 @@ void LocalCluster::stop_all() {
   processes_.stop_all(kStopTimeout);
 }
 
-void LocalCluster::start_node(NodeId node) {
-  ProcessEnvironment environment = testbed_.get_process_environment(node);
-  processes_.start(node, {.arguments = {"node", std::string(get_role_name(node.role)), "--config",
-                                        paths_.config_file, "--id", std::to_string(node.index)},
-                          .environment = std::move(environment.variables),
-                          .log_path = get_log_path(node),
-                          .prepare = [descriptor = environment.network_namespace,
-                                      scheduling = scheduling_.get_scheduling(node)] {
-                            apply_scheduling(scheduling);
-                            return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
-                          }});
+bool LocalCluster::start_node(NodeId node) {
+  const std::filesystem::path& directory = deployment_.data_directory;
+  ProcessEnvironment environment = get_environment_ ? get_environment_(node) : ProcessEnvironment{};
+  SpawnOptions options{.arguments = {"node", std::string(get_role_name(node.role)), "--config",
+                                     get_cluster_file_path(directory), "--log", get_log_path(node)},
+                       .environment = std::move(environment.variables),
+                       .log_path = get_log_path(node),
+                       .prepare = [descriptor = environment.network_namespace,
+                                   scheduling = scheduling_.get_scheduling(node)] {
+                         apply_scheduling(scheduling);
+                         return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
+                       }};
+  std::vector<std::string>& arguments = options.arguments;
+  if (node.role == Role::kReadout)
+    arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory)});
+  arguments.insert(arguments.end(), {"--id", std::to_string(node.index)});
+  try {
+    processes_.start(node, options);
+  } catch (const std::system_error& error) {
+    // An exception would end the launcher, and with it the nodes that hold fragments.
+    console_.print_message(fmt::format("cannot start {}: {}", format_node_id(node), error.what()));
+    return false;
+  }
   last_start_time_ = get_monotonic_time();
+  return true;
 }
 
 void LocalCluster::handle_crash(const NodeExit& exit, Time now) {
-  const RestartConfig& restart = config_.restart;
+  const RestartConfig& restart = deployment_.config.restart;
   std::deque<Time>& times = restart_times_[exit.node];
   while (!times.empty() && times.front() + restart.window <= now) times.pop_front();
   const bool is_enabled = restart.policy == RestartPolicy::kOnFailure;
-  Crash crash{.node = exit.node, .restarted = is_enabled && times.size() < restart.budget};
+  Crash crash{.node = exit.node,
+              .restarted = is_enabled && times.size() < restart.budget,
+              .is_signal = WIFSIGNALED(exit.wait_status)};
   crash.description =
       fmt::format("{} {}; last line of {}: {}", format_node_id(exit.node),
                   describe_wait_status(exit.wait_status), get_log_path(exit.node).string(),
-                  read_last_line(get_log_path(exit.node)));
+                  describe_log_end(get_log_path(exit.node)));
   console_.print_message(crash.description);
   if (crash.restarted) {
     times.push_back(now);
@@ -95,14 +132,8 @@ void LocalCluster::handle_crash(const NodeExit& exit, Time now) {
 }
 
 std::filesystem::path LocalCluster::get_log_path(NodeId node) const {
-  return paths_.log_directory / fmt::format("{}-{}.log", get_role_name(node.role), node.index);
-}
-
-std::vector<NodeId> list_nodes(const Config& config) {
-  std::vector<NodeId> nodes;
-  nodes.reserve(config.nodes.size());
-  for (const auto& [node, node_config] : config.nodes) nodes.push_back(node);
-  return nodes;
+  return get_log_directory(deployment_.data_directory) /
+         fmt::format("{}-{}.log", get_role_name(node.role), node.index);
 }
 
 }  // namespace talvik

@@ -2,10 +2,9 @@
 
 #include <deque>
 
-#include "deploy/console.h"
+#include "deploy/deployment.h"
 #include "deploy/host_scheduling.h"
 #include "deploy/process_table.h"
-#include "testbed/faults/testbed.h"
 
 namespace talvik {
 
@@ -16,16 +15,14 @@ class LocalCluster {
     NodeId node;
     std::string description;
     bool restarted = false;
+    bool is_signal = false;  ///< A signal ended the node; it did not exit.
   };
 
-  struct Paths {
-    std::filesystem::path config_file;
-    std::filesystem::path log_directory;
-  };
+  using EnvironmentSource = std::function<ProcessEnvironment(NodeId)>;
 
-  /// Starts no node yet. `config` and `console` must outlive the cluster.
-  LocalCluster(const Config& config, const std::vector<NodeId>& nodes, Paths paths,
-               Console& console);
+  /// Starts no node yet. `deployment` and `console` must outlive the cluster. `get_environment` may
+  /// be empty.
+  LocalCluster(const Deployment& deployment, Console& console, EnvironmentSource get_environment);
 
   /// Starts `node` in `supervise` as soon as its previous processes have ended, right after
   /// calling `before_start`. Does nothing if it is running.
@@ -41,7 +38,6 @@ class LocalCluster {
   Time get_last_start_time() const { return last_start_time_; }
   const std::vector<Crash>& get_crashes() const { return crashes_; }
   ProcessTable& get_processes() { return processes_; }
-  Testbed& get_testbed() { return testbed_; }
 
  private:
   struct PendingStart {
@@ -49,23 +45,20 @@ class LocalCluster {
     std::function<void()> before_start;
   };
 
-  void start_node(NodeId node);
+  /// Returns false, after a message, if no process could be created.
+  bool start_node(NodeId node);
   void handle_crash(const NodeExit& exit, Time now);
   std::filesystem::path get_log_path(NodeId node) const;
 
-  const Config& config_;
-  Paths paths_;
+  const Deployment& deployment_;
   Console& console_;
   HostScheduling scheduling_;
-  Testbed testbed_;
+  EnvironmentSource get_environment_;
   ProcessTable processes_;
   std::map<NodeId, PendingStart> pending_starts_;
   std::map<NodeId, std::deque<Time>> restart_times_;
   std::vector<Crash> crashes_;
   Time last_start_time_;
 };
-
-/// Returns the ids of all nodes of `config`.
-std::vector<NodeId> list_nodes(const Config& config);
 
 }  // namespace talvik

@@ -1,13 +1,12 @@
 #include "deploy/ports.h"
 
 #include <fmt/core.h>
-#include <netdb.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
-#include <cstring>
 #include <fstream>
-#include <memory>
+
+#include "transport/local_address.h"
 
 namespace talvik {
 namespace {
@@ -15,21 +14,6 @@ namespace {
 constexpr size_t kLowestPort = 10240;
 constexpr size_t kPortsPerLock = 64;
 constexpr size_t kPortLimit = 65536;
-
-/// Returns why a listener cannot bind to `endpoint`, or nothing if it can.
-std::optional<std::string> find_bind_error(const Endpoint& endpoint) {
-  const addrinfo hints{.ai_family = AF_INET, .ai_socktype = SOCK_STREAM};
-  addrinfo* addresses = nullptr;
-  const int error =
-      getaddrinfo(endpoint.host.c_str(), std::to_string(endpoint.port).c_str(), &hints, &addresses);
-  if (error != 0) return gai_strerror(error);
-  const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> address(addresses, freeaddrinfo);
-  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  const int enabled = 1;
-  setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-  if (bind(listener.get(), address->ai_addr, address->ai_addrlen) != 0) return std::strerror(errno);
-  return std::nullopt;
-}
 
 /// The lock is a name in the abstract socket namespace, which the kernel frees with its owner.
 FileDescriptor try_lock_ports(size_t lock_index) {
@@ -80,8 +64,6 @@ bool PortReservation::try_reserve(size_t first_port, size_t port_count) {
   locks_ = std::move(locks);
   return true;
 }
-
-bool is_local_address(const std::string& host) { return !find_bind_error({host, 0}); }
 
 void check_node_ports(NodeId node, const NodeConfig& node_config) {
   const std::string& host = node_config.endpoint.host;

@@ -23,9 +23,6 @@ class PortReservation {
   std::vector<FileDescriptor> locks_;
 };
 
-/// True if `host` is an address, or the name of an address, of this machine.
-bool is_local_address(const std::string& host);
-
 /// Throws InputError, naming the cause, if `node` could not listen on one of its ports.
 void check_node_ports(NodeId node, const NodeConfig& node_config);
 

@@ -8,9 +8,13 @@
 #include <csignal>
 #include <thread>
 
+#include "base/assert.h"
+
 namespace talvik {
 namespace {
 
+/// Above the sum of the largest counts that [cluster] allows.
+constexpr size_t kMaxNodeCount = 16384;
 /// Bounds the wait for a process in uninterruptible sleep.
 constexpr Duration kKillTimeout = 60s;
 
@@ -32,10 +36,16 @@ pid_t find_ended_child() {
 
 }  // namespace
 
-ProcessTable::ProcessTable(const std::vector<NodeId>& nodes) : watchdog_(nodes.size()) {
+ProcessTable::ProcessTable(const std::vector<NodeId>& nodes) : watchdog_(kMaxNodeCount) {
   // The children of an ended node become children of this process, which can then wait for them.
   check_system_call(prctl(PR_SET_CHILD_SUBREAPER, 1) == 0, "prctl(PR_SET_CHILD_SUBREAPER)");
-  for (size_t slot = 0; slot < nodes.size(); ++slot) entries_[nodes[slot]].slot = slot;
+  for (const NodeId node : nodes) add_node(node);
+}
+
+void ProcessTable::add_node(NodeId node) {
+  const auto [entry, is_new] = entries_.try_emplace(node);
+  if (is_new) entry->second.slot = entries_.size() - 1;
+  TALVIK_ASSERT(entries_.size() <= kMaxNodeCount, "node_count={}", entries_.size());
 }
 
 ProcessTable::~ProcessTable() { stop_all({}); }

@@ -20,6 +20,8 @@ class ProcessTable {
   explicit ProcessTable(const std::vector<NodeId>& nodes);
   ~ProcessTable();
 
+  /// Does nothing if the table has `node`. Do not call it concurrently with get_process_ids.
+  void add_node(NodeId node);
   /// Requires `!has_processes(node)`.
   void start(NodeId node, const SpawnOptions& options);
   /// Sends SIGKILL to the group of `node`. `reap` does not report the exit.
@@ -31,7 +33,9 @@ class ProcessTable {
   std::vector<NodeExit> reap();
 
   /// True from `start` until the node ends or is sent SIGKILL.
-  bool is_running(NodeId node) const { return entries_.at(node).running; }
+  bool is_running(NodeId node) const {
+    return entries_.contains(node) && entries_.at(node).running;
+  }
   /// True until every member of the group of `node` has been reaped.
   bool has_processes(NodeId node) const { return entries_.at(node).process_id != 0; }
   pid_t get_process_id(NodeId node) const { return entries_.at(node).process_id; }

@@ -6,9 +6,9 @@
 
 #include <algorithm>
 #include <fstream>
-#include <sstream>
 
 #include "deploy/process_usage.h"
+#include "etcd/etcd_process.h"
 #include "plugin/loader.h"
 
 namespace talvik {
@@ -76,18 +76,6 @@ void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64
       to_gigabytes(process_bytes), nodes.size(), to_gigabytes(limit_bytes)));
 }
 
-void check_program(const std::string& program) {
-  const char* search_path = std::getenv("PATH");
-  const bool is_path = program.find('/') != std::string::npos;
-  std::istringstream directories(is_path || search_path == nullptr ? "." : search_path);
-  for (std::string directory; std::getline(directories, directory, ':');) {
-    if (access((std::filesystem::path(directory) / program).c_str(), X_OK) == 0) return;
-  }
-  throw InputError(fmt::format(
-      "the etcd program \"{}\" was not found; install Debian's etcd-server or set etcd.program",
-      program));
-}
-
 }  // namespace
 
 HostLimits acquire_host_limits() {
@@ -153,7 +141,7 @@ void check_node_requirements(const Config& config, const std::vector<NodeId>& no
   if (has_role(Role::kReadout) || has_role(Role::kFilter) || has_role(Role::kManager)) {
     describe_plugins(config);
   }
-  if (has_role(Role::kEtcd)) check_program(config.etcd.program);
+  if (has_role(Role::kEtcd)) find_etcd_program(config.etcd.program);
 }
 
 }  // namespace talvik

@@ -9,39 +9,34 @@
 #include <thread>
 
 #include "config/load.h"
-#include "deploy/cluster_driver.h"
 #include "deploy/data_directory.h"
+#include "deploy/supervisor.h"
+#include "transport/local_address.h"
 
 namespace talvik {
 namespace {
 
-/// The other hosts may start much later, so only an early exit of a node shows a failed start.
-constexpr Duration kHostStartupTime = 1s;
+constexpr Duration kAddressRetryInterval = 1s;
 
-Config load_service_config(const ServiceOptions& options) {
-  std::vector<std::string> overrides = options.overrides;
-  if (!options.data_directory.empty()) {
-    // A JSON string is also a TOML string.
-    const nlohmann::json path = std::filesystem::absolute(options.data_directory).string();
-    overrides.push_back("cluster.data_directory=" + path.dump());
-  }
-  return load_config(options.file, overrides);
+/// At boot, a service may start before its address is configured or its name resolves.
+void wait_for_address(const Config& config, const std::string& name, Console& console) {
+  const std::vector<HostConfig> hosts = name.empty() ? config.hosts : find_hosts(config, name);
+  const auto has_address = [&] {
+    return std::ranges::any_of(hosts, is_local_address, &HostConfig::address);
+  };
+  if (has_address()) return;
+  console.print_message(fmt::format("waiting until this machine has the address {}",
+                                    name.empty() ? "of a [[host]] table" : name));
+  while (!has_address()) std::this_thread::sleep_for(kAddressRetryInterval);
 }
 
 Deployment deploy_service(const Config& config, const ServiceOptions& options, Console& console) {
-  if (needs_private_network(config)) {
-    throw InputError(
-        "[network], partition and throttle need a private network, which no operator could reach; "
-        "use talvik run");
-  }
-  if (!config.faults.empty()) {
-    console.print_message("only the fragment faults of [[fault]] apply; the rest need talvik run");
-  }
   if (config.hosts.empty()) {
     if (!options.host.empty()) throw InputError("--host needs a file with [[host]] tables");
-    return deploy_scenario(config, config.cluster.data_directory, PortChoice::kDefaultIfFree,
+    return deploy_scenario(config, config.cluster.data_directory, {.prefers_default_ports = true},
                            console);
   }
+  if (options.foreground) wait_for_address(config, options.host, console);
   const std::vector<HostConfig> hosts = find_hosts(config, options.host);
   if (!options.data_directory.empty() &&
       hosts.front().data_directory != config.cluster.data_directory) {
@@ -53,32 +48,28 @@ Deployment deploy_service(const Config& config, const ServiceOptions& options, C
 
 /// Releases the terminal or pipes of `talvik up`, then tells that process that the nodes are up.
 void detach_supervisor(const Deployment& deployment, int ready_pipe) {
-  const std::filesystem::path log_path = deployment.paths.log_directory / "launcher.log";
+  const std::filesystem::path log_path =
+      get_log_directory(deployment.data_directory) / "launcher.log";
   const FileDescriptor log(open(log_path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   const FileDescriptor null_device(open("/dev/null", O_RDONLY | O_CLOEXEC));
   check_system_call(log && null_device, "open " + log_path.string());
   dup2(null_device.get(), STDIN_FILENO);
   dup2(log.get(), STDOUT_FILENO);
   dup2(log.get(), STDERR_FILENO);
-  check_system_call(write(ready_pipe, "", 1) == 1, "talvik up was interrupted");
+  // The nodes stay up even then, because a run may have begun.
+  if (write(ready_pipe, "", 1) != 1) fmt::print(stderr, "talvik up was interrupted\n");
 }
 
 /// `ready_pipe` is -1 in the foreground.
 int run_supervisor(const Config& config, const ServiceOptions& options, int ready_pipe) {
   Console console;
-  const Deployment deployment = deploy_service(config, options, console);
-  const bool is_whole_cluster = deployment.nodes.size() == config.nodes.size();
-  SignalReceiver signals;
-  ClusterDriver driver(deployment, signals, console);
-  driver.start_nodes();
-  is_whole_cluster ? driver.wait_for_cluster() : driver.wait_for_nodes(kHostStartupTime);
-  console.print_message("cluster file: " + deployment.paths.config_file.string());
+  Deployment deployment = deploy_service(config, options, console);
+  Supervisor supervisor(config, options, deployment, console);
+  supervisor.start_nodes();
+  console.print_message("cluster file: " +
+                        get_cluster_file_path(deployment.data_directory).string());
   if (ready_pipe >= 0) detach_supervisor(deployment, ready_pipe);
-  driver.supervise_until_interrupted();
-  // Taking one host of many down must not end the run.
-  if (is_whole_cluster) driver.finish_run();
-  driver.stop_cluster();
-  return 0;
+  return supervisor.supervise_nodes();
 }
 
 std::filesystem::path find_service_directory(const ServiceOptions& options) {
@@ -90,10 +81,29 @@ std::filesystem::path find_service_directory(const ServiceOptions& options) {
                               : find_hosts(config, options.host).front().data_directory;
 }
 
+std::optional<pid_t> find_supervisor(const std::filesystem::path& directory) {
+  if (!std::filesystem::is_directory(directory)) {
+    throw InputError(fmt::format("the data directory {} does not exist", directory.string()));
+  }
+  const std::optional<pid_t> supervisor = find_launcher(directory);
+  if (supervisor && *supervisor <= 0)
+    throw InputError("the supervisor runs in another container or host");
+  return supervisor;
+}
+
 }  // namespace
 
-int start_service(const ServiceOptions& options) {
-  const Config config = load_service_config(options);
+Config load_service_config(const ServiceOptions& options) {
+  std::vector<std::string> overrides = options.overrides;
+  if (!options.data_directory.empty()) {
+    // A JSON string is also a TOML string.
+    const nlohmann::json path = std::filesystem::absolute(options.data_directory).string();
+    overrides.push_back("cluster.data_directory=" + path.dump());
+  }
+  return load_config(options.file, overrides);
+}
+
+int start_service(const Config& config, const ServiceOptions& options) {
   if (options.foreground) return run_supervisor(config, options, -1);
   auto [read_end, write_end] = create_pipe();
   const pid_t supervisor = fork();
@@ -113,20 +123,21 @@ int start_service(const ServiceOptions& options) {
 
 int stop_service(const ServiceOptions& options) {
   const std::filesystem::path directory = find_service_directory(options);
-  if (!std::filesystem::is_directory(directory)) {
-    throw InputError(fmt::format("the data directory {} does not exist", directory.string()));
-  }
-  const std::optional<pid_t> supervisor = find_lock_holder(directory);
+  const std::optional<pid_t> supervisor = find_supervisor(directory);
   if (!supervisor) {
     fmt::print("no cluster is running in {}\n", directory.string());
     return 0;
   }
-  // F_GETLK gives 0 for a process in another PID namespace.
-  if (*supervisor <= 0) throw InputError("the supervisor runs in another container or host");
+  const std::optional<int> exit_status =
+      submit_request(*supervisor, {.force = options.force, .timeout = options.timeout});
+  if (exit_status) return *exit_status;
+  // `talvik run` takes no requests; it drains on SIGTERM and prints its own result.
   check_system_call(kill(*supervisor, SIGTERM) == 0, fmt::format("kill {}", *supervisor));
-  while (find_lock_holder(directory) == supervisor) std::this_thread::sleep_for(10ms);
-  fmt::print("stopped the cluster in {}\n", directory.string());
-  return 0;
+  while (find_launcher(directory) == supervisor) std::this_thread::sleep_for(10ms);
+  throw std::runtime_error(
+      fmt::format("process {} has ended, but only its own output tells whether it drained the "
+                  "cluster: it is no `talvik up` of this release",
+                  *supervisor));
 }
 
 }  // namespace talvik

@@ -1,9 +1,7 @@
-// A long-lived cluster: `talvik up` and `talvik down`.
+// A long-lived cluster: `talvik up`, `talvik reload` and `talvik down`.
 #pragma once
 
-#include <filesystem>
-#include <string>
-#include <vector>
+#include "config/config.h"
 
 namespace talvik {
 
@@ -13,13 +11,19 @@ struct ServiceOptions {
   std::string host;                      ///< Empty means every address of this machine.
   std::vector<std::string> overrides;
   bool foreground = false;
+  bool force = false;  ///< See SupervisorRequest.
+  std::optional<Duration> timeout;
 };
+
+/// Reads `options.file` with the overrides and the data directory of `options`.
+Config load_service_config(const ServiceOptions& options);
 
 /// Starts this host's nodes under a supervisor, and returns the exit status once they are up; with
 /// `foreground`, this process is the supervisor, and returns after SIGTERM or SIGINT.
-int start_service(const ServiceOptions& options);
+int start_service(const Config& config, const ServiceOptions& options);
 
-/// Ends the supervisor of the data directory, and waits until its nodes are gone.
+/// Asks the supervisor of the data directory to drain and stop its nodes. Returns 0 only if they
+/// are gone and no data was discarded.
 int stop_service(const ServiceOptions& options);
 
 }  // namespace talvik

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 namespace talvik {
 
@@ -33,7 +34,8 @@ void SignalReceiver::wait_for(Duration timeout) {
   timeout = std::max(timeout, Duration{});
   const timespec interval{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
   const int number = sigtimedwait(&signals_, nullptr, &interval);
-  if (number > 0 && number != SIGCHLD) ++interrupt_count_;
+  if (number <= 0 || number == SIGCHLD) return;
+  if (std::exchange(is_stop_requested_, true) && number == SIGINT) is_abort_requested_ = true;
 }
 
 }  // namespace talvik

@@ -26,13 +26,17 @@ class SignalReceiver {
 
   /// Returns after `timeout`, or earlier if a signal arrives.
   void wait_for(Duration timeout);
-  /// The number of termination requests received so far.
-  int get_interrupt_count() const { return interrupt_count_; }
+  /// True after any SIGINT, SIGTERM or SIGHUP.
+  bool is_stop_requested() const { return is_stop_requested_; }
+  /// True after a SIGINT that followed a request to stop. A repeated SIGTERM, as from a script that
+  /// retries, never aborts.
+  bool is_abort_requested() const { return is_abort_requested_; }
 
  private:
   sigset_t signals_{};
   sigset_t previous_mask_{};
-  int interrupt_count_ = 0;
+  bool is_stop_requested_ = false;
+  bool is_abort_requested_ = false;
 };
 
 }  // namespace talvik

@@ -34,7 +34,7 @@ void StatusMonitor::poll_until_stopped(const std::stop_token& stop) {
     } catch (const std::exception& error) {
       snapshot->failure = error.what();
     }
-    observer_(*snapshot);
+    if (observer_) observer_(*snapshot);
     std::unique_lock lock(mutex_);
     snapshot_ = std::move(snapshot);
     const Duration interval = interval_;

@@ -39,12 +39,6 @@ void append_storage_obstacles(std::vector<std::string>& obstacles, const Cluster
 
 }  // namespace
 
-Duration sum_dead_time(const ClusterStatus& status) {
-  Duration total{};
-  for (const DeadTime& dead_time : status.dead_times) total += dead_time.duration;
-  return total;
-}
-
 std::vector<NodeId> find_silent_nodes(const ClusterStatus& status) {
   const auto is_silent = [](const auto& report) { return !report.connected || !report.age; };
   std::vector<NodeId> nodes;
@@ -97,6 +91,8 @@ std::string describe_obstacles(const ClusterStatus& status) {
   std::vector<std::string> obstacles = {fmt::format(
       "run {} is {} with {} of {} events decided", status.run, get_run_state_name(status.state),
       count_decided_events(status), status.triggered)};
+  if (!is_run_in_progress(status))
+    std::ranges::copy(status.start_obstacles, std::back_inserter(obstacles));
   if (!status.refusal.empty()) obstacles.push_back(status.refusal);
   if (status.commit_age > 1s) {
     obstacles.push_back(fmt::format("the outcome log has accepted no write for {:.1f} s",

@@ -4,8 +4,6 @@
 
 namespace talvik {
 
-Duration sum_dead_time(const ClusterStatus& status);
-
 /// Returns the nodes that have not reported to the active manager. `status` needs node detail.
 std::vector<NodeId> find_silent_nodes(const ClusterStatus& status);
 

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <spawn.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -13,6 +14,8 @@
 #include "base/paths.h"
 #include "base/system.h"
 #include "etcd/credentials.h"
+#include "etcd/etcd_version.h"
+#include "transport/local_address.h"
 #include "transport/sockets.h"
 
 namespace talvik {
@@ -21,6 +24,7 @@ namespace {
 /// Each timeout level multiplies the election timeout by 2 to this power.
 constexpr int kElectionBackoffShift = 2;
 constexpr int kExecFailureStatus = 127;
+constexpr size_t kMaxVersionOutputSize = 4096;
 
 /// docs/outcome-log.md gives the reason for each.
 constexpr std::array kFixedFlags{
@@ -38,12 +42,6 @@ constexpr std::array kFixedFlags{
     "--logger=zap",
     "--log-level=error",
 };
-
-std::string find_program(const std::string& program) {
-  if (const auto path = find_executable(program)) return *path;
-  throw InputError(fmt::format(
-      "etcd.program=\"{}\" is not an executable file; install the package etcd-server", program));
-}
 
 /// etcd binds only to literal addresses.
 std::string resolve_host(const std::string& host) {
@@ -90,12 +88,49 @@ std::vector<char*> create_pointer_array(const std::vector<std::string>& strings)
   return pointers;
 }
 
+/// Returns the first bytes that `path --version` prints.
+std::string read_version_output(const std::string& path) {
+  std::array<int, 2> pipe_ends{};
+  check_system_call(pipe2(pipe_ends.data(), O_CLOEXEC) == 0, "pipe2");
+  FileDescriptor read_end(pipe_ends[0]);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&actions, pipe_ends[1], STDERR_FILENO);
+  const std::vector<std::string> arguments = {path, "--version"};
+  const std::vector<std::string> variables = build_environment();
+  pid_t child = 0;
+  const int error =
+      posix_spawn(&child, path.c_str(), &actions, nullptr, create_pointer_array(arguments).data(),
+                  create_pointer_array(variables).data());
+  posix_spawn_file_actions_destroy(&actions);
+  close(pipe_ends[1]);
+  if (error != 0) return std::generic_category().message(error);
+  std::string output(kMaxVersionOutputSize, '\0');
+  size_t size = 0;
+  for (ssize_t count = 0; (count = read(read_end.get(), &output[size], output.size() - size)) > 0;)
+    size += count;
+  read_end = FileDescriptor();
+  waitpid(child, nullptr, 0);
+  return output.substr(0, size);
+}
+
 }  // namespace
+
+std::string find_etcd_program(const std::string& program) {
+  const std::optional<std::string> path = find_executable(program);
+  if (!path) {
+    throw InputError(fmt::format(
+        "etcd.program=\"{}\" is not an executable file; install the package etcd-server", program));
+  }
+  check_etcd_version(*path, read_version_output(*path));
+  return *path;
+}
 
 EtcdCommand::EtcdCommand(const Config& config, size_t index)
     : config_(config),
       member_(get_member_config(config, index)),
-      program_(find_program(config.etcd.program)),
+      program_(find_etcd_program(config.etcd.program)),
       tls_(find_tls_files(config, TlsIdentity::kMember)),
       scheme_(tls_ ? "https" : "http"),
       listen_host_(resolve_host(member_.endpoint.host)) {
@@ -110,14 +145,8 @@ EtcdCommand::EtcdCommand(const Config& config, size_t index)
 
 void EtcdCommand::check_ports() const {
   for (const EtcdPort port : {EtcdPort::kClient, EtcdPort::kPeer}) {
-    const FileDescriptor listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-    const int enabled = 1;
-    setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled);
-    const sockaddr_in address{
-        AF_INET, htons(get_member_port(member_, port)), {inet_addr(listen_host_.c_str())}};
-    if (bind(listener.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
-      const std::string cause = std::generic_category().message(errno);
-      throw InputError(fmt::format("cannot listen on {}: {}", get_listen_address(port), cause));
+    if (const auto cause = find_bind_error({listen_host_, get_member_port(member_, port)})) {
+      throw InputError(fmt::format("cannot listen on {}: {}", get_listen_address(port), *cause));
     }
   }
 }

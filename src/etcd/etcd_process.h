@@ -9,6 +9,9 @@ namespace talvik {
 /// etcd refuses writes once its database is this large.
 inline constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
 
+/// Returns the path of `program`. Throws InputError if it is missing or of an unsupported version.
+std::string find_etcd_program(const std::string& program);
+
 /// What differs between two starts of one member.
 struct EtcdLaunch {
   std::filesystem::path data_directory;

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
 constexpr Duration kMaxRestartDelay = 5s;
+constexpr int kMaxFailedStartCount = 5;
 /// A stall lasts at least this many election timeouts, whatever `etcd.stall_timeout` is.
 constexpr int kMinStallElections = 10;
 /// Without a change, the poll interval is the time since the last one divided by this.
@@ -120,6 +121,12 @@ class Supervisor {
   }
 
   void handle_exit() {
+    // A learner also exits when its contact fails, but a forming member only for a local cause.
+    if (!has_had_quorum_ && incarnation_->learner_id == 0 &&
+        ++failed_start_count_ == kMaxFailedStartCount) {
+      throw std::runtime_error(
+          fmt::format("etcd exited at each of {} starts", kMaxFailedStartCount));
+    }
     restart_delay_ = incarnation_->caught_up
                          ? Duration{}
                          : std::min(2 * restart_delay_ + kMinPollInterval, kMaxRestartDelay);
@@ -240,7 +247,7 @@ class Supervisor {
   }
 
   void handle_quorum() {
-    status_.voter = status_.seeded = true;
+    has_had_quorum_ = status_.voter = status_.seeded = true;
     exchange_.publish_status(status_);
     incarnation_->stall_time.reset();
     incarnation_->seed.clear();
@@ -299,6 +306,8 @@ class Supervisor {
   std::optional<Incarnation> incarnation_;
   Duration stall_timeout_{};
   Duration restart_delay_{};
+  bool has_had_quorum_ = false;
+  int failed_start_count_ = 0;
   std::string reported_state_;
   Time change_time_;
 };

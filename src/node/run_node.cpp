@@ -8,11 +8,13 @@
 
 #include <csignal>
 #include <cstring>
+#include <thread>
 
 #include "base/shared_memory.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_monitor.h"
 #include "etcd/etcd_supervisor.h"
+#include "node/disk_identity.h"
 #include "plugin/loader.h"
 #include "plugin/worker_pool.h"
 #include "roles/filter/filter.h"
@@ -23,11 +25,13 @@
 #include "runtime/posix_disk.h"
 #include "service/control/server.h"
 #include "service/data/data_server.h"
+#include "transport/local_address.h"
 #include "transport/tcp_transport.h"
 
 namespace talvik {
 namespace {
 
+constexpr Duration kAddressRetryInterval = 500ms;
 constexpr Duration kControlCoalescingInterval = 1ms;
 
 /// For settings that a node can run without, and that a container or service manager may refuse.
@@ -38,8 +42,12 @@ void warn_on_failure(bool succeeded, std::string_view operation) {
 /// The resources that every role needs. Construct it before any thread starts.
 class NodeProcess {
  public:
-  NodeProcess(const Config& config, NodeId id)
-      : config_(config), id_(id), node_(config.nodes.at(id)), transport_(config, id, loop_) {
+  NodeProcess(const Config& config, NodeId id, const NodePaths& paths)
+      : config_(config),
+        id_(id),
+        paths_(paths),
+        node_(config.nodes.at(id)),
+        transport_(config, id, loop_) {
     sigset_t signals;
     sigemptyset(&signals);
     sigaddset(&signals, SIGINT);
@@ -65,6 +73,16 @@ class NodeProcess {
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
     loop_.set_coalescing_interval(config_.readout.coalescing_interval);
+    std::optional<FileLock> run_lock;
+    if (!paths_.run_lock.empty()) {
+      run_lock.emplace(paths_.run_lock);
+      loop_.add_poller([&, is_locked = false](Time) mutable {
+        if (std::exchange(is_locked, readout.is_needed_by_run()) == readout.is_needed_by_run())
+          return kNever;
+        run_lock->set_mode(is_locked ? FileLock::Mode::kShared : FileLock::Mode::kUnlocked);
+        return kNever;
+      });
+    }
     run_loop(readout);
   }
 
@@ -103,11 +121,20 @@ class NodeProcess {
 
   const Config& config_;
   NodeId id_;
+  const NodePaths& paths_;
   const NodeConfig& node_;
   EventLoop loop_;
   TcpTransport transport_;
   FileDescriptor signals_;
 };
+
+/// At boot, a service may start before its address is configured or its name resolves.
+void wait_for_address(const std::string& host) {
+  const std::optional<std::string> error = find_bind_error({host, 0});
+  if (!error) return;
+  spdlog::warn("waiting until this machine has the address {}: {}", host, *error);
+  while (!is_local_address(host)) std::this_thread::sleep_for(kAddressRetryInterval);
+}
 
 void raise_file_limit() {
   rlimit limit{};
@@ -118,7 +145,7 @@ void raise_file_limit() {
 
 }  // namespace
 
-int run_node(const Config& config, NodeId id) {
+int run_node(const Config& config, NodeId id, const NodePaths& paths) {
   if (!config.nodes.contains(id)) {
     throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
   }
@@ -126,9 +153,15 @@ int run_node(const Config& config, NodeId id) {
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.
   check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");
+  const NodeConfig& node = config.nodes.at(id);
+  wait_for_address(node.endpoint.host);
+  const bool has_disk =
+      id.role == Role::kTrigger || id.role == Role::kStorage || id.role == Role::kEtcd;
+  const std::optional<FileLock> lock =
+      has_disk ? claim_data_directory(node.data_directory, config.cluster.name, id) : std::nullopt;
   if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
 
-  NodeProcess process(config, id);
+  NodeProcess process(config, id, paths);
   if (id.role == Role::kTrigger) process.run_trigger();
   if (id.role == Role::kReadout) process.run_readout();
   if (id.role == Role::kManager) process.run_manager();

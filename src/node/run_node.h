@@ -4,8 +4,14 @@
 
 namespace talvik {
 
+struct NodePaths {
+  std::filesystem::path config_file;  ///< On SIGHUP, the node takes its members from this file.
+  /// Unless it is empty, a readout holds a shared lock on this file while a run needs its buffer.
+  std::filesystem::path run_lock;
+};
+
 /// Runs node `id` of the cluster on real sockets and disks until SIGINT or SIGTERM, and returns
-/// its exit status. Throws InputError if the node cannot start.
-int run_node(const Config& config, NodeId id);
+/// its exit status. It first waits until its address exists. Throws InputError if it cannot start.
+int run_node(const Config& config, NodeId id, const NodePaths& paths);
 
 }  // namespace talvik

@@ -95,8 +95,8 @@ def test_down_drains_run_of_long_lived_cluster(cluster):
 
 
 def test_start_each_host_of_cluster_file_separately(cluster):
-    roles = {"127.0.0.2": ["trigger", "manager", "etcd", "storage"],
-             "127.0.0.3": ["readout", "filter"]}
+    roles = {"127.0.0.2": ["trigger", "manager", "etcd", "storage:0"],
+             "127.0.0.3": ["readout", "filter", "storage:1"]}
     # The file gives the ports, and no launcher chooses these.
     path = cluster.write_scenario({"cluster.base_port": 9100, "host": [
         {"address": address, "nodes": nodes, "data_directory": cluster.data_directory / address}
@@ -109,7 +109,8 @@ def test_start_each_host_of_cluster_file_separately(cluster):
     cluster.wait_for_output("nodes started")
     cluster.control("start")
     cluster.wait_for_events()
-    cluster.call("down", path, "--host", "127.0.0.3")
+    assert cluster.call("down", path, "--host", "127.0.0.3", "--force", "--timeout", 0,
+                        check=False).returncode == 1
     assert cluster.find_node("manager:0") and not cluster.find_node("readout:3")
     supervisor.terminate()
     assert supervisor.wait(TIMEOUT_SECONDS) == 0
@@ -128,6 +129,8 @@ def test_bench_reports_only_confirmed_rate(cluster):
     probes = report["probes"]
     assert probes[0]["missed"]
     assert len({probe["seed"] for probe in probes}) == len(probes)
-    assert report["rated_rate_hz"] == (0 if probes[-1]["missed"] else probes[-1]["rate_hz"])
+    assert report["confirmation"] in ([], probes[-3:])
+    pass_count = sum(not probe["missed"] for probe in report["confirmation"])
+    assert report["rated_rate_hz"] == (probes[-1]["rate_hz"] if pass_count >= 2 else 0)
     assert result.returncode == (0 if report["rated_rate_hz"] else 1)
     assert not list(cluster.data_directory.iterdir())

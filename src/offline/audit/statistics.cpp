@@ -134,6 +134,7 @@ void Statistics::add_statistics(const Statistics& other) {
   totals.add_totals(other.totals);
   built_bytes += other.built_bytes;
   late_count += other.late_count;
+  accepted_late_count += other.accepted_late_count;
   unknown_latency_count += other.unknown_latency_count;
   selection_error_count += other.selection_error_count;
   unconfirmed_count += other.unconfirmed_count;
@@ -151,6 +152,7 @@ json Statistics::format_json() const {
   result["latency_ms"] = format_quantiles(get_quantiles(latency), is_unknown);
   result["accepted_latency_ms"] = format_quantiles(get_quantiles(accepted_latency), is_unknown);
   result["late"] = late_count + unknown_latency_count;
+  result["accepted_late"] = accepted_late_count;
   result["unknown_latency"] = unknown_latency_count;
   result["reassigned"] = totals.counts.reassigned;
   result["selection_errors"] = selection_error_count;
@@ -158,7 +160,8 @@ json Statistics::format_json() const {
   json& missing = result["missing_sources"] = json::object();
   for (const auto& [source, count] : missing_sources) missing[std::to_string(source)] = count;
   if (has_retired_run) {
-    for (const char* name : {"built_gb_per_s", "late", "selection_errors", "missing_sources"})
+    for (const char* name :
+         {"built_gb_per_s", "late", "accepted_late", "selection_errors", "missing_sources"})
       result[name] = nullptr;
   }
   return result;
@@ -221,7 +224,11 @@ void RunStatistics::add_block(const DecidedBlock& block, std::span<const Trigger
     }
     const TriggerTime& time = times[index];
     const std::optional<Duration> latency = block.get_latency(time);
-    if (!latency || lost_blocks_.contains(time.luminosity_block)) {
+    const bool is_known = latency && !lost_blocks_.contains(time.luminosity_block);
+    if (kind == OutcomeKind::kAccepted && (!is_known || *latency > kLatencyLimit)) {
+      ++statistics_.accepted_late_count;
+    }
+    if (!is_known) {
       ++statistics_.unknown_latency_count;
       return;
     }

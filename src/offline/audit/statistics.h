@@ -31,6 +31,7 @@ struct Statistics {
   Totals totals;
   uint64_t built_bytes = 0;  ///< Committed while the trigger ran.
   uint64_t late_count = 0;
+  uint64_t accepted_late_count = 0;  ///< Includes accepted events of unknown latency.
   uint64_t unknown_latency_count = 0;
   uint64_t selection_error_count = 0;
   uint64_t unconfirmed_count = 0;  ///< Counted as triggered, which they may not have been.

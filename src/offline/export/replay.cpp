@@ -14,7 +14,9 @@ namespace talvik {
 namespace {
 
 Selector create_selector(const RunInfo& run, const ReplayOptions& options) {
-  Config config = parse_config(run.configuration, "the recorded configuration", options.overrides);
+  Config config =
+      parse_config(parse_recorded_config(run.configuration, "the recorded configuration").text,
+                   "the recorded configuration", options.overrides);
   if (!options.plugin.empty()) {
     config.selection.plugin = std::filesystem::absolute(options.plugin);
     std::vector<TriggerPath> recorded_paths = std::exchange(config.selection.paths, {});

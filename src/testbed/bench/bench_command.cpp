@@ -104,9 +104,9 @@ class ProbeRunner {
       for (const std::string& text : *overrides) run.arguments.push_back("--set=" + text);
     }
     const int wait_status = wait_for_exit(spawn_talvik(run));
-    const std::string last_line = read_last_line(run.log_path);
+    const std::string last_line = read_last_lines(run.log_path).back();
     const bool is_refused = WIFEXITED(wait_status) && WEXITSTATUS(wait_status) == kBadInputStatus;
-    const bool is_interrupted = signals_.get_interrupt_count() > 0;
+    const bool is_interrupted = signals_.is_stop_requested();
     if (wait_status != 0 && !is_refused && !is_interrupted) {
       throw std::runtime_error(fmt::format("a probe {}, and its data is kept in {}: {}",
                                            describe_wait_status(wait_status), directory.string(),
@@ -134,7 +134,7 @@ class ProbeRunner {
     int wait_status = 0;
     while (waitpid(process_id, &wait_status, WNOHANG) == 0) {
       // Repeated, because the second interrupt aborts the probe without draining it.
-      if (signals_.get_interrupt_count() > 0) kill(process_id, SIGINT);
+      if (signals_.is_stop_requested()) kill(process_id, SIGINT);
       signals_.wait_for(100ms);
     }
     return wait_status;

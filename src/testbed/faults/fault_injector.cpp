@@ -36,9 +36,10 @@ std::vector<std::string> format_node_ids(const std::vector<NodeId>& nodes) {
 }  // namespace
 
 FaultInjector::FaultInjector(const Config& config, const std::filesystem::path& data_directory,
-                             LocalCluster& cluster, Console& console)
+                             LocalCluster& cluster, Testbed& testbed, Console& console)
     : config_(config),
       cluster_(cluster),
+      testbed_(testbed),
       console_(console),
       disk_images_(config, data_directory / "talvik-disk-images") {}
 
@@ -51,7 +52,7 @@ void FaultInjector::begin_run(RunNumber run, Time start_time) {
     image_time_ = std::min(image_time_, start_time + std::min(fault.at / 2, kLatestImageTime));
     for (const NodeId node : select_nodes(config_, fault.target)) imaged_nodes_.insert(node);
   }
-  cluster_.get_testbed().begin_run();
+  testbed_.begin_run();
 }
 
 Time FaultInjector::advance(Time now) {
@@ -74,7 +75,7 @@ void FaultInjector::end_run(Time now) {
   for (const auto& [time, index] : std::exchange(scheduled_ends_, {})) {
     end_fault(records_[index], now);
   }
-  cluster_.get_testbed().end_run();
+  testbed_.end_run();
   scheduled_faults_.clear();
   lookups_.clear();
   imaged_nodes_.clear();
@@ -136,8 +137,7 @@ void FaultInjector::begin_fault(const FaultConfig& fault, FaultTargets targets, 
   Record& record =
       records_.emplace_back(Record{run_, fault, std::move(targets), now - start_time_});
   if (is_testbed_action(fault.action)) {
-    record.testbed_handle =
-        cluster_.get_testbed().begin_fault(fault, record.targets.nodes, record.targets.peers);
+    record.testbed_handle = testbed_.begin_fault(fault, record.targets.nodes, record.targets.peers);
   }
   for (const NodeId node : record.targets.nodes) begin_node_fault(fault, node);
   const bool is_instant =
@@ -153,7 +153,7 @@ void FaultInjector::begin_fault(const FaultConfig& fault, FaultTargets targets, 
 void FaultInjector::end_fault(Record& record, Time now) {
   record.end_time = now - start_time_;
   if (is_testbed_action(record.fault.action)) {
-    cluster_.get_testbed().end_fault(record.testbed_handle);
+    testbed_.end_fault(record.testbed_handle);
   }
   for (const NodeId node : record.targets.nodes) end_node_fault(record.fault, node);
 }

@@ -7,6 +7,7 @@
 #include "deploy/local_cluster.h"
 #include "testbed/faults/disk_images.h"
 #include "testbed/faults/fault_targets.h"
+#include "testbed/faults/testbed.h"
 #include "wire/control.h"
 
 namespace talvik {
@@ -16,7 +17,7 @@ namespace talvik {
 class FaultInjector {
  public:
   FaultInjector(const Config& config, const std::filesystem::path& data_directory,
-                LocalCluster& cluster, Console& console);
+                LocalCluster& cluster, Testbed& testbed, Console& console);
 
   void begin_run(RunNumber run, Time start_time);
   /// Executes what is due. Returns the latest time for its next call.
@@ -55,6 +56,7 @@ class FaultInjector {
 
   const Config& config_;
   LocalCluster& cluster_;
+  Testbed& testbed_;
   Console& console_;
   DiskImages disk_images_;
   RunNumber run_ = 0;

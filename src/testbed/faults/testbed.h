@@ -6,32 +6,15 @@
 #include <string>
 #include <vector>
 
-#include "config/config.h"
+#include "deploy/child_process.h"
+#include "testbed/network/network_namespace.h"
+#include "testbed/network/topology.h"
 
 namespace talvik {
-
-/// True if `scenario` has links, a partition or a throttle. Its nodes then need the addresses of
-/// get_private_address, and are unreachable from outside the launcher's process tree.
-bool needs_private_network(const Config& scenario);
-
-/// Returns the address of `node` in the private network, which lies in 127.0.0.0/8.
-std::string get_private_address(NodeId node);
-
-/// Moves this process into a new network namespace, through a new user namespace if it lacks the
-/// privilege. The process must not have started a thread yet. Later calls do nothing.
-void enter_private_network();
 
 /// True for the actions that Testbed::begin_fault implements: partition, delay_responses,
 /// throttle, slow_sync, full_disk, io_error and clock_step.
 bool is_testbed_action(FaultAction action);
-
-/// What a node's process needs from the testbed, at every start.
-struct ProcessEnvironment {
-  /// Unless it is -1, call setns(network_namespace, CLONE_NEWNET) between fork and exec.
-  /// The Testbed owns the descriptor.
-  int network_namespace = -1;
-  std::vector<std::string> variables;  ///< "NAME=VALUE"; each replaces an inherited variable.
-};
 
 /// Builds only what the configuration uses: without links, speed factors and testbed faults it
 /// makes no system call. Its namespaces have no names and vanish with their last process, so

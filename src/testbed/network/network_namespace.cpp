@@ -9,7 +9,6 @@
 #include <filesystem>
 #include <optional>
 
-#include "testbed/faults/testbed.h"
 #include "testbed/network/network_tool.h"
 
 namespace talvik {

@@ -38,4 +38,8 @@ class NetworkNamespace {
   FileDescriptor descriptor_;
 };
 
+/// Moves this process into a new network namespace, through a new user namespace if it lacks the
+/// privilege. The process must not have started a thread yet. Later calls do nothing.
+void enter_private_network();
+
 }  // namespace talvik

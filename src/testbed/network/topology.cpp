@@ -5,8 +5,6 @@
 #include <algorithm>
 #include <set>
 
-#include "testbed/faults/testbed.h"
-
 namespace talvik {
 namespace {
 

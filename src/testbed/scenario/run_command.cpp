@@ -5,9 +5,9 @@
 #include <nlohmann/json.hpp>
 
 #include "config/load.h"
-#include "deploy/cluster_driver.h"
 #include "offline/audit/report.h"
 #include "testbed/scenario/report_file.h"
+#include "testbed/scenario/scenario_runner.h"
 
 namespace talvik {
 namespace {
@@ -18,25 +18,34 @@ struct RunResult {
   std::optional<std::string> error;
 };
 
+void refuse_disk_faults(const Config& scenario, const std::filesystem::path& directory) {
+  for (const FaultConfig& fault : scenario.faults) {
+    if (fault.disk == DiskState::kIntact) continue;
+    throw InputError(
+        fmt::format("{} holds the data of earlier runs, which the fault with target=\"{}\" and "
+                    "disk=\"{}\" would erase; use a new data directory",
+                    directory.string(), format_node_selector(fault.target),
+                    fault.disk == DiskState::kOld ? "old" : "empty"));
+  }
+}
+
 /// No node is left when this returns or throws.
 RunResult take_runs(const Deployment& deployment, Console& console) {
-  SignalReceiver signals;
-  ClusterDriver driver(deployment, signals, console);
-  driver.start_nodes(find_joining_nodes(deployment.config));
-  driver.wait_for_cluster();
+  ScenarioRunner runner(deployment, console);
+  runner.start_cluster();
   RunResult result;
   try {
-    driver.take_runs();
+    runner.take_runs();
   } catch (const Interrupted&) {
     throw;
   } catch (const std::runtime_error& error) {
-    if (driver.get_runs().empty()) throw;
+    if (runner.get_runs().empty()) throw;
     result.error = error.what();
     console.print_message(error.what());
   }
-  driver.stop_cluster();
-  result.runs = driver.get_runs();
-  driver.add_to_report(result.measurements);
+  runner.stop_cluster();
+  result.runs = runner.get_runs();
+  runner.add_to_report(result.measurements);
   return result;
 }
 
@@ -45,9 +54,15 @@ RunResult take_runs(const Deployment& deployment, Console& console) {
 int run_scenario(const RunOptions& options) {
   const Config scenario = load_config(options.scenario, options.overrides);
   if (!options.report.empty()) check_report_path(options.report, options.data_directory);
+  PlacementOptions placement{
+      .check_continuation = [&] { refuse_disk_faults(scenario, options.data_directory); }};
+  if (needs_private_network(scenario)) {
+    enter_private_network();
+    placement.get_address = get_private_address;
+  }
   Console console;
   const Deployment deployment =
-      deploy_scenario(scenario, options.data_directory, PortChoice::kAny, console);
+      deploy_scenario(scenario, options.data_directory, placement, console);
   const RunResult result = take_runs(deployment, console);
 
   console.print_message("auditing " + deployment.data_directory.string());

@@ -3,7 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "config/load.h"
-#include "deploy/local_cluster.h"
+#include "config/membership.h"
 
 namespace talvik {
 namespace {

@@ -1,4 +1,4 @@
-#include "deploy/run_recorder.h"
+#include "testbed/scenario/run_recorder.h"
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
@@ -6,6 +6,7 @@
 
 #include "deploy/process_usage.h"
 #include "deploy/status_text.h"
+#include "format/time_accounting.h"
 
 namespace talvik {
 namespace {
@@ -99,7 +100,7 @@ void RunRecorder::record_sample(const ClusterStatus& status) {
                 .run_time = status.run_time,
                 .triggered = status.triggered,
                 .decided = count_decided_events(status),
-                .dead_time = sum_dead_time(status),
+                .dead_time = sum_dead_times(status.dead_times),
                 .max_latency = status.max_latency,
                 .busy_cause = status.busy_cause,
                 .resident_bytes = resident_bytes_};

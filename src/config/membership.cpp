@@ -1,0 +1,79 @@
+#include "config/membership.h"
+
+#include <fmt/core.h>
+#include <toml++/toml.h>
+
+namespace talvik {
+namespace {
+
+toml::table parse_without_members(const Config& config) {
+  toml::table document = toml::parse(config.text);
+  toml::table& cluster = *document.emplace<toml::table>("cluster").first->second.as_table();
+  for (const char* key : {"filters", "storage_nodes", "retired"}) cluster.erase(key);
+  document.erase("host");
+  return document;
+}
+
+/// Returns the path of a key of `first` that `second` lacks or sets differently.
+std::optional<std::string> find_unmatched_key(const toml::table& first, const toml::table& second) {
+  const toml::table empty;
+  for (const auto& [key, value] : first) {
+    if (const toml::table* table = value.as_table()) {
+      const toml::table* other = second[key].as_table();
+      if (const auto path = find_unmatched_key(*table, other != nullptr ? *other : empty)) {
+        return fmt::format("{}.{}", key.str(), *path);
+      }
+    } else if (toml::array{value} !=
+               (second.contains(key) ? toml::array{second.at(key)} : toml::array{})) {
+      return std::string(key.str());
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::vector<NodeId> list_nodes(const Config& config) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, settings] : config.nodes) {
+    if (!config.retired_nodes.contains(node)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
+void check_membership_change(const Config& current, const Config& next) {
+  for (const auto& [node, settings] : next.nodes) {
+    if (current.nodes.contains(node) || node.role == Role::kFilter || node.role == Role::kStorage)
+      continue;
+    throw InputError(
+        fmt::format("{} cannot be added to a running cluster: only filters and storage nodes can",
+                    format_node_id(node)));
+  }
+  for (const auto& [node, settings] : current.nodes) {
+    const auto entry = next.nodes.find(node);
+    if (entry == next.nodes.end()) {
+      throw InputError(
+          fmt::format("{} cannot be removed from a running cluster; keep the count, and list a "
+                      "filter or storage node in cluster.retired",
+                      format_node_id(node)));
+    }
+    if (node.role == Role::kFilter) continue;
+    const auto format_location = [](const NodeConfig& config) {
+      return fmt::format("{}:{} ({})", config.endpoint.host, config.endpoint.port,
+                         config.data_directory.string());
+    };
+    if (format_location(settings) == format_location(entry->second)) continue;
+    throw InputError(fmt::format(
+        "{} would move from {} to {}; list new nodes after the others of their [[host]]",
+        format_node_id(node), format_location(settings), format_location(entry->second)));
+  }
+}
+
+std::optional<std::string> find_changed_setting(const Config& current, const Config& next) {
+  const toml::table first = parse_without_members(current);
+  const toml::table second = parse_without_members(next);
+  if (auto key = find_unmatched_key(first, second)) return key;
+  return find_unmatched_key(second, first);
+}
+
+}  // namespace talvik

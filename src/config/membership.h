@@ -1,0 +1,18 @@
+// The part of the configuration that can change while the cluster runs.
+#pragma once
+
+#include "config/config.h"
+
+namespace talvik {
+
+/// Returns the nodes of `config` that are not retired.
+std::vector<NodeId> list_nodes(const Config& config);
+
+/// Throws InputError unless running nodes can go from the members of `current` to those of `next`:
+/// only filters and storage nodes are added, and no listening node moves.
+void check_membership_change(const Config& current, const Config& next);
+
+/// Returns a key, other than those that list the members, that the two files set differently.
+std::optional<std::string> find_changed_setting(const Config& current, const Config& next);
+
+}  // namespace talvik

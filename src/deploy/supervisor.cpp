@@ -1,0 +1,169 @@
+#include "deploy/supervisor.h"
+
+#include <fmt/core.h>
+
+#include "config/membership.h"
+#include "deploy/data_directory.h"
+#include "deploy/status_text.h"
+
+namespace talvik {
+namespace {
+
+/// The other hosts may start much later, so only an early exit of a node shows a failed start.
+constexpr Duration kHostStartupTime = 1s;
+/// The wait without progress where no timeout of the cluster is worth waiting for.
+constexpr Duration kShortTimeout = 5s;
+constexpr Duration kReportInterval = 3s;
+
+/// True if storage waits only for batches that no node has.
+bool lacks_only_lost_batches(const ClusterStatus& status) {
+  return std::ranges::all_of(status.storage_nodes,
+                             [&](const StorageReport& node) {
+                               return !node.up ||
+                                      (is_reporting(node) &&
+                                       node.status.archived.sequence == status.sequence &&
+                                       node.status.single_copy_batch_count == 0);
+                             }) &&
+         std::ranges::any_of(status.storage_nodes, [](const StorageReport& node) {
+           return node.up && node.status.missing_batch_count > 0;
+         });
+}
+
+}  // namespace
+
+Supervisor::Supervisor(Config source, ServiceOptions options, Deployment& deployment,
+                       Console& console)
+    : source_(std::move(source)),
+      options_(std::move(options)),
+      deployment_(deployment),
+      console_(console),
+      driver_(deployment, signals_, console) {}
+
+void Supervisor::start_nodes() {
+  driver_.start_nodes();
+  is_whole_cluster() ? driver_.wait_for_cluster() : driver_.wait_for_nodes(kHostStartupTime);
+  driver_.stop_monitor();
+}
+
+int Supervisor::supervise_nodes() {
+  std::optional<Result> result;
+  while (!result) {
+    driver_.advance();
+    if (auto client = listener_.accept_client()) handle_request(std::move(*client));
+    stop_requests_.remove_if(
+        [](const PendingRequest& request) { return !request.client.is_connected(); });
+    update_monitor();
+    advance_reload();
+    if (signals_.is_stop_requested() || !stop_requests_.empty()) result = advance_stop();
+  }
+  driver_.stop_cluster();
+  // The client may start the next cluster before this process has ended.
+  deployment_.lock.reset();
+  deployment_.ports.reset();
+  const std::string message = fmt::format("stopped the cluster in {}{}",
+                                          deployment_.data_directory.string(), result->message);
+  console_.print_message(message);
+  for (const PendingRequest& request : stop_requests_)
+    request.client.send_reply(message, result->exit_status);
+  return result->exit_status;
+}
+
+bool Supervisor::is_whole_cluster() const {
+  const Config& config = deployment_.config;
+  return deployment_.nodes.size() + config.retired_nodes.size() == config.nodes.size();
+}
+
+void Supervisor::handle_request(SupervisorClient client) {
+  const bool is_stop = client.get_request().kind == SupervisorRequest::kStop;
+  try {
+    if (!is_stop) reload_members(client.get_request());
+  } catch (const InputError& error) {
+    return client.send_reply(error.what(), 2);
+  } catch (const std::exception& error) {
+    return client.send_reply(error.what(), 1);
+  }
+  (is_stop ? stop_requests_ : reload_requests_)
+      .push_back({std::move(client), get_monotonic_time()});
+}
+
+void Supervisor::update_monitor() {
+  const bool is_needed = signals_.is_stop_requested() || !stop_requests_.empty() ||
+                         !reload_requests_.empty() || !retiring_nodes_.empty();
+  if (std::exchange(is_monitoring_, is_needed) == is_needed) return;
+  // The hosts of a large cluster may all wait at once.
+  is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
+  next_report_time_ = get_monotonic_time() + kReportInterval;
+}
+
+bool Supervisor::has_expired(const PendingRequest& request, Duration default_timeout) const {
+  Duration waiting_time = get_monotonic_time() - request.start_time;
+  const SupervisorRequest& options = request.client.get_request();
+  // The events of a run that nobody has stopped bring a stop no closer.
+  const ClusterStatus* status = driver_.get_status();
+  if (options.kind == SupervisorRequest::kStop &&
+      (is_whole_cluster() || (status != nullptr && status->state == RunState::kDraining))) {
+    waiting_time = std::min(waiting_time, driver_.get_time_without_progress());
+  }
+  return waiting_time >= options.timeout.value_or(default_timeout);
+}
+
+void Supervisor::report_wait(const std::string& reason, const std::list<PendingRequest>& requests) {
+  if (get_monotonic_time() < next_report_time_) return;
+  next_report_time_ = get_monotonic_time() + kReportInterval;
+  console_.print_message("waiting: " + reason);
+  for (const PendingRequest& request : requests) request.client.send_reply("waiting: " + reason);
+}
+
+std::optional<Supervisor::Result> Supervisor::advance_stop() {
+  // Taking one host of many down must not end the run.
+  if (!is_whole_cluster() && !holds_fragments()) return Result{};
+  if (auto result = is_whole_cluster() ? drain_cluster() : std::nullopt) return result;
+  const std::string reason =
+      is_whole_cluster()
+          ? driver_.describe_wait()
+          : "the run in progress needs the readouts of this host; stop the run or mask them";
+  report_wait(reason, stop_requests_);
+  const ClusterStatus* status = driver_.get_status();
+  const bool is_drained = status != nullptr ? !is_run_in_progress(*status) : !holds_fragments();
+  for (auto request = stop_requests_.begin(); request != stop_requests_.end(); ++request) {
+    const bool force = request->client.get_request().force;
+    if (!has_expired(*request,
+                     force || !is_whole_cluster() ? kShortTimeout : driver_.get_stall_timeout()))
+      continue;
+    if (is_drained)
+      return Result{1, " before storage had settled; the next start completes it: " + reason};
+    if (force)
+      return Result{1, " without draining it; its undecided events become incomplete: " + reason};
+    request->client.send_reply(
+        "the nodes keep running, because their buffers hold undecided events (--force discards "
+        "them): " +
+            reason,
+        1);
+    stop_requests_.erase(request);
+    break;
+  }
+  if (is_drained && stop_requests_.empty() &&
+      driver_.get_time_without_progress() > driver_.get_stall_timeout()) {
+    return Result{1, " before storage had settled; the next start completes it: " + reason};
+  }
+  return std::nullopt;
+}
+
+std::optional<Supervisor::Result> Supervisor::drain_cluster() {
+  const ClusterStatus* status = driver_.get_status();
+  if (status == nullptr) return std::nullopt;
+  if (driver_.is_settled(*status)) return Result{};
+  if (status->state == RunState::kRunning || status->state == RunState::kPaused) {
+    driver_.submit_command({.kind = Command::kStop}, 0s);
+  } else if (!is_run_in_progress(*status) && lacks_only_lost_batches(*status) &&
+             driver_.get_time_without_progress() > kShortTimeout) {
+    return Result{0, "; " + driver_.describe_wait()};
+  }
+  return std::nullopt;
+}
+
+bool Supervisor::holds_fragments() const {
+  return find_lock_holder(get_run_lock_path(deployment_.data_directory)).has_value();
+}
+
+}  // namespace talvik

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <list>
+
+#include "deploy/cluster_driver.h"
+#include "deploy/service.h"
+#include "deploy/supervisor_channel.h"
+
+namespace talvik {
+
+/// Keeps the nodes of one host running, and carries out `talvik down` and `talvik reload`. It ends
+/// a readout that a run needs only if a client forces it, or on an abort.
+class Supervisor {
+ public:
+  /// `source` is the file of `options`, as read. `deployment` and `console` must outlive it.
+  Supervisor(Config source, ServiceOptions options, Deployment& deployment, Console& console);
+
+  /// Returns once the nodes are up. Throws, and leaves no node, if one cannot start.
+  void start_nodes();
+  /// Returns the exit status after the nodes have been stopped: 0 only if no data was discarded.
+  int supervise_nodes();
+
+ private:
+  struct Result {
+    int exit_status = 0;
+    std::string message;
+  };
+  struct PendingRequest {
+    SupervisorClient client;
+    Time start_time;
+  };
+
+  bool is_whole_cluster() const;
+  void handle_request(SupervisorClient client);
+  void update_monitor();
+  /// True if the cluster has made no progress for the timeout of `request`, or else
+  /// `default_timeout`.
+  bool has_expired(const PendingRequest& request, Duration default_timeout) const;
+  /// Tells the log and `requests` why they wait, at a limited rate.
+  void report_wait(const std::string& reason, const std::list<PendingRequest>& requests);
+
+  /// Returns a result if the nodes are to be stopped now.
+  std::optional<Result> advance_stop();
+  std::optional<Result> drain_cluster();
+  bool holds_fragments() const;
+
+  void reload_members(const SupervisorRequest& request);
+  void check_retirements(const Config& next) const;
+  void advance_reload();
+
+  Config source_;
+  ServiceOptions options_;
+  Deployment& deployment_;
+  Console& console_;
+  SignalReceiver signals_;
+  SupervisorListener listener_;
+  ClusterDriver driver_;
+  std::list<PendingRequest> stop_requests_;
+  std::list<PendingRequest> reload_requests_;
+  std::set<NodeId> joining_nodes_;   // Started by a reload, and not yet seen by the manager.
+  std::set<NodeId> retiring_nodes_;  // Retired storage nodes that still hold copies.
+  bool is_monitoring_ = false;
+  Time next_report_time_;
+};
+
+}  // namespace talvik
