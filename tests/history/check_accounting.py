@@ -3,7 +3,7 @@
 import itertools
 import math
 
-from check_losses import KILLING_ACTIONS, list_fault_intervals
+from check_losses import KILLING_ACTIONS, SLACK_S, list_fault_intervals, list_outages
 from fault_schedule import parse_quantity
 from history_model import SOURCE_DOWN, SOURCE_MASK, SOURCE_UP, STATE_PAUSED
 from plugin_records import MASK, hash_trigger
@@ -168,7 +168,7 @@ def check_run_length(history, run):
     is_stopped_early = any(action["run"] == run.number and action["command"] == "stop"
                            for action in history.records["operator_action"])
     # The run clock is lost, and the run closed, once the trigger, the manager that is then active
-    # and all readouts that the trigger waits for have restarted.
+    # and all readouts that the trigger waits for have restarted, all in one outage of the trigger.
     excluded_sources = {change["source"] for change in history.records["source_change"]
                         if change["kind"] in (SOURCE_DOWN, SOURCE_MASK)
                         and change["run"] <= run.number}
@@ -178,11 +178,13 @@ def check_run_length(history, run):
     successors = {f"manager:{entry['manager']}" for entry in entries
                   if entry["epoch"] > entries[0]["epoch"]}
 
-    def was_killed(node):
-        return bool(list_fault_intervals(history, run, node, KILLING_ACTIONS))
+    def is_clock_lost(outage):
+        def was_killed(node):
+            return any(start <= outage[1] + SLACK_S and outage[0] - SLACK_S <= end
+                       for start, end in list_fault_intervals(history, run, node, KILLING_ACTIONS))
+        return all(map(was_killed, ["trigger:0", *readouts])) and any(map(was_killed, successors))
 
-    is_interrupted = (all(map(was_killed, ["trigger:0", *readouts]))
-                      and any(map(was_killed, successors)))
+    is_interrupted = any(map(is_clock_lost, list_outages(history, run, "trigger:0")))
     intervals = run.luminosity_blocks if run.has_lost_record else run.chunks
     if intervals and run.start["duration"] and not is_stopped_early and not is_interrupted:
         history.expect_equal("run_length", f"run={run.number} end_time",

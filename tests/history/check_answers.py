@@ -2,8 +2,10 @@
 
 import bisect
 import collections
+import math
 
 from check_accounting import get_constant_rate, get_tolerance
+from check_losses import SLACK_S
 from history_model import PATH_NAMES, REASON_NAMES, SOURCE_MASK, SOURCE_UNMASK, get_batch_key
 
 OUTCOME_NAMES = ("accepted", "rejected", "incomplete")
@@ -65,7 +67,27 @@ def check_status(history, status, progress):
                              (len(run.trigger_times), vetoed, 0))
 
 
-def check_final_answer(history, run, event, body):
+def may_lack_trigger_time(history, run, answer):
+    """Returns whether the disk that the trigger had during `answer` can lack the event's time."""
+    intervals = []  # Of each replacement that can affect the run, in Unix time.
+    for fault in history.list_trigger_disk_faults():
+        fault_run = history.runs.get(max(history.list_fault_runs(fault), default=0))
+        if not fault_run or fault_run.number < run.number:
+            continue
+        origin = fault_run.get_origin_unix_s()
+        intervals.append((fault.get("start_unix_s", origin + fault.get("start_s", 0) - SLACK_S),
+                          fault.get("end_unix_s", math.inf)))
+    intervals.sort()
+    received_time = answer["received_unix_s"]
+    if not intervals or received_time < intervals[0][0]:
+        return False
+    sent_time = received_time - (answer["received"] - answer["sent"])
+    has_last_disk = all(end < sent_time for _, end in intervals[1:])
+    return not has_last_disk or answer["event"] in run.unrecorded_events
+
+
+def check_final_answer(history, run, answer):
+    event, body = answer["event"], answer["body"]
     subject = f"answer={body}"
     if not run or event not in run.outcomes:
         history.report("told_outcomes", f"the ledger lacks {subject}")
@@ -90,7 +112,7 @@ def check_final_answer(history, run, event, body):
     time = run.trigger_times.get(event, -1) / 1e9
     latest_time = max(time, run.latest_trigger_times.get(event, 0) / 1e9)
     told_time = body.get("trigger_time_s", time)
-    if not (run.was_disk_replaced if told_time is None
+    if not (may_lack_trigger_time(history, run, answer) if told_time is None
             else time - 1e-6 <= told_time <= latest_time + 1e-6):
         history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
     commit_time = outcome.block["commit_time"]
@@ -106,7 +128,7 @@ def check_event_answers(history, answers):
         run, event = history.runs.get(answer["run"]), answer["event"]
         name = answer["body"].get("outcome")
         if name in OUTCOME_NAMES:
-            check_final_answer(history, run, event, answer["body"])
+            check_final_answer(history, run, answer)
             final_times.setdefault((answer["run"], event), answer["received"])
         elif name == "in_flight" and not (run and event in run.trigger_times):
             history.report("told_outcomes", f"answer={answer} is for an event without a trigger")

@@ -5,7 +5,6 @@ import gc
 import multiprocessing
 
 import plugin_records
-from check_accounting import get_tolerance
 from check_losses import has_fragment_fault
 from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, PATH_NAMES, get_batch_key
 
@@ -55,27 +54,28 @@ def get_prescales(run):
             if path.get("prescale", 1) != 1}
 
 
-def apply_prescales(history, run, result, stored_paths):
-    """Returns `result` without the paths that a prescale may have removed, and counts them."""
+def hash_path(run_number, event, path_index):
+    def combine_values(first, second):
+        return plugin_records.mix_bits(
+            plugin_records.mix_bits(first + plugin_records.MULTIPLIER) + second)
+    return combine_values(combine_values(run_number, event), path_index)
+
+
+def apply_prescales(history, run, event, result):
+    """Returns `result` without the paths that a prescale removes from `event`, and counts them."""
     for name, prescale in get_prescales(run).items():
-        bit = 1 << PATH_NAMES.index(name)
-        if result & bit:
-            is_kept = bool(prescale and stored_paths & bit)
+        index = PATH_NAMES.index(name)
+        if result >> index & 1:
+            is_kept = prescale != 0 and hash_path(run.number, event, index) % prescale == 0
             history.statistics.update({f"passed_{name}": 1, f"kept_{name}": int(is_kept)})
-            result &= ~0 if is_kept else ~bit
+            result &= ~0 if is_kept else ~(1 << index)
     return result
 
 
-def check_prescales(history):
-    """All runs of a history have the same prescales."""
-    for name, prescale in get_prescales(history.runs[max(history.runs)]).items():
-        expected = history.statistics[f"passed_{name}"] / prescale if prescale else 0
-        if abs(history.statistics[f"kept_{name}"] - expected) > get_tolerance(expected):
-            history.report("prescales", f"path={name} should keep about {expected:.0f} events")
-
-
-def check_verdict(history, run, subject, outcome, attempts):
+def check_verdict(history, run, event, attempts):
     """`attempts` has the filter and result of each selection of exactly the outcome's fragments."""
+    outcome = run.outcomes[event]
+    subject = f"run={run.number} event={event}"
     flags, paths = (outcome.kept["flags"], outcome.kept["paths"]) if outcome.kept else (0, 0)
     if outcome.kept:
         history.expect_equal("verdicts", f"{subject} incomplete flag",
@@ -92,7 +92,7 @@ def check_verdict(history, run, subject, outcome, attempts):
     result = results.pop()
     is_error = result >= plugin_records.RESULT_ERROR
     if not is_error:
-        result = apply_prescales(history, run, result, paths)
+        result = apply_prescales(history, run, event, result)
     history.expect_equal("verdicts", f"{subject} (kept, selection error, paths)",
                          (bool(outcome.kept), bool(flags & FLAG_SELECTION_ERROR), paths),
                          (result != 0, is_error, 0 if is_error else result))
@@ -121,7 +121,7 @@ def check_event(history, produced, event, verdicts, copies):
                             for missing in masks):
             history.report("selection_input", f"{subject}: filter:{filter_index} selected "
                                               "fragments that its sources did not produce")
-    check_verdict(history, run, subject, outcome, attempts)
+    check_verdict(history, run, event, attempts)
     for node, copy in copies:
         history.expect_equal(
             "stored_events", f"{subject} on storage:{node} (digest, missing, flags, paths)",
@@ -168,9 +168,10 @@ def check_copy_count(history, run, event, copies):
 def check_blocks(history, block_slice, verdicts, copies):
     for run in history.runs.values():
         produced = ProducedFragments(history, run)
-        for block in run.blocks[block_slice]:
+        for recorded_bytes, blocks in run.outcome_records[block_slice]:
             payload_bytes = 0
-            for event in range(block["first_event"], block["first_event"] + block["event_count"]):
+            for block, event in ((block, block["first_event"] + index) for block in blocks
+                                 for index in range(block["event_count"])):
                 if event not in run.trigger_times or run.outcomes[event].block is not block:
                     continue  # Reported as `one_outcome`.
                 event_copies = copies.get((run.number, event), [])
@@ -179,7 +180,7 @@ def check_blocks(history, block_slice, verdicts, copies):
                 payload_bytes += check_event(history, produced, event,
                                              verdicts.get((run.number, event), []), event_copies)
             history.expect_equal("payload_bytes", f"run={run.number} first_event="
-                                 f"{block['first_event']}", block["payload_bytes"], payload_bytes)
+                                 f"{blocks[0]['first_event']}", recorded_bytes, payload_bytes)
 
 
 def check_blocks_in_parallel(history, job_count, verdicts, copies):
@@ -213,8 +214,6 @@ def check_events(history, job_count=1):
         check_blocks_in_parallel(history, job_count, verdicts, copies)
     else:
         check_blocks(history, slice(None), verdicts, copies)
-    if history.runs:
-        check_prescales(history)
     for check, rows in (("no_extra_copy", copies), ("selection_input", verdicts)):
         for run_number, event in rows:
             run = history.runs.get(run_number)

@@ -38,12 +38,23 @@ def list_fault_intervals(history, run, node, actions):
         if run.number not in history.list_fault_runs(fault):
             continue
         if "start_unix_s" in fault:
-            origin = (run.origin_unix_ns or run.start["unix_time_ns"]) / 1e9
+            origin = run.get_origin_unix_s()
             intervals.append((fault["start_unix_s"] - origin,
                               fault.get("end_unix_s", math.inf) - origin))
         else:
             intervals.append((fault["start_s"], fault["end_s"]))
     return sorted(intervals)
+
+
+def list_outages(history, run, node):
+    """Returns the intervals in which faults silenced `node`, joined across short gaps."""
+    merged = []
+    for start, end in list_fault_intervals(history, run, node, SILENCING_ACTIONS):
+        if merged and start <= merged[-1][1] + SLACK_S:
+            merged[-1][1] = max(merged[-1][1], end)
+        else:
+            merged.append([start, end])
+    return merged
 
 
 class SourceLosses:
@@ -60,13 +71,7 @@ class SourceLosses:
 
     def find_timeouts(self):
         """Returns the intervals in which faults silenced the readout for `source_timeout`."""
-        merged = []
-        for start, end in list_fault_intervals(self.history, self.run, f"readout:{self.source}",
-                                               SILENCING_ACTIONS):
-            if merged and start <= merged[-1][1] + SLACK_S:
-                merged[-1][1] = max(merged[-1][1], end)
-            else:
-                merged.append([start, end])
+        merged = list_outages(self.history, self.run, f"readout:{self.source}")
         manager = self.run.configuration.get("manager", {})
         timeout = parse_quantity(manager.get("source_timeout", 5))
         return [(start, end) for start, end in merged if end - start + SLACK_S >= timeout]

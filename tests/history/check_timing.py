@@ -1,10 +1,14 @@
-"""Checks that no latency is shorter than the work that must precede the commit."""
+"""Checks latencies and the run clock against the clocks of the plug-ins and the client."""
+
+import math
 
 from check_losses import SLACK_S, list_fault_intervals
 from fault_schedule import parse_quantity
+from history_model import STATE_PAUSED
 
 # A restarted trigger gets its clock from a message, which a loaded host can delay.
 CLOCK_TRANSFER_ERROR_NS = 100_000_000
+WALL_CLOCK_TOLERANCE_S = 0.25
 
 
 def check_observed_latencies(history):
@@ -35,7 +39,7 @@ def check_sync_before_commit(history, run):
     for node, start, end in intervals:
         for event in run.outcomes.keys() & run.trigger_times.keys():
             block = run.outcomes[event].block
-            holders = [f"storage:{block[name]}" for name in ("first_node", "second_node")]
+            holders = [f"storage:{block.get(name)}" for name in ("first_node", "second_node")]
             latency = run.get_latency(event)
             if (latency is not None and (node == "trigger:0" or block["kept"] and node in holders)
                     and start + SLACK_S <= run.trigger_times[event] / 1e9 <= end - SLACK_S):
@@ -45,7 +49,45 @@ def check_sync_before_commit(history, run):
                                    f"latency={latency}, below one sync of {node}")
 
 
+def get_commit_deadline(history, sequence):
+    """Returns the Unix time at which the client first knew of the entry `sequence`."""
+    return min((record["received_unix_s"] for record in history.client_records
+                if record["type"] == "status" and record["body"]["sequence"] >= sequence),
+               default=math.inf)
+
+
+def check_run_origin(history, run):
+    """The run clock starts with the commit of the run, so that a late start is dead time."""
+    if run.origin_unix_ns is None:
+        return
+    delay = run.get_origin_unix_s() - get_commit_deadline(history, run.start["sequence"])
+    history.statistics["runs_on_wall_clock"] += 1
+    if delay > WALL_CLOCK_TOLERANCE_S:
+        history.report("wall_clock", f"the clock of run={run.number} omits {delay:.3f} s")
+
+
+def check_paused_time(history, run):
+    """Time is paused only between the sending of a pause and the commit that ends it."""
+    send_times = {}
+    for record in history.client_records:
+        if record["type"] == "command_sent":
+            send_times.setdefault(record["command"]["request_id"], record["sent_unix_s"])
+    pause_times = {action["sequence"]: send_times.get(action["request_id"], 0)
+                   for action in history.records["operator_action"] if action["command"] == "pause"}
+    changes = [change for change in history.records["run_state"] if change["run"] == run.number]
+    limit = sum(get_commit_deadline(history, following["sequence"])
+                - pause_times.get(change["sequence"], math.inf) + WALL_CLOCK_TOLERANCE_S
+                for change, following in zip(changes, changes[1:])
+                if change["state"] == STATE_PAUSED)
+    paused_time = sum(block["paused_time"] for block in run.luminosity_blocks) / 1e9
+    if paused_time > limit:
+        history.report("wall_clock", f"run={run.number} has paused_time={paused_time:.3f}, but its "
+                                     f"pauses took at most {limit:.3f} s")
+
+
 def check_timing(history):
     check_observed_latencies(history)
     for run in history.runs.values():
         check_sync_before_commit(history, run)
+        check_run_origin(history, run)
+        check_paused_time(history, run)

@@ -2,6 +2,7 @@
 
 import ctypes
 import hashlib
+import itertools
 import struct
 
 from plugin_records import DAMAGED_DIGEST, MISSING_DIGEST
@@ -48,6 +49,8 @@ LEDGER_RECORDS = [
     ("run_checkpoint", {"run": "I", "state": ["B"]}),
     ("run_retirement", {"run": "I"}),
     ("resync", {"run": "I", "counter_origin": ("Q",)}),
+    ("notice", {"run": "I", "unix_time_ns": "q", "kind": "B", "severity": "B", "code": "string",
+                "node": "string", "message": "string"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
@@ -111,7 +114,34 @@ def read_bodies(data, offset, magic, may_be_torn):
     while record := read_record(data, offset, magic):
         body, offset = record
         yield body
-    require(may_be_torn or offset == len(data), f"invalid record at offset={offset}")
+    if not may_be_torn and offset < len(data):
+        end = offset + 14 + int.from_bytes(data[offset + 10:offset + 14], "little")
+        require(end <= len(data), f"the file ends inside a record, at size={len(data)}")
+        raise FormatError(f"invalid record at offset={offset}")
+
+
+def unpack_rejected_ranges(record):
+    """Returns the ranges in the bit string of a RejectedEvents record."""
+    bits = (byte >> index & 1 for byte in record["packed_ranges"] for index in range(8))
+
+    def read_bits(count):
+        values = list(itertools.islice(bits, count))
+        require(len(values) == count, "packed_ranges ends inside a range")
+        return sum(value << index for index, value in enumerate(values))
+
+    def read_gamma():
+        exponent = next(count for count in itertools.count() if read_bits(1))
+        return 2**exponent + read_bits(exponent)
+
+    ranges = []
+    end = record["first_event"]
+    for _ in range(record["range_count"]):
+        first = end + (read_gamma() - 1 << record["gap_bits"]) + read_bits(record["gap_bits"])
+        end = first + read_gamma()
+        ranges.append({"first_event": first, "event_count": end - first,
+                       "filter": read_bits(record["filter_bits"]),
+                       "assignment_count": read_gamma()})
+    return ranges
 
 
 def decode_entry(body):

@@ -6,6 +6,8 @@ import dataclasses
 import math
 import tomllib
 
+from file_formats import unpack_rejected_ranges
+
 LOST, CORRUPT, DOWN, MASKED = range(4)
 REASON_NAMES = ("lost", "corrupt", "down", "masked")
 PATH_NAMES = ("first", "second")
@@ -16,7 +18,7 @@ FLAG_INCOMPLETE, FLAG_SELECTION_ERROR = 1, 2
 
 @dataclasses.dataclass
 class Outcome:
-    block: dict  # The BlockOutcome record.
+    block: dict  # The BlockOutcome record, or a range of a RejectedEvents record in that form.
     kept: dict | None
     missing: dict  # Reason by source.
 
@@ -38,6 +40,8 @@ class Run:
     stop_sequence: int | None = None
     origin_unix_ns: int | None = None  # When the run clock was 0, as the sources saw it.
     blocks: list = dataclasses.field(default_factory=list)
+    # For each record with outcomes: its `payload_bytes` and its `blocks`.
+    outcome_records: list = dataclasses.field(default_factory=list)
     luminosity_blocks: list = dataclasses.field(default_factory=list)
     reservations: list = dataclasses.field(default_factory=list)
     chunks: list = dataclasses.field(default_factory=list)
@@ -46,8 +50,8 @@ class Run:
     # For events that no source saw and whose record is lost: the end of their luminosity block.
     # `trigger_times` has its start.
     latest_trigger_times: dict = dataclasses.field(default_factory=dict)
-    was_disk_replaced: bool = False  # The trigger's, during or after the run.
-    has_lost_record: bool = False  # The last of those disks lacks part of it.
+    has_lost_record: bool = False  # The trigger's last disk lacks part of it.
+    unrecorded_events: set = dataclasses.field(default_factory=set)  # That disk lacks their times.
     # If the disk was replaced during the run: when the ledger last admitted a new trigger process.
     recovery_sequence: int = 0
     outcomes: dict = dataclasses.field(default_factory=dict)
@@ -56,6 +60,9 @@ class Run:
         """Returns the event after those that the ledger has counted up to `sequence`."""
         index = bisect.bisect(self.reservations, sequence, key=lambda record: record["sequence"])
         return self.reservations[index - 1]["issued_end"] if index else self.start["first_event"]
+
+    def get_origin_unix_s(self):
+        return (self.origin_unix_ns or self.start["unix_time_ns"]) / 1e9
 
     def get_latency(self, event):
         """Returns nanoseconds, or None if the ledger has no commit time."""
@@ -81,6 +88,14 @@ def get_batch_key(record):
     return record["run"], record["first_event"], record["batch_id"]
 
 
+def expand_rejected_events(record):
+    return [{**row, **{name: record[name] for name in ("run", "sequence", "commit_time")},
+             "kept": [], "missing": [{"source": source, "reason": MASKED, "first_index": 0,
+                                      "count": row["event_count"]}
+                                     for source in record["masked_sources"]]}
+            for row in unpack_rejected_ranges(record)]
+
+
 class History:
     def __init__(self, summaries, client_records, faults):
         self.client_records = client_records
@@ -91,10 +106,11 @@ class History:
          errors) = ([item for summary in summaries for item in summary[name]]
                     for name in ("storage", "verdicts", "observed_latencies", "incarnations",
                                  "trigger_chunks", "lineages", "errors"))
-        expected_errors = [f"{fault['truncated_file']}: invalid record" for fault in faults
-                           if "truncated_file" in fault]
+        expected_errors = tuple(
+            f"{fault['truncated_file']}: the file ends inside a record, at "
+            f"size={fault['truncated_size']}" for fault in faults if "truncated_file" in fault)
         for error in errors:
-            if not any(text in error for text in expected_errors):
+            if not error.endswith(expected_errors):
                 self.report("format", error)
         self.ledger = max((node["ledger"] for node in self.storage), key=len, default=[])
         self.records = collections.defaultdict(list)  # By type, in ledger order.
@@ -148,11 +164,15 @@ class History:
             self.add_relocation(record)
         elif kind == "trigger_restart" and run and record["is_record_lost"]:
             run.record_losses.append(record)
-        elif kind in ("outcome", "luminosity_block", "run_state", "trigger_reservation"):
+        elif kind in ("outcome", "rejected_events", "luminosity_block", "run_state",
+                      "trigger_reservation"):
             if not run or run.stop_sequence:
                 self.report("runs", f"record outside its run: {record}")
-            elif kind == "outcome":
-                self.add_outcome(run, record)
+            elif kind in ("outcome", "rejected_events"):
+                blocks = [record] if kind == "outcome" else expand_rejected_events(record)
+                run.outcome_records.append((record["payload_bytes"], blocks))
+                for block in blocks:
+                    self.add_outcome(run, block)
             elif kind == "luminosity_block":
                 run.luminosity_blocks.append(record)
             elif kind == "trigger_reservation":
@@ -205,10 +225,13 @@ class History:
         return [number for number, start, end in zip(self.runs, starts, [*starts[1:], math.inf])
                 if start <= fault.get("end_unix_s", math.inf) and fault["start_unix_s"] <= end]
 
+    def list_trigger_disk_faults(self):
+        return [fault for fault in self.faults
+                if fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]]
+
     def apply_trigger_disk_faults(self, summaries):
         """A replaced disk can lose the record of its run and of earlier ones, but no later one."""
-        fault_runs = {number for fault in self.faults
-                      if fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]
+        fault_runs = {number for fault in self.list_trigger_disk_faults()
                       for number in self.list_fault_runs(fault)}
         seen_times = collections.defaultdict(dict)
         for summary in summaries if fault_runs else ():
@@ -218,7 +241,6 @@ class History:
             if run.number in fault_runs:
                 run.recovery_sequence = self.find_last_claim(run)
             if run.number <= max(fault_runs, default=0):
-                run.was_disk_replaced = True
                 self.restore_trigger_times(run, seen_times[run.number])
 
     def find_last_claim(self, run):
@@ -239,6 +261,7 @@ class History:
         closed_count = sum(chunk["ends_block"] for chunk in run.chunks)
         run.has_lost_record = (len(times) > len(run.trigger_times)
                                or closed_count < len(run.luminosity_blocks))
+        run.unrecorded_events = times.keys() - run.trigger_times.keys()
         run.trigger_times = dict(sorted(times.items()))
 
     def add_incarnation(self, incarnation):

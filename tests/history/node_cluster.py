@@ -109,7 +109,8 @@ class NodeCluster:
         """Removes `byte_count` bytes from the last file of the killed `node` that matches."""
         for path in sorted(self.get_disk(node).glob(pattern))[-1:]:
             os.truncate(path, max(path.stat().st_size - byte_count, 0))
-            self.record_disk_fault(node, truncated_file=f"{path.parent.name}/{path.name}")
+            self.record_disk_fault(node, truncated_file=f"{path.parent.name}/{path.name}",
+                                   truncated_size=path.stat().st_size)
 
     def record_disk_fault(self, node, **details):
         self.faults.append({**self.open_faults[node], "action": "replace_disk",

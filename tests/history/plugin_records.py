@@ -13,11 +13,15 @@ MASK = 2**64 - 1
 MIN_PAYLOAD_SIZE = 16
 
 
-def compute_token(key, run, event):
-    value = (key + run * MULTIPLIER + event) & MASK
+def mix_bits(value):
+    value &= MASK
     value = (value ^ value >> 30) * 0xBF58476D1CE4E5B9 & MASK
     value = (value ^ value >> 27) * 0x94D049BB133111EB & MASK
     return value ^ value >> 31
+
+
+def compute_token(key, run, event):
+    return mix_bits(key + run * MULTIPLIER + event)
 
 
 def compute_size(token, mean_size):

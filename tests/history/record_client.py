@@ -66,7 +66,7 @@ class Client:
             pass
         finally:
             connection.close()
-        return {**answer, "received": time.monotonic()}
+        return {**answer, "received": time.monotonic(), "received_unix_s": time.time()}
 
     def poll_status(self, manager):
         while not self.stopping.wait(0.05):
@@ -98,7 +98,7 @@ class Client:
 
     def send_command(self, command):
         """Repeats `command` on each manager in turn until one commits or refuses it."""
-        self.write_record({"type": "command_sent", "command": command})
+        self.write_record({"type": "command_sent", "command": command, "sent_unix_s": time.time()})
         while True:
             for manager in range(len(self.managers)):
                 answer = self.send_request(manager, "/v1/commands", command)

@@ -165,7 +165,8 @@ def load_history(directory):
               for fault in read_report(directory / name).get("faults", [])]
     # The report does not say which restarts replaced a disk.
     scenario = tomllib.loads((directory / "scenario.toml").read_text())
-    faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run")}
+    faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run"),
+                "start_s": parse_quantity(fault.get("at", 0))}
                for fault in scenario.get("fault", []) if fault.get("disk", "intact") != "intact"]
     return ([summarize_host(directory / "data", directory / "records", with_trigger_times=True)],
             read_client_records(directory / "client.jsonl"), faults)

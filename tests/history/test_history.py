@@ -97,7 +97,8 @@ class Tamperer:
 
     def add_answer(self, kind, body, time=0, **members):
         self.client_records.append({"type": kind, "code": 200, "unconfirmed": False, "sent": time,
-                                    "received": time, "body": body, **members})
+                                    "received": time, "received_unix_s": 2**32,
+                                    "body": body, **members})
 
     def add_event_answer(self, name, time=0):
         self.add_answer("event", {**self.block, "outcome": name, "sequence": 0, "paths": [],
@@ -151,6 +152,48 @@ class Tamperer:
 
     def tamper_ignored_prescale(self):
         self.add_configuration('[[selection.path]]\nname = "first"\nprescale = 100')
+
+    def tamper_one_prescaled_event(self):
+        """One event wrongly keeps its path, which is within the tolerance of the totals."""
+        self.add_configuration('[[selection.path]]\nname = "second"\nprescale = 1000000')
+        for row in self.summary["verdicts"]:
+            row[4] = 2 if row in self.verdicts else min(row[4], 1)
+        for block in self.list_records("outcome"):
+            for kept in block["kept"]:
+                kept["paths"] = 1 + (block["first_event"] + kept["index"] == self.event["event"])
+
+    def tamper_short_run_after_separate_kills(self):
+        self.tamper_short_run()
+        for entry in self.ledger[self.ledger.index(self.entry):]:
+            entry["epoch"] += 1
+        others = [f"{role}:{index}" for role in ("readout", "manager") for index in range(4)]
+        self.faults += [{"action": "kill", "nodes": nodes, "run": 1, "start_s": time, "end_s": time}
+                        for nodes, time in ((others, 0.5), (["trigger:0"], 3.5))]
+
+    def tamper_null_time_of_recorded_trigger(self):
+        self.faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1})
+        next(row["body"] for row in self.client_records
+             if row["type"] == "event" and "trigger_time_s" in row["body"]
+             and "sequence" in row["body"])["trigger_time_s"] = None
+
+    def tamper_damage_in_truncated_file(self):
+        self.faults.append({"action": "replace_disk", "nodes": ["trigger:0"], "run": 1,
+                            "truncated_file": "run-000001/block-000000.tvt", "truncated_size": 900})
+        self.summary["errors"].append("run-000001/block-000000.tvt: invalid record at offset=0")
+
+    def tamper_late_run_clock(self):
+        for incarnation in self.summary["incarnations"]:
+            for seen in incarnation["triggers"]:
+                seen["origin_unix_ns"] += 10**10
+
+    def tamper_outage_as_pause(self):
+        self.list_records("luminosity_block")[0]["paused_time"] += 10**11
+
+    def tamper_kept_event_also_rejected(self):
+        self.entry["records"].append({
+            "type": "rejected_events", "run": 1, "first_event": self.event["event"],
+            "payload_bytes": 0, "masked_sources": [], "range_count": 1, "gap_bits": 0,
+            "filter_bits": 0, "packed_ranges": [0b111]})
 
     def tamper_short_latency(self):
         self.summary["observed_latencies"] = [(*row[:3], row[3] + 10**12)
@@ -261,10 +304,14 @@ EXPECTED_CHECKS = {
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
     "ignored_mask": "masks", "invented_record_loss": "trigger_restarts",
     "late_count": "committed_count", "inexact_count": "committed_count",
-    "commit_before_sync": "sync_before_commit", "ignored_prescale": "prescales",
+    "commit_before_sync": "sync_before_commit", "ignored_prescale": "verdicts",
     "short_latency": "commit_times", "overlapping_chunks": "trigger_record",
     "block_gap_after_lost_record": "luminosity_blocks", "unrequested_mask": "masks",
-    "pruned_run_with_files": "no_extra_copy", "unrequested_prune": "commands"}
+    "pruned_run_with_files": "no_extra_copy", "unrequested_prune": "commands",
+    "one_prescaled_event": "verdicts", "short_run_after_separate_kills": "run_length",
+    "null_time_of_recorded_trigger": "told_outcomes", "damage_in_truncated_file": "format",
+    "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
+    "kept_event_also_rejected": "one_outcome"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
