@@ -7,7 +7,7 @@ target_link_libraries(plugin_benchmark PRIVATE CLI11::CLI11 talvik_plugin)
 
 add_library(cluster_benchmark STATIC emulation/cluster_benchmark.cpp emulation/emulated_nodes.cpp)
 target_include_directories(cluster_benchmark PUBLIC .)
-target_link_libraries(cluster_benchmark PUBLIC CLI11::CLI11 talvik_deploy talvik_manager talvik_transport)
+target_link_libraries(cluster_benchmark PUBLIC CLI11::CLI11 talvik_deploy talvik_manager talvik_filter talvik_transport)
 foreach(name IN ITEMS control_headroom node_duty)
   add_executable(${name} ${name}.cpp)
   target_link_libraries(${name} PRIVATE cluster_benchmark)

@@ -14,9 +14,7 @@ int main(int argc, char** argv) {
   return run_cluster_benchmark(parser, argc, argv, [&](ClusterBenchmark& benchmark) {
     benchmark.scenario = R"(
         cluster = {readouts = 400, filters = 1500, storage_nodes = 4}
-        trigger = {rate = "1MHz"}
-        # The emulated filters do not share this host's processors.
-        manager = {max_building_blocks = 1_000_000})";
+        trigger = {rate = "1MHz"})";
     benchmark.emulated_roles = {Role::kTrigger, Role::kReadout, Role::kFilter, Role::kStorage};
     benchmark.kills_manager = kills_manager;
     benchmark.emulation.event_time = from_seconds(event_time_ms / 1000);

@@ -3,13 +3,14 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <deque>
+#include <queue>
 #include <utility>
 
 #include "base/random.h"
 #include "ledger/ledger_state.h"
 #include "roles/common/filter_heartbeat.h"
 #include "roles/common/manager_follower.h"
+#include "roles/filter/report_sender.h"
 #include "wire/filter_messages.h"
 #include "wire/manager_messages.h"
 #include "wire/pull_messages.h"
@@ -142,110 +143,135 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   bool handle_message(const Frame& frame, Time now) override {
+    const auto handle_response = [&](const FragmentResponse& response) {
+      for (auto& [id, block] : blocks_) {
+        if (block.events == response.events && !block.is_built) start_selection(block, now);
+      }
+    };
     return dispatch_message<Assignment>(frame, [&](const auto& block) { add_block(block, now); }) ||
-           dispatch_message<Cancellation>(frame,
-                                          [&](const Cancellation& cancellation) {
-                                            std::erase_if(blocks_, [&](const Block& block) {
-                                              return block.events == cancellation.events;
-                                            });
-                                          }) ||
-           dispatch_message<FragmentResponse>(frame,
-                                              [&](const FragmentResponse& response) {
-                                                const auto block = std::ranges::find(
-                                                    blocks_, response.events, &Block::events);
-                                                if (block != blocks_.end())
-                                                  block->size = frame.payload_size;
-                                              }) ||
+           dispatch_message<Cancellation>(
+               frame, [&](const auto& message) { blocks_.erase(message.attempt); }) ||
+           dispatch_message<FragmentResponse>(frame, handle_response) ||
            EmulatedNode::handle_message(frame, now);
   }
 
   Time advance(Time now) override {
-    while (!blocks_.empty() && blocks_.front().size && blocks_.front().end_time <= now) {
-      report_block(blocks_.front());
-      blocks_.pop_front();
-      heartbeat_.record_contact(now);
-    }
+    if (now >= get_report_time()) report_verdicts(now);
     if (now >= get_status_time() || has_credit_ != (now >= credit_time_)) send_status(now);
-    const bool is_built = !blocks_.empty() && blocks_.front().size;
-    return std::min({get_status_time(), has_credit_ ? kNever : credit_time_,
-                     is_built ? blocks_.front().end_time : kNever});
+    return std::min({get_status_time(), has_credit_ ? kNever : credit_time_, get_report_time()});
   }
 
  private:
-  struct Block {
-    EventRange events;
-    Duration work_time{};
-    Time end_time;
-    std::optional<uint64_t> size;  // Unset until the fragments have arrived.
+  struct Block : HeldBlock {
     uint64_t trigger_incarnation = 0;
+    Time start_time;
+    uint32_t ended_count = 0;
   };
 
   void handle_status(bool is_new_manager, Time now) override {
-    release_reports(manager_.get_status().decided_below);
+    sender_.release_reports(manager_.get_status().released);
     if (!is_new_manager) return;
     send_status(now);
-    for (const OutcomeReport& report : reports_) manager_.send(report);
-  }
-
-  void release_reports(EventNumber decided_below) {
-    std::erase_if(reports_,
-                  [&](const auto& report) { return report.outcome.first_event < decided_below; });
+    for (const auto& [id, block] : blocks_) manager_.send<HeldBlock>(block);
+    sender_.repeat_reports();
   }
 
   Time get_status_time() const { return heartbeat_.get_due_time(!blocks_.empty(), false); }
+  Time get_report_time() const {
+    if (progress_.size() >= kBuildCredits) return Time{};
+    const Time build_time = progress_.empty() ? kNever : get_status_time();
+    if (verdicts_.empty()) return build_time;
+    return std::min(build_time, std::max(std::get<Time>(verdicts_.top()),
+                                         sender_.get_report_time() + kReportInterval));
+  }
 
   void add_block(const Assignment& assignment, Time now) {
     if (blocks_.empty()) heartbeat_.record_contact(now);
-    release_reports(assignment.decided_below);
+    sender_.release_oldest_reports(assignment.decided_below);
     const EventRange events = assignment.events;
     ++emulation_.assigned_block_count;
     emulation_.assigned_event_count += events.count;
-    const Duration work_time = from_seconds(to_seconds(emulation_.event_time) * events.count *
-                                            (0.8 + 0.4 * random_.draw_uniform()));
-    const Time start_time = blocks_.empty() ? now : std::max(now, blocks_.back().end_time);
-    blocks_.push_back({events, work_time, start_time + work_time, assignment.estimated_bytes,
-                       assignment.trigger_incarnation});
+    Block& block = blocks_[assignment.attempt] = {
+        {assignment.run, assignment.attempt, events, assignment.estimated_bytes, false,
+         std::vector(events.count, EventStage::kUnselected)},
+        assignment.trigger_incarnation,
+        now};
     credit_time_ = now + emulation_.block_interval;
-    if (!emulation_.pulls_fragments) return;
-    blocks_.back().size.reset();
+    if (!emulation_.pulls_fragments) return start_selection(block, now);
     transport_.send({Role::kReadout, 0}, FragmentRequest{assignment.run, events, UINT32_MAX});
   }
 
-  void report_block(const Block& block) {
-    OutcomeReport report{.outcome = {.run = manager_.get_status().run,
-                                     .first_event = block.events.first,
-                                     .event_count = block.events.count,
-                                     .payload_bytes = block.size.value_or(0) -
-                                                      sizeof(FragmentHeader) * block.events.count *
-                                                          config_.cluster.readouts},
-                         .storage_incarnations = {kIncarnation, kIncarnation},
-                         .build_time = block.work_time,
-                         .trigger_incarnation = block.trigger_incarnation};
-    BlockOutcome& outcome = report.outcome;
+  ProgressReport& get_progress(const Block& block) {
+    return progress_
+        .try_emplace(block.attempt, ProgressReport{block.run, block.attempt, block.events,
+                                                   block.trigger_incarnation})
+        .first->second;
+  }
+
+  void start_selection(Block& block, Time now) {
+    block.is_built = true;
+    get_progress(block).build = BuildTimes{now - block.start_time, now - block.start_time};
     for (uint32_t index = 0; index < block.events.count; ++index) {
-      if (random_.draw_uniform() >= config_.selection.accept_fraction) continue;
-      outcome.kept.push_back({index, 0, 1});
-      outcome.batch_id = random_.draw_bits();
-      outcome.storage_nodes = {0, 1};
+      Time& slot_time = *std::ranges::min_element(slot_times_);
+      slot_time = std::max(slot_time, now) +
+                  from_seconds(to_seconds(emulation_.event_time) * (0.5 + random_.draw_uniform()));
+      verdicts_.emplace(slot_time, block.attempt, index);
     }
-    manager_.send(reports_.emplace_back(std::move(report)));
+  }
+
+  void report_verdicts(Time now) {
+    for (; !verdicts_.empty() && std::get<Time>(verdicts_.top()) <= now; verdicts_.pop()) {
+      const auto [time, id, index] = verdicts_.top();
+      const auto block = blocks_.find(id);
+      if (block == blocks_.end()) continue;
+      decide_event(block->second, index, now);
+      if (++block->second.ended_count == block->second.events.count) blocks_.erase(block);
+    }
+    for (auto& [id, report] : progress_) sender_.send_report(std::move(report), now);
+    progress_.clear();
+    heartbeat_.record_contact(sender_.get_report_time());
+  }
+
+  void decide_event(Block& block, uint32_t index, Time now) {
+    block.stages[index] = EventStage::kEnded;
+    ProgressReport& progress = get_progress(block);
+    ++progress.times.event_count;
+    progress.times.busy = progress.times.selection += emulation_.event_time;
+    const uint32_t event_bytes = block.estimated_bytes / block.events.count;
+    const uint32_t payload_bytes =
+        event_bytes -
+        std::min<uint32_t>(event_bytes, sizeof(FragmentHeader) * config_.cluster.readouts);
+    if (random_.draw_uniform() >= config_.selection.accept_fraction) {
+      return progress.rejected.push_back({index, payload_bytes});
+    }
+    sender_.send_report(OutcomeReport{.outcome = {.run = block.run,
+                                                  .first_event = block.events.first + index,
+                                                  .event_count = 1,
+                                                  .payload_bytes = payload_bytes,
+                                                  .batch_id = random_.draw_bits(),
+                                                  .storage_nodes = {0, 1},
+                                                  .kept = {{0, 0, 1}}},
+                                      .storage_incarnations = {kIncarnation, kIncarnation},
+                                      .trigger_incarnation = block.trigger_incarnation,
+                                      .attempt = block.attempt},
+                        now);
   }
 
   void send_status(Time now) {
     heartbeat_.record_status(now);
     has_credit_ = now >= credit_time_;
-    const uint32_t credits = emulation_.block_interval > 0ns ? 1 : config_.filter.blocks;
-    FilterStatus status{.run = manager_.get_status().run,
-                        .block_credits = has_credit_ ? credits : 0,
-                        .byte_credits = config_.filter.memory};
-    for (const Block& block : blocks_) status.blocks.push_back(block.events);
-    manager_.send(status);
+    manager_.send(FilterStatus{has_credit_ ? config_.selection.slots : 0, config_.filter.memory});
   }
+
+  using DueVerdict = std::tuple<Time, AttemptId, uint32_t>;
 
   Random random_{combine_seeds(config_.seed, id_.index)};
   FilterHeartbeat heartbeat_{config_};
-  std::deque<Block> blocks_;
-  std::vector<OutcomeReport> reports_;  // Not known to be committed.
+  ReportSender sender_{manager_};
+  std::map<AttemptId, Block> blocks_;
+  std::map<AttemptId, ProgressReport> progress_;
+  std::vector<Time> slot_times_ = std::vector<Time>(config_.selection.slots);  // When each is free.
+  std::priority_queue<DueVerdict, std::vector<DueVerdict>, std::greater<>> verdicts_;
   Time credit_time_;
   bool has_credit_ = true;
   Bytes response_;
@@ -281,17 +307,7 @@ class EmulatedStorage final : public EmulatedNode {
     if (!entry || entry->previous != ledger_.position) {
       throw std::runtime_error(fmt::format("sequence={} breaks the chain", position.sequence));
     }
-    for (const LedgerRecord& record : entry->records) {
-      if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
-        const EventNumber first = outcome->first_event;
-        const EventInterval undecided = ledger_.find_undecided(first);
-        if (undecided.first != first || undecided.end < first + outcome->event_count) {
-          throw std::runtime_error(fmt::format("first_event={} is decided twice", first));
-        }
-      }
-      ledger_.apply_entry({.records = {record}}, position);
-    }
-    ledger_.position = position;
+    ledger_.apply_entry(*entry, position);  // It asserts that no event is decided twice.
   }
 
   LedgerState ledger_;

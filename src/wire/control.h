@@ -5,6 +5,7 @@
 
 #include "wire/command.h"
 #include "wire/etcd_health.h"
+#include "wire/farm_statistics.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -101,6 +102,7 @@ struct ClusterStatus {
   Duration max_latency{};       ///< Likewise.
   Duration commit_age{};        ///< Since the last successful write to the outcome log.
   uint64_t hedge_count = 0;
+  FarmStatistics farm;
   uint64_t run_stop_sequence = 0;            ///< The entry that stopped the last run.
   Duration epoch_age{};                      ///< Since this manager became active.
   std::vector<std::string> start_obstacles;  ///< Why a start needs Command::force.

@@ -1,4 +1,5 @@
-// The messages between the active manager and a filter.
+// The messages between the active manager and a filter. An attempt is one filter's work on one
+// block. The filter ends each event of it once: as rejected, as stored, or by returning it.
 #pragma once
 
 #include "ledger/records.h"
@@ -6,25 +7,33 @@
 
 namespace talvik {
 
-/// Filter to the active manager: its credits, and a heartbeat. Followed by its unconfirmed
-/// outcome reports when the manager or the connection is new.
+/// Unique in a cluster: its upper bits are the epoch.
+using AttemptId = uint64_t;
+
+/// The blocks that a filter pulls at a time. The second keeps its link busy while the first ends.
+inline constexpr uint32_t kBuildCredits = 2;
+/// A filter collects verdicts for at most this time before it reports them.
+inline constexpr Duration kReportInterval = 4ms;
+
+/// Filter to the active manager: its capacity, and a heartbeat. When the manager or the connection
+/// is new, its HeldBlock messages and its unconfirmed reports follow.
 struct FilterStatus {
   static constexpr MessageType kType = MessageType::kFilterStatus;
-  RunNumber run = 0;
-  uint32_t block_credits = 0;
+  uint32_t slot_count = 0;
   uint64_t byte_credits = 0;
-  std::vector<EventRange> blocks;          ///< Assigned and not yet reported.
+  /// Every slot has been in one event for much longer than usual.
+  bool is_selection_stalled = false;
   std::optional<NodeId> blocked_on;        ///< A readout or storage node whose answer is overdue.
   std::optional<SourceId> slowest_source;  ///< Set if it answers much later than the others.
   Duration slowest_source_lag{};
-  /// Blocks that wait for a slow source and hold almost no memory. Each extends `block_credits`.
+  uint32_t block_count = 0;
+  /// Blocks that wait for a slow source and hold almost no memory. They use no build credit.
   uint32_t waiting_block_count = 0;
-  bool is_port_limited = false;  ///< Its switch port has recently dropped responses.
   uint64_t held_bytes = 0;
   uint64_t peak_bytes = 0;
   NodeCounters counters;
-  TALVIK_FIELDS(run, block_credits, byte_credits, blocks, blocked_on, slowest_source,
-                slowest_source_lag, waiting_block_count, is_port_limited, held_bytes, peak_bytes,
+  TALVIK_FIELDS(slot_count, byte_credits, is_selection_stalled, blocked_on, slowest_source,
+                slowest_source_lag, block_count, waiting_block_count, held_bytes, peak_bytes,
                 counters)
 };
 
@@ -38,44 +47,105 @@ struct Assignment {
   std::vector<SourceId> masked_sources;
   EventNumber decided_below = 0;
   uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation.
-  bool is_speculative = false;       ///< See SelectionJob.
+  AttemptId attempt = 0;
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation, is_speculative)
+                trigger_incarnation, attempt)
 };
 
-/// Manager to filter: another attempt has won or replaced this one.
+/// Manager to filter: the events that are left of the attempt are no longer needed.
 struct Cancellation {
   static constexpr MessageType kType = MessageType::kCancellation;
   uint64_t epoch = 0;
   RunNumber run = 0;
-  EventRange events;
-  TALVIK_FIELDS(epoch, run, events)
+  AttemptId attempt = 0;
+  TALVIK_FIELDS(epoch, run, attempt)
 };
 
-/// Filter to manager, after both storage nodes have synced the kept events.
+enum class EventStage : uint8_t {
+  kUnselected,  ///< It uses a slot credit.
+  kStoring,
+  kEnded,
+};
+
+/// Filter to a manager that does not know the attempt.
+struct HeldBlock {
+  static constexpr MessageType kType = MessageType::kHeldBlock;
+  RunNumber run = 0;
+  AttemptId attempt = 0;
+  EventRange events;
+  uint64_t estimated_bytes = 0;
+  bool is_built = false;
+  std::vector<EventStage> stages;  ///< One for each of `events`.
+  TALVIK_FIELDS(run, attempt, events, estimated_bytes, is_built, stages)
+};
+
+struct BuildTimes {
+  Duration total{};     ///< From the arrival of the assignment.
+  Duration transfer{};  ///< Without the wait for memory and for slow sources.
+  TALVIK_FIELDS(total, transfer)
+};
+
+/// Sums over the events that a filter has selected since its previous report.
+struct SelectionTimes {
+  uint32_t event_count = 0;
+  Duration slot_wait{};
+  Duration selection{};
+  /// Of each selection time in seconds, capped at the latency limit, and of its square.
+  float capped_sum = 0;
+  float capped_square_sum = 0;
+  /// The occupancy of all slots in that period. It includes the events that still run, so that the
+  /// first verdicts, which are the fastest, do not make the selection look faster than it is.
+  Duration busy{};
+  TALVIK_FIELDS(event_count, slot_wait, selection, capped_sum, capped_square_sum, busy)
+};
+
+/// The time from a trigger to the commit of its outcome that the scheduler aims to keep.
+inline constexpr Duration kLatencyLimit = 250ms;
+
+struct RejectedEvent {
+  uint32_t index = 0;  ///< In the block.
+  uint32_t payload_bytes = 0;
+  TALVIK_FIELDS(index, payload_bytes)
+};
+
+/// Filter to manager: what has happened in an attempt since its previous report.
+struct ProgressReport {
+  static constexpr MessageType kType = MessageType::kProgressReport;
+  RunNumber run = 0;  ///< This and the next four fields repeat the Assignment.
+  AttemptId attempt = 0;
+  EventRange events;
+  uint64_t trigger_incarnation = 0;
+  std::vector<SourceId> masked_sources;
+  std::optional<BuildTimes> build;  ///< Set in the attempt's first report.
+  SelectionTimes times;
+  std::vector<RejectedEvent> rejected;
+  std::vector<uint32_t> storing_indices;  ///< An OutcomeReport will cover these events.
+  TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
+                storing_indices)
+};
+
+/// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.
 struct OutcomeReport {
   static constexpr MessageType kType = MessageType::kOutcomeReport;
   BlockOutcome outcome;
   std::array<uint64_t, 2> storage_incarnations{};
-  Duration build_time{};
-  Duration selection_time{};  ///< The sum over the events, divided by the slot count.
-  Duration selection_tail{};  ///< The rest of the selection's elapsed time: its longest events.
   Duration storage_time{};
   /// The kGap records that explain its losses. The readout may not live to report them itself.
   std::vector<SourceChange> gaps;
   uint64_t trigger_incarnation = 0;  ///< Of the Assignment.
-  TALVIK_FIELDS(outcome, storage_incarnations, build_time, selection_time, selection_tail,
-                storage_time, gaps, trigger_incarnation)
+  AttemptId attempt = 0;
+  TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt)
 };
 
-/// Filter to manager: it abandons the attempt.
+/// Filter to manager: it abandons those of `events` that it has not ended in this attempt.
 struct BlockReturn {
   static constexpr MessageType kType = MessageType::kBlockReturn;
   enum Reason : uint8_t { kStale, kOversized, kFailed };
   RunNumber run = 0;
+  AttemptId attempt = 0;
   EventRange events;
   Reason reason = kFailed;
-  TALVIK_FIELDS(run, events, reason)
+  TALVIK_FIELDS(run, attempt, events, reason)
 };
 
 }  // namespace talvik

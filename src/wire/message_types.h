@@ -12,6 +12,7 @@ enum class MessageType : uint16_t {
   kTriggerBatch,
   kTriggerCredit,
   kTriggerStatus,
+  kTriggerRecords,
   kReadoutStatus,
   kFragmentRequest,
   kFragmentResponse,
@@ -25,6 +26,8 @@ enum class MessageType : uint16_t {
   kStorageStatus,
   kLedgerEntries,
   kRelocationRequest,
+  kProgressReport = 40,
+  kHeldBlock,
   kFirstStoragePeerMessage = 100,
 };
 

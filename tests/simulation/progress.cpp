@@ -54,7 +54,7 @@ bool are_buffers_empty(const ClusterStatus& status) {
                              }) &&
          std::ranges::all_of(status.filters, [](const FilterReport& filter) {
            return filter.connected && filter.assigned_events == 0 &&
-                  filter.status.held_bytes == 0 && filter.status.blocks.empty() &&
+                  filter.status.held_bytes == 0 && filter.status.block_count == 0 &&
                   !filter.status.blocked_on;
          });
 }

@@ -134,7 +134,7 @@ TEST_P(Race, KeepTriggeringUnmaskedReadoutAfterFailover) {
   start_cluster({"cluster.managers=3"});
   // The masked events stay undecided.
   cluster->get_network().should_delay = [](const Message& message) {
-    return message.type == OutcomeReport::kType;
+    return message.type == OutcomeReport::kType || message.type == ProgressReport::kType;
   };
   for (const Command::Kind kind : {Command::kMask, Command::kUnmask}) {
     cluster->submit_command({.kind = kind, .target = kReadout1});

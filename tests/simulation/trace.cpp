@@ -71,10 +71,10 @@ std::string describe_message(const Message& message) {
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
                     ReadoutStatus, FragmentRequest, FragmentResponse, FilterStatus, Assignment,
-                    Cancellation, OutcomeReport, BlockReturn, BatchWrite, BatchWriteResult,
-                    StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
-                    LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest, CopyResponse>(
-          message));
+                    Cancellation, OutcomeReport, ProgressReport, HeldBlock, BlockReturn, BatchWrite,
+                    BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
+                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
+                    CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

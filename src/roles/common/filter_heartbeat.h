@@ -16,9 +16,9 @@ class FilterHeartbeat {
             std::min<Duration>(config.cluster.filters * 30us, config.manager.hedge_timeout / 2))) {}
 
   void record_status(Time now) { status_time_ = contact_time_ = now; }
-  /// The manager also restarts `hedge_timeout` with an OutcomeReport, and with the Assignment of
+  /// The manager also restarts `hedge_timeout` with a report, and with the Assignment of
   /// a filter that holds no block.
-  void record_contact(Time now) { contact_time_ = now; }
+  void record_contact(Time time) { contact_time_ = std::max(contact_time_, time); }
 
   /// `has_change` means that the next status may tell the manager more than that the filter lives.
   Time get_due_time(bool holds_block, bool has_change) const {

@@ -12,12 +12,11 @@ namespace talvik {
 /// memory shares the ownership, so the memory outlives a cancellation.
 struct Attempt {
   enum Phase : uint8_t {
-    kQueued,   ///< It has no memory yet.
-    kProbing,  ///< Only the slow sources have been asked.
-    kPulling,  ///< The memory for the whole block is reserved.
-    kSelecting,
-    kStoring,
-    kEnded,  ///< Reported, returned or cancelled.
+    kQueued,     ///< It has no memory yet.
+    kProbing,    ///< Only the slow sources have been asked.
+    kPulling,    ///< The memory for the whole block is reserved.
+    kSelecting,  ///< Its events are being selected or stored.
+    kEnded,
   };
 
   Assignment assignment;
@@ -29,7 +28,8 @@ struct Attempt {
   std::vector<SourceId> parked_sources;      ///< Disconnected, or not ready yet.
   Time phase_time;
   Time transfer_time;  ///< Of its last request or response.
-  OutcomeReport report;
+  Time start_time;
+  std::vector<SourceChange> gaps;  ///< See OutcomeReport.
 
   bool is_building() const { return (phase == kProbing || phase == kPulling) && !failure; }
 };

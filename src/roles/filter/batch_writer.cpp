@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <utility>
-#include "wire/filter_messages.h"
+
+#include "base/assert.h"
 
 namespace talvik {
 namespace {
@@ -21,7 +22,10 @@ constexpr Duration kSilenceTimeout = 1s;
 }  // namespace
 
 BatchWriter::BatchWriter(const Config& config, Transport& transport, uint64_t seed)
-    : transport_(transport), random_(seed), nodes_(config.cluster.storage_nodes) {}
+    : transport_(transport),
+      random_(seed),
+      nodes_(config.cluster.storage_nodes),
+      domains_(config.nodes) {}
 
 void BatchWriter::handle_disconnect(uint16_t node) {
   nodes_[node].connected = false;
@@ -48,11 +52,13 @@ void BatchWriter::handle_result(uint16_t node, const BatchWriteResult& result, T
   }
 }
 
-void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt) {
-  BlockOutcome& outcome = attempt->report.outcome;
+void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
+                            Time now) {
+  Batch& batch = batches_.emplace_back(Batch{attempt, std::move(report), now});
+  BlockOutcome& outcome = batch.report.outcome;
   BlockBuilder& builder = *attempt->builder;
+  const uint32_t first_index = outcome.first_event - attempt->assignment.events.first;
   outcome.batch_id = random_.draw_bits();
-  Batch& batch = batches_.emplace_back(Batch{attempt});
   batch.header = {.source_count = builder.get_source_count(),
                   .run = outcome.run,
                   .batch_id = outcome.batch_id,
@@ -70,7 +76,7 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt) {
                           .paths = kept.paths});
     batch.parts.push_back(view_object(header));
     for (SourceId source = 0; source < builder.get_source_count(); ++source) {
-      const ByteView fragment = builder.get_fragment(source, kept.index);
+      const ByteView fragment = builder.get_fragment(source, first_index + kept.index);
       if (fragment.empty()) continue;
       batch.parts.push_back(fragment);
       header.size += fragment.size();
@@ -80,17 +86,22 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt) {
     batch.header.size += header.size;
   }
   batch.header.checksum = compute_header_checksum(batch.header);
-  if (batch.header.size > kMaxPayloadSize) attempt->failure = BlockReturn::kOversized;
+  TALVIK_ASSERT(batch.header.size <= kMaxPayloadSize, "event={} has a batch of size={}",
+                outcome.first_event, batch.header.size);
 }
 
-Time BatchWriter::advance(AttemptList& stored, Time now) {
+void BatchWriter::cancel_batches(AttemptId attempt) {
+  std::erase_if(batches_, [&](const Batch& batch) { return batch.report.attempt == attempt; });
+}
+
+Time BatchWriter::advance(std::vector<OutcomeReport>& stored, Time now) {
   for (auto batch = batches_.begin(); batch != batches_.end();) {
-    const bool is_abandoned = batch->attempt->phase != Attempt::kStoring || batch->attempt->failure;
-    if (!is_abandoned && !finish_batch(*batch)) {
+    if (!finish_batch(*batch)) {
       send_writes(*batch++, now);
       continue;
     }
-    if (!is_abandoned) stored.push_back(batch->attempt);
+    batch->report.storage_time = now - batch->start_time;
+    stored.push_back(std::move(batch->report));
     batch = batches_.erase(batch);
   }
   silent_node_ = find_silent_node(now);
@@ -115,33 +126,44 @@ std::optional<uint16_t> BatchWriter::find_silent_node(Time now) const {
   return std::nullopt;
 }
 
+bool BatchWriter::is_in_new_domain(uint16_t node, std::span<const uint16_t> other_nodes) const {
+  return std::ranges::none_of(other_nodes,
+                              [&](uint16_t other) { return domains_.share_domain(node, other); });
+}
+
 bool BatchWriter::finish_batch(Batch& batch) {
-  OutcomeReport& report = batch.attempt->report;
-  size_t copy_count = 0;
-  for (const Write& write : batch.writes) {
-    if (write.state != Write::kSynced) continue;
-    report.outcome.storage_nodes[copy_count] = write.node;
-    report.storage_incarnations[copy_count] = write.incarnation;
-    if (++copy_count == kCopyCount) return true;
-  }
-  return false;
+  const auto first = std::ranges::find(batch.writes, Write::kSynced, &Write::state);
+  const auto second = std::find_if(first, batch.writes.end(), [&](const Write& write) {
+    return write.state == Write::kSynced && is_in_new_domain(write.node, std::array{first->node});
+  });
+  if (second == batch.writes.end()) return false;
+  batch.report.outcome.storage_nodes = {first->node, second->node};
+  batch.report.storage_incarnations = {first->incarnation, second->incarnation};
+  return true;
 }
 
 void BatchWriter::send_writes(Batch& batch, Time now) {
   std::erase_if(batch.writes, [&](const Write& write) {
     return write.state == Write::kFailed && now - write.time > kRetryDelay;
   });
-  size_t open_count = 0;
-  size_t timely_count = 0;
+  std::vector<uint16_t> open_nodes;
+  std::vector<uint16_t> timely_nodes;
+  const auto add_node = [this](std::vector<uint16_t>& nodes, uint16_t node) {
+    if (is_in_new_domain(node, nodes)) nodes.push_back(node);
+  };
   for (const Write& write : batch.writes) {
     const bool is_synced = write.state == Write::kSynced;
-    const bool is_open = is_synced || (write.state == Write::kSent && nodes_[write.node].writable);
-    open_count += is_open ? 1 : 0;
-    timely_count += is_synced || (is_open && now - write.time < get_write_timeout(batch)) ? 1 : 0;
+    if (!is_synced && (write.state != Write::kSent || !nodes_[write.node].writable)) continue;
+    add_node(open_nodes, write.node);
+    if (is_synced || now - write.time < get_write_timeout(batch))
+      add_node(timely_nodes, write.node);
   }
-  for (; timely_count < kCopyCount; ++timely_count, ++open_count) {
-    const std::optional<uint16_t> node = choose_node(batch, open_count >= kCopyCount, now);
+  while (timely_nodes.size() < kCopyCount) {
+    const std::optional<uint16_t> node =
+        choose_node(batch, timely_nodes, open_nodes.size() >= kCopyCount, now);
     if (!node) return;
+    add_node(open_nodes, *node);
+    add_node(timely_nodes, *node);
     if (nodes_[*node].unanswered_count++ == 0) nodes_[*node].wait_start = now;
     batch.writes.push_back({*node, now});
     const BatchHeader& header = batch.header;
@@ -152,7 +174,9 @@ void BatchWriter::send_writes(Batch& batch, Time now) {
 
 // Prefers the node that has kept this filter waiting least. A hedge goes only to one that has not
 // kept it waiting at all, so hedges stop when all of storage is slow.
-std::optional<uint16_t> BatchWriter::choose_node(const Batch& batch, bool is_hedge, Time now) {
+std::optional<uint16_t> BatchWriter::choose_node(const Batch& batch,
+                                                 std::span<const uint16_t> timely_nodes,
+                                                 bool is_hedge, Time now) {
   std::optional<uint16_t> best;
   Duration best_wait_time = is_hedge ? 1ns : Duration::max();
   const uint64_t rotation = random_.draw_below(nodes_.size());
@@ -161,6 +185,7 @@ std::optional<uint16_t> BatchWriter::choose_node(const Batch& batch, bool is_hed
     const StorageNode& node = nodes_[index];
     const Duration wait_time = node.unanswered_count > 0 ? now - node.wait_start + 1ns : 0ns;
     if (node.connected && node.writable && wait_time < best_wait_time &&
+        is_in_new_domain(index, timely_nodes) &&
         std::ranges::count(batch.writes, index, &Write::node) == 0) {
       best = index;
       best_wait_time = wait_time;

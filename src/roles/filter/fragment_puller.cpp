@@ -143,7 +143,7 @@ void FragmentPuller::add_response(Attempt& attempt, SourceId source,
                                   const FragmentResponse& response, MutableByteView payload) {
   links_[source].mean_fragment_bytes = static_cast<double>(payload.size()) / response.events.count;
   if (response.gap_end > response.events.first) {
-    attempt.report.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
+    attempt.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
   }
   counters_.discarded_fragments += attempt.builder->add_response(source, response.events, payload);
 }

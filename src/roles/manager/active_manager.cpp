@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <utility>
+
+#include "roles/common/failure_domains.h"
+#include "roles/manager/filter_message_checks.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
 
@@ -16,7 +19,6 @@ constexpr Duration kProgressInterval = 1ms;
 constexpr Duration kAdoptionTime = 20ms;
 // A gap this long between checks means that the manager itself was paused.
 constexpr Duration kPauseThreshold = 500ms;
-constexpr Duration kBacklogAge = 150ms;
 constexpr Duration kIsolationTimeout = 150ms;
 constexpr Duration kReadoutIsolationTimeout = 1s;
 constexpr Duration kMinTenure = 1s;
@@ -32,7 +34,8 @@ ActiveManager::ActiveManager(const Config& config, const std::string& plugins, T
       clock_(clock),
       sources_(config, ledger_, now),
       storage_(config, transport, replica.get_tail(), now),
-      scheduler_(config, transport, ledger_, sources_, replica.get_head().epoch),
+      scheduler_(config.manager, config.cluster.filters, transport, ledger_, clock,
+                 replica.get_head().epoch),
       commands_(config, plugins, ledger_),
       reservations_(config, ledger_),
       start_time_(now),
@@ -43,10 +46,10 @@ void ActiveManager::handle_connect(NodeId peer, Time now) {
   transport_.send(peer, create_status(now));
 }
 
-void ActiveManager::handle_disconnect(NodeId peer, Time now) {
+void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
-  if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index, now);
+  if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
 }
 
@@ -75,24 +78,32 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
         status.slowest_source.value_or(0) >= config_.cluster.readouts) {
       return false;
     }
-    scheduler_.handle_status(filter, std::move(status), now);
+    scheduler_.get_filters().handle_status(filter, std::move(status), now);
     return true;
   };
-  const auto handle_report = [&](OutcomeReport& report) {
-    const BlockOutcome& outcome = report.outcome;
-    if (!is_current_run(outcome.run)) return true;
-    if (!EventRange{outcome.first_event, outcome.event_count}.is_valid() ||
-        !is_well_formed(outcome, ledger_.source_count)) {
+  const auto is_open = [this](RunNumber run) {
+    return is_current_run(run) && ledger_.is_run_open();
+  };
+  const auto handle_block = [&](auto& message) {
+    if (!is_well_formed(message)) return false;
+    if (is_open(message.run)) scheduler_.handle_message(filter, std::move(message), now);
+    return true;
+  };
+  const auto handle_outcome = [&](OutcomeReport& report) {
+    if (!is_open(report.outcome.run)) return true;
+    if (!is_well_formed(report, ledger_.source_count) ||
+        FailureDomains(config_.nodes)
+            .share_domain(report.outcome.storage_nodes[0], report.outcome.storage_nodes[1])) {
       return false;
     }
-    scheduler_.handle_report(filter, std::move(report), now);
+    scheduler_.handle_message(filter, std::move(report), now);
     return true;
   };
-  return dispatch_message<OutcomeReport>(frame, handle_report) ||
+  return dispatch_message<ProgressReport>(frame, handle_block) ||
+         dispatch_message<OutcomeReport>(frame, handle_outcome) ||
          dispatch_message<FilterStatus>(frame, handle_status) ||
-         dispatch_message<BlockReturn>(frame, [&](const BlockReturn& block_return) {
-           if (is_current_run(block_return.run)) scheduler_.handle_return(filter, block_return);
-         });
+         dispatch_message<BlockReturn>(frame, handle_block) ||
+         dispatch_message<HeldBlock>(frame, handle_block);
 }
 
 bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
@@ -119,16 +130,16 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   commit_time_ = now;
   if (entry.previous_commit_time) has_untimed_outcomes_ = false;
   for (const LedgerRecord& record : entry.records) {
-    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
+    for_each_outcome(record, [&](const BlockOutcome& outcome) {
       has_untimed_outcomes_ = true;
-      const Duration latency = clock_.get_event_age(outcome->first_event, now);
+      const Duration latency = clock_.get_event_age(outcome.first_event, now);
       latency_ = {latency_.sum + latency, std::max(latency_.max, latency), latency_.count + 1};
-    } else if (std::holds_alternative<RunStart>(record)) {
-      trigger_.status = {};
-    }
+      scheduler_.get_filters().add_decided_events(outcome.filter, outcome.event_count);
+    });
+    if (std::holds_alternative<RunStart>(record)) trigger_.status = {};
   }
   clock_.release_below(ledger_.decided_below);
-  scheduler_.handle_commit(entry);
+  scheduler_.handle_commit(entry, now);
   storage_.stream_entries();
   commands_.handle_commit();
   progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
@@ -152,8 +163,8 @@ Time ActiveManager::advance(Time now) {
       is_progress_stale_ = false;
     }
     if (is_progress_stale_) deadline = std::min(deadline, progress_time_ + kProgressInterval);
-    const bool has_backlog = clock_.get_event_age(next_event, now) > kBacklogAge;
-    deadline = std::min(deadline, scheduler_.assign_blocks(progress_, has_backlog, now));
+    deadline = std::min(deadline, scheduler_.assign_blocks(progress_.available_below,
+                                                           progress_.mean_event_bytes, now));
   }
   return std::min(deadline, write_entry_if_due(now));
 }
@@ -180,7 +191,12 @@ void ActiveManager::run_periodic_checks(Time now) {
   if (interval > 3 * kCheckInterval) {
     listening_time_ = now;
   } else {
-    scheduler_.find_stalled_blocks(storage_.is_congested(now), now);
+    // No other filter would do better with a node that the manager cannot hear either.
+    const auto is_responsive = [&](NodeId node) {
+      return node.role == Role::kReadout ? sources_.is_audible(node.index, now)
+                                         : !storage_.is_congested(now);
+    };
+    scheduler_.check_attempts(is_responsive, now);
   }
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
@@ -220,7 +236,7 @@ void ActiveManager::write_entry(Time now) {
   if (!commands_.collect_records(trigger_.status.totals.end_event, records) &&
       !reservations_.collect_claim(trigger_.status, get_triggered_end(), records)) {
     sources_.collect_records(trigger_.status, records, now);
-    if (records.empty()) scheduler_.collect_outcomes(records);
+    if (records.empty()) scheduler_.collect_outcomes(records, UINT64_MAX);
     collect_run_records(records);
     storage_.collect_records(records, now);
     reservations_.collect_extension(trigger_.status, records, now);

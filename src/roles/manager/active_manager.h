@@ -4,6 +4,7 @@
 #include "roles/manager/log_replica.h"
 #include "roles/manager/run_clock.h"
 #include "roles/manager/scheduler.h"
+#include "roles/manager/source_monitor.h"
 #include "roles/manager/storage_monitor.h"
 #include "roles/manager/trigger_reservations.h"
 #include "wire/manager_messages.h"

@@ -59,10 +59,12 @@ NodeId ActiveManager::find_bottleneck(Time now) const {
   const uint16_t holder = scheduler_.find_oldest_holder().value_or(0);
   const FilterStatus& status = filters.get_filter(holder).status;
   if (status.blocked_on) return *status.blocked_on;
-  if (status.slowest_source && status.slowest_source_lag > filters.get_mean_attempt_time() / 2) {
+  if (status.slowest_source &&
+      status.slowest_source_lag > filters.get_farm_costs().get_build_time() / 2) {
     return {Role::kReadout, *status.slowest_source};
   }
-  if (!filters.is_storage_bound()) return {Role::kFilter, holder};
+  const FilterPool::Load& load = filters.get_filter(holder).load;
+  if (load.storing_event_count <= load.unselected_event_count) return {Role::kFilter, holder};
   return {Role::kStorage, std::ranges::max(writable, {}, [this](uint16_t node) {
             return storage_.get_peer(node).status.unsynced_bytes;
           })};
@@ -88,6 +90,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.commit_age = now - replica_.get_write_time();
   status.epoch_age = now - start_time_;
   status.hedge_count = scheduler_.get_hedge_count();
+  status.farm = scheduler_.get_statistics();
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
@@ -115,9 +118,9 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   subtract_common_lag(status.readouts);
   for (uint16_t index = 0; index < config_.cluster.filters; ++index) {
     const FilterPool::Filter& filter = scheduler_.get_filters().get_filter(index);
-    FilterReport& report = status.filters.emplace_back(
-        FilterReport{filter.get_report(now), filter.draining, 0, filter.decided_events});
-    for (const auto& attempt : filter.attempts) report.assigned_events += attempt.event_count;
+    status.filters.emplace_back(
+        FilterReport{filter.get_report(now), filter.is_excluded(Exclusion::kDraining),
+                     static_cast<uint64_t>(filter.load.count_events()), filter.decided_events});
     if (const auto source = filter.status.slowest_source;
         source && filter.connected && ledger_.is_run_open()) {
       Duration& lag = status.readouts[*source].response_lag;

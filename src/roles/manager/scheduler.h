@@ -1,89 +1,92 @@
 #pragma once
 
-#include <deque>
-#include <map>
-
-#include "ledger/ledger_state.h"
-#include "roles/manager/filter_pool.h"
-#include "roles/manager/source_monitor.h"
-#include "wire/filter_messages.h"
+#include "config/role_config.h"
+#include "roles/manager/attempt_tracker.h"
+#include "roles/manager/outcome_queue.h"
+#include "roles/manager/run_clock.h"
 
 namespace talvik {
 
-/// Cuts the undecided events into disjoint blocks, assigns them, and picks one outcome for each.
-/// Its state is soft: a new manager rebuilds it from the ledger and from the filters.
+/// Assigns the undecided events to filters in blocks, and picks one outcome for each event
+/// (docs/scheduling.md). Its state is soft: a new manager rebuilds it from the ledger and from the
+/// filters.
 class Scheduler {
  public:
-  Scheduler(const Config& config, Transport& transport, const LedgerState& ledger,
-            const SourceMonitor& sources, uint64_t epoch);
+  /// The references must outlive the scheduler.
+  Scheduler(const ManagerConfig& config, size_t filter_count, Transport& transport,
+            const LedgerState& ledger, const RunClock& clock, uint64_t epoch);
 
-  void handle_status(uint16_t filter, FilterStatus status, Time now);
-  /// `report` must be well-formed and of the current run.
-  void handle_report(uint16_t filter, OutcomeReport report, Time now);
-  void handle_return(uint16_t filter, const BlockReturn& block_return);
-  void handle_disconnect(uint16_t filter, Time now);
+  /// Each message must be well-formed (filter_message_checks.h), and of the open run.
+  void handle_message(uint16_t filter, HeldBlock block, Time now);
+  void handle_message(uint16_t filter, const ProgressReport& report, Time now);
+  void handle_message(uint16_t filter, OutcomeReport report, Time now);
+  void handle_message(uint16_t filter, const BlockReturn& block_return, Time now);
+  void handle_disconnect(uint16_t filter);
   /// Call after `entry` has been applied to the ledger state.
-  void handle_commit(const LedgerEntry& entry);
+  void handle_commit(const LedgerEntry& entry, Time now);
 
-  /// Assigns what it can, and returns the time at which a partial block is due.
-  Time assign_blocks(const SourceMonitor::Progress& progress, bool has_backlog, Time now);
-  /// Marks for a further attempt each block whose attempts are all stalled.
-  void find_stalled_blocks(bool is_storage_congested, Time now);
-  /// Moves to `records` the reported outcomes that the committed state permits.
-  void collect_outcomes(std::vector<LedgerRecord>& records);
+  /// Assigns what it can of the events below `available_below`, whose mean size is `event_bytes`.
+  /// Returns the time at which a partial block is due.
+  Time assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now);
+  /// Call periodically. Cancels the attempts that have lost, and queues a hedge for the stalled
+  /// ones. `is_responsive` tells whether another filter could expect an answer from a node.
+  void check_attempts(const std::function<bool(NodeId)>& is_responsive, Time now);
+  /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
+  void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end);
+  /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
+  void cancel_attempts_after(EventNumber event);
 
+  /// Each lower event has been assigned, or has an outcome.
   EventNumber get_next_event() const { return next_event_; }
-  /// The end of the highest block; 0 if there is none.
-  EventNumber get_end_event() const {
-    return blocks_.empty() ? 0 : blocks_.rbegin()->first + blocks_.rbegin()->second.event_count;
-  }
+  /// After the highest event of this run that it has assigned or heard of from a filter; or 0.
+  EventNumber get_end_event() const { return end_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
+  const FarmStatistics& get_statistics() const { return statistics_; }
+  FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
-  /// The filter that holds the oldest block, if any does.
-  std::optional<uint16_t> find_oldest_holder() const;
+  /// The filter that holds the oldest undecided event, if any does.
+  std::optional<uint16_t> find_oldest_holder() const {
+    return attempts_.find_holder(ledger_.decided_below);
+  }
 
  private:
-  struct Block {
-    uint32_t event_count = 0;
-    uint16_t assignment_count = 0;
-    bool reported = false;
-    bool may_speculate = true;  // Cleared by a speculative attempt, until no holder is left.
-    bool is_in_gap = false;     // A source has missed its events, so all of them will be stored.
-    std::vector<uint16_t> holders;
-    std::vector<uint16_t> failed_filters;
-    std::optional<Time> failure_time;  // When a holder disconnected or went silent; for the log.
-  };
-  using BlockMap = std::map<EventNumber, Block>;
+  using Attempt = AttemptTracker::Attempt;
 
-  BlockMap::iterator find_or_adopt_block(EventRange events);
-  EventInterval find_unassigned(EventNumber event) const;
-  void cut_gap_blocks(const SourceMonitor::Progress& progress);
-  uint64_t count_assigned_gap_events() const;
-  void assign_waiting_blocks(uint64_t event_bytes, Time now);
-  void assign_block(BlockMap::value_type& block, uint16_t filter, uint64_t event_bytes, Time now);
-  void remove_holder(BlockMap::value_type& block, uint16_t filter, bool has_failed);
-  void cancel_attempts(BlockMap::value_type& block);
-  void split_block(BlockMap::value_type& block);
-  void drop_blocks_after(EventNumber event);
-  bool is_stalled(const BlockMap::value_type& block, uint16_t filter, bool is_storage_congested,
-                  Time now);
-  bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
-  bool is_committable(const OutcomeReport& report) const;
+  bool is_stalled(uint16_t filter, const Attempt& attempt,
+                  const std::function<bool(NodeId)>& is_responsive, Time now) const;
+  void cancel_attempt(uint16_t filter, Attempt& attempt);
+  void reset_run();
 
-  const Config& config_;
+  // In block_assignment.cpp.
+  void track_available_events(EventNumber available_below, Time now);
+  bool assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, Time now);
+  std::optional<Time> assign_new_block(Time now);
+  uint32_t get_block_size(uint16_t filter, Duration extra_budget) const;
+  EventRange find_block(EventNumber first_event, EventNumber max_end);
+  void send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now);
+
+  const ManagerConfig& config_;
   Transport& transport_;
   const LedgerState& ledger_;
-  const SourceMonitor& sources_;
+  const RunClock& clock_;
   uint64_t epoch_;
   FilterPool filters_;
-  BlockMap blocks_;
-  std::set<EventNumber> waiting_blocks_;  // They need a first or a further attempt.
-  std::deque<OutcomeReport> reports_;
-  EventNumber next_event_;  // Each lower event is decided or in a block.
-  EventNumber gap_end_ = 0;
-  uint32_t gap_block_size_ = kMaxBlockEvents;
+  EventTable events_;
+  AttemptTracker attempts_;
+  OutcomeQueue outcomes_;
+  FarmStatistics statistics_;
+
+  EventNumber next_event_;
+  EventNumber end_event_ = 0;
+  AttemptId last_attempt_;
+  // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;
-  size_t hedged_block_count_ = 0;
+  std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
+  MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
+  uint64_t event_bytes_ = 0;
+  std::optional<Time> check_time_;
+  size_t usable_filter_count_;
+  int64_t hedge_budget_ = 0;  // In events.
   uint64_t hedge_count_ = 0;
 };
 

@@ -104,6 +104,23 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.etcd.quota_fraction);
 }
 
+void add_farm_metrics(const FarmStatistics& farm, MetricSet& metrics) {
+  const auto add_stage_values = [&](auto field) {
+    for (size_t index = 0; index < FarmStatistics::kStageCount; ++index) {
+      metrics.add_value(farm.stages[index].*field,
+                        {{"stage", std::string(FarmStatistics::kStageNames[index])}});
+    }
+  };
+  metrics.add_family("stage_events_total", "Events that have passed the stage.");
+  add_stage_values(&FarmStatistics::StageSum::event_count);
+  metrics.add_family("stage_seconds_total", "Time that those events spent in the stage.");
+  add_stage_values(&FarmStatistics::StageSum::seconds);
+  metrics.add_family("slot_seconds_total", "Time of all selection slots during runs.")
+      .add_value(farm.slot_seconds);
+  metrics.add_family("blocks_total", "Blocks assigned for the first time.")
+      .add_value(farm.block_count);
+}
+
 void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("nodes", "Nodes by role and state.");
   metrics.add_state_counts(Role::kReadout, status.readouts,
@@ -181,6 +198,7 @@ std::string format_metrics(const ClusterStatus& status, const RecentActivity& ac
   if (status.active) {
     add_run_metrics(status, metrics);
     add_timing_metrics(status, metrics);
+    add_farm_metrics(status.farm, metrics);
     add_node_metrics(status, metrics);
     add_quality_metrics(status, metrics);
     add_path_metrics(status, metrics);

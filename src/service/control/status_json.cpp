@@ -69,7 +69,8 @@ void visit_members(Of<FilterReport> auto& filter, auto& visit) {
   visit("decided_events", filter.decided_events);
   visit("selection_errors", filter.selection_errors);
   visit("failing", filter.failing);
-  visit("block_credits", filter.status.block_credits);
+  visit("slots", filter.status.slot_count);
+  visit("selection_stalled", filter.status.is_selection_stalled);
   visit("byte_credits", filter.status.byte_credits);
   visit("blocked_on", filter.status.blocked_on);
   visit("held_bytes", filter.status.held_bytes);
@@ -117,6 +118,13 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("max_latency_s", status.max_latency);
   visit("commit_age_s", status.commit_age);
   visit("hedges", status.hedge_count);
+  visit("blocks", status.farm.block_count);
+  visit("slot_time_s", status.farm.slot_seconds);
+  for (size_t index = 0; index < FarmStatistics::kStageCount; ++index) {
+    const std::string name(FarmStatistics::kStageNames[index]);
+    visit((name + "_events").c_str(), status.farm.stages[index].event_count);
+    visit((name + "_time_s").c_str(), status.farm.stages[index].seconds);
+  }
   visit("run_stop_sequence", status.run_stop_sequence);
   visit("ready", status.ready);
   visit("start_obstacles", status.start_obstacles);

@@ -42,7 +42,7 @@ talvik_plant_bug(published_loser roles/storage/staging_area.cpp
   "if (!may_be_placed(current)) segment.unplaced_keys.erase(current)"
   "published loser")
 # The manager commits an outcome that cites an earlier incarnation of a storage node.
-talvik_plant_bug(no_incarnation_check roles/manager/scheduler.cpp
+talvik_plant_bug(no_incarnation_check roles/manager/outcome_queue.cpp
   " || node.incarnation != report.storage_incarnations[copy]" ""
   "one copy")
 # The trigger sends triggers that its record would lose with the power.

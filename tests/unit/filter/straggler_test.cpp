@@ -3,7 +3,6 @@
 #include "config/load.h"
 #include "format/fragment.h"
 #include "roles/filter/fragment_puller.h"
-#include "roles/manager/filter_pool.h"
 #include "wire/pull_messages.h"
 
 namespace talvik {
@@ -92,17 +91,6 @@ TEST_F(StragglerTest, ask_all_sources_at_once_without_mitigation) {
   assign_block();
   EXPECT_EQ(requests[0].size(), 1);
   EXPECT_EQ(puller.count_waiting_attempts(), 0);
-}
-
-TEST_F(StragglerTest, assign_beyond_credits_while_blocks_wait) {
-  FilterPool pool(config);
-  for (const uint16_t filter : {0, 1}) {
-    pool.handle_status(filter, {.block_credits = 1}, now);
-    pool.add_attempt(filter, {next_event++, 1, now});
-  }
-  EXPECT_EQ(pool.choose_filter({}, FilterPool::Load::kWithCredit, now), std::nullopt);
-  pool.handle_status(0, {.block_credits = 1, .waiting_block_count = 1}, now);
-  EXPECT_EQ(pool.choose_filter({}, FilterPool::Load::kWithCredit, now), 0);
 }
 
 }  // namespace

@@ -1,0 +1,264 @@
+#include "roles/filter/block_selector.h"
+
+#include <utility>
+
+#include "base/assert.h"
+
+namespace talvik {
+namespace {
+
+// A larger batch would delay the accepted events behind it.
+constexpr uint64_t kMaxBatchBytes = 2 << 20;
+// The slots are stalled after this multiple of the mean selection time without a verdict.
+constexpr double kStallFactor = 3;
+constexpr double kSelectionTimeWindow = 256;
+
+std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, ByteView event_memory) {
+  const auto* location =
+      reinterpret_cast<const FragmentLocation*>(event_memory.data() + job.table_offset);
+  std::vector<uint32_t> sizes(job.event_count);
+  for (uint32_t source = 0; source < job.source_count; ++source) {
+    for (uint32_t& size : sizes) size += location++->payload_size;
+  }
+  return sizes;
+}
+
+// Returns the parts of `ranges` within `count` events from `first_index`, relative to that.
+std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& ranges,
+                                               uint32_t first_index, uint32_t count) {
+  std::vector<MissingRange> parts;
+  for (const MissingRange& range : ranges) {
+    const uint32_t first = std::max(range.first_index, first_index);
+    const uint32_t end = std::min(range.first_index + range.count, first_index + count);
+    if (first < end)
+      parts.push_back({range.source, range.reason, first - first_index, end - first});
+  }
+  return parts;
+}
+
+}  // namespace
+
+BlockSelector::BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
+                             ReportSender& sender)
+    : stall_timeout_(stall_timeout),
+      pool_(pool),
+      writer_(writer),
+      sender_(sender),
+      selection_seconds_(kSelectionTimeWindow, to_seconds(kLatencyLimit) / kStallFactor) {}
+
+void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now) {
+  const AttemptId id = attempt->assignment.attempt;
+  SelectionJob job;
+  BlockOutcome built = attempt->builder->finish(job);
+  Block& block = blocks_[id] = {.attempt = attempt,
+                                .build_end_time = now,
+                                .missing = std::move(built.missing),
+                                .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
+                                .stages = std::vector(job.event_count, EventStage::kUnselected),
+                                .held_count = job.event_count};
+  get_progress(block).build = {now - attempt->start_time, attempt->phase == Attempt::kPulling
+                                                              ? now - attempt->phase_time
+                                                              : 0ns};
+  ++unreported_build_count_;
+  attempt->phase = Attempt::kSelecting;
+  changed_blocks_.push_back(id);
+
+  for (const KeptEvent& incomplete : built.kept) keep_event(block, incomplete);
+  for (uint32_t index = 0; index < job.event_count; ++index) {
+    if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
+  }
+  block.pool_count = job.event_indices.size();
+  if (block.pool_count == 0) return;
+  change_pool_count(block.pool_count, now);
+  block.job = pool_.submit(std::move(job), [this, &block](auto results, Time time) {
+    handle_results(block, results, time);
+  });
+}
+
+bool BlockSelector::cancel_block(AttemptId id) {
+  const auto found = blocks_.find(id);
+  if (found == blocks_.end()) return false;
+  Block& block = found->second;
+  std::ranges::fill(block.stages, EventStage::kEnded);
+  block.held_count = 0;
+  block.unwritten_events.clear();
+  block.abandoned_indices.clear();
+  if (block.pool_count > 0) pool_.cancel_job(block.job);
+  writer_.cancel_batches(id);
+  changed_blocks_.push_back(id);
+  return true;
+}
+
+const std::vector<EventStage>* BlockSelector::find_stages(AttemptId id) const {
+  const auto found = blocks_.find(id);
+  return found == blocks_.end() ? nullptr : &found->second.stages;
+}
+
+ProgressReport& BlockSelector::get_progress(const Block& block) {
+  const Assignment& assignment = block.attempt->assignment;
+  const auto found = std::ranges::find(progress_, assignment.attempt, &ProgressReport::attempt);
+  if (found != progress_.end()) return *found;
+  return progress_.emplace_back(ProgressReport{assignment.run, assignment.attempt,
+                                               assignment.events, assignment.trigger_incarnation,
+                                               assignment.masked_sources});
+}
+
+void BlockSelector::handle_results(Block& block, std::span<const EventResult> results, Time now) {
+  change_pool_count(-std::ssize(results), now);
+  block.pool_count -= results.size();
+  const Assignment& assignment = block.attempt->assignment;
+  changed_blocks_.push_back(assignment.attempt);
+  for (const EventResult& result : results) {
+    const uint32_t index = result.event_index;
+    if (!result.is_abandoned) add_selection_time(block, result.selection_time, now);
+    if (block.stages[index] == EventStage::kEnded) continue;
+    const Verdict& verdict = result.verdict;
+    if (result.is_abandoned) {
+      block.abandoned_indices.push_back(index);
+    } else if (verdict.paths == 0 && !verdict.error) {
+      get_progress(block).rejected.push_back({index, block.payload_sizes[index]});
+      has_unreported_events_ = true;
+      end_event(block, index);
+    } else {
+      const int flags = (assignment.masked_sources.empty() ? 0 : kEventIncomplete) |
+                        (verdict.error ? kEventSelectionError : 0);
+      keep_event(block, {index, static_cast<uint16_t>(flags), verdict.paths});
+    }
+  }
+}
+
+void BlockSelector::add_selection_time(const Block& block, Duration selection_time, Time now) {
+  const double capped_seconds = to_seconds(std::min(selection_time, kLatencyLimit));
+  SelectionTimes& times = get_progress(block).times;
+  ++times.event_count;
+  times.slot_wait += std::max(now - block.build_end_time - selection_time, 0ns);
+  times.selection += selection_time;
+  times.capped_sum += static_cast<float>(capped_seconds);
+  times.capped_square_sum += static_cast<float>(capped_seconds * capped_seconds);
+  times.busy += std::exchange(busy_time_, 0ns);
+  selection_seconds_.add_sample(to_seconds(selection_time));
+  verdict_time_ = now;
+}
+
+void BlockSelector::keep_event(Block& block, const KeptEvent& event) {
+  block.stages[event.index] = EventStage::kStoring;
+  block.unwritten_events.push_back(event);
+  get_progress(block).storing_indices.push_back(event.index);
+  has_unreported_events_ = true;
+}
+
+void BlockSelector::end_event(Block& block, uint32_t index) {
+  TALVIK_ASSERT(block.stages[index] != EventStage::kEnded, "event={} ended twice",
+                block.attempt->assignment.events.first + index);
+  block.stages[index] = EventStage::kEnded;
+  --block.held_count;
+}
+
+void BlockSelector::change_pool_count(int64_t change, Time now) {
+  const int64_t slot_count = pool_.get_slot_count();
+  busy_time_ += (now - std::exchange(pool_change_time_, now)) * std::min(pool_count_, slot_count);
+  if (pool_count_ < std::max<int64_t>(slot_count, 1)) verdict_time_ = now;
+  pool_count_ += change;
+}
+
+Time BlockSelector::advance(size_t unbuilt_count, Time now) {
+  for (const AttemptId id : changed_blocks_) {
+    write_batches(blocks_.at(id), now);
+    return_events(blocks_.at(id));
+  }
+  std::vector<OutcomeReport> stored;
+  const Time deadline = std::min(writer_.advance(stored, now), check_stall(now));
+  for (OutcomeReport& report : stored) {
+    Block& block = blocks_.at(changed_blocks_.emplace_back(report.attempt));
+    const uint32_t first_index =
+        report.outcome.first_event - block.attempt->assignment.events.first;
+    for (const KeptEvent& kept : report.outcome.kept) end_event(block, first_index + kept.index);
+    sender_.send_report(std::move(report), now);
+  }
+  for (const AttemptId id : changed_blocks_) {
+    const auto block = blocks_.find(id);
+    if (block == blocks_.end() || block->second.held_count + block->second.pool_count > 0) continue;
+    block->second.attempt->phase = Attempt::kEnded;
+    blocks_.erase(block);
+  }
+  changed_blocks_.clear();
+
+  // The end of a build is urgent only if the manager sees no build credit.
+  if ((unreported_build_count_ > 0 && unreported_build_count_ + unbuilt_count >= kBuildCredits) ||
+      (has_unreported_events_ && now >= report_time_ + kReportInterval)) {
+    send_progress(now);
+  }
+  return std::min(deadline, has_unreported_events_ ? report_time_ + kReportInterval : kNever);
+}
+
+void BlockSelector::send_progress(Time now) {
+  if (std::exchange(has_unreported_events_, false)) report_time_ = now;
+  unreported_build_count_ = 0;
+  for (ProgressReport& report : progress_) sender_.send_report(std::move(report), now);
+  progress_.clear();
+}
+
+// Each batch takes consecutive events.
+void BlockSelector::write_batches(Block& block, Time now) {
+  std::vector<KeptEvent>& events = block.unwritten_events;
+  std::ranges::sort(events, {}, &KeptEvent::index);
+  const Attempt& attempt = *block.attempt;
+  const size_t source_count = attempt.builder->get_source_count();
+  const size_t max_count =
+      kMaxOutcomeSize / 2 /
+      (sizeof(KeptEvent) + std::min(block.missing.size(), source_count) * sizeof(MissingRange));
+  for (auto event = events.begin(); event != events.end();) {
+    const uint32_t first_index = event->index;
+    BlockOutcome outcome{attempt.assignment.run, attempt.assignment.events.first + first_index};
+    for (; event != events.end() && event->index == first_index + outcome.event_count; ++event) {
+      const uint64_t payload_bytes = outcome.payload_bytes + block.payload_sizes[event->index];
+      const uint64_t header_bytes = outcome.event_count * source_count * sizeof(FragmentHeader);
+      if (outcome.event_count > 0 &&
+          (payload_bytes + header_bytes > kMaxBatchBytes || outcome.event_count >= max_count)) {
+        break;
+      }
+      outcome.payload_bytes = payload_bytes;
+      outcome.kept.emplace_back(*event).index = outcome.event_count++;
+    }
+    outcome.missing = slice_missing_ranges(block.missing, first_index, outcome.event_count);
+    writer_.add_batch(block.attempt,
+                      {.outcome = std::move(outcome),
+                       .gaps = attempt.gaps,
+                       .trigger_incarnation = attempt.assignment.trigger_incarnation,
+                       .attempt = attempt.assignment.attempt},
+                      now);
+  }
+  events.clear();
+}
+
+void BlockSelector::return_events(Block& block) {
+  std::vector<uint32_t>& indices = block.abandoned_indices;
+  std::ranges::sort(indices);
+  const Assignment& assignment = block.attempt->assignment;
+  for (auto index = indices.begin(); index != indices.end();) {
+    EventRange events{assignment.events.first + *index};
+    for (; index != indices.end() && assignment.events.first + *index == events.get_end();
+         ++index) {
+      end_event(block, *index);
+      ++events.count;
+    }
+    sender_.send_return({assignment.run, assignment.attempt, events});
+  }
+  indices.clear();
+}
+
+Time BlockSelector::check_stall(Time now) {
+  const bool is_full = pool_count_ >= std::max<int64_t>(pool_.get_slot_count(), 1);
+  const Time stall_time =
+      verdict_time_ +
+      std::max(stall_timeout_, from_seconds(kStallFactor * selection_seconds_.get_value()));
+  is_stalled_ = is_full && now >= stall_time;
+  if (is_stalled_ && pool_count_ > pool_.get_slot_count()) {
+    for (const auto& [id, block] : blocks_) {
+      if (block.pool_count > 0) pool_.cancel_job(block.job);
+    }
+  }
+  return is_full && !is_stalled_ ? stall_time : kNever;
+}
+
+}  // namespace talvik

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+
+#include "base/moving_average.h"
+#include "roles/filter/attempt.h"
+#include "roles/filter/batch_writer.h"
+#include "roles/filter/report_sender.h"
+
+namespace talvik {
+
+/// Takes each event of a built block through the selection and, if it is kept, through storage,
+/// and reports it without waiting for the others. It sets Attempt::kEnded once nothing uses the
+/// block's memory.
+class BlockSelector {
+ public:
+  /// The slots count as stalled after at least `stall_timeout` without a verdict. The references
+  /// must outlive the selector.
+  BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
+                ReportSender& sender);
+
+  /// The builder of `attempt` must be complete.
+  void add_block(const std::shared_ptr<Attempt>& attempt, Time now);
+  /// Returns false if it has no such block.
+  bool cancel_block(AttemptId id);
+  /// Returns the stages of the block's events, or null if it has no such block.
+  const std::vector<EventStage>* find_stages(AttemptId id) const;
+
+  /// Writes kept events, and sends the reports that are due. `unbuilt_count` is the number of other
+  /// attempts. Returns the time by which it must be called again.
+  Time advance(size_t unbuilt_count, Time now);
+  /// Sends all progress now.
+  void send_progress(Time now);
+
+  /// True while every slot is in an unusually long event. Waiting events are then returned.
+  bool is_stalled() const { return is_stalled_; }
+
+ private:
+  struct Block {
+    std::shared_ptr<Attempt> attempt;
+    Time build_end_time;
+    std::vector<MissingRange> missing;
+    std::vector<uint32_t> payload_sizes;  // By event.
+    std::vector<EventStage> stages;       // By event.
+    uint32_t held_count = 0;              // The events that have not ended.
+    SelectionPool::JobId job = 0;
+    uint32_t pool_count = 0;  // The events that the pool has not returned.
+    std::vector<KeptEvent> unwritten_events;
+    std::vector<uint32_t> abandoned_indices;
+  };
+
+  ProgressReport& get_progress(const Block& block);
+  void handle_results(Block& block, std::span<const EventResult> results, Time now);
+  void add_selection_time(const Block& block, Duration selection_time, Time now);
+  void keep_event(Block& block, const KeptEvent& event);
+  void end_event(Block& block, uint32_t index);
+  void write_batches(Block& block, Time now);
+  void return_events(Block& block);
+  void change_pool_count(int64_t change, Time now);
+  Time check_stall(Time now);
+
+  Duration stall_timeout_;
+  SelectionPool& pool_;
+  BatchWriter& writer_;
+  ReportSender& sender_;
+  std::map<AttemptId, Block> blocks_;
+  std::vector<AttemptId> changed_blocks_;  // Since the last `advance`.
+  std::vector<ProgressReport> progress_;   // Not yet sent.
+  size_t unreported_build_count_ = 0;
+  bool has_unreported_events_ = false;
+  Time report_time_;
+
+  int64_t pool_count_ = 0;
+  Time pool_change_time_;
+  Duration busy_time_{};  // Of the slots, since the last verdict.
+  Time verdict_time_;     // Of the last verdict, or when a slot was last free.
+  MovingAverage selection_seconds_;
+  bool is_stalled_ = false;
+};
+
+}  // namespace talvik

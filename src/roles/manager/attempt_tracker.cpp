@@ -1,0 +1,131 @@
+#include "roles/manager/attempt_tracker.h"
+
+#include <utility>
+
+#include "base/assert.h"
+
+namespace talvik {
+
+std::span<AttemptTracker::Attempt> AttemptTracker::get_attempts(uint16_t filter) {
+  return filter < attempts_.size() ? attempts_[filter] : std::span<Attempt>();
+}
+
+AttemptTracker::Attempt* AttemptTracker::find_attempt(uint16_t filter, AttemptId id) {
+  const std::span<Attempt> attempts = get_attempts(filter);
+  const auto found = std::ranges::find(attempts, id, &Attempt::attempt);
+  return found == attempts.end() ? nullptr : &*found;
+}
+
+std::optional<uint16_t> AttemptTracker::find_holder(EventNumber event) const {
+  const EventTable::Event& state = events_.get_event(event);
+  const bool is_held = state.assignment_count > 0 && !state.has_outcome &&
+                       filters_.get_filter(state.last_filter).load.block_count > 0;
+  return is_held ? std::optional(state.last_filter) : std::nullopt;
+}
+
+void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
+  FilterPool::Load load{.block_count = 1,
+                        .unbuilt_block_count = attempt.is_built ? 0 : 1,
+                        .byte_count = static_cast<int64_t>(attempt.estimated_bytes)};
+  for (uint32_t index = 0; index < attempt.events.count; ++index) {
+    if (attempt.stages[index] == EventStage::kEnded) continue;
+    ++(attempt.stages[index] == EventStage::kStoring ? load.storing_event_count
+                                                     : load.unselected_event_count);
+    EventTable::Event& event = events_.get_event(attempt.events.first + index);
+    ++event.active_attempt_count;
+    if (event.assignment_count < UINT16_MAX) ++event.assignment_count;
+    event.last_filter = filter;
+    attempt.assignment_count = std::max(attempt.assignment_count, event.assignment_count);
+  }
+  attempt.held_count = load.count_events();
+  if (filters_.get_filter(filter).load.block_count == 0) {
+    filters_.record_contact(filter, attempt.start_time);
+  }
+  filters_.add_load(filter, load);
+  attempts_.resize(filters_.get_size());
+  attempts_[filter].push_back(std::move(attempt));
+}
+
+void AttemptTracker::mark_built(uint16_t filter, Attempt& attempt) {
+  if (!std::exchange(attempt.is_built, true))
+    filters_.add_load(filter, {.unbuilt_block_count = -1});
+}
+
+void AttemptTracker::advance_event(uint16_t filter, Attempt& attempt, uint32_t index,
+                                   EventStage stage, uint32_t max_block_size) {
+  if (index >= attempt.stages.size() || attempt.stages[index] >= stage) return;
+  FilterPool::Load change{.storing_event_count = stage == EventStage::kStoring ? 1 : 0};
+  --(std::exchange(attempt.stages[index], stage) == EventStage::kStoring
+         ? change.storing_event_count
+         : change.unselected_event_count);
+  filters_.add_load(filter, change);
+  if (stage != EventStage::kEnded) return;
+  --attempt.held_count;
+  const EventNumber number = attempt.events.first + index;
+  if (!attempt.is_stalled) deactivate_event(number);
+  queue_event(number, orphans_, max_block_size);
+}
+
+void AttemptTracker::end_events(uint16_t filter, Attempt& attempt, EventRange events,
+                                uint32_t max_block_size) {
+  const EventNumber end = std::min(events.get_end(), attempt.events.get_end());
+  for (EventNumber event = std::max(events.first, attempt.events.first); event < end; ++event) {
+    advance_event(filter, attempt, event - attempt.events.first, EventStage::kEnded,
+                  max_block_size);
+  }
+}
+
+void AttemptTracker::set_stalled(Attempt& attempt, bool is_stalled) {
+  if (std::exchange(attempt.is_stalled, is_stalled) == is_stalled) return;
+  for (uint32_t index = 0; index < attempt.events.count; ++index) {
+    if (attempt.stages[index] == EventStage::kEnded) continue;
+    const EventNumber number = attempt.events.first + index;
+    if (is_stalled) {
+      deactivate_event(number);
+      queue_event(number, hedges_, kMaxBlockEvents);
+    } else {
+      ++events_.get_event(number).active_attempt_count;
+    }
+  }
+}
+
+void AttemptTracker::deactivate_event(EventNumber number) {
+  EventTable::Event& event = events_.get_event(number);
+  TALVIK_ASSERT(event.active_attempt_count > 0, "event={} has no active attempt", number);
+  --event.active_attempt_count;
+}
+
+void AttemptTracker::queue_event(EventNumber number, RetryQueue& queue, uint32_t max_block_size) {
+  if (!events_.get_event(number).needs_attempt()) return;
+  const auto next = queue.upper_bound(number);
+  Retry* previous = next == queue.begin() ? nullptr : &std::prev(next)->second;
+  if (previous != nullptr && previous->end >= number &&
+      previous->max_block_size == max_block_size) {
+    previous->end = std::max(previous->end, number + 1);
+  } else {
+    queue.emplace_hint(next, number, Retry{number + 1, max_block_size});
+  }
+}
+
+bool AttemptTracker::is_needed(const Attempt& attempt) {
+  for (uint32_t index = attempt.events.count; index-- > 0;) {
+    if (attempt.stages[index] != EventStage::kEnded &&
+        !events_.get_event(attempt.events.first + index).has_outcome) {
+      return true;
+    }
+  }
+  return false;
+}
+
+void AttemptTracker::erase_ended_attempts(uint16_t filter) {
+  if (filter >= attempts_.size()) return;
+  std::erase_if(attempts_[filter], [&](const Attempt& attempt) {
+    if (attempt.held_count > 0) return false;
+    filters_.add_load(filter, {.block_count = -1,
+                               .unbuilt_block_count = attempt.is_built ? 0 : -1,
+                               .byte_count = -static_cast<int64_t>(attempt.estimated_bytes)});
+    return true;
+  });
+}
+
+}  // namespace talvik

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "roles/manager/event_table.h"
+#include "roles/manager/filter_pool.h"
+
+namespace talvik {
+
+/// Knows which filter holds which events. It charges them to the filter's credits, and queues each
+/// event that is left without an outcome and without an active attempt.
+class AttemptTracker {
+ public:
+  struct Attempt : HeldBlock {
+    Time start_time;
+    bool is_hedge = false;
+    bool is_stalled = false;
+    uint16_t assignment_count = 0;  ///< The highest of its events.
+    uint32_t held_count = 0;        ///< The events that have not ended.
+  };
+
+  /// Events that may need another attempt: check each in the EventTable.
+  struct Retry {
+    EventNumber end = 0;
+    uint32_t max_block_size = kMaxBlockEvents;
+  };
+  using RetryQueue = std::multimap<EventNumber, Retry>;  ///< By first event.
+
+  AttemptTracker(EventTable& events, FilterPool& filters) : events_(events), filters_(filters) {}
+
+  /// The attempts of `filter`. Adding and erasing attempts invalidates them.
+  std::span<Attempt> get_attempts(uint16_t filter);
+  Attempt* find_attempt(uint16_t filter, AttemptId id);
+  /// The filter that holds `event` in its latest attempt, if any does.
+  std::optional<uint16_t> find_holder(EventNumber event) const;
+  RetryQueue& get_orphans() { return orphans_; }  ///< Their attempt has ended.
+  RetryQueue& get_hedges() { return hedges_; }    ///< Their attempt is stalled.
+
+  void add_attempt(uint16_t filter, Attempt attempt);
+  void mark_built(uint16_t filter, Attempt& attempt);
+  /// Moves event `index` of `attempt` forward to `stage`, unless it is there or further already. If
+  /// that leaves it without an attempt, its next block has at most `max_block_size` events.
+  void advance_event(uint16_t filter, Attempt& attempt, uint32_t index, EventStage stage,
+                     uint32_t max_block_size = kMaxBlockEvents);
+  /// Advances to kEnded those of `events` that are in `attempt`.
+  void end_events(uint16_t filter, Attempt& attempt, EventRange events,
+                  uint32_t max_block_size = kMaxBlockEvents);
+  void set_stalled(Attempt& attempt, bool is_stalled);
+  /// True if some event that `attempt` holds has no outcome.
+  bool is_needed(const Attempt& attempt);
+  void erase_ended_attempts(uint16_t filter);
+
+ private:
+  void deactivate_event(EventNumber number);
+  void queue_event(EventNumber number, RetryQueue& queue, uint32_t max_block_size);
+
+  EventTable& events_;
+  FilterPool& filters_;
+  std::vector<std::vector<Attempt>> attempts_;  // By filter.
+  RetryQueue orphans_;
+  RetryQueue hedges_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,156 @@
+// The part of the scheduler that cuts blocks and sends them to filters.
+#include <utility>
+
+#include "plugin/interface/selection_pool.h"
+#include "roles/manager/scheduler.h"
+
+namespace talvik {
+namespace {
+
+// After a stall, thousands of blocks are due. Sending them in one call would delay the next write
+// to the log, and could cost the manager its epoch.
+constexpr int kMaxAssignmentsPerCall = 256;
+
+}  // namespace
+
+Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now) {
+  event_bytes_ = event_bytes;
+  track_available_events(available_below, now);
+  for (int index = 0; index < kMaxAssignmentsPerCall; ++index) {
+    if (assign_retry(attempts_.get_orphans(), false, now)) continue;
+    if (hedge_budget_ > 0 && assign_retry(attempts_.get_hedges(), true, now)) continue;
+    if (const std::optional<Time> due_time = assign_new_block(now)) return *due_time;
+  }
+  return now;
+}
+
+void Scheduler::track_available_events(EventNumber available_below, Time now) {
+  Time time = now;
+  for (; !available_times_.empty() && available_times_.back().first >= available_below;
+       available_times_.pop_back()) {
+    time = available_times_.back().second;
+  }
+  available_times_.emplace_back(available_below, time);
+
+  if (available_below <= rate_sample_.first || now < rate_sample_.second + 1ms) return;
+  const auto [previous_event, previous_time] = std::exchange(rate_sample_, {available_below, now});
+  if (previous_event == 0) return;
+  const double seconds = to_seconds(now - previous_time);
+  event_rate_.add_sample(static_cast<double>(available_below - previous_event) / seconds,
+                         1e3 * seconds);
+}
+
+// Assigns one block of the oldest events in `queue`. Returns false if it cannot.
+bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, Time now) {
+  for (auto entry = queue.begin(); entry != queue.end();) {
+    const AttemptTracker::Retry retry = entry->second;
+    EventNumber first = entry->first;
+    while (first < retry.end && !events_.get_event(first).needs_attempt()) ++first;
+    if (first == retry.end) {
+      entry = queue.erase(entry);
+      continue;
+    }
+    const std::optional<uint16_t> best_filter = filters_.choose_filter(std::nullopt, now);
+    if (!best_filter) return false;
+    const auto other_filter = filters_.choose_filter(events_.get_event(first).last_filter, now);
+    if (is_hedge && !other_filter) {
+      ++entry;
+      continue;
+    }
+    const uint16_t filter = other_filter.value_or(*best_filter);
+    const uint32_t size = std::min(get_block_size(filter, 0ns), retry.max_block_size);
+    const EventRange events =
+        find_block(first, first + std::min<uint64_t>(retry.end - first, size));
+    queue.erase(entry);
+    if (events.get_end() < retry.end) queue.emplace(events.get_end(), retry);
+    send_assignment(filter, events, is_hedge, now);
+    return true;
+  }
+  return false;
+}
+
+// Assigns one block from `next_event_` on. If it cannot, returns the time of the next try.
+std::optional<Time> Scheduler::assign_new_block(Time now) {
+  const EventNumber available_below = available_times_.back().first;
+  next_event_ = std::max(next_event_, ledger_.decided_below);
+  while (!events_.get_event(next_event_).needs_attempt()) ++next_event_;
+  while (available_times_.size() > 1 && available_times_.front().first <= next_event_) {
+    available_times_.pop_front();
+  }
+  if (available_below <= next_event_) return kNever;
+  const std::optional<uint16_t> filter = filters_.choose_filter(std::nullopt, now);
+  if (!filter) return kNever;
+
+  // The wait for a block to fill comes out of its budget. A longer wait is a backlog, which larger
+  // blocks clear faster.
+  const Time available_time = available_times_.front().second;
+  const Duration fill_timeout =
+      config_.block_events > 0
+          ? config_.flush_timeout
+          : std::min(config_.flush_timeout, filters_.get_costs(*filter).get_block_budget() / 2);
+  const Duration fill_time = std::min(now - available_time, fill_timeout);
+  const Duration backlog_time = std::min(now - available_time - fill_time, kLatencyLimit);
+  const EventNumber full_end = next_event_ + get_block_size(*filter, backlog_time - fill_time);
+  if (available_below < std::min(full_end, ledger_.find_mask_boundary(next_event_)) &&
+      fill_time < fill_timeout) {
+    return available_time + fill_timeout;
+  }
+  const EventRange events = find_block(next_event_, std::min(full_end, available_below));
+  send_assignment(*filter, events, false, now);
+  next_event_ = events.get_end();
+  ++statistics_.block_count;
+  statistics_.add_events(
+      FarmStatistics::kAssignment, events.count,
+      (clock_.get_event_age(events.first, now) + clock_.get_event_age(next_event_ - 1, now)) *
+          (events.count / 2.0));
+  return std::nullopt;
+}
+
+uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget) const {
+  const FilterStatus& status = filters_.get_filter(filter).status;
+  const CostModel& costs = filters_.get_costs(filter);
+  const double size =
+      config_.block_events > 0
+          ? config_.block_events
+          : std::max(costs.get_block_size(costs.get_block_budget() + extra_budget,
+                                          status.slot_count, event_bytes_),
+                     get_min_block_size(event_rate_.get_value(), ledger_.source_count,
+                                        usable_filter_count_));
+  const uint64_t memory_per_event = event_bytes_ + ledger_.source_count * sizeof(FragmentLocation);
+  const double max_size = kMaxBlockMemoryShare * static_cast<double>(status.byte_credits) /
+                          static_cast<double>(memory_per_event + 1);
+  return static_cast<uint32_t>(std::clamp<double>(std::min(size, max_size), 1, kMaxBlockEvents));
+}
+
+// Returns the longest block from `first_event` on whose events all need an attempt, under one mask.
+EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
+  max_end = std::min(max_end, ledger_.find_mask_boundary(first_event));
+  EventRange events{first_event, 1};
+  while (events.get_end() < max_end && events_.get_event(events.get_end()).needs_attempt()) {
+    ++events.count;
+  }
+  return events;
+}
+
+void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now) {
+  const Assignment assignment{.epoch = epoch_,
+                              .run = ledger_.run,
+                              .events = events,
+                              .estimated_bytes = event_bytes_ * events.count,
+                              .masked_sources = ledger_.get_masked_sources(events.first),
+                              .decided_below = ledger_.decided_below,
+                              .trigger_incarnation = ledger_.reservation.incarnation,
+                              .attempt = ++last_attempt_};
+  transport_.send({Role::kFilter, filter}, assignment);
+  attempts_.add_attempt(
+      filter, {{ledger_.run, assignment.attempt, events, assignment.estimated_bytes, false,
+                std::vector(events.count, EventStage::kUnselected)},
+               now,
+               is_hedge});
+  end_event_ = std::max(end_event_, events.get_end());
+  if (!is_hedge) return;
+  hedge_budget_ -= events.count;
+  ++hedge_count_;
+}
+
+}  // namespace talvik

@@ -1,0 +1,75 @@
+#include "roles/manager/cost_model.h"
+
+#include <cmath>
+
+namespace talvik {
+namespace {
+
+// Messages, the storage write and the commit.
+constexpr Duration kFixedLatency = 40ms;
+// The selection time that 99.9% of events stay under, in standard deviations above the mean.
+constexpr double kTailDeviations = 3;
+// Blocks get this share of the latency that is left. The rest is for contention.
+constexpr double kBlockShare = 1.0 / 3;
+constexpr Duration kMinBlockBudget = 10ms;
+// The share of its slots that the least loaded filter of a busy farm has free.
+constexpr double kFreeSlotShare = 1.0 / 3;
+// The factor by which each slower transfer raises the estimate of the fastest.
+constexpr double kByteCostDrift = 1.01;
+constexpr Duration kRequestCost = 15us;
+constexpr double kMaxRequestLoad = 0.5;
+
+}  // namespace
+
+void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count) {
+  // A build that outlasted an outage says little about the next one.
+  build_seconds_.add_sample(to_seconds(std::min(times.total, kLatencyLimit)));
+  event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
+  if (byte_count == 0 || times.transfer == 0ns) return;
+  const double sample = to_seconds(times.transfer) / static_cast<double>(byte_count);
+  byte_seconds_ = byte_seconds_ > 0 ? std::min(sample, byte_seconds_ * kByteCostDrift) : sample;
+}
+
+void CostModel::add_selections(const SelectionTimes& times) {
+  if (times.event_count == 0) return;
+  const double count = times.event_count;
+  selection_seconds_.add_sample(std::max(to_seconds(times.busy) / count, 1e-9), count);
+  capped_seconds_.add_sample(times.capped_sum / count, count);
+  capped_square_seconds_.add_sample(times.capped_square_sum / count, count);
+}
+
+double CostModel::get_event_cost(uint32_t slot_count) const {
+  return std::max(selection_seconds_.get_value() / slot_count, event_transfer_seconds_.get_value());
+}
+
+double CostModel::get_slot_credits(uint32_t slot_count) const {
+  const double refill_seconds = build_seconds_.get_value() + to_seconds(kReportInterval);
+  return slot_count * (1 + refill_seconds / selection_seconds_.get_value());
+}
+
+Duration CostModel::get_block_budget() const {
+  const double variance =
+      capped_square_seconds_.get_value() - std::pow(capped_seconds_.get_value(), 2);
+  const double tail_seconds =
+      selection_seconds_.get_value() + kTailDeviations * std::sqrt(std::max(variance, 0.0));
+  const double spare_seconds = to_seconds(kLatencyLimit - kFixedLatency) - tail_seconds;
+  return from_seconds(std::max(kBlockShare * spare_seconds, to_seconds(kMinBlockBudget)));
+}
+
+double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes) const {
+  const double transfer_seconds = std::max(byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
+  const double wait_seconds = selection_seconds_.get_value() / slot_count;
+  const double free_slot_count = std::max(kFreeSlotShare * slot_count, 1.0);
+  return std::min(
+      to_seconds(budget) / transfer_seconds,
+      (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds));
+}
+
+double get_min_block_size(double event_rate, size_t source_count, size_t filter_count) {
+  const double requests_per_block =
+      std::max(1.0, static_cast<double>(source_count) /
+                        static_cast<double>(std::max<size_t>(filter_count, 1)));
+  return event_rate * requests_per_block * to_seconds(kRequestCost) / kMaxRequestLoad;
+}
+
+}  // namespace talvik

@@ -1,0 +1,141 @@
+#include "roles/manager/outcome_queue.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxOutcomeBytesPerEntry = 256 << 10;
+constexpr size_t kMaxPackedRangeBytes = 12;
+
+}  // namespace
+
+void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEvent& event,
+                                uint16_t filter, uint16_t assignment_count, Time now) {
+  auto group = std::ranges::find_if(rejected_, [&](const RejectedGroup& candidate) {
+    return candidate.trigger_incarnation == report.trigger_incarnation &&
+           candidate.masked_sources == report.masked_sources;
+  });
+  if (group == rejected_.end()) {
+    group = rejected_.insert(group, {report.trigger_incarnation, report.masked_sources});
+  }
+  const EventNumber number = report.events.first + event.index;
+  std::vector<Rejected>& outcomes = group->outcomes;
+  if (outcomes.empty() || outcomes.back().range.events.end != number || event.index == 0 ||
+      outcomes.back().range.filter != filter ||
+      outcomes.back().range.assignment_count != assignment_count) {
+    outcomes.push_back({{{number, number}, filter, assignment_count}, 0, now});
+  }
+  ++outcomes.back().range.events.end;
+  outcomes.back().payload_bytes += event.payload_bytes;
+}
+
+void OutcomeQueue::clear() {
+  rejected_.clear();
+  stored_.clear();
+}
+
+std::vector<EventInterval> OutcomeQueue::collect_records(std::vector<LedgerRecord>& records,
+                                                         EventNumber durable_end) {
+  collected_bytes_ = 0;
+  for (RejectedGroup& group : rejected_) collect_rejected(group, records, durable_end);
+  std::erase_if(rejected_, [](const RejectedGroup& group) { return group.outcomes.empty(); });
+  collect_stored(records, durable_end);
+  return std::exchange(refused_events_, {});
+}
+
+void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
+                                    EventNumber durable_end) {
+  std::ranges::sort(group.outcomes, {},
+                    [](const Rejected& outcome) { return outcome.range.events.first; });
+  RejectedEvents record{.run = ledger_.run, .masked_sources = group.masked_sources};
+  std::vector<RejectedRange> ranges;
+  auto outcome = group.outcomes.begin();
+  for (; outcome != group.outcomes.end() && collected_bytes_ < kMaxOutcomeBytesPerEntry;
+       ++outcome) {
+    const EventInterval events = outcome->range.events;
+    if (!is_current(events, group.trigger_incarnation, group.masked_sources)) {
+      refused_events_.push_back(events);
+      continue;
+    }
+    if (events.end > durable_end) break;
+    ranges.push_back(outcome->range);
+    record.payload_bytes += outcome->payload_bytes;
+    collected_bytes_ += kMaxPackedRangeBytes;
+    count_collected(events, outcome->report_time);
+  }
+  group.outcomes.erase(group.outcomes.begin(), outcome);
+  if (ranges.empty()) return;
+  record.pack_ranges(ranges);
+  records.emplace_back(std::move(record));
+}
+
+void OutcomeQueue::collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end) {
+  std::vector<Stored> deferred;
+  for (; !stored_.empty() && collected_bytes_ < kMaxOutcomeBytesPerEntry; stored_.pop_front()) {
+    auto& [report, report_time] = stored_.front();
+    if (collect_gaps(report, records)) break;  // The outcome follows in the next entry.
+    const EventInterval events = report.outcome.get_events();
+    if (!is_committable(report)) {
+      refused_events_.push_back(events);
+    } else if (events.end > durable_end) {
+      deferred.push_back(std::move(stored_.front()));
+    } else {
+      collected_bytes_ += estimate_encoded_size(report.outcome);
+      count_collected(events, report_time);
+      records.emplace_back(std::move(report.outcome));
+    }
+  }
+  std::ranges::move(deferred, std::back_inserter(stored_));
+}
+
+// Returns true if the ledger lacks any of the gaps of `report`.
+bool OutcomeQueue::collect_gaps(const OutcomeReport& report,
+                                std::vector<LedgerRecord>& records) const {
+  const size_t initial_count = records.size();
+  for (const SourceChange& gap : report.gaps) {
+    if (gap.source < ledger_.gap_ends.size() && gap.event > ledger_.gap_ends[gap.source]) {
+      records.emplace_back(SourceChange{ledger_.run, gap.source, SourceChange::kGap, gap.event});
+    }
+  }
+  return records.size() > initial_count;
+}
+
+// True if `events` would be assigned now as they were.
+bool OutcomeQueue::is_current(EventInterval events, uint64_t trigger_incarnation,
+                              const std::vector<SourceId>& masked_sources) const {
+  // A trigger that has lost its record may have given these numbers to other events.
+  return trigger_incarnation == ledger_.reservation.incarnation &&
+         ledger_.find_mask_boundary(events.first) >= events.end &&
+         masked_sources == ledger_.get_masked_sources(events.first);
+}
+
+bool OutcomeQueue::is_committable(const OutcomeReport& report) const {
+  const BlockOutcome& outcome = report.outcome;
+  for (size_t copy = 0; copy < outcome.storage_nodes.size(); ++copy) {
+    const StorageState node = ledger_.get_storage(outcome.storage_nodes[copy]);
+    if (!node.up || node.incarnation != report.storage_incarnations[copy]) return false;
+  }
+  std::vector<SourceId> masked_sources;
+  for (const MissingRange& missing : outcome.missing) {
+    // The source has returned, so a further attempt may find its fragments.
+    if (missing.reason == MissingReason::kDown && !ledger_.is_down(missing.source)) return false;
+    if (missing.reason == MissingReason::kMasked) masked_sources.push_back(missing.source);
+  }
+  return is_current(outcome.get_events(), report.trigger_incarnation, masked_sources);
+}
+
+void OutcomeQueue::count_collected(EventInterval events, Time report_time) {
+  collected_event_count_ += events.end - events.first;
+  collected_time_sum_ +=
+      report_time.time_since_epoch() * static_cast<double>(events.end - events.first);
+}
+
+void OutcomeQueue::handle_commit(FarmStatistics& statistics, Time now) {
+  const uint64_t event_count = std::exchange(collected_event_count_, 0);
+  statistics.add_events(FarmStatistics::kCommit, event_count,
+                        now.time_since_epoch() * static_cast<double>(event_count) -
+                            std::exchange(collected_time_sum_, {}));
+}
+
+}  // namespace talvik
