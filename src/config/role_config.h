@@ -32,7 +32,7 @@ struct ManagerConfig {
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
   Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
-  Duration flush_timeout{};           ///< The longest wait for a block to fill.
+  Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
   Duration block_time = 80ms;         ///< The time that a filter should need for one block.
   uint64_t max_block_size = 136'000'000;
   /// On one address, a backlog waits in the readouts while this many blocks are being built.
