@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <thread>
 
 #include "config/sections.h"
 #include "format/fragment.h"
@@ -21,8 +20,6 @@ constexpr uint64_t kMaxFilterMemory = 32ULL << 30;
 constexpr uint64_t kFilterMemorySlack = 1 << 20;
 /// A buffer that is derived from `buffer_time` is this much larger than the time needs.
 constexpr double kReserveFactor = 1.5;
-/// On one address, each processor works on about this many fragment requests at a time.
-constexpr uint32_t kRequestsPerProcessor = 250;
 constexpr Duration kResidentTime = 750ms;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
@@ -95,13 +92,7 @@ void read_manager(TableReader& table, Config& config) {
   table.read_duration("failover_timeout", manager.failover_timeout, 30ms);
   table.read_duration("commit_interval", manager.commit_interval, 0s, 1s);
   table.read_duration("hedge_timeout", manager.hedge_timeout, 1ms);
-  table.read_boolean("assign_ahead", manager.assign_ahead);
   table.read_duration("flush_timeout", manager.flush_timeout);
-  table.read_duration("block_time", manager.block_time, 1ms);
-  table.read_size("max_block_size", manager.max_block_size, 1, kMaxFilterMemory);
-  manager.max_building_blocks = std::max<uint32_t>(
-      std::thread::hardware_concurrency() * kRequestsPerProcessor / config.cluster.readouts, 2);
-  table.read_integer("max_building_blocks", manager.max_building_blocks, 1, UINT32_MAX);
   table.read_integer("block_events", manager.block_events, 0, UINT16_MAX);
 }
 

@@ -33,15 +33,7 @@ struct ManagerConfig {
   Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
   Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
-  Duration block_time = 80ms;         ///< The time that a filter should need for one block.
-  uint64_t max_block_size = 136'000'000;
-  /// On one address, a backlog waits in the readouts while this many blocks are being built.
-  uint32_t max_building_blocks = 0;
-  uint32_t block_events = 0;  ///< A fixed block size; 0 means adaptive.
-  /// Assigns events when the trigger has issued them, unless a readout lags. It saves a message
-  /// from each readout on each tick, and a network hop.
-  /// On one host it saves 22 ms (journal/scale-out.md, journal/rated-rate.md).
-  bool assign_ahead = true;
+  uint32_t block_events = 0;          ///< A fixed block size; 0 means adaptive.
 };
 
 struct FilterConfig {

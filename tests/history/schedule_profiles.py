@@ -35,7 +35,6 @@ class ProfileDrawer(FaultDrawer):
         if self.random.random() < 0.5:
             self.scenario["fault"] = [fault for fault in self.scenario["fault"]
                                       if fault["action"] not in NETWORK_ACTIONS]
-            self.scenario["manager"]["max_building_blocks"] = self.random.choice([1, 2, 100])
         else:
             self.scenario["network"] = {"enabled": True}
 
@@ -165,7 +164,6 @@ class ProfileDrawer(FaultDrawer):
         self.keep_faults(0.5)
         self.choose_address_count()
         self.scenario["manager"].update(source_timeout="2s", auto_mask_after="100ms",
-                                        assign_ahead=self.random.random() < 0.5,
                                         block_events=self.random.choice([0, 7, 200]))
         self.scenario["trigger"]["reservation_time"] = self.random.choice(["0s", "100ms", "1s"])
         self.scenario["selection"]["path"] = [

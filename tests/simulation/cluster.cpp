@@ -24,7 +24,6 @@ luminosity_block = "400ms"
 buffer_size = "64kB"
 [manager]
 source_timeout = "1s"
-max_building_blocks = 100
 [filter]
 memory = "64kB"
 [storage]

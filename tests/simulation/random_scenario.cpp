@@ -52,10 +52,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("manager.commit_interval", {"0ms", "10ms", "10ms", "50ms"});
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
-  draw_value("manager.max_building_blocks", {"1", "100", "100"});
   set_value("filter.memory",
             draw_size(source_count * fragment_size, {2, 8, 100}, 4096 + 256 * source_count));
-  draw_value("manager.assign_ahead", {"true", "false"});
   draw_value("manager.flush_timeout", {"0ms", "20ms"});
   draw_value("filter.blocks", {"1", "2", "4"});
   draw_value("filter.straggler_mitigation", {"true", "true", "false"});
