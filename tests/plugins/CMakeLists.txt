@@ -14,3 +14,7 @@ target_link_libraries(scripted_selection PRIVATE nlohmann_json::nlohmann_json)
 talvik_add_test_plugin(future_abi_selection invalid_selection.c ABI_VERSION=99 PATH_COUNT=1)
 talvik_add_test_plugin(pathless_selection invalid_selection.c ABI_VERSION=1 PATH_COUNT=0)
 talvik_add_test_plugin(parity_selection parity_selection.c)
+talvik_add_test_plugin(echo_source echo_source.c "TABLE_SIZE=sizeof kPlugin")
+# These tables end before get_properties and before read_fragments.
+talvik_add_test_plugin(short_table_source echo_source.c TABLE_SIZE=48)
+talvik_add_test_plugin(truncated_table_source echo_source.c TABLE_SIZE=40)

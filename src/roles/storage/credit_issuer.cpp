@@ -1,6 +1,8 @@
 #include "roles/storage/credit_issuer.h"
 
 #include <algorithm>
+#include <numeric>
+#include <utility>
 
 #include "base/assert.h"
 
@@ -58,8 +60,7 @@ void CreditIssuer::handle_disconnect(uint16_t filter) {
 }
 
 uint32_t CreditIssuer::get_standing_credit(Duration write_latency) const {
-  const bool is_idle = write_latency <= kFastWriteLatency && granted_bytes_ < limit_bytes_ / 4;
-  return is_idle ? kStandingCreditBytes : 0;
+  return write_latency <= kFastWriteLatency && !has_backlog() ? kStandingCreditBytes : 0;
 }
 
 Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
@@ -101,26 +102,25 @@ CreditIssuer::Credit* CreditIssuer::find_first(std::deque<Key>& queue, Credit::S
 
 // Each limit may be exceeded by one batch, so a batch of any size gets its turn.
 bool CreditIssuer::has_room(const Credit& credit) const {
-  if (credit.kind == WriteCreditRequest::kIncomplete) {
-    return incomplete_bytes_ < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);
-  }
-  // Hedges would only add load when all of storage has a backlog.
-  const bool is_hedge = credit.kind == WriteCreditRequest::kHedge;
-  return granted_bytes_ - incomplete_bytes_ < (is_hedge ? limit_bytes_ / 4 : limit_bytes_);
+  const auto [accepted_bytes, hedge_bytes, incomplete_bytes] = granted_bytes_;
+  if (credit.kind == WriteCreditRequest::kAccepted) return accepted_bytes < limit_bytes_;
+  // Hedges only add load when all of storage has a backlog, so then there is one at a time.
+  if (credit.kind == WriteCreditRequest::kHedge) return hedge_bytes == 0 || !has_backlog();
+  return incomplete_bytes < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);
+}
+
+bool CreditIssuer::has_backlog() const {
+  return std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= limit_bytes_ / 4;
 }
 
 void CreditIssuer::set_state(Credit& credit, Credit::State state) {
-  const bool was_counted = credit.state != Credit::kRequested;
-  const bool is_counted = state != Credit::kRequested;
-  credit.state = state;
-  if (was_counted == is_counted) return;
-  const uint64_t size = credit.size_bytes;
-  const uint64_t incomplete_size = credit.kind == WriteCreditRequest::kIncomplete ? size : 0;
-  TALVIK_ASSERT(is_counted || size <= granted_bytes_, "size_bytes={} granted_bytes={}", size,
-                granted_bytes_);
-  granted_bytes_ = is_counted ? granted_bytes_ + size : granted_bytes_ - size;
-  incomplete_bytes_ =
-      is_counted ? incomplete_bytes_ + incomplete_size : incomplete_bytes_ - incomplete_size;
+  uint64_t& granted_bytes = granted_bytes_.at(credit.kind);
+  if (std::exchange(credit.state, state) != Credit::kRequested) {
+    TALVIK_ASSERT(credit.size_bytes <= granted_bytes, "size_bytes={} granted_bytes={}",
+                  credit.size_bytes, granted_bytes);
+    granted_bytes -= credit.size_bytes;
+  }
+  if (state != Credit::kRequested) granted_bytes += credit.size_bytes;
 }
 
 }  // namespace talvik::storage

@@ -47,13 +47,13 @@ class CreditIssuer {
   /// credit of the next one, or nullptr.
   Credit* find_first(std::deque<Key>& queue, Credit::State state);
   bool has_room(const Credit& credit) const;
+  bool has_backlog() const;
   void set_state(Credit& credit, Credit::State state);
 
   Transport& transport_;
   uint64_t limit_bytes_;
   uint64_t incomplete_limit_bytes_;
-  uint64_t granted_bytes_ = 0;
-  uint64_t incomplete_bytes_ = 0;  // A part of `granted_bytes_`.
+  std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;
   std::array<std::deque<Key>, WriteCreditRequest::kKindCount> requests_;
   std::deque<Key> grants_;

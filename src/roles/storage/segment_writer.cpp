@@ -137,9 +137,11 @@ void SegmentWriter::probe_disk(Time now) {
   job_running_ = true;
   submit_job(
       queue_,
-      [should_write = failing_ || is_measured](FileSystem& disk) {
-        if (should_write) write_probe_file(disk);
-        return disk.get_free_bytes();
+      [should_write = failing_ || is_measured,
+       reserved_bytes = config_.reserved_space](FileSystem& disk) {
+        const uint64_t free_bytes = disk.get_free_bytes();
+        if (should_write && free_bytes >= reserved_bytes) write_probe_file(disk);
+        return free_bytes;
       },
       [this](std::optional<uint64_t> free_bytes, Time now) { finish_job(free_bytes, now); });
 }

@@ -15,7 +15,8 @@ constexpr double kLinkBytesPerSecond = 125e6;
 Config create_config(const std::vector<std::string>& overrides = {}) {
   return resolve_local_cluster(parse_config("", "test", overrides),
                                {.data_directory = "/data", .get_address = [](NodeId node) {
-                                  return node.role == Role::kFilter ? "127.0.0.2" : "127.0.0.1";
+                                  return "127.0." + std::to_string(static_cast<int>(node.role)) +
+                                         "." + std::to_string(node.index + 1);
                                 }});
 }
 

@@ -59,11 +59,11 @@ TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
   EXPECT_THAT(grant_credits(), ElementsAre(1));
 }
 
-TEST_F(CreditIssuerTest, grant_no_hedge_during_a_backlog) {
+TEST_F(CreditIssuerTest, grant_one_hedge_at_a_time_during_a_backlog) {
   request_credits(0, 8);
-  request_credits(1, 1, WriteCreditRequest::kHedge);
-  EXPECT_THAT(grant_credits(), SizeIs(8));
-  issuer.release_credit(0, 0);
+  request_credits(1, 3, WriteCreditRequest::kHedge);
+  EXPECT_THAT(grant_credits(), SizeIs(9));
+  issuer.release_credit(1, 0);
   EXPECT_THAT(grant_credits(), ElementsAre(1));
 }
 

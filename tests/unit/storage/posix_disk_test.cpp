@@ -1,17 +1,32 @@
 #include "runtime/posix_disk.h"
 
 #include <gmock/gmock.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include "roles/storage/buffer_pool.h"
 #include "roles/storage/file_io.h"
 #include "runtime/event_loop.h"
+
+static bool has_fallocate = true;
+
+/// Replaces the C library's function in this program.
+extern "C" int fallocate(int descriptor, int mode, off_t offset, off_t size) {  // NOLINT
+  if (has_fallocate)
+    return static_cast<int>(syscall(SYS_fallocate, descriptor, mode, offset, size));
+  errno = EOPNOTSUPP;
+  return -1;
+}
 
 namespace talvik {
 namespace {
 
 class PosixDiskTest : public testing::Test {
  protected:
-  ~PosixDiskTest() override { std::filesystem::remove_all(directory); }
+  ~PosixDiskTest() override {
+    has_fallocate = true;
+    std::filesystem::remove_all(directory);
+  }
   std::filesystem::path directory = std::filesystem::temp_directory_path() /
                                     ("talvik-disk-" + std::to_string(draw_system_random()));
 };
@@ -33,6 +48,21 @@ TEST_F(PosixDiskTest, read_direct_write_around_punched_hole) {
   Bytes expected(buffer->size, 7);
   std::fill_n(&expected[kDirectIoAlignment], kDirectIoAlignment, 0);
   EXPECT_EQ(read_range(*file, 0, UINT64_MAX), expected);
+}
+
+TEST_F(PosixDiskTest, write_zeros_where_the_file_system_cannot_punch_holes) {
+  has_fallocate = false;
+  constexpr size_t kSize = 3 << 20;
+  const auto file = create_file_system(directory)->open_file("file");
+  Bytes expected(kSize, 7);
+  file->write(0, expected);
+  file->punch_hole(100, kSize - 300);
+  file->punch_hole(kSize - 100, 5000);
+  file->allocate(kSize + 10);
+  std::fill_n(&expected[100], kSize - 300, 0);
+  std::fill_n(&expected[kSize - 100], 100, 0);
+  expected.resize(kSize + 10);
+  EXPECT_TRUE(read_range(*file, 0, UINT64_MAX) == expected);
 }
 
 TEST_F(PosixDiskTest, complete_jobs_in_order_with_their_errors) {

@@ -72,7 +72,8 @@ void check_copies(AlarmList& alarms) {
                    "Stop no storage node until the repair ends. It needs two writable nodes.");
   // Until a restarted node has checked the whole ledger, its counts are too low.
   const IndexList unchecked = find_nodes_if(nodes, [](const StorageReport& storage) {
-    return is_reporting(storage) && storage.status.published_sequence == 0;
+    return is_reporting(storage) && storage.status.published_sequence == 0 &&
+           storage.status.missing_batch_count == 0;
   });
   alarms.add_group(Severity::kWarning, "copies_unchecked", Role::kStorage, unchecked,
                    "comparing its files with the ledger: events may have only one copy",

@@ -1,0 +1,255 @@
+#include "roles/filter/batch_replicator.h"
+
+#include <algorithm>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kCheckInterval = 5ms;
+constexpr Duration kRetryDelay = 100ms;
+// Each missing copy has this many open requests for credit. A request counts as open for the longer
+// of kMinRequestTimeout and half of its batch's age.
+constexpr size_t kRequestsPerCopy = 2;
+constexpr Duration kMinRequestTimeout = 20ms;
+// A write is hedged after this multiple of the usual time, plus the time that its bytes take at a
+// slow disk's rate. Each further hedge waits twice as long.
+constexpr double kTimeoutFactor = 3;
+constexpr Duration kMinWriteTimeout = 15ms;
+constexpr Duration kTimeoutPerByte = 5ns;
+constexpr Duration kInitialWriteTime = 15ms;
+constexpr double kWriteTimeWindow = 16;
+// A node that a batch waits for is reported as blocking once it has answered nothing for this time.
+constexpr Duration kSilenceTimeout = 1s;
+
+}  // namespace
+
+BatchReplicator::BatchReplicator(FailureDomains domains, Transport& transport, uint64_t seed)
+    : domains_(domains),
+      transport_(transport),
+      random_(seed),
+      write_seconds_(kWriteTimeWindow, to_seconds(kInitialWriteTime)) {}
+
+void BatchReplicator::handle_connect(uint16_t node) {
+  connected_nodes_[node] = {};
+  update_usable_nodes();
+}
+
+void BatchReplicator::handle_disconnect(uint16_t node) {
+  connected_nodes_.erase(node);
+  for (auto& [batch_id, batch] : batches_) {
+    std::erase_if(batch.writes, [&](const Write& write) { return write.node == node; });
+  }
+  update_usable_nodes();
+}
+
+void BatchReplicator::set_writable_nodes(const std::vector<uint16_t>& nodes) {
+  if (nodes == writable_nodes_) return;
+  writable_nodes_ = nodes;
+  update_usable_nodes();
+}
+
+bool BatchReplicator::handle_message(const Frame& frame, Time now) {
+  const uint16_t node = frame.peer.index;
+  return dispatch_message<WriteCredit>(
+             frame, [&](const auto& credit) { handle_credit(node, credit, now); }) ||
+         dispatch_message<BatchWriteResult>(
+             frame, [&](const auto& result) { handle_result(node, result, now); });
+}
+
+void BatchReplicator::add_batch(const BatchKey& key, std::span<const ByteView> parts,
+                                WriteCreditRequest::Kind kind, Time now) {
+  uint64_t size_bytes = 0;
+  for (const ByteView part : parts) size_bytes += part.size();
+  if (batches_.empty()) check_time_ = now + kMinWriteTimeout;
+  update_batch(batches_[key.batch_id] = {key, parts, size_bytes, kind, now}, now);
+}
+
+void BatchReplicator::cancel_batch(uint64_t batch_id) {
+  std::erase_if(stored_, [&](const StoredBatch& stored) { return stored.batch_id == batch_id; });
+  const auto entry = batches_.extract(batch_id);
+  if (!entry) return;
+  for (const Write& write : entry.mapped().writes) {
+    if (write.state != Write::kRequested) continue;
+    transport_.send({Role::kStorage, write.node}, WriteCreditReturn{batch_id});
+  }
+}
+
+Time BatchReplicator::advance(std::vector<StoredBatch>& stored, Time now) {
+  stored.insert(stored.end(), stored_.begin(), stored_.end());
+  stored_.clear();
+  if (batches_.empty()) {
+    silent_node_.reset();
+    return kNever;
+  }
+  if (now < check_time_) return check_time_;
+  for (auto& [batch_id, batch] : batches_) update_batch(batch, now);
+  silent_node_ = find_silent_node(now);
+  return check_time_ = now + kCheckInterval;
+}
+
+std::optional<uint16_t> BatchReplicator::find_blocking_node() const {
+  return unusable_node_ ? unusable_node_ : silent_node_;
+}
+
+void BatchReplicator::handle_credit(uint16_t node, const WriteCredit& credit, Time now) {
+  const auto entry = batches_.find(credit.batch_id);
+  if (entry == batches_.end()) return;
+  Batch& batch = entry->second;
+  const auto write = std::ranges::find(batch.writes, node, &Write::node);
+  if (write == batch.writes.end() || write->state != Write::kRequested) return;
+  batch.writes.erase(write);
+  send_batch(batch, node, now);
+  update_batch(batch, now);
+}
+
+void BatchReplicator::handle_result(uint16_t node, const BatchWriteResult& result, Time now) {
+  const uint64_t batch_id = result.key.batch_id;
+  StorageNode& state = connected_nodes_[node];
+  state.standing_credit_bytes = result.standing_credit_bytes;
+  state.answer_time = now;
+  if (const auto sent = state.unacknowledged_sizes.extract(batch_id)) {
+    state.unacknowledged_bytes -= sent.mapped();
+  }
+  const auto entry = batches_.find(batch_id);
+  if (entry == batches_.end()) return;
+  std::vector<Write>& writes = entry->second.writes;
+  const auto write = std::ranges::find(writes, node, &Write::node);
+  if (write == writes.end() || write->state != Write::kSent) return;
+  if (result.synced) write_seconds_.add_sample(to_seconds(now - write->time));
+  *write = {node, result.synced ? Write::kSynced : Write::kFailed, now, result.incarnation};
+  const auto other = std::ranges::find_if(writes, [&](const Write& copy) {
+    return copy.state == Write::kSynced && !domains_.share_domain(copy.node, node);
+  });
+  if (!result.synced || other == writes.end()) return update_batch(entry->second, now);
+  const StoredBatch stored{batch_id, {other->node, node}, {other->incarnation, result.incarnation}};
+  cancel_batch(batch_id);
+  stored_.push_back(stored);
+}
+
+void BatchReplicator::update_usable_nodes() {
+  check_time_ = {};
+  usable_nodes_ = writable_nodes_;
+  std::erase_if(usable_nodes_, [&](uint16_t node) { return !connected_nodes_.contains(node); });
+  unusable_node_.reset();
+  if (!usable_nodes_.empty() &&
+      count_in_domain(usable_nodes_[0], usable_nodes_) < usable_nodes_.size())
+    return;
+  // A node of the one usable domain would not help.
+  uint16_t node = 0;
+  while (count_in_domain(node, usable_nodes_) > 0) ++node;
+  unusable_node_ = node;
+}
+
+void BatchReplicator::update_batch(Batch& batch, Time now) {
+  NodeList copies = find_timely_copies(batch, now);
+  const auto is_useless = [&](uint16_t node) {
+    return copies.size() >= kCopyCount || count_in_domain(node, copies) > 0;
+  };
+  NodeList candidates = copies.size() < kCopyCount ? list_candidates(batch) : NodeList{};
+  for (const uint16_t node : candidates) {
+    const StorageNode& state = connected_nodes_.at(node);
+    if (batch.kind == WriteCreditRequest::kAccepted &&
+        now < state.answer_time + kStandingCreditLifetime &&
+        state.unacknowledged_bytes + batch.size_bytes <= state.standing_credit_bytes &&
+        !is_useless(node)) {
+      send_batch(batch, node, now);
+      copies.push_back(node);
+    }
+  }
+  std::erase_if(batch.writes, [&](const Write& write) {
+    if (write.state == Write::kFailed) return now - write.time > kRetryDelay;
+    if (write.state == Write::kSent && std::ranges::count(copies, write.node) == 0) {
+      connected_nodes_.at(write.node).standing_credit_bytes = 0;
+    }
+    if (write.state != Write::kRequested || !is_useless(write.node)) return false;
+    transport_.send({Role::kStorage, write.node}, WriteCreditReturn{batch.key.batch_id});
+    return true;
+  });
+  std::erase_if(candidates, is_useless);
+  if (!candidates.empty())
+    request_credits(batch, std::move(candidates), kCopyCount - copies.size(), now);
+}
+
+// Returns one node of each domain that has synced the batch, or is expected to do so in time.
+BatchReplicator::NodeList BatchReplicator::find_timely_copies(const Batch& batch, Time now) const {
+  Duration timeout =
+      std::max(kMinWriteTimeout, from_seconds(kTimeoutFactor * write_seconds_.get_value())) +
+      kTimeoutPerByte * static_cast<int64_t>(batch.size_bytes);
+  NodeList copies;
+  size_t sent_count = 0;
+  for (const Write& write : batch.writes) {
+    if (write.state != Write::kSent && write.state != Write::kSynced) continue;
+    if (++sent_count > kCopyCount) timeout = std::min<Duration>(2 * timeout, 1h);
+    const bool is_timely =
+        write.state == Write::kSynced ||
+        (now - write.time < timeout && std::ranges::binary_search(usable_nodes_, write.node));
+    if (is_timely && count_in_domain(write.node, copies) == 0) copies.push_back(write.node);
+  }
+  return copies;
+}
+
+// Returns the usable nodes that `batch` has not tried, in random order.
+BatchReplicator::NodeList BatchReplicator::list_candidates(const Batch& batch) {
+  NodeList candidates;
+  for (const uint16_t node : usable_nodes_) {
+    if (std::ranges::count(batch.writes, node, &Write::node) > 0) continue;
+    candidates.push_back(node);
+    std::swap(candidates.back(), candidates[random_.draw_below(candidates.size())]);
+  }
+  return candidates;
+}
+
+void BatchReplicator::request_credits(Batch& batch, NodeList candidates, size_t copy_count,
+                                      Time now) {
+  const Duration timeout = std::max(kMinRequestTimeout, (now - batch.start_time) / 2);
+  NodeList asked_nodes;
+  NodeList holders;  // One of each domain that may still acknowledge.
+  for (const Write& write : batch.writes) {
+    if (!std::ranges::binary_search(usable_nodes_, write.node) || write.state == Write::kFailed)
+      continue;
+    if (write.state == Write::kRequested) {
+      if (now - write.time < timeout) asked_nodes.push_back(write.node);
+    } else if (count_in_domain(write.node, holders) == 0) {
+      holders.push_back(write.node);
+    }
+  }
+  const bool is_hedge = batch.kind == WriteCreditRequest::kAccepted && holders.size() >= kCopyCount;
+  while (asked_nodes.size() < kRequestsPerCopy * copy_count && !candidates.empty()) {
+    const auto node = std::ranges::min_element(candidates, {}, [&](uint16_t candidate) {
+      return count_in_domain(candidate, asked_nodes);
+    });
+    transport_.send({Role::kStorage, *node},
+                    WriteCreditRequest{batch.key.batch_id, batch.size_bytes,
+                                       is_hedge ? WriteCreditRequest::kHedge : batch.kind});
+    batch.writes.push_back({*node, Write::kRequested, now});
+    asked_nodes.push_back(*node);
+    candidates.erase(node);
+  }
+}
+
+void BatchReplicator::send_batch(Batch& batch, uint16_t node, Time now) {
+  StorageNode& state = connected_nodes_.at(node);
+  if (state.unacknowledged_sizes.emplace(batch.key.batch_id, batch.size_bytes).second) {
+    state.unacknowledged_bytes += batch.size_bytes;
+  }
+  batch.writes.push_back({node, Write::kSent, now});
+  transport_.send({Role::kStorage, node}, BatchWrite{batch.key}, batch.parts);
+}
+
+size_t BatchReplicator::count_in_domain(uint16_t node, const NodeList& nodes) const {
+  return std::ranges::count_if(nodes,
+                               [&](uint16_t other) { return domains_.share_domain(node, other); });
+}
+
+std::optional<uint16_t> BatchReplicator::find_silent_node(Time now) const {
+  for (const auto& [batch_id, batch] : batches_) {
+    for (const Write& write : batch.writes) {
+      const Time wait_start = std::max(write.time, connected_nodes_.at(write.node).answer_time);
+      const bool is_waiting = write.state == Write::kRequested || write.state == Write::kSent;
+      if (is_waiting && now - wait_start > kSilenceTimeout) return write.node;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace talvik

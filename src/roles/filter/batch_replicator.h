@@ -1,0 +1,93 @@
+#pragma once
+
+#include <map>
+
+#include "base/moving_average.h"
+#include "base/random.h"
+#include "roles/common/failure_domains.h"
+#include "wire/storage_messages.h"
+
+namespace talvik {
+
+/// Sends each batch to storage nodes until two failure domains have synced it. It asks more nodes
+/// for credit than it needs, and sends the batch to those that grant first. A write that takes much
+/// longer than usual is hedged in the same way.
+class BatchReplicator {
+ public:
+  struct StoredBatch {
+    uint64_t batch_id = 0;
+    std::array<uint16_t, kCopyCount> nodes{};
+    std::array<uint64_t, kCopyCount> incarnations{};
+  };
+
+  BatchReplicator(FailureDomains domains, Transport& transport, uint64_t seed);
+
+  void handle_connect(uint16_t node);
+  void handle_disconnect(uint16_t node);
+  /// `nodes` is ManagerStatus::writable_storage.
+  void set_writable_nodes(const std::vector<uint16_t>& nodes);
+  /// Takes any message of a storage node. Returns false if it is malformed.
+  [[nodiscard]] bool handle_message(const Frame& frame, Time now);
+
+  /// The batch is the concatenation of `parts`. They and the span must stay valid until `advance`
+  /// has returned the batch, or until cancel_batch.
+  void add_batch(const BatchKey& key, std::span<const ByteView> parts,
+                 WriteCreditRequest::Kind kind, Time now);
+  void cancel_batch(uint64_t batch_id);
+  /// Appends to `stored` the batches that have two copies. Returns the time of the next call.
+  Time advance(std::vector<StoredBatch>& stored, Time now);
+
+  /// An unusable storage node, if fewer than two domains are usable; or a silent one that a batch
+  /// needs.
+  std::optional<uint16_t> find_blocking_node() const;
+
+ private:
+  struct Write {
+    enum State : uint8_t { kRequested, kSent, kSynced, kFailed };
+    uint16_t node;
+    State state;
+    Time time;  // Of the last change of `state`.
+    uint64_t incarnation = 0;
+  };
+  struct Batch {
+    BatchKey key;
+    std::span<const ByteView> parts;
+    uint64_t size_bytes;
+    WriteCreditRequest::Kind kind;
+    Time start_time;
+    std::vector<Write> writes;  // At most one for each node.
+  };
+  struct StorageNode {
+    uint64_t standing_credit_bytes = 0;
+    Time answer_time;
+    std::map<uint64_t, uint64_t> unacknowledged_sizes;  // By batch id.
+    uint64_t unacknowledged_bytes = 0;
+  };
+  using NodeList = std::vector<uint16_t>;
+
+  void handle_credit(uint16_t node, const WriteCredit& credit, Time now);
+  void handle_result(uint16_t node, const BatchWriteResult& result, Time now);
+  void update_usable_nodes();
+  void update_batch(Batch& batch, Time now);
+  NodeList find_timely_copies(const Batch& batch, Time now) const;
+  NodeList list_candidates(const Batch& batch);
+  void request_credits(Batch& batch, NodeList candidates, size_t copy_count, Time now);
+  void send_batch(Batch& batch, uint16_t node, Time now);
+  size_t count_in_domain(uint16_t node, const NodeList& nodes) const;
+  std::optional<uint16_t> find_silent_node(Time now) const;
+
+  FailureDomains domains_;
+  Transport& transport_;
+  Random random_;
+  std::map<uint16_t, StorageNode> connected_nodes_;
+  NodeList writable_nodes_;
+  NodeList usable_nodes_;              // Connected and writable; sorted.
+  std::map<uint64_t, Batch> batches_;  // By batch id.
+  std::vector<StoredBatch> stored_;
+  MovingAverage write_seconds_;
+  Time check_time_;
+  std::optional<uint16_t> unusable_node_ = 0;
+  std::optional<uint16_t> silent_node_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,114 @@
+#include "roles/filter/batch_replicator.h"
+
+#include <gmock/gmock.h>
+
+#include "support/recording_transport.h"
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+using testing::UnorderedElementsAre;
+
+/// Storage nodes 0 and 1 are in one failure domain, and 2 and 3 in another.
+class BatchReplicatorTest : public testing::Test {
+ protected:
+  BatchReplicatorTest() {
+    for (uint16_t node = 0; node < 4; ++node) {
+      nodes[{Role::kStorage, node}].failure_domain = 1 + node / 2;
+      replicator.handle_connect(node);
+    }
+    replicator.set_writable_nodes({0, 1, 2, 3});
+    add_batch();
+  }
+
+  void add_batch() {
+    key = {1, key.first_event + 1, key.batch_id + 1};
+    replicator.add_batch(key, parts, WriteCreditRequest::kAccepted, now);
+  }
+  template <class Message>
+  void deliver_message(uint16_t node, const Message& message) {
+    ASSERT_TRUE(
+        replicator.handle_message({{Role::kStorage, node}, Message::kType, encode(message)}, now));
+    replicator.advance(stored, now);
+  }
+  void grant_credits(std::initializer_list<uint16_t> senders) {
+    for (const uint16_t node : senders) deliver_message(node, WriteCredit{key.batch_id});
+  }
+  void acknowledge_batch(uint16_t node, uint32_t standing_credit_bytes = 0) {
+    deliver_message(node, BatchWriteResult{key, true, 100U + node, standing_credit_bytes});
+  }
+  template <class Message>
+  std::vector<uint16_t> take_receivers() {
+    std::vector<uint16_t> receivers;
+    for (const auto& sent : transport.take_addressed_messages<Message>())
+      receivers.push_back(sent.first);
+    return receivers;
+  }
+
+  Time now = Time{} + 1h;
+  Bytes payload = Bytes(1000);
+  std::array<ByteView, 1> parts{payload};
+  BatchKey key;
+  std::map<NodeId, NodeConfig> nodes;
+  RecordingTransport transport;
+  BatchReplicator replicator{FailureDomains(nodes), transport, 1};
+  std::vector<BatchReplicator::StoredBatch> stored;
+};
+
+TEST_F(BatchReplicatorTest, write_to_first_node_of_each_domain_that_grants) {
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), UnorderedElementsAre(0, 1, 2, 3));
+  grant_credits({1, 0, 3, 2});
+  EXPECT_THAT(take_receivers<BatchWrite>(), ElementsAre(1, 3));
+  EXPECT_THAT(take_receivers<WriteCreditReturn>(), ElementsAre(0, 2));
+  acknowledge_batch(3);
+  EXPECT_THAT(stored, IsEmpty());
+  acknowledge_batch(1);
+  ASSERT_THAT(stored, SizeIs(1));
+  EXPECT_THAT(stored[0].nodes, ElementsAre(3, 1));
+  EXPECT_THAT(stored[0].incarnations, ElementsAre(103, 101));
+}
+
+TEST_F(BatchReplicatorTest, hedge_late_writes_and_count_one_copy_per_domain) {
+  grant_credits({0, 2});
+  take_receivers<WriteCreditRequest>();
+  replicator.advance(stored, now += 50ms);
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), UnorderedElementsAre(1, 3));
+  grant_credits({1});
+  acknowledge_batch(0);
+  acknowledge_batch(1);
+  EXPECT_THAT(stored, IsEmpty());
+  replicator.advance(stored, now += 2s);
+  EXPECT_THAT(replicator.find_blocking_node(), testing::Optional(2));
+  acknowledge_batch(2);
+  EXPECT_THAT(stored, SizeIs(1));
+}
+
+TEST_F(BatchReplicatorTest, replace_copy_of_disconnected_node_at_once) {
+  grant_credits({0, 2});
+  acknowledge_batch(2);
+  take_receivers<WriteCreditRequest>();
+  replicator.handle_disconnect(2);
+  replicator.advance(stored, now);
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), ElementsAre(3));
+  EXPECT_EQ(replicator.find_blocking_node(), std::nullopt);
+  replicator.set_writable_nodes({0, 1});
+  EXPECT_THAT(replicator.find_blocking_node(), testing::Optional(2));
+}
+
+TEST_F(BatchReplicatorTest, use_standing_credit_only_within_its_size) {
+  grant_credits({0, 2});
+  for (const uint16_t node : {0, 2}) acknowledge_batch(node, 1500);
+  take_receivers<WriteCreditRequest>();
+  take_receivers<BatchWrite>();
+  add_batch();
+  EXPECT_THAT(take_receivers<BatchWrite>(), UnorderedElementsAre(0, 2));
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), IsEmpty());
+  add_batch();
+  EXPECT_THAT(take_receivers<BatchWrite>(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace talvik
