@@ -10,6 +10,7 @@
 #include "config/load.h"
 #include "plugin/loader.h"
 #include "plugin/plugin_setup.h"
+#include "plugin/plugin_source.h"
 #include "plugin/synthetic_oracle.h"
 #include "plugin/worker_pool.h"
 
@@ -36,7 +37,7 @@ struct Experiment {
 Totals measure_source(const Experiment& experiment, uint16_t thread_index) {
   const Config& config = experiment.config;
   const SourceId source_id = config.cluster.readouts - 1 - thread_index % config.cluster.readouts;
-  const auto source = load_fragment_source(config, source_id);
+  const auto source = create_plugin_source(config, source_id);
   const size_t wrap_offset = kRingSize - get_fragment_size(get_payload_limit(config, source_id));
   auto* ring = static_cast<uint8_t*>(
       mmap(nullptr, kRingSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));

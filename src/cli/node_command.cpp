@@ -1,6 +1,7 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
 #include "node/run_node.h"
+#include "plugin/fragment_faults.h"
 #include "runtime/node_log.h"
 
 namespace talvik {
@@ -11,6 +12,7 @@ struct NodeOptions {
   NodePaths paths;
   std::string log_path;
   uint16_t index = 0;
+  bool has_fragment_faults = false;
 };
 
 SubcommandAction define_node(CLI::App& parser) {
@@ -23,13 +25,16 @@ SubcommandAction define_node(CLI::App& parser) {
                     "Log to this file, which rotates (default: stderr)");
   parser.add_option("--run-lock", options->paths.run_lock,
                     "A file that a readout locks while a run needs its buffer");
+  parser.add_flag("--fragment-faults", options->has_fragment_faults,
+                  "For tests: apply the file's [[fault]] actions on fragments");
   return [options] {
     const std::optional<Role> role = parse_role(options->role);
     if (!role) throw InputError("unknown role: " + options->role);
     const Config config = load_config(options->paths.config_file);
     const NodeId node{*role, options->index};
     start_node_log(format_node_id(node), options->log_path);
-    return run_node(config, node, options->paths);
+    return run_node(config, node, options->paths,
+                    options->has_fragment_faults ? add_fragment_faults : nullptr);
   };
 }
 

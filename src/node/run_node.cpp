@@ -15,7 +15,9 @@
 #include "etcd/etcd_monitor.h"
 #include "etcd/etcd_supervisor.h"
 #include "node/disk_identity.h"
+#include "node/source_watcher.h"
 #include "plugin/loader.h"
+#include "plugin/plugin_source.h"
 #include "plugin/worker_pool.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
@@ -66,9 +68,11 @@ class NodeProcess {
     run_loop(trigger);
   }
 
-  void run_readout() {
-    const auto source = load_fragment_source(config_, id_.index);
+  void run_readout(SourceWrapper wrap_source) {
+    // The source may write to the memory until it is destroyed.
     const auto memory = SharedMemory::create_memory("talvik-fragments", node_.buffer_size);
+    auto source = create_plugin_source(config_, id_.index);
+    if (wrap_source) source = wrap_source(std::move(source), config_, id_.index);
     memory.populate(node_.buffer_size - node_.reserve_size);
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
@@ -83,7 +87,7 @@ class NodeProcess {
         return kNever;
       });
     }
-    run_loop(readout);
+    run_loop(readout, [&] { watch_source(loop_, source->get_properties().descriptor, readout); });
   }
 
   void run_manager() {
@@ -113,9 +117,12 @@ class NodeProcess {
   }
 
  private:
-  void run_loop(Node& node) {
+  /// The pollers that `add_pollers` adds run after the node's.
+  void run_loop(
+      Node& node, const std::function<void()>& add_pollers = [] {}) {
     spdlog::info("started");
     transport_.attach(node);
+    add_pollers();
     loop_.run();
   }
 
@@ -145,7 +152,7 @@ void raise_file_limit() {
 
 }  // namespace
 
-int run_node(const Config& config, NodeId id, const NodePaths& paths) {
+int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrapper wrap_source) {
   if (!config.nodes.contains(id)) {
     throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
   }
@@ -163,7 +170,7 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths) {
 
   NodeProcess process(config, id, paths);
   if (id.role == Role::kTrigger) process.run_trigger();
-  if (id.role == Role::kReadout) process.run_readout();
+  if (id.role == Role::kReadout) process.run_readout(wrap_source);
   if (id.role == Role::kManager) process.run_manager();
   if (id.role == Role::kFilter) process.run_filter();
   if (id.role == Role::kStorage) process.run_storage();

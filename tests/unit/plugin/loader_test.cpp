@@ -1,4 +1,5 @@
 #include "plugin/loader.h"
+#include "plugin/plugin_source.h"
 
 #include <gmock/gmock.h>
 
@@ -14,7 +15,7 @@ using testing::HasSubstr;
 
 std::string get_load_error(const Config& config) {
   try {
-    load_fragment_source(config, 0);
+    create_plugin_source(config, 0);
     return "no error: " + describe_plugins(config);
   } catch (const InputError& error) {
     return error.what();

@@ -6,8 +6,9 @@
 #include "base/random.h"
 #include "config/load.h"
 #include "noise_kernels.h"
-#include "plugin/loader.h"
+#include "plugin/fragment_faults.h"
 #include "plugin/plugin_setup.h"
+#include "plugin/plugin_source.h"
 #include "plugin/synthetic_oracle.h"
 
 namespace talvik {
@@ -35,7 +36,7 @@ class SourceDriver {
  public:
   explicit SourceDriver(const std::string& scenario, SourceId source = 0, uint8_t initial_byte = 0)
       : config_(parse_config(scenario)),
-        source_(load_fragment_source(config_, source)),
+        source_(add_fragment_faults(create_plugin_source(config_, source), config_, source)),
         room_(sizeof(FragmentHeader) + get_payload_limit(config_, source)),
         initial_byte_(initial_byte) {}
 
