@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "config/sections.h"
@@ -23,16 +25,60 @@ void read_override(TableReader& table, std::vector<SelectionOverride>& overrides
   if (entry.every) table.require_keys({"for"});
 }
 
-void read_trigger_path(TableReader& table, std::vector<TriggerPath>& paths) {
-  TriggerPath path;
+void read_trigger_path(TableReader& table, std::vector<MenuPath>& paths) {
+  MenuPath path;
   table.require_keys({"name"});
   table.read_text("name", path.name);
-  table.read_integer("prescale", path.prescale);
+  table.read_number("prescale", path.prescale, 0, kMaxPrescale);
+  if (!is_valid_prescale(path.prescale)) {
+    table.fail("prescale", "must be 0, which disables the path, or at least 1");
+  }
   table.read_list("streams", path.streams, parse_name);
-  if (std::ranges::count(paths, path.name, &TriggerPath::name) != 0) {
+  if (std::ranges::count(paths, path.name, &MenuPath::name) != 0) {
     table.fail("name", "an earlier path has this name");
   }
   paths.push_back(std::move(path));
+}
+
+void read_stream(TableReader& table, Config& config) {
+  SelectionConfig& selection = config.selection;
+  MenuStream stream;
+  table.require_keys({"name"});
+  table.read_value("name", stream.name, parse_name);
+  table.read_value("sources", stream.sources, [&](std::string_view text) {
+    IndexList indices = text == "none" ? IndexList() : parse_index_list(text);
+    if (indices.empty() || indices.back() < config.cluster.readouts) return indices;
+    throw InputError(fmt::format("must be below cluster.readouts = {}", config.cluster.readouts));
+  });
+  if (stream.sources &&
+      (stream.name == "incomplete" || stream.name == "errors" || stream.name == "untagged")) {
+    table.fail("sources", "this stream always keeps whole events");
+  }
+  if (std::ranges::count(selection.streams, stream.name, &MenuStream::name) != 0) {
+    table.fail("name", "an earlier stream has this name");
+  }
+  const auto has_stream = [&](const MenuPath& path) {
+    return std::ranges::count(path.streams, stream.name) > 0;
+  };
+  if (std::ranges::none_of(selection.paths, has_stream)) {
+    table.fail("name", "no [[selection.path]] lists this stream");
+  }
+  selection.streams.push_back(std::move(stream));
+}
+
+void read_workers(TableReader& table, SelectionConfig& selection) {
+  table.read_integer("slots", selection.slots, 1, 1024);
+  table.read_duration("timeout", selection.timeout, 1ms);
+  table.read_duration("create_timeout", selection.create_timeout, 1ms);
+  table.read_enum("worker_start", selection.worker_start, {"auto", "fork", "spawn"});
+  table.read_integer("worker_threads", selection.worker_threads, 1, 1024);
+  table.read_integer("spare_workers", selection.spare_workers, 0, 1024);
+  if (selection.slots % selection.worker_threads != 0) {
+    table.fail("worker_threads", fmt::format("must divide selection.slots = {}", selection.slots));
+  }
+  if (selection.worker_threads > 1 && selection.worker_start == WorkerStart::kFork) {
+    table.fail("worker_threads", "must be 1 with selection.worker_start = \"fork\"");
+  }
 }
 
 }  // namespace
@@ -41,8 +87,8 @@ void read_selection(TableReader& table, Config& config) {
   SelectionConfig& selection = config.selection;
   table.read_path("plugin", selection.plugin);
   table.read_json("parameters", selection.parameters);
-  table.read_integer("slots", selection.slots, 1, 1024);
-  table.read_duration("timeout", selection.timeout, 1ms);
+  read_workers(table, selection);
+  table.read_duration("create_time", selection.create_time);
   table.read_fraction("accept_fraction", selection.accept_fraction);
   table.read_duration("extra_time", selection.extra_time);
   read_distribution(table, "extra_time_distribution", selection.extra_time_distribution);
@@ -59,6 +105,7 @@ void read_selection(TableReader& table, Config& config) {
   table.read_tables("tail", [&](auto& entry) { read_tail(entry, selection.tails); });
   table.read_tables("override", [&](auto& entry) { read_override(entry, selection.overrides); });
   table.read_tables("path", [&](auto& entry) { read_trigger_path(entry, selection.paths); });
+  table.read_tables("stream", [&](auto& entry) { read_stream(entry, config); });
 }
 
 }  // namespace talvik

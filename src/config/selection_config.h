@@ -6,6 +6,7 @@
 #include <string>
 
 #include "config/fragments_config.h"
+#include "ledger/menu.h"
 
 namespace talvik {
 
@@ -25,11 +26,11 @@ struct SelectionOverride {
   double accept_fraction = 0;
 };
 
-/// [[selection.path]]: settings of one of the plug-in's trigger paths.
-struct TriggerPath {
-  std::string name;
-  uint32_t prescale = 1;  ///< Keeps one in `prescale` of the passing events; 0 disables the path.
-  std::vector<std::string> streams;
+/// How a filter starts a worker process.
+enum class WorkerStart : uint8_t {
+  kAuto,   ///< kFork if the initialized selection holds nothing that a fork would break.
+  kFork,   ///< As a copy of one process that has run `create`.
+  kSpawn,  ///< As a new process that runs `create` itself.
 };
 
 struct SelectionConfig {
@@ -37,6 +38,12 @@ struct SelectionConfig {
   std::string parameters = "{}";  ///< [selection.parameters] as a JSON object.
   uint32_t slots = 1;
   Duration timeout = 1s;
+  WorkerStart worker_start = WorkerStart::kAuto;
+  uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
+  uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
+  Duration create_timeout = 120s;
+  // The next members, up to `overrides`, are the parameters of the built-in selection.
+  Duration create_time{};
   double accept_fraction = 0.01;
   Duration extra_time{};  ///< The mean time added to the algorithm's own.
   Distribution extra_time_distribution = Distribution::kExponential;
@@ -52,7 +59,8 @@ struct SelectionConfig {
   std::vector<EventNumber> hang_events;
   std::vector<SelectionTail> tails;
   std::vector<SelectionOverride> overrides;
-  std::vector<TriggerPath> paths;
+  std::vector<MenuPath> paths;  ///< [[selection.path]]: settings of some of the plug-in's paths.
+  std::vector<MenuStream> streams;  ///< [[selection.stream]].
 };
 
 }  // namespace talvik

@@ -21,7 +21,7 @@ bool read_header(ByteView input, Header& header) {
 std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& batch,
                                            StoredEventView& event) {
   event.fragments.reserve(event.header.fragment_count);
-  while (!input.empty()) {
+  while (!input.empty() && event.fragments.size() < event.header.fragment_count) {
     const auto* fragment = reinterpret_cast<const FragmentHeader*>(input.data());
     if (input.size() < sizeof *fragment ||
         input.size() < get_fragment_size(fragment->payload_size)) {
@@ -50,6 +50,10 @@ std::optional<std::string> parse_fragments(ByteView input, const BatchHeader& ba
     return fmt::format("{} fragments contradict fragment_count={} or flags={}",
                        event.fragments.size(), event.header.fragment_count, event.header.flags);
   }
+  if (input.empty()) return std::nullopt;
+  std::optional<EventTrailerView> trailer = parse_event_trailer(input, event.header.event);
+  if (!trailer || batch.version < 2) return "the bytes after its fragments are no valid trailer";
+  event.trailer = std::move(*trailer);
   return std::nullopt;
 }
 
@@ -61,7 +65,7 @@ std::variant<BatchView, std::string> parse_batch(ByteView input) {
   if (!read_header(input, batch.header) || header.magic != kBatchMagic) {
     return "the batch header is damaged or the batch is truncated";
   }
-  if (header.version != kBatchVersion) {
+  if (header.version < 1 || header.version > kBatchVersion) {
     return fmt::format("batch version={} is not supported", header.version);
   }
   input = input.first(header.size).subspan(sizeof header);

@@ -2,7 +2,8 @@
 // bytes to each storage node, and event files store them unchanged:
 //
 //   BatchHeader, then for each stored event in event order:
-//     StoredEventHeader, then its fragments in source order, each padded to 8 bytes.
+//     StoredEventHeader, then its fragments in source order, each padded to 8 bytes, then
+//     a trailer if it has products or paths beyond the header's mask (since version 2).
 //
 // The missing sources of an event are the ids below `source_count` that have no fragment.
 #pragma once
@@ -12,11 +13,12 @@
 
 #include "base/codec.h"
 #include "format/fragment.h"
+#include "format/selection_output.h"
 
 namespace talvik {
 
 inline constexpr uint32_t kBatchMagic = 0x42564c54;  // "TLVB"
-inline constexpr uint16_t kBatchVersion = 1;
+inline constexpr uint16_t kBatchVersion = 2;
 
 /// Bits of StoredEventHeader::flags and KeptEvent::flags.
 inline constexpr uint16_t kEventIncomplete = 1;
@@ -63,6 +65,9 @@ uint32_t compute_header_checksum(const Header& header) {
 struct StoredEventView {
   StoredEventHeader header;
   std::vector<const FragmentHeader*> fragments;  ///< In source order; each payload follows.
+  EventTrailerView trailer;
+
+  PathList get_paths() const { return join_paths(header.paths, trailer.high_paths); }
 };
 
 struct BatchView {

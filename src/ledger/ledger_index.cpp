@@ -162,6 +162,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_events_.clear();
   unclosed_accepted_.clear();
   unclosed_incomplete_.clear();
+  unclosed_path_counts_.clear();
   unclosed_missing_.clear();
   if (start.run != 1) return;
   index_.runs.back().actions = initial_index_.actions;
@@ -177,6 +178,8 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   if (run == nullptr) return;
   LuminositySummary& summary = run->luminosity_blocks.emplace_back();
   summary.interval = block.interval;
+  summary.path_counts = pack_path_counts(unclosed_path_counts_[block.interval.luminosity_block]);
+  unclosed_path_counts_.erase(block.interval.luminosity_block);
   summary.accepted = close_intervals(unclosed_accepted_, block.interval);
   summary.incomplete = close_intervals(unclosed_incomplete_, block.interval);
   summary.rejected =
@@ -185,6 +188,24 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
     const uint64_t event_count = close_intervals(intervals, block.interval);
     if (event_count > 0) summary.missing_sources.push_back({source, event_count});
   }
+}
+
+void LedgerIndexBuilder::add_record(const MenuRecord& record) {
+  if (record.run == 0) return;
+  if (RunIndex* run = update_current_run(record.run)) run->menus = {record.menu};
+}
+
+void LedgerIndexBuilder::add_record(const PrescaleChange& change) {
+  if (RunIndex* run = update_current_run(change.run)) run->menus.changes.push_back(change);
+}
+
+void LedgerIndexBuilder::add_record(const PrescaleStart& start) {
+  if (RunIndex* run = update_current_run(start.run)) run->menus.start_change(start.first_event);
+}
+
+void LedgerIndexBuilder::add_record(const PathCounts& record) {
+  if (update_current_run(record.run) == nullptr) return;
+  add_path_counts(unclosed_path_counts_[record.luminosity_block], record.packed_counts);
 }
 
 void LedgerIndexBuilder::add_record(const SourceChange& change) {

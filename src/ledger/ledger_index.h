@@ -3,6 +3,8 @@
 
 #include <map>
 
+#include <map>
+
 #include "ledger/records.h"
 
 namespace talvik {
@@ -23,7 +25,8 @@ struct LuminositySummary {
   uint64_t rejected = 0;
   uint64_t incomplete = 0;
   std::vector<MissingCount> missing_sources;  ///< For any reason but a mask; by source.
-  TALVIK_FIELDS(interval, accepted, rejected, incomplete, missing_sources)
+  Bytes path_counts;                          ///< See add_path_counts.
+  TALVIK_FIELDS(interval, accepted, rejected, incomplete, missing_sources, path_counts)
 };
 
 /// The events that a SourceChange of kind kDown, kGap or kMask covers.
@@ -62,11 +65,12 @@ struct RunIndex {
   std::vector<OperatorAction> actions;
   std::vector<TriggerRestart> trigger_restarts;
   std::vector<Notice> notices;
+  RunMenu menus;
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
   BlockPrune pruned_blocks;
   bool retired = false;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
-                luminosity_blocks, outages, moves, actions, trigger_restarts, notices)
+                luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus)
 };
 
 struct LedgerIndex {
@@ -110,6 +114,10 @@ class LedgerIndexBuilder {
   void add_record(const OperatorAction& action);
   void add_record(const TriggerReservation& /*reservation*/) {}
   void add_record(const TriggerRestart& restart);
+  void add_record(const MenuRecord& record);
+  void add_record(const PrescaleChange& change);
+  void add_record(const PrescaleStart& start);
+  void add_record(const PathCounts& record);
   void add_record(const Notice& notice);
   void add_record(const Resync& /*resync*/) {}
 
@@ -127,6 +135,7 @@ class LedgerIndexBuilder {
   std::vector<EventInterval> unclosed_events_;
   std::vector<EventInterval> unclosed_accepted_;
   std::vector<EventInterval> unclosed_incomplete_;
+  std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;  // By luminosity block.
   std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
 };

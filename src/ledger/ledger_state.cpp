@@ -44,6 +44,7 @@ void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_posi
     }
   }
   std::erase_if(masks, [this](const SourceMask& mask) { return mask.events.end <= decided_below; });
+  menus.merge_changes(decided_below);
 }
 
 EventNumber LedgerState::get_decided_end() const {

@@ -53,10 +53,11 @@ struct LedgerState {
   RunNumber last_retired_run = 0;
   std::vector<EventInterval> pruned_runs;  ///< A set of run numbers.
   TriggerState trigger;
+  MenuState menus;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
-                recent_requests, reservation, last_retired_run, pruned_runs, trigger)
+                recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -97,6 +98,10 @@ struct LedgerState {
   void apply(const Notice& /*notice*/) {}
   void apply(const TriggerRestart& restart);
   void apply(const Resync& resync);
+  void apply(const MenuRecord& record) { menus.apply(record); }
+  void apply(const PrescaleChange& change) { menus.apply(change); }
+  void apply(const PrescaleStart& start) { menus.apply(start); }
+  void apply(const PathCounts& record) { menus.apply(record); }
 };
 
 /// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.

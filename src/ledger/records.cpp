@@ -44,8 +44,12 @@ void for_each_outcome(const LedgerRecord& record, const OutcomeFunction& functio
 }
 
 size_t estimate_encoded_size(const BlockOutcome& outcome) {
-  return sizeof outcome + outcome.kept.size() * sizeof(KeptEvent) +
-         outcome.missing.size() * sizeof(MissingRange);
+  constexpr size_t kKeptEventSize = 18;
+  size_t size = sizeof outcome + outcome.missing.size() * sizeof(MissingRange);
+  for (const KeptEvent& event : outcome.kept) {
+    size += kKeptEventSize + event.high_paths.size() * sizeof(uint16_t);
+  }
+  return size;
 }
 
 bool is_well_formed(const BlockOutcome& outcome, uint16_t source_count) {

@@ -6,6 +6,7 @@
 
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
+#include "ledger/menu.h"
 #include "ledger/notice.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
@@ -67,10 +68,26 @@ struct MissingRange {
 };
 
 struct KeptEvent {
-  uint32_t index = 0;  ///< In the block.
-  uint16_t flags = 0;  ///< kEventIncomplete, kEventSelectionError.
-  uint64_t paths = 0;
-  TALVIK_FIELDS(index, flags, paths)
+  uint32_t index = 0;   ///< In the block.
+  uint16_t flags = 0;   ///< kEventIncomplete, kEventSelectionError.
+  uint64_t paths = 0;   ///< The mask of the paths that kept it, below kMaskPathCount.
+  PathList high_paths;  ///< The other ones.
+
+  PathList get_paths() const { return join_paths(paths, high_paths); }
+
+  /// In the encoded flags only: `high_paths` is not empty, and follows `paths`.
+  static constexpr uint16_t kHasHighPaths = 0x8000;
+  void visit_fields(auto&& write) const {
+    if (high_paths.empty()) return write(index, flags, paths);
+    write(index, static_cast<uint16_t>(flags | kHasHighPaths), paths, high_paths);
+  }
+  bool visit_fields(auto&& read) {
+    if (!read(index, flags, paths)) return false;
+    if ((flags & kHasHighPaths) == 0) return true;
+    flags ^= kHasHighPaths;
+    return read(high_paths) && !high_paths.empty() &&
+           is_valid_path_list(high_paths, kMaskPathCount, kMaxPathCount);
+  }
 };
 
 /// The final outcome of consecutive events. An event that is not in `kept` is rejected. A kept
@@ -195,7 +212,8 @@ struct TriggerRestart {
 using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
                                   SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
                                   FilterChange, TriggerReservation, TriggerRestart, RejectedEvents,
-                                  BlockPrune, RunCheckpoint, RunRetirement, Resync, Notice>;
+                                  BlockPrune, RunCheckpoint, RunRetirement, Resync, Notice,
+                                  MenuRecord, PrescaleChange, PrescaleStart, PathCounts>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -11,8 +11,8 @@ namespace talvik {
 namespace {
 
 nlohmann::json describe_path(const SelectionConfig& selection, const std::string& name) {
-  const auto match = std::ranges::find(selection.paths, name, &TriggerPath::name);
-  const TriggerPath path = match != selection.paths.end() ? *match : TriggerPath{name};
+  const auto match = std::ranges::find(selection.paths, name, &MenuPath::name);
+  const MenuPath path = match != selection.paths.end() ? *match : MenuPath{name};
   return {{"name", path.name}, {"prescale", path.prescale}, {"streams", path.streams}};
 }
 

@@ -103,7 +103,7 @@ SelectionSetup make_selection_setup(const Config& config, SelectionMode mode) {
     setup.library_path = get_private_file_path("libbuiltin_selection.so");
     setup.parameters = make_builtin_selection_parameters(config, mode);
   }
-  for (const TriggerPath& path : config.selection.paths) {
+  for (const MenuPath& path : config.selection.paths) {
     setup.prescales.push_back({path.name, path.prescale});
   }
   return setup;

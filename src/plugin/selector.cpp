@@ -15,7 +15,7 @@ Selector::Selector(const SelectionSetup& setup)
                                            .node_index = setup.filter_index})),
       prescales_(plugin_->path_count, 1) {
   const std::vector<std::string> names = get_path_names();
-  for (const auto& [name, prescale] : setup.prescales) {
+  for (const auto& [name, prescale, streams] : setup.prescales) {
     const auto match = std::ranges::find(names, name);
     if (match == names.end()) {
       throw InputError(fmt::format("selection.path: name=\"{}\" is not a path of plug-in {} ({})",

@@ -6,19 +6,13 @@
 
 namespace talvik {
 
-struct PathPrescale {
-  std::string name;
-  uint32_t prescale = 1;
-  TALVIK_FIELDS(name, prescale)
-};
-
 /// Everything that a process needs to create a Selector.
 struct SelectionSetup {
   std::string library_path;
   std::string parameters;
   uint32_t source_count = 0;
   uint32_t filter_index = 0;
-  std::vector<PathPrescale> prescales;
+  std::vector<MenuPath> prescales;
   TALVIK_FIELDS(library_path, parameters, source_count, filter_index, prescales)
 };
 

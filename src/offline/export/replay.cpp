@@ -19,11 +19,10 @@ Selector create_selector(const RunInfo& run, const ReplayOptions& options) {
                    "the recorded configuration", options.overrides);
   if (!options.plugin.empty()) {
     config.selection.plugin = std::filesystem::absolute(options.plugin);
-    std::vector<TriggerPath> recorded_paths = std::exchange(config.selection.paths, {});
+    std::vector<MenuPath> recorded_paths = std::exchange(config.selection.paths, {});
     const std::vector<std::string> names = Selector(config).get_path_names();
-    std::erase_if(recorded_paths, [&](const TriggerPath& path) {
-      return std::ranges::count(names, path.name) == 0;
-    });
+    std::erase_if(recorded_paths,
+                  [&](const MenuPath& path) { return std::ranges::count(names, path.name) == 0; });
     config.selection.paths = std::move(recorded_paths);
   }
   return Selector(config);

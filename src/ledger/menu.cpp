@@ -1,0 +1,140 @@
+#include "ledger/menu.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "base/checksum.h"
+#include "base/random.h"
+
+namespace talvik {
+namespace {
+
+bool passes_prescale(double prescale, uint64_t hash) {
+  if (!(prescale >= 1 && prescale <= kMaxPrescale)) return false;
+  if (prescale == std::floor(prescale)) return hash % static_cast<uint64_t>(prescale) == 0;
+  return static_cast<double>(hash >> 11) * prescale < 0x1p53;
+}
+
+void append_varint(Bytes& output, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) output.push_back((value & 0x7f) | 0x80);
+  output.push_back(value);
+}
+
+bool read_varint(ByteView& input, uint64_t& value) {
+  value = 0;
+  for (int shift = 0; shift < 64 && !input.empty(); shift += 7) {
+    const uint8_t byte = input.front();
+    input = input.subspan(1);
+    value |= uint64_t{byte & 0x7fU} << shift;
+    if (byte < 0x80) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::string format_digest(const LibraryDigest& digest) {
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+uint64_t SelectionCode::compute_id() const {
+  return compute_crc64(view_text(parameters), compute_crc64(digest)) | 1;
+}
+
+size_t RunMenu::get_version(EventNumber event) const {
+  return std::ranges::upper_bound(first_events, event) - first_events.begin();
+}
+
+std::vector<double> RunMenu::get_prescales(size_t version) const {
+  std::vector<double> prescales(menu.paths.size());
+  std::ranges::transform(menu.paths, prescales.begin(), &MenuPath::prescale);
+  for (size_t index = 0; index < std::min(version, changes.size()); ++index) {
+    for (const auto& [path, prescale] : changes[index].prescales) {
+      if (path < prescales.size()) prescales[path] = prescale;
+    }
+  }
+  return prescales;
+}
+
+Menu RunMenu::get_menu(size_t version) const {
+  Menu result = menu;
+  const std::vector<double> prescales = get_prescales(version);
+  for (size_t path = 0; path < prescales.size(); ++path)
+    result.paths[path].prescale = prescales[path];
+  return result;
+}
+
+PathList apply_prescales(PathView fired, std::span<const double> prescales, RunNumber run,
+                         EventNumber event) {
+  PathList kept;
+  for (const uint16_t path : fired) {
+    if (path >= prescales.size() ||
+        passes_prescale(prescales[path], combine_seeds(combine_seeds(run, event), path))) {
+      kept.push_back(path);
+    }
+  }
+  return kept;
+}
+
+Bytes pack_path_counts(std::span<const PathCount> counts) {
+  Bytes packed;
+  size_t next_path = 0;
+  for (size_t path = 0; path < counts.size(); ++path) {
+    if (counts[path].fired == 0) continue;
+    append_varint(packed, path - next_path);
+    append_varint(packed, counts[path].fired);
+    append_varint(packed, counts[path].kept);
+    next_path = path + 1;
+  }
+  return packed;
+}
+
+void add_path_counts(std::vector<PathCount>& counts, ByteView packed) {
+  uint64_t gap = 0;
+  PathCount count;
+  for (size_t path = 0; read_varint(packed, gap) && gap < kMaxPathCount - path &&
+                        read_varint(packed, count.fired) && read_varint(packed, count.kept);
+       ++path) {
+    path += gap;
+    counts.resize(std::max(counts.size(), path + 1));
+    counts[path].fired += count.fired;
+    counts[path].kept += count.kept;
+  }
+}
+
+void MenuState::apply(const MenuRecord& record) {
+  if (record.run == 0) {
+    next_menu = record.menu;
+  } else {
+    *this = {.run_menu = {record.menu}, .revision = revision};
+  }
+  origin = record.origin;
+  ++revision;
+}
+
+void MenuState::apply(const PrescaleChange& change) {
+  run_menu.changes.push_back(change);
+  ++revision;
+}
+
+void RunMenu::start_change(EventNumber first_event) {
+  if (first_events.size() < changes.size() && get_version(first_event) == first_events.size()) {
+    first_events.push_back(first_event);
+  }
+}
+
+void MenuState::merge_changes(EventNumber decided_below) {
+  const auto count = static_cast<ptrdiff_t>(run_menu.get_version(decided_below));
+  if (count == 0) return;
+  run_menu.menu = run_menu.get_menu(count);
+  run_menu.changes.erase(run_menu.changes.begin(), run_menu.changes.begin() + count);
+  run_menu.first_events.erase(run_menu.first_events.begin(), run_menu.first_events.begin() + count);
+  merged_change_count += count;
+}
+
+Menu MenuState::get_latest_menu() const {
+  return next_menu ? *next_menu : run_menu.get_menu(run_menu.changes.size());
+}
+
+}  // namespace talvik

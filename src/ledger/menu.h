@@ -1,0 +1,154 @@
+// A menu is everything that decides an event's verdict: the selection's library and parameters, and
+// its paths with their prescales. The ledger gives each event exactly one (docs/formats.md).
+#pragma once
+
+#include "base/codec.h"
+#include "format/selection_output.h"
+
+namespace talvik {
+
+using LibraryDigest = std::array<uint8_t, 32>;  ///< SHA-256.
+
+std::string format_digest(const LibraryDigest& digest);
+
+/// What a filter needs to start a selection.
+struct SelectionCode {
+  std::string library;     ///< A path. Empty means the built-in selection.
+  LibraryDigest digest{};  ///< Zeros for the built-in selection, which is part of the build.
+  std::string parameters;  ///< A JSON object.
+  TALVIK_FIELDS(library, digest, parameters)
+
+  /// Identifies `digest` and `parameters`. It is never 0.
+  uint64_t compute_id() const;
+};
+
+inline constexpr double kMaxPrescale = 1e12;
+
+/// True for 0, which disables a path, and from 1 to kMaxPrescale.
+constexpr bool is_valid_prescale(double prescale) {
+  return prescale == 0 || (prescale >= 1 && prescale <= kMaxPrescale);
+}
+
+struct MenuPath {
+  std::string name;
+  double prescale = 1;  ///< Keeps one in `prescale` of the events that fire the path.
+  std::vector<std::string> streams;
+  TALVIK_FIELDS(name, prescale, streams)
+};
+
+/// A stream that no MenuStream names keeps whole events.
+struct MenuStream {
+  std::string name;
+  /// The sorted sources that its transferred files keep beside the products. Unset means all.
+  std::optional<std::vector<SourceId>> sources;
+  TALVIK_FIELDS(name, sources)
+};
+
+struct Menu {
+  SelectionCode code;
+  std::string name;  ///< This and `version` are the plug-in's own.
+  std::string version;
+  std::vector<MenuPath> paths;  ///< All of the plug-in's, by index.
+  std::vector<MenuStream> streams;
+  TALVIK_FIELDS(code, name, version, paths, streams)
+};
+
+struct MenuOrigin {
+  bool is_configured = false;  ///< By a `configure` command, and not by the cluster file.
+  uint64_t settings_hash = 0;  ///< Of the [selection] table in the manager's cluster file.
+  TALVIK_FIELDS(is_configured, settings_hash)
+};
+
+/// Follows the RunStart of `run` in its entry. With `run` = 0, it sets the menu of the next run.
+struct MenuRecord {
+  RunNumber run = 0;
+  MenuOrigin origin;
+  Menu menu;
+  TALVIK_FIELDS(run, origin, menu)
+};
+
+struct PathPrescale {
+  uint16_t path = 0;
+  double prescale = 1;
+  TALVIK_FIELDS(path, prescale)
+};
+
+/// Committed before `luminosity_block` begins. It has no effect on an event until its
+/// PrescaleStart, but the next run inherits it in any case.
+struct PrescaleChange {
+  RunNumber run = 0;
+  uint32_t luminosity_block = 0;
+  std::vector<PathPrescale> prescales;
+  TALVIK_FIELDS(run, luminosity_block, prescales)
+};
+
+/// The oldest PrescaleChange without a start applies from `first_event` on. It precedes the
+/// outcomes of all those events.
+struct PrescaleStart {
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  TALVIK_FIELDS(run, first_event)
+};
+
+/// The menus of one run. Version N has the prescales after the first N changes.
+struct RunMenu {
+  Menu menu;  ///< Version 0. It has no paths in a run of ledger version 1 or 2.
+  std::vector<PrescaleChange> changes;
+  std::vector<EventNumber> first_events;  ///< Of the changes that have started; ascending.
+  TALVIK_FIELDS(menu, changes, first_events)
+
+  /// Does nothing if no change waits, or an earlier one starts after `first_event`.
+  void start_change(EventNumber first_event);
+  size_t get_version(EventNumber event) const;
+  /// Returns the prescale of each path.
+  std::vector<double> get_prescales(size_t version) const;
+  Menu get_menu(size_t version) const;
+};
+
+/// Returns those of the `fired` paths that keep the event. It depends on nothing but its arguments,
+/// so every filter and every replay agree. A path beyond `prescales` has the prescale 1.
+PathList apply_prescales(PathView fired, std::span<const double> prescales, RunNumber run,
+                         EventNumber event);
+
+struct PathCount {
+  uint64_t fired = 0;  ///< Before the prescale.
+  uint64_t kept = 0;
+  TALVIK_FIELDS(fired, kept)
+  bool operator==(const PathCount&) const = default;
+};
+
+/// Encodes the elements of `counts`, which is indexed by path, that are not zero.
+Bytes pack_path_counts(std::span<const PathCount> counts);
+/// Adds `packed` to `counts`, which grows as needed. Stops at the first malformed element.
+void add_path_counts(std::vector<PathCount>& counts, ByteView packed);
+
+/// The path results of those outcomes of its entry that lie in `luminosity_block`.
+struct PathCounts {
+  RunNumber run = 0;
+  uint32_t luminosity_block = 0;
+  Bytes packed_counts;
+  TALVIK_FIELDS(run, luminosity_block, packed_counts)
+};
+
+/// The effect of the records above in a prefix of the ledger.
+struct MenuState {
+  /// Of the current or last run. The changes that every undecided event has are merged into its
+  /// version 0, and counted in `merged_change_count`.
+  RunMenu run_menu;
+  uint32_t merged_change_count = 0;
+  std::vector<PathCount> counts;  ///< Of that run, by path.
+  std::optional<Menu> next_menu;  ///< Set by a command since that run started.
+  MenuOrigin origin;              ///< Of the latest MenuRecord.
+  uint64_t revision = 0;          ///< Counts the MenuRecord and PrescaleChange records.
+  TALVIK_FIELDS(run_menu, merged_change_count, counts, next_menu, origin, revision)
+
+  void apply(const MenuRecord& record);
+  void apply(const PrescaleChange& change);
+  void apply(const PrescaleStart& start) { run_menu.start_change(start.first_event); }
+  void apply(const PathCounts& record) { add_path_counts(counts, record.packed_counts); }
+  void merge_changes(EventNumber decided_below);
+  /// Returns the menu that the next run inherits. It has no paths if the ledger has no menu.
+  Menu get_latest_menu() const;
+};
+
+}  // namespace talvik
