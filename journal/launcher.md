@@ -28,6 +28,41 @@ still be dialing its 400 readouts. The launcher now also waits until no filter i
 connection. With that rule `scenarios/thousand.toml` (995 nodes) was ready in 6.0 s, and a 5 s run
 had no dead time.
 
+`talvik up` also waited until storage had settled and a filter could take events. After the loss of
+old event files, or with every filter drained, that never happens, and it stopped the cluster after
+45 s: the operator could not even reach the API to undrain a filter. It now needs only that every node
+reports, and prints what else is missing. It also took a run that an operator began during start-up
+for an interrupted one, stayed in start-up, and then treated the first crash as fatal. A run whose
+trigger has a clock and has not finished now ends the start-up.
+
+## Stopping without losing buffers
+
+`talvik down` sent SIGTERM and waited for the directory's lock. The supervisor gave up on a drain after
+45 s without progress and killed the nodes, and `down`, which saw only that the lock was free, exited
+with 0. 34,000 buffered events became incomplete.
+
+| option | verdict |
+|---|---|
+| `down` drains through the API, then signals | Not built. systemd's SIGTERM needs the same logic in the supervisor, and a reload must write the supervisor's files as its user |
+| A result file that the supervisor leaves | Not built. It cannot be written on a full disk, which is a likely cause of the stall |
+| **A socket to the supervisor, which streams its reasons and the exit status** | One implementation. An abstract socket leaves no file, and `SO_PEERCRED` limits it to the same user |
+
+One host of many cannot ask a manager whether its readouts are needed: when a cluster is shut down
+host by host, the managers may be gone first. So each readout holds a shared lock on `run.lock` while
+a run needs it. That also answers for a readout that is paused or cut off.
+
+Three more paths killed the readouts: a second `talvik down`, which counted as an abort; a failed
+`fork` or log file while restarting one node, whose exception ended the supervisor; and Ctrl-C on a
+`talvik up` that was about to return.
+
+## What belongs to the host
+
+Nodes used to test whether all addresses were equal, and then chose batch scheduling, pinning,
+coalescing and other block rules. Benchmarks thus measured a mode that production never runs: the
+reference scenario held 18 kHz on one address, and missed the latency limit at 10 kHz with
+`network.enabled`. Priority and pinning are now set by the launcher between `fork` and `exec`, from
+the nodes that it runs, so they also apply in the private network.
+
 ## Host checks
 
 The first check counted two threads per filter. 1,500 filters with `selection.slots = 32` passed
@@ -45,8 +80,8 @@ check now counts slots, and subtracts the threads that the host already has.
 one, since etcd writes its database in place, and for the same reason hard links would not stay
 old. So the node's group is stopped, the copy waits until `/proc` shows every thread stopped, and
 holes are skipped, because each of etcd's log files is a preallocated 64 MB. The copy is taken in
-the first second of the run, when there is little data. A directory with large earlier runs makes
-this pause long; that is not solved.
+the first second of the run, when there is little data. A directory with earlier runs is refused,
+because the fault would erase their files.
 
 ## Faults end with the run
 
@@ -73,7 +108,7 @@ that it was up again. The manager now refuses such an outcome and has the block 
 Plain bisection from 5 kHz wastes probes, since one overloaded probe already measures the peak. But
 that throughput is only a guess, not a bound: it can collapse below the rated rate, or lie far
 above it when latency is the limit. So the search steps away from the guess in doubling steps until
-it has both a pass and a failure. On the model in `tests/unit/launcher/rate_search_test.cpp` that
+it has both a pass and a failure. On the model in `tests/unit/deploy/rate_search_test.cpp` that
 takes at most 4 probes from an overloaded start, and at most 15 in the worst cases there.
 
 Throughput is counted from decided events. The trigger count would include the 2 s of the offered

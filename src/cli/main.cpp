@@ -1,65 +1,9 @@
-#include <fmt/core.h>
+#include <cstdlib>
 
-#include <map>
-
-#include "base/types.h"
-#include "base/version.h"
 #include "cli/subcommand.h"
-#include "runtime/node_log.h"
-
-namespace talvik {
-namespace {
-
-constexpr int kFailureStatus = 1;
-constexpr int kBadInputStatus = 2;
-
-struct Subcommand {
-  std::string description;
-  SubcommandDefinition definition;
-};
-
-std::map<std::string, Subcommand>& get_subcommands() {
-  static std::map<std::string, Subcommand> subcommands;
-  return subcommands;
-}
-
-int run_program(int argc, char** argv) {
-  CLI::App parser("Talvik event builder and filter farm", "talvik");
-  parser.set_version_flag("--version", fmt::format("{} (commit {})", get_version(), get_commit()));
-  parser.require_subcommand(1);
-  std::map<const CLI::App*, SubcommandAction> actions;
-  for (const auto& [name, subcommand] : get_subcommands()) {
-    CLI::App* subparser = parser.add_subcommand(name, subcommand.description);
-    if (subcommand.description.empty()) subparser->group("");
-    actions[subparser] = subcommand.definition(*subparser);
-  }
-  try {
-    parser.parse(argc, argv);
-  } catch (const CLI::ParseError& error) {
-    return parser.exit(error) == 0 ? 0 : kBadInputStatus;
-  }
-  return actions.at(parser.get_subcommands().front())();
-}
-
-}  // namespace
-
-bool register_subcommand(const char* name, const char* description,
-                         SubcommandDefinition definition) noexcept {
-  return get_subcommands().emplace(name, Subcommand{description, definition}).second;
-}
-
-}  // namespace talvik
 
 int main(int argc, char** argv) {
   // gRPC's default resolver waits for the name server even for a host in /etc/hosts.
   setenv("GRPC_DNS_RESOLVER", "native", /*replace=*/0);
-  try {
-    return talvik::run_program(argc, argv);
-  } catch (const talvik::InputError& error) {
-    talvik::report_fatal_error(error.what());
-    return talvik::kBadInputStatus;
-  } catch (const std::exception& error) {
-    talvik::report_fatal_error(error.what());
-    return talvik::kFailureStatus;
-  }
+  return talvik::run_subcommand(argc, argv);
 }

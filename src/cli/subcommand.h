@@ -17,4 +17,8 @@ using SubcommandDefinition = SubcommandAction (*)(CLI::App& parser);
 bool register_subcommand(const char* name, const char* description,
                          SubcommandDefinition definition) noexcept;
 
+/// Runs the registered subcommand that `argv` names, reports any error, and returns the exit
+/// status.
+int run_subcommand(int argc, char** argv);
+
 }  // namespace talvik

@@ -41,6 +41,15 @@ std::vector<NodeId> list_nodes(const Config& config) {
   return nodes;
 }
 
+Membership get_membership(const Config& config) {
+  Membership members{.filter_count = config.cluster.filters,
+                     .retired_nodes = {config.retired_nodes.begin(), config.retired_nodes.end()}};
+  for (const auto& [node, settings] : config.nodes) {
+    if (node.role == Role::kStorage) members.storage_domains.push_back(settings.failure_domain);
+  }
+  return members;
+}
+
 void check_membership_change(const Config& current, const Config& next) {
   for (const auto& [node, settings] : next.nodes) {
     if (current.nodes.contains(node) || node.role == Role::kFilter || node.role == Role::kStorage)
@@ -58,6 +67,10 @@ void check_membership_change(const Config& current, const Config& next) {
                       format_node_id(node)));
     }
     if (node.role == Role::kFilter) continue;
+    if (settings.failure_domain != entry->second.failure_domain) {
+      throw InputError(fmt::format("{} cannot change its failure domain in a running cluster",
+                                   format_node_id(node)));
+    }
     const auto format_location = [](const NodeConfig& config) {
       return fmt::format("{}:{} ({})", config.endpoint.host, config.endpoint.port,
                          config.data_directory.string());

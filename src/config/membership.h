@@ -2,14 +2,18 @@
 #pragma once
 
 #include "config/config.h"
+#include "wire/node.h"
 
 namespace talvik {
 
 /// Returns the nodes of `config` that are not retired.
 std::vector<NodeId> list_nodes(const Config& config);
 
+Membership get_membership(const Config& config);
+
 /// Throws InputError unless running nodes can go from the members of `current` to those of `next`:
-/// only filters and storage nodes are added, and no listening node moves.
+/// only filters and storage nodes are added, and no listening node changes its address or failure
+/// domain.
 void check_membership_change(const Config& current, const Config& next);
 
 /// Returns a key, other than those that list the members, that the two files set differently.

@@ -52,18 +52,20 @@ void assign_failure_domains(const TableReader& root, const DomainNames& names, C
   std::set<std::string> addresses;
   for (const auto& [node, settings] : config.nodes) addresses.insert(settings.endpoint.host);
   std::map<std::string, uint16_t> numbers;
+  std::set<std::string> active_domains;
   for (auto& [node, settings] : config.nodes) {
     if (node.role != Role::kStorage) continue;
     std::string name = addresses.size() > 1 ? settings.endpoint.host : format_node_id(node);
     if (names.contains(node)) name = names.at(node);
     settings.failure_domain = numbers.try_emplace(name, numbers.size() + 1).first->second;
+    if (!config.retired_nodes.contains(node)) active_domains.insert(name);
   }
-  if (numbers.size() >= kCopyCount) return;
+  if (active_domains.size() >= kCopyCount || root.is_recorded()) return;
   root.fail(config.hosts.empty() ? "node" : "host",
             fmt::format("all storage nodes are in the failure domain {}, so one failure could take "
                         "both copies of an event; put a storage node on another host, or set "
                         "failure_domain in [[host]] or [[node]]",
-                        numbers.begin()->first));
+                        *active_domains.begin()));
 }
 
 void read_node_override(TableReader& table, Config& config) {

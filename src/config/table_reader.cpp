@@ -58,8 +58,10 @@ TableReader::Document TableReader::read_document(std::string_view text, const st
     std::istringstream lines{std::string(text)};
     std::string line;
     for (size_t index = 0; index < line_number; ++index) std::getline(lines, line);
-    throw InputError(
-        fmt::format("{}:{}: {}\n  {:.200}", name, line_number, error.description(), line.c_str()));
+    if (line.ends_with('\r')) line.pop_back();
+    // The escapes show a stray carriage return or a no-break space.
+    throw InputError(fmt::format("{}:{}: {}, in the line {:?}", name, line_number,
+                                 error.description(), line.substr(0, 200)));
   }
   for (const std::string& assignment : overrides) apply_override(document, assignment);
   Document result;
@@ -113,6 +115,8 @@ void TableReader::read_tables(std::string_view key, const Visitor& visitor) {
     visit_table(std::move(child), visitor);
   }
 }
+
+bool TableReader::is_recorded() const { return state_.unknown_keys == UnknownKeys::kRemove; }
 
 bool TableReader::contains(std::string_view key) const { return state_.table.contains(key); }
 

@@ -38,6 +38,8 @@ class TableReader {
   /// Visits each [[key]].
   void read_tables(std::string_view key, const Visitor& visitor);
 
+  /// True for the stored text of an earlier run or launch, which newer checks must not refuse.
+  bool is_recorded() const;
   bool contains(std::string_view key) const;
   void require_keys(std::initializer_list<std::string_view> keys) const;
   /// Throws an InputError that locates `key`.

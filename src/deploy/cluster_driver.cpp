@@ -72,7 +72,9 @@ void ClusterDriver::wait_for_cluster() {
                 status.trigger.status.silent_sources.empty()) ||
                (started_count < deployment_.nodes.size() && status.settled);
     const bool needs_operator =
-        status.settled && std::ranges::all_of(status.filters, &FilterReport::draining);
+        status.settled && std::ranges::all_of(status.filters, [](const FilterReport& filter) {
+          return filter.draining || filter.retired;
+        });
     return has_all_reports(status) &&
            (is_ready || needs_operator || get_time_without_progress() > kReadinessTimeout);
   });

@@ -40,7 +40,9 @@ void append_storage_obstacles(std::vector<std::string>& obstacles, const Cluster
 }  // namespace
 
 std::vector<NodeId> find_silent_nodes(const ClusterStatus& status) {
-  const auto is_silent = [](const auto& report) { return !report.connected || !report.age; };
+  const auto is_silent = [](const auto& report) {
+    return !report.retired && (!report.connected || !report.age);
+  };
   std::vector<NodeId> nodes;
   if (is_silent(status.trigger)) nodes.push_back(kTriggerId);
   append_nodes(nodes, Role::kReadout, status.readouts, is_silent);
@@ -94,6 +96,7 @@ std::string describe_obstacles(const ClusterStatus& status) {
   if (!is_run_in_progress(status))
     std::ranges::copy(status.start_obstacles, std::back_inserter(obstacles));
   if (!status.refusal.empty()) obstacles.push_back(status.refusal);
+  if (!status.refused_nodes.empty()) obstacles.push_back(status.refused_nodes.front().reason);
   if (status.commit_age > 1s) {
     obstacles.push_back(fmt::format("the outcome log has accepted no write for {:.1f} s",
                                     to_seconds(status.commit_age)));

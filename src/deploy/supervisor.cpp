@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kHostStartupTime = 1s;
 /// The wait without progress where no timeout of the cluster is worth waiting for.
 constexpr Duration kShortTimeout = 5s;
-constexpr Duration kReportInterval = 3s;
+constexpr Duration kWaitMessageInterval = 3s;
 
 /// True if storage waits only for batches that no node has.
 bool lacks_only_lost_batches(const ClusterStatus& status) {
@@ -92,7 +92,7 @@ void Supervisor::update_monitor() {
   if (std::exchange(is_monitoring_, is_needed) == is_needed) return;
   // The hosts of a large cluster may all wait at once.
   is_needed ? driver_.start_monitor(is_whole_cluster() ? 20ms : 500ms) : driver_.stop_monitor();
-  next_report_time_ = get_monotonic_time() + kReportInterval;
+  next_report_time_ = get_monotonic_time() + kWaitMessageInterval;
 }
 
 bool Supervisor::has_expired(const PendingRequest& request, Duration default_timeout) const {
@@ -109,7 +109,7 @@ bool Supervisor::has_expired(const PendingRequest& request, Duration default_tim
 
 void Supervisor::report_wait(const std::string& reason, const std::list<PendingRequest>& requests) {
   if (get_monotonic_time() < next_report_time_) return;
-  next_report_time_ = get_monotonic_time() + kReportInterval;
+  next_report_time_ = get_monotonic_time() + kWaitMessageInterval;
   console_.print_message("waiting: " + reason);
   for (const PendingRequest& request : requests) request.client.send_reply("waiting: " + reason);
 }

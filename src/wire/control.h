@@ -20,6 +20,7 @@ struct NodeReport {
   bool connected = false;
   std::optional<Duration> age;  ///< Of `status`; unset if the node has not reported.
   Status status;
+  bool retired = false;  ///< Listed in `cluster.retired`, so its absence is no fault.
 };
 
 template <class Status>
@@ -121,6 +122,8 @@ struct ClusterStatus {
   uint16_t manager_count = 0;
   std::vector<uint16_t> unreachable_managers;
   EtcdHealth etcd;
+  std::vector<RefusedPeer> refused_nodes;
+  uint64_t storage_change_sequence = 0;  ///< The last entry that marked a storage node up or down.
 };
 
 /// Implemented by the manager. Call it only on the manager's thread.

@@ -46,6 +46,11 @@ def create_fault(action, target, at="500ms", length=None, **keys):
             **({"for": length} if length else {})}
 
 
+def create_host_network():
+    """Returns a prefix such as "127.8.9" for host addresses that no concurrent test uses."""
+    return "127.{}.{}".format(*(1 + byte % 250 for byte in uuid.uuid4().bytes[:2]))
+
+
 def format_toml(value):
     if isinstance(value, dict):
         return "{" + ", ".join(f"{key} = {format_toml(item)}" for key, item in value.items()) + "}"

@@ -4,11 +4,10 @@ import os
 import shutil
 import signal
 import subprocess
-import uuid
 
 import pytest
 
-from harness import BINARY, TIMEOUT_SECONDS, create_fault, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, create_fault, create_host_network, wait_until
 
 
 def count_incomplete(cluster):
@@ -47,7 +46,7 @@ def test_forced_down_reports_discarded_buffers(cluster):
 
 
 def test_down_of_one_host_keeps_readouts_that_the_run_needs(cluster):
-    network = "127.{}.{}".format(*(1 + byte % 250 for byte in uuid.uuid4().bytes[:2]))
+    network = create_host_network()
     hosts = {f"{network}.2": ["trigger", "manager", "etcd", "storage:0"],
              f"{network}.3": ["readout", "filter", "storage:1"]}
     cluster.config_path = path = cluster.write_scenario({"cluster.base_port": 9100, "host": [

@@ -23,3 +23,5 @@ const bool kRegistered = register_subcommand("export", "Write a run as HDF5", de
 
 }  // namespace
 }  // namespace talvik
+
+int main(int argc, char** argv) { return talvik::run_subcommand(argc, argv); }

@@ -28,15 +28,22 @@ void visit_members(Of<DeadTime> auto& dead_time, auto& visit) {
   visit("duration_s", dead_time.duration);
 }
 
+void visit_members(Of<RefusedPeer> auto& peer, auto& visit) {
+  visit("node", peer.node);
+  visit("reason", peer.reason);
+}
+
 void visit_report_members(auto& report, auto& visit) {
   visit("connected", report.connected);
   visit("age_s", report.age);
+  visit("retired", report.retired);
   visit_members(report.status.counters, visit);
 }
 
 void visit_members(Of<NodeReport<TriggerStatus>> auto& trigger, auto& visit) {
   visit_report_members(trigger, visit);
   visit("run", trigger.status.run);
+  visit("clock_s", trigger.status.run_time);
   visit("finished", trigger.status.finished);
   visit("paused_time_s", trigger.status.totals.paused_time);
   visit("silent_sources", trigger.status.silent_sources);
@@ -126,6 +133,8 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
     visit((name + "_time_s").c_str(), status.farm.stages[index].seconds);
   }
   visit("run_stop_sequence", status.run_stop_sequence);
+  visit("storage_change_sequence", status.storage_change_sequence);
+  visit("refused_nodes", status.refused_nodes);
   visit("ready", status.ready);
   visit("start_obstacles", status.start_obstacles);
   visit("settled", status.settled);

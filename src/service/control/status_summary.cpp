@@ -12,12 +12,14 @@ std::string_view get_node_state(const ReadoutReport& readout) {
 }
 
 std::string_view get_node_state(const FilterReport& filter) {
+  if (filter.retired) return "retired";
   if (filter.draining) return "draining";
   if (!is_reporting(filter)) return "unreachable";
   return filter.failing ? "failing" : "ok";
 }
 
 std::string_view get_node_state(const StorageReport& storage) {
+  if (storage.retired) return "retired";
   if (!storage.up) return "down";
   if (!is_reporting(storage)) return "unreachable";
   return storage.status.writable ? "ok" : "unwritable";
@@ -33,7 +35,7 @@ std::string_view get_detailed_state(const ReadoutReport& readout) {
 }
 
 std::string_view get_detailed_state(const FilterReport& filter) {
-  if (!filter.draining) return get_node_state(filter);
+  if (filter.retired || !filter.draining) return get_node_state(filter);
   if (!is_reporting(filter)) return "drained_unreachable";
   return filter.assigned_events > 0 ? "draining" : "drained";
 }

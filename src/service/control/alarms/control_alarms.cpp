@@ -1,4 +1,6 @@
 // Alarms about progress, the managers and the outcome log.
+#include <map>
+
 #include "service/control/alarms/alarm_list.h"
 
 namespace talvik {
@@ -59,6 +61,20 @@ void check_managers(AlarmList& alarms) {
        "Check the load on the manager and etcd hosts, or raise manager.failover_timeout."});
 }
 
+void check_refusals(AlarmList& alarms) {
+  const std::vector<RefusedPeer>& peers = alarms.status.refused_nodes;
+  if (peers.empty()) return;
+  std::map<Role, IndexList> others;
+  for (const RefusedPeer& peer : std::span(peers).subspan(1))
+    others[peer.node.role].push_back(peer.node.index);
+  std::string message = "Refused: " + peers.front().reason;
+  for (const auto& [role, indices] : others) message += "; also " + format_nodes(role, indices);
+  alarms.findings.push_back({alarms.get_outage_severity(), "node_refused", peers.front().node,
+                             message,
+                             "Give every node the same build and cluster file, and each id one "
+                             "process; then restart it."});
+}
+
 }  // namespace
 
 std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
@@ -76,6 +92,7 @@ std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
 }
 
 void check_control_nodes(AlarmList& alarms) {
+  check_refusals(alarms);
   check_outcome_log(alarms);
   check_progress(alarms);
   check_managers(alarms);
