@@ -51,6 +51,13 @@ LEDGER_RECORDS = [
     ("resync", {"run": "I", "counter_origin": ("Q",)}),
     ("notice", {"run": "I", "unix_time_ns": "q", "kind": "B", "severity": "B", "code": "string",
                 "node": "string", "message": "string"}),
+    ("menu", {"run": "I", "is_configured": "?", "settings_hash": "Q", "library": "string",
+              "digest": "digest", "parameters": "string", "name": "string", "version": "string",
+              "paths": [{"name": "string", "prescale": "d", "streams": ["string"]}],
+              "streams": [{"name": "string", "sources": (["H"],)}]}),
+    ("prescale_change", {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}),
+    ("prescale_start", {"run": "I", "first_event": "Q"}),
+    ("path_counts", {"run": "I", "block": "I", "packed_counts": ["B"]}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
@@ -86,6 +93,8 @@ class Decoder:
             return [self.read_value(schema[0]) for _ in range(self.read_value("I"))]
         if isinstance(schema, tuple):
             return self.read_value(schema[0]) if self.read_value("?") else None
+        if schema == "digest":
+            return self.read_value("32s").hex()
         if schema == "string":
             return self.read_value(f"{self.read_value('I')}s").decode()
         value, = struct.unpack_from("<" + schema, self.data, self.offset)
@@ -227,7 +236,7 @@ def read_event(data, offset, run, source_count):
 def read_batch(data):
     (checksum, magic, version, source_count, run, batch_id, size, first_event, event_count,
      stored_count) = struct.unpack_from("<I4sHHIQQQII", data)
-    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 1, len(data)),
+    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 2, len(data)),
             f"bad batch header, first_event={first_event}")
     events = []
     offset = 48
