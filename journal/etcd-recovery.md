@@ -22,9 +22,9 @@ new generation has all its voters from the first write, and addresses can change
 
 Applying uncommitted entries is safe: to its client, such a write has an unknown result.
 
-## Why the founder waits for everyone to adopt the plan
+## Why the seed member waits for everyone to adopt the plan
 
-The founder's view is a set of answers from different instants. A member can report an old position,
+The seed_member's view is a set of answers from different instants. A member can report an old position,
 rejoin, and acknowledge more writes before the others stop. If a majority of adoptions were enough,
 that member's writes could be lost although its disk has them. A nonce is valid for one stop only,
 so adoption by all proves that all positions held at the moment of the plan.

@@ -13,10 +13,10 @@ std::string encode_member_id(uint64_t member_id) {
 
 }  // namespace
 
-EtcdAdmin::EtcdAdmin(const Config& config, std::function<bool()> is_interrupted)
-    : client_(list_member_addresses(config, EtcdPort::kClient),
-              find_tls_files(config, TlsIdentity::kMember), std::move(is_interrupted)),
-      timeout_(config.etcd.request_timeout) {}
+EtcdAdmin::EtcdAdmin(const EtcdSettings& settings, std::function<bool()> is_interrupted)
+    : client_(list_member_addresses(settings, EtcdPort::kClient),
+              find_tls_files(settings, TlsIdentity::kMember), std::move(is_interrupted)),
+      timeout_(settings.request_timeout) {}
 
 std::optional<int64_t> EtcdAdmin::read_revision(size_t member, bool serializable) {
   etcd::KeyRange request;

@@ -9,7 +9,7 @@ namespace talvik {
 /// A failed call returns `std::nullopt` or false, and may still take effect later.
 class EtcdAdmin {
  public:
-  EtcdAdmin(const Config& config, std::function<bool()> is_interrupted);
+  EtcdAdmin(const EtcdSettings& settings, std::function<bool()> is_interrupted);
 
   void set_timeout(Duration timeout) { timeout_ = timeout; }
   void reset_backoff() { client_.reset_backoff(); }

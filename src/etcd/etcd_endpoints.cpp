@@ -3,16 +3,30 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include "config/config.h"
+
 namespace talvik {
+
+EtcdSettings::EtcdSettings(const Config& config)
+    : EtcdConfig(config.etcd),
+      cluster_name(config.cluster.name),
+      tls_directory(config.security.tls_directory) {
+  for (const auto& [id, node] : config.nodes) {
+    if (id.role != Role::kEtcd) continue;
+    members.push_back({node.endpoint.host,
+                       {node.endpoint.port, node.second_port, node.third_port},
+                       node.data_directory});
+  }
+}
 
 TlsFiles get_tls_files(const std::filesystem::path& directory, TlsIdentity identity) {
   const std::string name = identity == TlsIdentity::kMember ? "etcd" : "client";
   return {directory / "ca.crt", directory / (name + ".crt"), directory / (name + ".key")};
 }
 
-std::optional<TlsFiles> find_tls_files(const Config& config, TlsIdentity identity) {
-  if (config.security.tls_directory.empty()) return std::nullopt;
-  TlsFiles files = get_tls_files(config.security.tls_directory, identity);
+std::optional<TlsFiles> find_tls_files(const EtcdSettings& settings, TlsIdentity identity) {
+  if (settings.tls_directory.empty()) return std::nullopt;
+  TlsFiles files = get_tls_files(settings.tls_directory, identity);
   for (const auto& path : {files.authority, files.certificate, files.key}) {
     if (access(path.c_str(), R_OK) != 0) {
       throw InputError(fmt::format(
@@ -23,20 +37,11 @@ std::optional<TlsFiles> find_tls_files(const Config& config, TlsIdentity identit
   return files;
 }
 
-const NodeConfig& get_member_config(const Config& config, size_t index) {
-  return config.nodes.at({Role::kEtcd, static_cast<uint16_t>(index)});
-}
-
-uint16_t get_member_port(const NodeConfig& member, EtcdPort port) {
-  if (port == EtcdPort::kClient) return member.endpoint.port;
-  return port == EtcdPort::kPeer ? member.second_port : member.third_port;
-}
-
-std::vector<std::string> list_member_addresses(const Config& config, EtcdPort port) {
+std::vector<std::string> list_member_addresses(const EtcdSettings& settings, EtcdPort port) {
   std::vector<std::string> addresses;
-  for (size_t index = 0; index < config.cluster.etcd_members; ++index) {
-    const NodeConfig& member = get_member_config(config, index);
-    addresses.push_back(fmt::format("{}:{}", member.endpoint.host, get_member_port(member, port)));
+  addresses.reserve(settings.members.size());
+  for (const EtcdMember& member : settings.members) {
+    addresses.push_back(fmt::format("{}:{}", member.host, member.get_port(port)));
   }
   return addresses;
 }

@@ -1,9 +1,33 @@
 // Where the etcd members listen, and the TLS files with which to reach them.
 #pragma once
 
-#include "config/config.h"
+#include <array>
+#include <optional>
+
+#include "config/etcd_config.h"
 
 namespace talvik {
+
+struct Config;
+
+enum class EtcdPort : uint8_t { kClient, kPeer, kSupervisor };
+
+struct EtcdMember {
+  std::string host;
+  std::array<uint16_t, 3> ports{};  ///< Indexed by EtcdPort.
+  std::filesystem::path data_directory;
+
+  uint16_t get_port(EtcdPort port) const { return ports.at(static_cast<size_t>(port)); }
+};
+
+/// What the members of the outcome log and their clients need of the cluster file.
+struct EtcdSettings : EtcdConfig {
+  EtcdSettings(const Config& config);
+
+  std::string cluster_name;
+  std::filesystem::path tls_directory;
+  std::vector<EtcdMember> members;
+};
 
 struct TlsFiles {
   std::filesystem::path authority;
@@ -21,14 +45,9 @@ TlsFiles get_tls_files(const std::filesystem::path& directory, TlsIdentity ident
 
 /// Returns `std::nullopt` if `security.tls_directory` is not set. Throws InputError if a file is
 /// unreadable.
-std::optional<TlsFiles> find_tls_files(const Config& config, TlsIdentity identity);
-
-enum class EtcdPort : uint8_t { kClient, kPeer, kSupervisor };
-
-const NodeConfig& get_member_config(const Config& config, size_t index);
-uint16_t get_member_port(const NodeConfig& member, EtcdPort port);
+std::optional<TlsFiles> find_tls_files(const EtcdSettings& settings, TlsIdentity identity);
 
 /// Returns "host:port" of each member, by index.
-std::vector<std::string> list_member_addresses(const Config& config, EtcdPort port);
+std::vector<std::string> list_member_addresses(const EtcdSettings& settings, EtcdPort port);
 
 }  // namespace talvik

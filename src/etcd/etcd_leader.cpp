@@ -30,11 +30,11 @@ bool has_confirmed_leader(const std::vector<RpcResult>& results) {
 
 }  // namespace
 
-std::optional<uint16_t> find_etcd_leader(const Config& config) {
-  RpcClient client(list_member_addresses(config, EtcdPort::kClient),
-                   find_tls_files(config, TlsIdentity::kClient));
-  return select_leader(client.call_all_servers(etcd::kStatusMethod, config.etcd.request_timeout,
-                                               has_confirmed_leader));
+std::optional<uint16_t> find_etcd_leader(const EtcdSettings& settings) {
+  RpcClient client(list_member_addresses(settings, EtcdPort::kClient),
+                   find_tls_files(settings, TlsIdentity::kClient));
+  return select_leader(
+      client.call_all_servers(etcd::kStatusMethod, settings.request_timeout, has_confirmed_leader));
 }
 
 }  // namespace talvik

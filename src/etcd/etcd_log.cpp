@@ -22,14 +22,14 @@ constexpr Duration kIdleProbeInterval = 500ms;
 
 class EtcdLog final : public OutcomeLog {
  public:
-  EtcdLog(const Config& config, EventLoop& loop)
-      : settings_(config.etcd),
-        cluster_name_(config.cluster.name),
+  EtcdLog(const EtcdSettings& settings, EventLoop& loop)
+      : settings_(settings),
+        cluster_name_(settings.cluster_name),
         loop_(loop),
         timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
-        client_(list_member_addresses(config, EtcdPort::kClient),
-                find_tls_files(config, TlsIdentity::kClient)),
-        members_(config.cluster.etcd_members) {
+        client_(list_member_addresses(settings, EtcdPort::kClient),
+                find_tls_files(settings, TlsIdentity::kClient)),
+        members_(settings.members.size()) {
     check_system_call(static_cast<bool>(timer_), "timerfd_create");
     loop_.watch(timer_.get(), EPOLLIN, [this](uint32_t, Time now) { handle_timer(now); });
     schedule_timer(get_monotonic_time());
@@ -219,8 +219,8 @@ class EtcdLog final : public OutcomeLog {
 
 }  // namespace
 
-std::unique_ptr<OutcomeLog> create_etcd_log(const Config& config, EventLoop& loop) {
-  return std::make_unique<EtcdLog>(config, loop);
+std::unique_ptr<OutcomeLog> create_etcd_log(const EtcdSettings& settings, EventLoop& loop) {
+  return std::make_unique<EtcdLog>(settings, loop);
 }
 
 }  // namespace talvik

@@ -47,14 +47,15 @@ EtcdHealth assess_members(const std::vector<RpcResult>& results) {
 
 }  // namespace
 
-EtcdMonitor::EtcdMonitor(const Config& config, std::function<void(const EtcdHealth&)> on_change)
-    : config_(config),
+EtcdMonitor::EtcdMonitor(const EtcdSettings& settings,
+                         std::function<void(const EtcdHealth&)> on_change)
+    : settings_(settings),
       on_change_(std::move(on_change)),
       thread_(std::bind_front(&EtcdMonitor::poll_members, this)) {}
 
 void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
-  RpcClient client(list_member_addresses(config_, EtcdPort::kClient),
-                   find_tls_files(config_, TlsIdentity::kClient),
+  RpcClient client(list_member_addresses(settings_, EtcdPort::kClient),
+                   find_tls_files(settings_, TlsIdentity::kClient),
                    [&] { return stop_token.stop_requested(); });
   std::mutex mutex;
   std::unique_lock lock(mutex);

@@ -3,7 +3,7 @@
 #include <functional>
 #include <thread>
 
-#include "config/config.h"
+#include "etcd/etcd_endpoints.h"
 #include "wire/etcd_health.h"
 
 namespace talvik {
@@ -11,14 +11,14 @@ namespace talvik {
 /// Polls the etcd members from its own thread, for the manager's diagnosis.
 class EtcdMonitor {
  public:
-  /// Calls `on_change` on the monitor's thread. `config` must outlive the monitor.
-  EtcdMonitor(const Config& config, std::function<void(const EtcdHealth&)> on_change);
+  /// Calls `on_change` on the monitor's thread.
+  EtcdMonitor(const EtcdSettings& settings, std::function<void(const EtcdHealth&)> on_change);
 
  private:
   void poll_members(const std::stop_token& stop_token);
   void publish_health(const EtcdHealth& health);
 
-  const Config& config_;
+  EtcdSettings settings_;
   std::function<void(const EtcdHealth&)> on_change_;
   EtcdHealth health_;
   std::jthread thread_;

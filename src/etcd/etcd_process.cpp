@@ -127,14 +127,14 @@ std::string find_etcd_program(const std::string& program) {
   return *path;
 }
 
-EtcdCommand::EtcdCommand(const Config& config, size_t index)
-    : config_(config),
-      member_(get_member_config(config, index)),
-      program_(find_etcd_program(config.etcd.program)),
-      tls_(find_tls_files(config, TlsIdentity::kMember)),
+EtcdCommand::EtcdCommand(const EtcdSettings& settings, size_t index)
+    : settings_(settings),
+      member_(settings.members.at(index)),
+      program_(find_etcd_program(settings.program)),
+      tls_(find_tls_files(settings, TlsIdentity::kMember)),
       scheme_(tls_ ? "https" : "http"),
-      listen_host_(resolve_host(member_.endpoint.host)) {
-  if (tls_) check_certificate(tls_->certificate, member_.endpoint.host);
+      listen_host_(resolve_host(member_.host)) {
+  if (tls_) check_certificate(tls_->certificate, member_.host);
   if (!tls_ && !listen_host_.starts_with("127.")) {
     throw InputError(fmt::format(
         "etcd:{} listens on {}, which is not a loopback address, so security.tls_directory is "
@@ -145,19 +145,19 @@ EtcdCommand::EtcdCommand(const Config& config, size_t index)
 
 void EtcdCommand::check_ports() const {
   for (const EtcdPort port : {EtcdPort::kClient, EtcdPort::kPeer}) {
-    if (const auto cause = find_bind_error({listen_host_, get_member_port(member_, port)})) {
+    if (const auto cause = find_bind_error({listen_host_, member_.get_port(port)})) {
       throw InputError(fmt::format("cannot listen on {}: {}", get_listen_address(port), *cause));
     }
   }
 }
 
 std::string EtcdCommand::get_listen_address(EtcdPort port) const {
-  return fmt::format("{}:{}", listen_host_, get_member_port(member_, port));
+  return fmt::format("{}:{}", listen_host_, member_.get_port(port));
 }
 
 std::string EtcdCommand::format_peer_url(size_t member, uint64_t incarnation) const {
   return fmt::format("{}://etcd-{}-{:016x}@{}", scheme_, member, incarnation,
-                     list_member_addresses(config_, EtcdPort::kPeer).at(member));
+                     list_member_addresses(settings_, EtcdPort::kPeer).at(member));
 }
 
 bool EtcdCommand::is_peer_url_of(std::string_view peer_url, size_t member) {
@@ -176,14 +176,14 @@ std::vector<std::string> EtcdCommand::build_arguments(const EtcdLaunch& launch) 
       "--data-dir=" + launch.data_directory.string(),
       fmt::format("--listen-client-urls={}://{}", scheme_, get_listen_address(EtcdPort::kClient)),
       fmt::format("--listen-peer-urls={}://{}", scheme_, get_listen_address(EtcdPort::kPeer)),
-      fmt::format("--advertise-client-urls={}://{}:{}", scheme_, member_.endpoint.host,
-                  member_.endpoint.port),
+      fmt::format("--advertise-client-urls={}://{}:{}", scheme_, member_.host,
+                  member_.get_port(EtcdPort::kClient)),
       "--initial-advertise-peer-urls=" + launch.own_peer_url,
       fmt::format("--initial-cluster={}", fmt::join(members, ",")),
       fmt::format("--initial-cluster-state={}", launch.joins_existing_cluster ? "existing" : "new"),
       fmt::format("--quota-backend-bytes={}", kEtcdQuotaBytes),
-      fmt::format("--heartbeat-interval={}", config_.etcd.heartbeat_interval / 1ms),
-      fmt::format("--election-timeout={}", (config_.etcd.election_timeout / 1ms)
+      fmt::format("--heartbeat-interval={}", settings_.heartbeat_interval / 1ms),
+      fmt::format("--election-timeout={}", (settings_.election_timeout / 1ms)
                                                << (kElectionBackoffShift * launch.timeout_level)),
   };
   arguments.insert(arguments.end(), kFixedFlags.begin(), kFixedFlags.end());

@@ -26,7 +26,7 @@ class EtcdCommand {
  public:
   /// Throws InputError if `etcd.program` is missing, if the host does not resolve, or if it is not
   /// a loopback address and there are no certificates.
-  EtcdCommand(const Config& config, size_t index);
+  EtcdCommand(const EtcdSettings& settings, size_t index);
 
   /// Throws InputError if the client port or the peer port cannot be bound.
   void check_ports() const;
@@ -41,8 +41,8 @@ class EtcdCommand {
   std::vector<std::string> build_arguments(const EtcdLaunch& launch) const;
 
  private:
-  const Config& config_;
-  const NodeConfig& member_;
+  EtcdSettings settings_;
+  EtcdMember member_;
   std::string program_;
   std::optional<TlsFiles> tls_;
   std::string scheme_;

@@ -46,7 +46,7 @@ uint64_t get_unix_time_ms() { return std::chrono::system_clock::now().time_since
 struct Incarnation {
   std::filesystem::path directory;
   std::unique_ptr<EtcdProcess> process;
-  std::deque<etcd::Transaction> seed;  ///< What the founder has still to commit.
+  std::deque<etcd::Transaction> seed;  ///< What the seed member has still to commit.
   bool adopted = false;                ///< All members were seen to run the plan.
   uint64_t learner_id = 0;
   int64_t join_revision = 0;  ///< Covers every write that the old directory may have acknowledged.
@@ -56,15 +56,15 @@ struct Incarnation {
 
 class Supervisor {
  public:
-  Supervisor(const Config& config, size_t index)
-      : settings_(config.etcd),
-        cluster_name_(config.cluster.name),
+  Supervisor(const EtcdSettings& settings, size_t index)
+      : settings_(settings),
+        cluster_name_(settings.cluster_name),
         index_(index),
-        command_(config, index),
-        store_(get_member_config(config, index).data_directory),
-        exchange_(config, index, command_.get_listen_address(EtcdPort::kSupervisor),
+        command_(settings, index),
+        store_(settings.members.at(index).data_directory),
+        exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor),
                   [this] { return is_interrupted(); }),
-        admin_(config, [this] { return is_interrupted(); }) {
+        admin_(settings, [this] { return is_interrupted(); }) {
     command_.check_ports();
   }
 
@@ -157,11 +157,12 @@ class Supervisor {
     launch.own_peer_url = launch.peer_urls[index_];
     std::vector<etcd::Transaction> seed;
     stored_keys_[kClusterKey] = cluster_name_;
-    if (plan.founder == index_) seed = build_seed_transactions(stored_keys_);
+    if (plan.seed_member == index_) seed = build_seed_transactions(stored_keys_);
     start_etcd(plan, launch);
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
     status_.voter = true;
-    report_state(fmt::format("forms generation={} founder={}", plan.generation, plan.founder));
+    report_state(
+        fmt::format("forms generation={} seed_member={}", plan.generation, plan.seed_member));
   }
 
   void rejoin_cluster(const Rejoin& rejoin, const ClusterView& view) {
@@ -314,9 +315,9 @@ class Supervisor {
 
 }  // namespace
 
-int run_etcd_supervisor(const Config& config, uint16_t index) {
+int run_etcd_supervisor(const EtcdSettings& settings, uint16_t index) {
   install_signal_handlers();
-  Supervisor(config, index).run();
+  Supervisor(settings, index).run();
   return 0;
 }
 

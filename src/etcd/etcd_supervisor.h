@@ -1,12 +1,12 @@
 #pragma once
 
-#include "config/config.h"
+#include "etcd/etcd_endpoints.h"
 
 namespace talvik {
 
 /// Runs etcd member `index` as a child process, which dies with the calling process. Bootstraps,
 /// rejoins or recovers the cluster as docs/outcome-log.md describes, and restarts a crashed etcd.
 /// Returns the exit status after SIGTERM or SIGINT. Call it on the main thread.
-int run_etcd_supervisor(const Config& config, uint16_t index);
+int run_etcd_supervisor(const EtcdSettings& settings, uint16_t index);
 
 }  // namespace talvik

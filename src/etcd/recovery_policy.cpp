@@ -18,11 +18,11 @@ bool can_adopt(const ClusterView& view, size_t member, const GenerationPlan& pla
          plan.nonces[member] == view[member]->nonce;
 }
 
-/// Members start one after another, the founder first. A starting etcd listens on its peer port,
-/// queries the others, and only then answers; simultaneous starts wait out a timeout of 1 s.
+/// Members start one after another, the seed member first. A starting etcd listens on its peer
+/// port, queries the others, and only then answers; simultaneous starts wait out a timeout of 1 s.
 bool have_predecessors_started(const ClusterView& view, size_t self, const GenerationPlan& plan) {
   for (size_t member = 0; member < view.size(); ++member) {
-    if (member >= self && member != plan.founder) continue;
+    if (member >= self && member != plan.seed_member) continue;
     if (!is_running(view[member], plan) || !view[member]->started) return false;
   }
   return true;
@@ -34,16 +34,17 @@ StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t m
   bool damaged = false;
   for (size_t member = 0; member < view.size(); ++member) {
     const SupervisorStatus& status = *view[member];
-    if (status.position > view[plan.founder]->position) plan.founder = member;
+    if (status.position > view[plan.seed_member]->position) plan.seed_member = member;
     plan.generation = std::max(plan.generation, status.highest_generation + 1);
     plan.timeout_level = std::max(plan.timeout_level, status.timeout_level);
     plan.nonces.push_back(status.nonce);
     damaged |= status.damaged;
   }
-  if (damaged && view[plan.founder]->position == LogPosition{}) {
+  if (damaged && view[plan.seed_member]->position == LogPosition{}) {
     return Wait{"no member has a readable log and one is damaged; restore a data directory"};
   }
-  if (plan.founder != self) return Wait{fmt::format("etcd:{} is the founder", plan.founder)};
+  if (plan.seed_member != self)
+    return Wait{fmt::format("etcd:{} is the seed member", plan.seed_member)};
   return Form{plan};
 }
 

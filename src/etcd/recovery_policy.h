@@ -2,7 +2,7 @@
 //
 // Safety rests on two rules. No etcd data directory is started twice, so a rolled-back disk never
 // votes. A new generation accepts writes only after every supervisor has adopted its plan, which
-// proves that all were stopped, with the reported positions, when the founder made it. Stopping
+// proves that all were stopped, with the reported positions, when the seed member made it. Stopping
 // etcd is always safe, so timeouts affect only availability. See docs/outcome-log.md.
 #pragma once
 
@@ -24,10 +24,10 @@ struct LogPosition {
 /// Defines one generation: an etcd cluster from its formation to the next cold start.
 struct GenerationPlan {
   uint64_t generation = 0;
-  uint16_t founder = 0;          ///< The member that copies its log into the cluster.
+  uint16_t seed_member = 0;      ///< The member that copies its log into the cluster.
   std::vector<uint64_t> nonces;  ///< By member: the stop in which it may adopt this plan.
   uint8_t timeout_level = 0;     ///< The number of preceding generations that stalled.
-  TALVIK_FIELDS(generation, founder, nonces, timeout_level)
+  TALVIK_FIELDS(generation, seed_member, nonces, timeout_level)
   bool operator==(const GenerationPlan&) const = default;
 };
 

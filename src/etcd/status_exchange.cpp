@@ -10,25 +10,25 @@ namespace {
 constexpr const char* kGetStatusMethod = "/talvik.EtcdSupervisor/GetStatus";
 constexpr int kProtocolVersion = 1;
 
-uint64_t compute_fingerprint(const Config& config) {
-  const std::vector<std::string> addresses = list_member_addresses(config, EtcdPort::kPeer);
+uint64_t compute_fingerprint(const EtcdSettings& settings) {
+  const std::vector<std::string> addresses = list_member_addresses(settings, EtcdPort::kPeer);
   return compute_crc64(view_text(
-      fmt::format("{} {} {}", kProtocolVersion, config.cluster.name, fmt::join(addresses, " "))));
+      fmt::format("{} {} {}", kProtocolVersion, settings.cluster_name, fmt::join(addresses, " "))));
 }
 
 }  // namespace
 
-StatusExchange::StatusExchange(const Config& config, size_t index,
+StatusExchange::StatusExchange(const EtcdSettings& settings, size_t index,
                                const std::string& listen_address,
                                std::function<bool()> is_interrupted)
     : index_(index),
-      timeout_(config.etcd.request_timeout),
-      fingerprint_(compute_fingerprint(config)),
+      timeout_(settings.request_timeout),
+      fingerprint_(compute_fingerprint(settings)),
       status_{.fingerprint = fingerprint_},
-      server_(listen_address, find_tls_files(config, TlsIdentity::kMember),
+      server_(listen_address, find_tls_files(settings, TlsIdentity::kMember),
               [this] { return encode_status(); }),
-      client_(list_member_addresses(config, EtcdPort::kSupervisor),
-              find_tls_files(config, TlsIdentity::kMember), std::move(is_interrupted)) {}
+      client_(list_member_addresses(settings, EtcdPort::kSupervisor),
+              find_tls_files(settings, TlsIdentity::kMember), std::move(is_interrupted)) {}
 
 void StatusExchange::publish_status(SupervisorStatus status) {
   status.fingerprint = fingerprint_;

@@ -10,7 +10,7 @@ namespace talvik {
 /// Serves this supervisor's status and fetches those of the others. The port accepts no commands.
 class StatusExchange {
  public:
-  StatusExchange(const Config& config, size_t index, const std::string& listen_address,
+  StatusExchange(const EtcdSettings& settings, size_t index, const std::string& listen_address,
                  std::function<bool()> is_interrupted);
 
   void publish_status(SupervisorStatus status);

@@ -5,7 +5,7 @@
 namespace talvik {
 namespace {
 
-const GenerationPlan kPlan{.generation = 7, .founder = 1, .nonces = {11, 13, 15}};
+const GenerationPlan kPlan{.generation = 7, .seed_member = 1, .nonces = {11, 13, 15}};
 
 ClusterView create_stopped_view(const std::vector<LogPosition>& positions) {
   ClusterView view;
