@@ -12,11 +12,13 @@ constexpr const char* kDefaultConfigPath = "/etc/talvik/cluster.toml";
 
 }  // namespace
 
-void ClusterOptions::add_to(CLI::App& parser) {
+void ClusterOptions::add_to(CLI::App& parser, bool has_positional_directory) {
   CLI::Option* config_option = parser.add_option(
       "--config", config_path_,
       fmt::format("The cluster file (default: $TALVIK_CONFIG, or {})", kDefaultConfigPath));
-  parser.add_option("--data", data_directory_, "The data directory of a cluster on this host")
+  parser
+      .add_option(has_positional_directory ? "directory,--data" : "--data", data_directory_,
+                  "The data directory of a cluster on this host")
       ->excludes(config_option);
   parser.add_option("--timeout", timeout_, "How long to wait for the cluster")
       ->capture_default_str();

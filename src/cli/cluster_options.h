@@ -10,7 +10,7 @@ namespace talvik {
 class ClusterOptions {
  public:
   /// Adds --config, --data and --timeout to `parser`, which must not be used after this object.
-  void add_to(CLI::App& parser);
+  void add_to(CLI::App& parser, bool has_positional_directory = false);
 
   /// Reads the first of: --data, --config, $TALVIK_CONFIG, /etc/talvik/cluster.toml.
   Config load_cluster() const;

@@ -1,13 +1,10 @@
 #include <fmt/core.h>
 
-#include "cli/cluster_options.h"
+#include "cli/cluster_query.h"
 #include "cli/subcommand.h"
 #include "config/units.h"
-#include "deploy/data_directory.h"
-#include "service/control/client.h"
 #include "service/control/offline_query.h"
 #include "service/control/text_output.h"
-#include "service/http/client.h"
 
 namespace talvik {
 namespace {
@@ -19,21 +16,10 @@ struct EventOptions {
   bool json = false;
 };
 
-constexpr Duration kProbeTimeout = 300ms;
-
-std::string query_event(const ClusterOptions& cluster, RunNumber run, EventNumber event) {
-  const std::filesystem::path& directory = cluster.get_data_directory();
-  ControlClient client(cluster.load_cluster());
-  if (!directory.empty() && !find_lock_holder(directory) && !client.get_status(kProbeTimeout)) {
-    return query_event_offline(directory, run, event);
-  }
-  const std::optional<ApiResponse> response =
-      client.get_resource(fmt::format("/v1/runs/{}/events/{}", run, event), cluster.get_timeout());
-  if (!response) throw std::runtime_error(client.describe_failure());
-  if (response->status != 200) {
-    throw std::runtime_error(get_error_message(response->status, response->body));
-  }
-  return response->body;
+std::string query_event(const ClusterOptions& options, RunNumber run, EventNumber event) {
+  ClusterQuery cluster(options);
+  if (cluster.is_offline()) return query_event_offline(options.get_data_directory(), run, event);
+  return cluster.fetch_resource(fmt::format("/v1/runs/{}/events/{}", run, event));
 }
 
 int run_event(const EventOptions& options) {

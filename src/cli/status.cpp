@@ -32,8 +32,8 @@ std::string format_update(ControlClient& client, const StatusOptions& options) {
     return document ? *document
                     : nlohmann::json{{"error", client.describe_failure()}}.dump() + "\n";
   }
-  return fmt::format("{}{:%F %T}\n{}\n", isatty(STDOUT_FILENO) != 0 ? kClearScreen : "",
-                     fmt::localtime(std::time(nullptr)),
+  return fmt::format("{}{:%F %T} UTC\n{}\n", isatty(STDOUT_FILENO) != 0 ? kClearScreen : "",
+                     fmt::gmtime(std::time(nullptr)),
                      document ? format_status_text(*document)
                               : "CRITICAL: No current data: " + client.describe_failure());
 }

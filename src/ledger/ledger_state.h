@@ -54,10 +54,12 @@ struct LedgerState {
   std::vector<EventInterval> pruned_runs;  ///< A set of run numbers.
   TriggerState trigger;
   MenuState menus;
+  std::vector<Notice> open_alarms;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
-                recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus)
+                recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
+                open_alarms)
 
   /// Applies the next entry, after which the ledger is at `next_position`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
@@ -95,7 +97,7 @@ struct LedgerState {
   void apply(const FilterChange& change);
   void apply(const OperatorAction& action);
   void apply(const TriggerReservation& next);
-  void apply(const Notice& /*notice*/) {}
+  void apply(const Notice& notice) { update_open_alarms(open_alarms, notice); }
   void apply(const TriggerRestart& restart);
   void apply(const Resync& resync);
   void apply(const MenuRecord& record) { menus.apply(record); }

@@ -9,8 +9,16 @@ std::string_view get_severity_name(Severity severity) {
 }
 
 std::string_view get_notice_kind_name(Notice::Kind kind) {
-  constexpr std::array<std::string_view, 3> kNames = {"alarm", "cleared", "failover"};
+  constexpr std::array<std::string_view, 3> kNames = {"alarm", "cleared", "leadership"};
   return kind < kNames.size() ? kNames[kind] : "unknown";
+}
+
+void update_open_alarms(std::vector<Notice>& open_alarms, const Notice& notice) {
+  constexpr size_t kMaxOpenCount = 64;  // Bounds the checkpoint.
+  std::erase_if(open_alarms, [&](const Notice& open) { return open.code == notice.code; });
+  if (notice.kind == Notice::kAlarm && open_alarms.size() < kMaxOpenCount) {
+    open_alarms.push_back(notice);
+  }
 }
 
 }  // namespace talvik

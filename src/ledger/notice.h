@@ -27,4 +27,7 @@ struct Notice {
 
 std::string_view get_notice_kind_name(Notice::Kind kind);
 
+/// Keeps in `open_alarms` the latest kAlarm notice of each code that has not been cleared.
+void update_open_alarms(std::vector<Notice>& open_alarms, const Notice& notice);
+
 }  // namespace talvik

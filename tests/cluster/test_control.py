@@ -61,7 +61,8 @@ def test_event_answers_during_and_after_a_run(cluster):
     cluster.wait_for_events()
     early_answer = get_event(cluster, 1, 5)
     assert get_event(cluster, 1, 10**12)["outcome"] == "not_triggered"
-    assert get_event(cluster, 2, 5)["outcome"] == "not_triggered"
+    result = cluster.call("event", 2, 5, "--data", cluster.data_directory, check=False)
+    assert result.returncode == 2 and "run=2 does not exist" in result.stderr
 
     cluster.signal_node("readout:1", signal.SIGSTOP)
     status = cluster.wait_for_status(lambda status: has_alarm(status, "stall") and (

@@ -33,8 +33,10 @@ std::vector<uint16_t> rank_storage_nodes(const ClusterStatus& status) {
 /// Gets `path` from a storage node whose archive holds every entry that `status` covers. Returns
 /// `std::nullopt` if that node has no such resource.
 std::optional<json> query_archive(const Config& config, const ClusterStatus& status,
-                                  const std::string& path) {
-  const std::string target = fmt::format("{}?min_sequence={}", path, status.sequence);
+                                  const std::string& path, QueryParameters parameters = {}) {
+  parameters.erase("min_sequence");
+  parameters.emplace("min_sequence", std::to_string(status.sequence));
+  const std::string target = httplib::append_query_params(path, parameters);
   const std::vector<uint16_t> indices = rank_storage_nodes(status);
   const Time deadline = get_monotonic_time() + kQueryTimeout;
   std::string failure = "none is reporting";
@@ -43,10 +45,17 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
     const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
     if (result && result->status == 200) return json::parse(result->body);
     if (result && result->status == 404) return std::nullopt;
+    if (result && (result->status == 400 || result->status == 410)) {
+      throw HttpError(result->status, get_error_message(result->status, result->body));
+    }
     failure = describe_http_failure(config, node, result);
     std::this_thread::sleep_for(kRetryInterval);
   }
   throw HttpError(502, "no storage node with an up-to-date ledger archive answers: " + failure);
+}
+
+[[noreturn]] void throw_unknown_run(const ClusterStatus& status, RunNumber run) {
+  throw HttpError(404, fmt::format("run={} does not exist; the last run is {}", run, status.run));
 }
 
 /// Names the state of an event that has no committed outcome.
@@ -55,6 +64,7 @@ const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
   if (status.commit_age > kReportTimeout) {
     throw HttpError(503, "the manager cannot reach the outcome log, so its view may be outdated");
   }
+  if (run == 0 || run > status.run) throw_unknown_run(status, run);
   if (run != status.run || !is_run_in_progress(status) || event < status.first_event) {
     return "not_triggered";
   }
@@ -111,10 +121,15 @@ json query_event(const Config& config, const ClusterStatus& status, RunNumber ru
 
 json query_run_summary(const Config& config, const ClusterStatus& status, RunNumber run) {
   auto summary = query_archive(config, status, fmt::format("/v1/runs/{}/summary", run));
-  if (!summary) {
-    throw HttpError(404, fmt::format("run={} does not exist; the last run is {}", run, status.run));
-  }
+  if (!summary) throw_unknown_run(status, run);
   return std::move(*summary);
+}
+
+json forward_shift_query(const Config& config, const ClusterStatus& status, const std::string& path,
+                         QueryParameters parameters) {
+  std::optional<json> answer = query_archive(config, status, path, std::move(parameters));
+  if (!answer) throw HttpError(502, "the storage node does not serve " + path);
+  return std::move(*answer);
 }
 
 }  // namespace talvik

@@ -28,6 +28,7 @@ std::string query_event_offline(const std::filesystem::path& data_directory, Run
                                 EventNumber event) {
   const DataSource source = open_local_source(data_directory);
   const Ledger ledger(source);
+  ledger.read_run_header(run, event);  // Throws for an unknown or a retired run.
   std::optional<json> outcome = find_record([&] { return query_outcome(ledger, run, event); });
   std::optional<json> trigger;
   const uint64_t incarnation = outcome ? extract_trigger_incarnation(*outcome) : 0;

@@ -3,10 +3,11 @@
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
-#include <charconv>
+#include <semaphore>
 
 #include "config/node_list.h"
 #include "service/control/archive_query.h"
+#include "service/control/cluster_monitor.h"
 #include "service/control/command_json.h"
 #include "service/control/console_files.h"
 #include "service/control/diagnosis.h"
@@ -14,7 +15,7 @@
 #include "service/control/routes.h"
 #include "service/control/status_document.h"
 #include "service/control/status_summary.h"
-#include "service/control/target_proxy.h"
+#include "service/data/shift_queries.h"
 #include "service/http/server.h"
 
 namespace talvik {
@@ -23,9 +24,9 @@ namespace {
 using httplib::Request;
 using httplib::Response;
 
-constexpr Duration kSampleInterval = 1s;
-
-Duration get_unix_time() { return std::chrono::system_clock::now().time_since_epoch(); }
+constexpr size_t kThreadCount = 16;
+/// Requests that wait for a storage node leave the other threads to run control.
+constexpr ptrdiff_t kMaxArchiveQueries = kThreadCount / 2;
 
 NodeDetail parse_node_detail(const std::string& text) {
   if (text.empty() || text == "none") return NodeDetail::kNone;
@@ -49,16 +50,6 @@ std::string find_objection(const Command& command, const ClusterStatus& status) 
          " not delivering fragments, so events would wait and then be stored incomplete";
 }
 
-template <class Number>
-Number parse_path_number(const char* name, const std::string& digits) {
-  Number number = 0;
-  if (std::from_chars(digits.data(), digits.data() + digits.size(), number).ec != std::errc()) {
-    throw InputError(
-        fmt::format("{}={} exceeds {}", name, digits, std::numeric_limits<Number>::max()));
-  }
-  return number;
-}
-
 }  // namespace
 
 class ControlServer::Implementation {
@@ -67,19 +58,28 @@ class ControlServer::Implementation {
       : config_(config),
         manager_(manager),
         proxy_(loop, target),
-        server_(config, {Role::kManager, manager}) {
+        monitor_(config, manager, proxy_),
+        server_(config, {Role::kManager, manager}, kThreadCount) {
     server_.Get(kStatusPath, bind_handler(&Implementation::serve_status));
     server_.Post(kCommandsPath, bind_handler(&Implementation::serve_command));
     server_.Get("/v1/history", bind_handler(&Implementation::serve_history));
     server_.Get(R"(/v1/runs/(\d{1,30})/events/(\d{1,30}))",
-                bind_handler(&Implementation::serve_event));
-    server_.Get(R"(/v1/runs/(\d{1,30})/summary)", bind_handler(&Implementation::serve_run_summary));
+                bind_archive_handler(&Implementation::serve_event));
+    server_.Get(R"(/v1/runs/(\d{1,30})/summary)",
+                bind_archive_handler(&Implementation::serve_run_summary));
+    for (const char* path : kShiftQueryPaths) {
+      server_.Get(path, bind_archive_handler(&Implementation::serve_shift_query));
+    }
+    server_.Get(kCommandsPath, [](const Request&, Response& response) {
+      set_json_body(response, create_commands_document());
+    });
+    server_.Get(kStandbyStatePath, std::bind_front(&Implementation::serve_standby_state, this));
+    server_.Get("/v1/paths", bind_handler(&Implementation::serve_paths));
     server_.Get("/metrics", bind_handler(&Implementation::serve_metrics));
     for (const ConsoleFile& file : get_console_files()) {
       server_.add_public_file(file.path, file.content, file.content_type);
     }
     server_.start();
-    sampler_ = std::jthread(std::bind_front(&Implementation::record_history, this));
   }
   ~Implementation() { proxy_.close(); }
 
@@ -89,22 +89,19 @@ class ControlServer::Implementation {
     return std::bind_front(method, this);
   }
 
-  void record_history(const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stop_condition;
-    while (!stop_token.stop_requested()) {
-      std::optional<ClusterStatus> status = proxy_.get_status();
-      history_.add_status(std::move(status), get_monotonic_time(), to_seconds(get_unix_time()));
-      stop_condition.wait_for(lock, stop_token, kSampleInterval, [] { return false; });
-    }
+  HttpServer::Handler bind_archive_handler(void (Implementation::*method)(const Request&, Response&)
+                                               const) {
+    return [this, method](const Request& request, Response& response) {
+      if (!archive_permits_.try_acquire()) throw HttpError(503, "too many queries are in progress");
+      const auto release = [](auto* permits) { permits->release(); };
+      const std::unique_ptr<std::counting_semaphore<>, decltype(release)> permit(&archive_permits_);
+      (this->*method)(request, response);
+    };
   }
 
   ClusterStatus get_status() const {
-    std::optional<ClusterStatus> status = proxy_.get_status();
+    std::optional<ClusterStatus> status = monitor_.get_status();
     if (!status) throw HttpError(503, "the manager's event loop does not respond");
-    // A new manager knows the committed outcomes before the trigger has reported to it.
-    status->triggered = std::max(status->triggered, count_decided_events(*status));
     return std::move(*status);
   }
 
@@ -137,28 +134,46 @@ class ControlServer::Implementation {
     if (status.active && status.commit_age > config_.manager.failover_timeout) {
       response.set_header(kUnconfirmedEpochHeader, std::to_string(status.epoch));
     }
-    set_json_body(response, create_status_document(config_, std::move(status),
-                                                   history_.get_recent_activity(), detail));
+    set_json_body(response,
+                  create_status_document(config_, std::move(status),
+                                         monitor_.get_history().get_recent_activity(), detail));
   }
 
   void serve_history(const Request& request, Response& response) const {
     get_active_status(request, response);
-    set_json_body(response, create_history_document(history_.get_samples()));
+    set_json_body(response, create_history_document(monitor_.get_history().get_samples()));
   }
 
   void serve_event(const Request& request, Response& response) const {
-    const auto run = parse_path_number<RunNumber>("run", request.matches[1]);
-    const auto event = parse_path_number<EventNumber>("event", request.matches[2]);
+    const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
+    const auto event = parse_parameter<EventNumber>(request.matches[2], "event");
     set_json_body(response, query_event(config_, get_active_status(request, response), run, event));
   }
 
   void serve_run_summary(const Request& request, Response& response) const {
-    const auto run = parse_path_number<RunNumber>("run", request.matches[1]);
+    const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
     set_json_body(response, query_run_summary(config_, get_active_status(request, response), run));
   }
 
+  void serve_shift_query(const Request& request, Response& response) const {
+    set_json_body(response, forward_shift_query(config_, get_active_status(request, response),
+                                                request.path, request.params));
+  }
+
+  void serve_paths(const Request& request, Response& response) const {
+    set_json_body(response, create_paths_document(get_active_status(request, response),
+                                                  monitor_.get_history().get_recent_activity()));
+  }
+
+  void serve_standby_state(const Request& request, Response& response) {
+    const auto standby = parse_parameter<uint16_t>(request.get_param_value("manager"), "manager");
+    get_active_status(request, response);
+    const Bytes state = monitor_.share_state(standby);
+    response.set_content({state.begin(), state.end()}, "application/octet-stream");
+  }
+
   void serve_metrics(const Request& /*request*/, Response& response) const {
-    response.set_content(format_metrics(get_status(), history_.get_recent_activity()),
+    response.set_content(format_metrics(get_status(), monitor_.get_history().get_recent_activity()),
                          "text/plain; version=0.0.4");
   }
 
@@ -170,6 +185,10 @@ class ControlServer::Implementation {
     Command command = decode_command(request.body, config_);
     command.unix_time_ns = get_unix_time().count();
     const ClusterStatus status = get_active_status(request, response);
+    // Each repetition during an outage would take one more entry of the command queue.
+    if (command.kind == Command::kRecordNotices && status.commit_age > kReportTimeout) {
+      throw HttpError(409, "the outcome log is unavailable");
+    }
     if (!command.force) command.objection = find_objection(command, status);
     if (!command.objection.empty() && status.epoch_age < kReportTimeout) {
       throw HttpError(503,
@@ -188,9 +207,9 @@ class ControlServer::Implementation {
   const Config& config_;
   uint16_t manager_;
   TargetProxy proxy_;
-  ActivityHistory history_;
+  ClusterMonitor monitor_;
+  std::counting_semaphore<> archive_permits_{kMaxArchiveQueries};
   HttpServer server_;
-  std::jthread sampler_;
 };
 
 ControlServer::ControlServer(const Config& config, uint16_t manager, EventLoop& loop,

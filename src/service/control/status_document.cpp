@@ -109,6 +109,9 @@ json create_status_document(const Config& config, ClusterStatus status,
   for (uint16_t index = 0; index < config.cluster.managers; ++index) {
     document["managers"].push_back(get_http_origin(config, {Role::kManager, index}));
   }
+  for (uint16_t index = 0; index < config.cluster.storage_nodes; ++index) {
+    document["storage_urls"].push_back(get_http_origin(config, {Role::kStorage, index}));
+  }
   if (detail == NodeDetail::kMap) document["map"] = create_node_map(status);
   if (detail == NodeDetail::kNone) status.storage_nodes.clear();
   if (detail != NodeDetail::kAll) {
@@ -122,6 +125,34 @@ json create_status_document(const Config& config, ClusterStatus status,
 
 json create_history_document(const std::vector<ActivitySample>& samples) {
   return {{"samples", encode_each(samples, encode_sample)}};
+}
+
+json create_paths_document(const ClusterStatus& status, const RecentActivity& activity) {
+  json paths = json::array();
+  for (size_t index = 0; index < status.paths.size(); ++index) {
+    const PathReport& path = status.paths[index];
+    const bool has_rates = index < activity.paths.size() && activity.paths[index].name == path.name;
+    paths.push_back(
+        {{"name", path.name},
+         {"prescale", path.prescale},
+         {"fired", path.fired},
+         {"kept", path.kept},
+         {"fired_rate_hz", has_rates ? json(activity.paths[index].fired_rate_hz) : json()},
+         {"kept_rate_hz", has_rates ? json(activity.paths[index].kept_rate_hz) : json()}});
+  }
+  return {{"run", status.run}, {"paths", std::move(paths)}};
+}
+
+json create_commands_document() {
+  json commands = json::array();
+  for (const CommandSpec& spec : get_command_specs()) {
+    if (spec.description.empty()) continue;
+    commands.push_back({{"name", spec.name},
+                        {"description", spec.description},
+                        {"target_roles", encode_each(spec.target_roles, get_role_name)},
+                        {"argument", spec.argument_name}});
+  }
+  return {{"commands", std::move(commands)}};
 }
 
 }  // namespace talvik

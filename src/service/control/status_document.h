@@ -1,4 +1,4 @@
-// The bodies of GET /v1/status and GET /v1/history; see docs/api.md.
+// The bodies of the routes that describe the present; see docs/api.md.
 #pragma once
 
 #include <nlohmann/json_fwd.hpp>
@@ -18,5 +18,7 @@ nlohmann::json create_status_document(const Config& config, ClusterStatus status
                                       const RecentActivity& activity, NodeDetail detail);
 
 nlohmann::json create_history_document(const std::vector<ActivitySample>& samples);
+nlohmann::json create_paths_document(const ClusterStatus& status, const RecentActivity& activity);
+nlohmann::json create_commands_document();
 
 }  // namespace talvik

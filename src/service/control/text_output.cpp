@@ -1,5 +1,6 @@
 #include "service/control/text_output.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <nlohmann/json.hpp>
 
@@ -12,6 +13,21 @@ using nlohmann::json;
 
 std::string get_text(const json& value) {
   return value.is_string() ? value.get<std::string>() : value.dump();
+}
+
+/// Escapes control characters, so that a comment can neither forge a line nor control the terminal.
+std::string escape_text(const json& value) {
+  const std::string quoted = fmt::format("{:?}", get_text(value));
+  return quoted.substr(1, quoted.size() - 2);
+}
+
+std::string format_utc_time(const json& unix_time_s) {
+  return fmt::format("{:%F %T}", fmt::gmtime(static_cast<std::time_t>(unix_time_s.get<double>())));
+}
+
+std::string format_attribution(const json& user, const json& comment) {
+  const std::string name = get_text(user).empty() ? "(no name)" : escape_text(user);
+  return get_text(comment).empty() ? name : fmt::format("{}: {}", name, escape_text(comment));
 }
 
 std::string format_row(std::string_view label, std::string_view text) {
@@ -132,6 +148,44 @@ std::string format_event_text(const std::string& document) {
   return text + format_list_row("paths", event, "paths", get_text) +
          format_list_row("streams", event, "streams", get_text) +
          format_list_row("flags", event, "flags", get_text);
+}
+
+std::string format_runs_text(const json& runs) {
+  constexpr std::string_view kRow = "{:>6}  {:<19} {:>9}  {:<8} {:>11} {:>10} {:>10} {:>9}  {}\n";
+  std::string text = fmt::format(kRow, "run", "start (UTC)", "duration", "state", "triggered",
+                                 "accepted", "incomplete", "dead time", "user and comment");
+  for (const json& run : runs) {
+    const auto seconds = std::lround(run.at("duration_s").get<double>());
+    std::string state = run.at("state");
+    if (run.at("pruned")) state = "pruned";
+    if (run.at("retired")) state = "retired";
+    std::string attribution = format_attribution(run.at("user"), run.at("comment"));
+    if (!get_text(run.at("stop_comment")).empty()) {
+      attribution += "; stopped by " + format_attribution(run.at("stop_user"), run["stop_comment"]);
+    }
+    text += fmt::format(
+        kRow, run.at("run").dump(), format_utc_time(run.at("start_unix_time_s")),
+        fmt::format("{}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60), state,
+        run.at("triggered").dump(), run.at("accepted").dump(), run.at("incomplete").dump(),
+        fmt::format("{:.3f}%", run.at("dead_time_fraction").get<double>() * 100), attribution);
+  }
+  return text;
+}
+
+std::string format_log_text(const json& entries) {
+  constexpr std::string_view kRow = "{:<19} {:>6}  {:<8}  {}\n";
+  std::string text = fmt::format(kRow, "time (UTC)", "run", "kind", "message");
+  for (const json& entry : entries) {
+    const std::string message = escape_text(entry.at("message"));
+    const bool is_command = entry.at("kind") == "command";
+    text += fmt::format(
+        kRow, format_utc_time(entry.at("unix_time_s")), entry.at("run").dump(),
+        get_text(entry.at(is_command || entry["kind"] == "cleared" ? "kind" : "severity")),
+        is_command ? fmt::format("{}, by {}", message,
+                                 format_attribution(entry.at("user"), entry.at("comment")))
+                   : fmt::format("{}: {}", escape_text(entry.at("code")), message));
+  }
+  return text;
 }
 
 }  // namespace talvik

@@ -2,7 +2,6 @@
 
 #include <sys/resource.h>
 
-#include <charconv>
 #include <nlohmann/json.hpp>
 
 #include <sstream>
@@ -10,6 +9,8 @@
 #include "offline/audit/local_scanner.h"
 #include "offline/audit/parallel.h"
 #include "offline/audit/queries.h"
+#include "offline/audit/statistics.h"
+#include "service/data/shift_queries.h"
 #include "service/http/server.h"
 
 namespace talvik {
@@ -20,21 +21,11 @@ using httplib::Response;
 using nlohmann::json;
 
 constexpr size_t kServerThreadCount = 8;
+constexpr Duration kIndexLockTimeout = 1s;
 constexpr int kScanNiceness = 19;
 
-template <class Number>
-Number parse_number(const std::string& text, std::string_view name) {
-  Number number = 0;
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc{} || end != text.data() + text.size()) {
-    throw HttpError(400, fmt::format("{}='{}' must be an integer from 0 to {}", name, text,
-                                     std::numeric_limits<Number>::max()));
-  }
-  return number;
-}
-
 uint64_t get_parameter(const Request& request, const char* name) {
-  return parse_number<uint64_t>(request.get_param_value(name), name);
+  return parse_parameter<uint64_t>(request.get_param_value(name), name);
 }
 
 /// Parses numbers that are separated by periods, which need no escaping in a query.
@@ -42,16 +33,16 @@ std::vector<uint64_t> get_list_parameter(const Request& request, const char* nam
   std::istringstream list(request.get_param_value(name));
   std::vector<uint64_t> numbers;
   for (std::string text; std::getline(list, text, '.');)
-    numbers.push_back(parse_number<uint64_t>(text, name));
+    numbers.push_back(parse_parameter<uint64_t>(text, name));
   return numbers;
 }
 
 RunNumber get_run(const Request& request) {
-  return parse_number<RunNumber>(request.matches[1], "run");
+  return parse_parameter<RunNumber>(request.matches[1], "run");
 }
 
 EventNumber get_event(const Request& request) {
-  return parse_number<EventNumber>(request.matches[2], "event");
+  return parse_parameter<EventNumber>(request.matches[2], "event");
 }
 
 uint64_t get_incarnation(const Request& request) {
@@ -93,6 +84,7 @@ class DataServer::Implementation {
   Implementation(const Config& config, NodeId node)
       : files_(open_node_directory(config.nodes.at(node).data_directory, node.role)),
         scanner_(files_, {files_}, count_usable_cpus()),
+        fragments_(config.fragments),
         server_(config, node, kServerThreadCount) {
     add_binary_route("/v1/files/runs", [this](auto&) { return encode(files_->list_runs()); });
     if (node.role == Role::kTrigger) {
@@ -121,7 +113,7 @@ class DataServer::Implementation {
     });
     add_binary_route(R"(/v1/files/runs/(\d+)/triggers/(\d+))", [this](const Request& request) {
       return files_->read_trigger_record(get_run(request),
-                                         parse_number<uint32_t>(request.matches[2], "block"));
+                                         parse_parameter<uint32_t>(request.matches[2], "block"));
     });
     server_.Get(
         R"(/v1/runs/(\d+)/events/(\d+))", [this](const Request& request, Response& response) {
@@ -136,14 +128,15 @@ class DataServer::Implementation {
     add_binary_route("/v1/files/ledger",
                      [this](auto&) { return encode(files_->count_ledger_files()); });
     add_binary_route(R"(/v1/files/ledger/(\d+))", [this](const Request& request) {
-      return files_->read_ledger_file(parse_number<uint64_t>(request.matches[1], "file_index"));
+      return files_->read_ledger_file(parse_parameter<uint64_t>(request.matches[1], "file_index"));
     });
     add_binary_route(R"(/v1/files/runs/(\d+)/segments)", [this](const Request& request) {
       return encode(files_->list_segments(get_run(request), {get_parameter(request, "first_event"),
                                                              get_parameter(request, "end_event")}));
     });
     add_binary_route(R"(/v1/files/ledger/(\d+)/summary)", [this](const Request& request) {
-      return files_->read_ledger_summary(parse_number<uint64_t>(request.matches[1], "file_index"));
+      return files_->read_ledger_summary(
+          parse_parameter<uint64_t>(request.matches[1], "file_index"));
     });
     add_binary_route(R"(/v1/files/runs/(\d+)/summary)", [this](const Request& request) {
       return files_->read_run_summary(get_run(request));
@@ -193,12 +186,33 @@ class DataServer::Implementation {
 
   void add_query_routes() {
     add_ledger_query(R"(/v1/runs/(\d+)/events/(\d+))", [](const Request& request, auto& ledger) {
-      return query_outcome(ledger, get_run(request), get_event(request));
+      const RunNumber run = get_run(request);
+      if (run > 0 && ledger.is_retired(run)) {
+        throw HttpError(410, fmt::format("run={} is retired: read its transferred files", run));
+      }
+      return run_query([&] { return query_outcome(ledger, run, get_event(request)); });
     });
     add_ledger_query(R"(/v1/runs/(\d+)/summary)", [this](const Request& request, auto& ledger) {
-      const std::lock_guard lock(summary_mutex_);
-      return summary_cache_.query_summary(ledger, get_run(request));
+      const auto lock = lock_index_reader();
+      return run_query(
+          [&] { return format_run_index(index_reader_.read_index(ledger, get_run(request))); });
     });
+    for (const char* path : kShiftQueryPaths) {
+      add_ledger_query(path, [this, path](const Request& request, auto& ledger) {
+        QueryParameters parameters = request.params;
+        parameters.erase("min_sequence");
+        const auto lock = lock_index_reader();
+        return answer_shift_query(ledger, index_reader_, fragments_, path, std::move(parameters));
+      });
+    }
+  }
+
+  /// The first query about a long run reads all its entries. Repetitions must not take every
+  /// thread.
+  std::unique_lock<std::timed_mutex> lock_index_reader() {
+    std::unique_lock lock(index_mutex_, kIndexLockTimeout);
+    if (!lock) throw HttpError(503, "the node is still reading the run's ledger; ask again");
+    return lock;
   }
 
   /// A node cannot tell from its own files that it is behind, so the caller states the last entry
@@ -214,7 +228,7 @@ class DataServer::Implementation {
             throw HttpError(503, fmt::format("archived_sequence={} is behind min_sequence={}",
                                              sequence, min_sequence));
           }
-          json answer = run_query([&] { return query(request, ledger); });
+          json answer = query(request, ledger);
           answer["archived_sequence"] = sequence;
           set_json_body(response, answer);
         });
@@ -222,8 +236,9 @@ class DataServer::Implementation {
 
   NodeFilesPointer files_;
   LocalScanner scanner_;
-  std::mutex summary_mutex_;
-  RunSummaryCache summary_cache_;  ///< Guarded by `summary_mutex_`.
+  FragmentsConfig fragments_;
+  std::timed_mutex index_mutex_;
+  RunIndexReader index_reader_;  ///< Guarded by `index_mutex_`.
   HttpServer server_;
 };
 

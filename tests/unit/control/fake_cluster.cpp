@@ -52,6 +52,7 @@ FakeManager::~FakeManager() {
 void FakeManager::submit_command(const Command& command,
                                  std::function<void(CommandResult)> callback, Time /*now*/) {
   if (!status.active) return callback({CommandResult::kNotActive});
+  if (command.kind == Command::kRecordNotices) return callback({});
   commands_.push_back(command);
   if (result) callback(*result);
 }

@@ -167,7 +167,7 @@ TEST_F(ControlServerTest, classify_events) {
   EXPECT_EQ(get_outcome("/v1/runs/3/events/2000"), "not_triggered");
   EXPECT_EQ(get_outcome("/v1/runs/3/events/999"), "not_triggered");
   EXPECT_EQ(get_outcome("/v1/runs/2/events/1999"), "not_triggered");
-  EXPECT_EQ(get_outcome("/v1/runs/4/events/1500"), "not_triggered");
+  EXPECT_EQ(get("/v1/runs/4/events/1500").status, 404);
   EXPECT_EQ(get("/v1/runs/4294967299/events/1500").status, 400);
 }
 

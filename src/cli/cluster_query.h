@@ -1,0 +1,25 @@
+#pragma once
+
+#include "cli/cluster_options.h"
+#include "service/control/client.h"
+
+namespace talvik {
+
+/// Reads from the API of a cluster, or tells that its files have to be read instead.
+class ClusterQuery {
+ public:
+  explicit ClusterQuery(const ClusterOptions& options);
+
+  /// True if the options name the data directory of a cluster that is not running.
+  bool is_offline() const { return is_offline_; }
+  /// Returns the body of GET `path`. Throws InputError if the request is invalid, and
+  /// std::runtime_error for any other failure.
+  std::string fetch_resource(const std::string& path);
+
+ private:
+  ControlClient client_;
+  Duration timeout_;
+  bool is_offline_;
+};
+
+}  // namespace talvik

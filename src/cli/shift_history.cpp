@@ -1,0 +1,136 @@
+// talvik runs, talvik log and talvik good-blocks.
+#include <httplib.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/cluster_query.h"
+#include "cli/subcommand.h"
+#include "offline/audit/data_source.h"
+#include "service/control/text_output.h"
+#include "service/data/shift_queries.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+struct HistoryOptions {
+  ClusterOptions cluster;
+  QueryParameters parameters;
+  std::string runs;
+  std::optional<uint32_t> limit;
+  bool json = false;
+
+  explicit HistoryOptions(CLI::App& parser) {
+    cluster.add_to(parser, /*has_positional_directory=*/true);
+    parser.add_option("--run", runs, "Only this run, or a range such as 10-20 (default: all)");
+  }
+
+  void add_list_options(CLI::App& parser, uint32_t default_limit) {
+    limit = default_limit;
+    parser.add_option("--limit", limit, fmt::format("List the latest so many ({})", default_limit))
+        ->check(CLI::PositiveNumber);
+    parser.add_flag("--json", json, "Print a JSON array");
+  }
+
+  CLI::Option* add_parameter(CLI::App& parser, const char* option, const char* name,
+                             const char* description) {
+    const auto add_values = [this, name](const std::vector<std::string>& values) {
+      for (const std::string& value : values) parameters.emplace(name, value);
+    };
+    return parser.add_option_function<std::vector<std::string>>(option, add_values, description)
+        ->allow_extra_args(false);
+  }
+};
+
+/// Returns member `key` of all pages of `path` together. An array has its oldest element first.
+json fetch_pages(const HistoryOptions& options, const char* path, const char* key) {
+  QueryParameters parameters = options.parameters;
+  const auto set_parameter = [&](const char* name, uint64_t value) {
+    parameters.erase(name);
+    parameters.emplace(name, std::to_string(value));
+  };
+  if (const std::string& runs = options.runs; !runs.empty()) {
+    const size_t separator = runs.find('-');
+    const auto first_run = parse_parameter<RunNumber>(runs.substr(0, separator), "--run");
+    const auto last_run = parse_parameter<RunNumber>(runs.substr(separator + 1), "--run");
+    if (first_run == 0 || first_run > last_run) {
+      throw InputError(fmt::format("--run={} must be a run from 1 on, or a rising range", runs));
+    }
+    set_parameter("first_run", first_run);
+    set_parameter("last_run", last_run);
+  }
+  ClusterQuery cluster(options.cluster);
+  const auto fetch_page = [&] {
+    if (!cluster.is_offline()) {
+      return json::parse(cluster.fetch_resource(httplib::append_query_params(path, parameters)));
+    }
+    RunIndexReader reader;
+    return answer_shift_query(Ledger(open_local_source(options.cluster.get_data_directory())),
+                              reader, options.cluster.load_cluster().fragments, path, parameters);
+  };
+  json result;
+  while (result.size() < options.limit.value_or(UINT32_MAX)) {
+    if (options.limit) set_parameter("limit", *options.limit - result.size());
+    const json page = fetch_page();
+    const json& part = page.at(key);
+    if (result.is_null()) result = json(part.type());
+    if (part.is_array()) {
+      result.insert(result.end(), part.begin(), part.end());
+    } else {
+      result.update(part);
+    }
+    if (page.at("next_last_run").is_null()) break;
+    set_parameter("last_run", page["next_last_run"]);
+  }
+  if (result.is_array()) std::reverse(result.begin(), result.end());
+  return result;
+}
+
+std::string format_json(const json& value) {
+  return value.dump(-1, ' ', false, json::error_handler_t::replace) + "\n";
+}
+
+SubcommandAction define_list(CLI::App& parser, const char* path, const char* key,
+                             uint32_t default_limit, std::string (*format_text)(const json&)) {
+  const auto options = std::make_shared<HistoryOptions>(parser);
+  options->add_list_options(parser, default_limit);
+  return [=] {
+    fmt::print("{}", (options->json ? format_json : format_text)(fetch_pages(*options, path, key)));
+    return 0;
+  };
+}
+
+SubcommandAction define_runs(CLI::App& parser) {
+  return define_list(parser, kRunsPath, "runs", 50, format_runs_text);
+}
+
+SubcommandAction define_log(CLI::App& parser) {
+  return define_list(parser, kLogPath, "entries", 200, format_log_text);
+}
+
+SubcommandAction define_good_blocks(CLI::App& parser) {
+  const auto options = std::make_shared<HistoryOptions>(parser);
+  options->add_parameter(
+      parser, "--sources", "sources",
+      "Required readouts, such as 0-7,12, or a group; repeatable (default: all)");
+  options
+      ->add_parameter(parser, "--max-missing", "max_missing",
+                      "The share of events that may lack each of them (default: 0)")
+      ->expected(1);
+  options->add_parameter(parser, "--max-dead-time", "max_dead_time", "Such as 1% (default: 5%)")
+      ->expected(1);
+  return [options] {
+    fmt::print("{}", format_json(fetch_pages(*options, kGoodBlocksPath, "blocks")));
+    return 0;
+  };
+}
+
+const bool kRegistered =
+    register_subcommand("runs", "List the runs with their dates, users and totals", define_runs) &&
+    register_subcommand("log", "Show the history of alarms, failovers and commands", define_log) &&
+    register_subcommand("good-blocks", "List the luminosity blocks that are fit for analysis",
+                        define_good_blocks);
+
+}  // namespace
+}  // namespace talvik

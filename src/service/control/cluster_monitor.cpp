@@ -1,0 +1,141 @@
+#include "service/control/cluster_monitor.h"
+
+#include "base/log.h"
+#include "service/control/command_json.h"
+#include "service/control/routes.h"
+#include "service/control/status_summary.h"
+#include "service/http/client.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kSampleInterval = 1s;
+constexpr Duration kRequestTimeout = 700ms;
+constexpr Duration kStandbyTimeout = 6s;
+
+struct SharedState {
+  std::vector<ActivitySample> samples;
+  AlarmLog::State log;
+  TALVIK_FIELDS(samples, log)
+};
+
+std::jthread start_periodic_task(std::function<void()> task) {
+  return std::jthread([task = std::move(task)](const std::stop_token& stop_token) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stop_condition;
+    while (!stop_token.stop_requested()) {
+      try {
+        task();
+      } catch (const std::exception& error) {
+        spdlog::warn("monitoring failed: {}", error.what());
+      }
+      stop_condition.wait_for(lock, stop_token, kSampleInterval, [] { return false; });
+    }
+  });
+}
+
+}  // namespace
+
+ClusterMonitor::ClusterMonitor(const Config& config, uint16_t manager, const TargetProxy& proxy)
+    : config_(config),
+      manager_(manager),
+      proxy_(proxy),
+      client_(config),
+      sampler_(start_periodic_task([this] { take_sample(); })),
+      sender_(start_periodic_task([this] {
+        copy_active_state();
+        commit_notices();
+      })) {}
+
+std::optional<ClusterStatus> ClusterMonitor::get_status() const {
+  std::optional<ClusterStatus> status = proxy_.get_status();
+  if (!status) return std::nullopt;
+  // A new manager knows the committed outcomes before the trigger has reported to it.
+  status->triggered = std::max(status->triggered, count_decided_events(*status));
+  if (status->epoch_age < kStandbyTimeout) return status;
+  // A paused standby keeps its connection open.
+  std::vector<uint16_t> unreachable;
+  const std::lock_guard lock(mutex_);
+  for (uint16_t index = 0; index < status->manager_count; ++index) {
+    const auto copy = copy_times_.find(index);
+    const bool is_silent = copy == copy_times_.end() ||
+                           get_monotonic_time() - copy->second > kStandbyTimeout ||
+                           std::ranges::count(status->unreachable_managers, index) > 0;
+    if (index != manager_ && is_silent) unreachable.push_back(index);
+  }
+  status->unreachable_managers = std::move(unreachable);
+  return status;
+}
+
+Bytes ClusterMonitor::share_state(uint16_t standby) {
+  const std::lock_guard lock(mutex_);
+  if (standby < config_.cluster.managers) copy_times_[standby] = get_monotonic_time();
+  return encode(SharedState{history_.get_samples(), log_.get_state()});
+}
+
+void ClusterMonitor::take_sample() {
+  const std::optional<ClusterStatus> status = get_status();
+  history_.add_status(status, get_monotonic_time(), to_seconds(get_unix_time()));
+  const std::lock_guard lock(mutex_);
+  followed_manager_.reset();
+  if (!status) return;
+  if (!status->active) {
+    if (status->epoch != 0 && status->refusal.empty()) followed_manager_ = status->active_manager;
+    return;
+  }
+  if (std::exchange(active_epoch_, status->epoch) != status->epoch) record_leadership(*status);
+  if (status->epoch_age < kReportTimeout) return;  // Healthy nodes may not have reported yet.
+  const RecentActivity activity = history_.get_recent_activity();
+  std::vector<Finding> alarms = find_alarms(*status, activity);
+  if (Finding diagnosis = diagnose_cluster(*status, activity, alarms); diagnosis.code == "busy") {
+    alarms.push_back(std::move(diagnosis));
+  }
+  log_.update_alarms(alarms, get_unix_time());
+}
+
+void ClusterMonitor::record_leadership(const ClusterStatus& status) {
+  const std::string node = format_node_id({Role::kManager, manager_});
+  Notice notice{.unix_time_ns = (get_unix_time() - status.epoch_age).count(),
+                .kind = Notice::kLeadership,
+                .severity = Severity::kNotice,
+                .code = "activation",
+                .node = node,
+                .message = fmt::format("{} became active in epoch {}", node, status.epoch)};
+  if (std::optional<Predecessor> predecessor = std::exchange(predecessor_, std::nullopt)) {
+    log_.adopt_state(std::move(predecessor->log));
+    notice.severity = Severity::kWarning;
+    notice.code = "failover";
+    notice.message += fmt::format(", in place of manager:{}", predecessor->manager);
+  }
+  log_.add_notice(std::move(notice));
+}
+
+void ClusterMonitor::copy_active_state() {
+  std::unique_lock lock(mutex_);
+  const uint16_t active = followed_manager_.value_or(manager_);
+  lock.unlock();
+  if (active == manager_ || active >= config_.cluster.managers) return;
+  const httplib::Result result =
+      send_http_request(config_, {Role::kManager, active},
+                        fmt::format("{}?manager={}", kStandbyStatePath, manager_), kRequestTimeout);
+  if (!result || result->status != 200) return;
+  std::optional<SharedState> state = decode<SharedState>(view_text(result->body));
+  lock.lock();
+  if (!state || followed_manager_ != active) return;
+  history_.replace_samples(state->samples);
+  predecessor_ = {active, std::move(state->log)};
+}
+
+void ClusterMonitor::commit_notices() {
+  std::unique_lock lock(mutex_);
+  Command command{.kind = Command::kRecordNotices, .notices = log_.get_state().pending_notices};
+  lock.unlock();
+  if (command.notices.empty()) return;
+  command.notices.resize(std::min(command.notices.size(), kMaxNoticesPerCommand));
+  if (client_.submit_command(command, kRequestTimeout).status != CommandResult::kCommitted) return;
+  lock.lock();
+  log_.confirm_notices(command.notices.size());
+}
+
+}  // namespace talvik

@@ -1,0 +1,202 @@
+#include "service/data/shift_queries.h"
+
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/system.h"
+#include "config/cluster_config.h"
+#include "config/units.h"
+#include "format/time_accounting.h"
+#include "service/data/good_blocks.h"
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+constexpr Duration kPageTime = 500ms;
+constexpr uint32_t kDefaultRunLimit = 20;
+constexpr uint32_t kDefaultEntryLimit = 200;
+
+json describe_run(const RunIndex& run) {
+  TriggerInterval totals;
+  for (const LuminositySummary& block : run.luminosity_blocks) totals.extend(block.interval);
+  const Duration start_time(run.start.unix_time_ns);
+  const OutcomeCounts& counts = run.counts;
+  json result = {
+      {"run", run.start.run},
+      {"state", get_run_state_name(run.state)},
+      {"start_unix_time_s", to_seconds(start_time)},
+      {"end_unix_time_s",
+       run.state == RunState::kStopped ? json(to_seconds(start_time + totals.end_time)) : json()},
+      {"duration_s", to_seconds(get_active_time(totals))},
+      {"luminosity_blocks", run.luminosity_blocks.size()},
+      {"triggered", counts.accepted + counts.rejected + counts.incomplete},
+      {"accepted", counts.accepted},
+      {"rejected", counts.rejected},
+      {"incomplete", counts.incomplete},
+      {"vetoed", totals.vetoed_count},
+      {"dead_time_fraction",
+       compute_dead_time_fraction(totals.dead_times, get_active_time(totals))},
+      {"pruned", run.pruned},
+      {"retired", run.retired},
+      {"user", ""},
+      {"comment", ""},
+      {"stop_user", ""},
+      {"stop_comment", ""}};
+  for (const auto& [name, prefix] : {std::pair("start", ""), std::pair("stop", "stop_")}) {
+    const auto action = std::ranges::find(run.actions, name, [](const OperatorAction& other) {
+      return other.command.substr(0, other.command.find(' '));
+    });
+    if (action == run.actions.end()) continue;
+    result[prefix + std::string("user")] = action->user;
+    result[prefix + std::string("comment")] = action->comment;
+  }
+  return result;
+}
+
+/// Returns the latest entry first.
+std::multimap<int64_t, json, std::greater<>> list_log_entries(const RunIndex& run) {
+  std::multimap<int64_t, json, std::greater<>> entries;
+  const auto add_entry = [&](const auto& record, json entry) {
+    entry["run"] = record.run;
+    entry["unix_time_s"] = to_seconds(Duration(record.unix_time_ns));
+    entries.emplace(record.unix_time_ns, std::move(entry));
+  };
+  for (const OperatorAction& action : run.actions) {
+    add_entry(action, {{"kind", "command"},
+                       {"message", action.command},
+                       {"user", action.user},
+                       {"comment", action.comment}});
+  }
+  std::set<std::tuple<int64_t, Notice::Kind, std::string>> listed;
+  for (const Notice& notice : run.notices) {
+    if (!listed.emplace(notice.unix_time_ns, notice.kind, notice.code).second) continue;
+    add_entry(notice, {{"kind", get_notice_kind_name(notice.kind)},
+                       {"severity", get_severity_name(notice.severity)},
+                       {"code", notice.code},
+                       {"node", notice.node.empty() ? json() : json(notice.node)},
+                       {"message", notice.message}});
+  }
+  return entries;
+}
+
+class ShiftQuery {
+ public:
+  ShiftQuery(const Ledger& ledger, RunIndexReader& reader, QueryParameters parameters)
+      : ledger_(ledger),
+        reader_(reader),
+        parameters_(std::move(parameters)),
+        first_run_(take_integer("first_run", 0)),
+        last_run_(std::min(take_integer("last_run", UINT32_MAX), ledger.get_summary().run)) {
+    if (first_run_ > 0) ledger.check_run_exists(first_run_);
+  }
+
+  json list_runs() {
+    const uint32_t limit = take_integer("limit", kDefaultRunLimit);
+    json runs = json::array();
+    const json next = visit_runs([&] { return runs.size() < limit; },
+                                 [&](const RunIndex& run) { runs.push_back(describe_run(run)); });
+    return {{"runs", std::move(runs)}, {"next_last_run", next}};
+  }
+
+  json read_log() {
+    const uint32_t limit = take_integer("limit", kDefaultEntryLimit);
+    json entries = json::array();
+    const auto add_entries = [&](const RunIndex& run) {
+      for (auto& [time, entry] : list_log_entries(run)) {
+        if (entries.size() < limit) entries.push_back(std::move(entry));
+      }
+    };
+    const json next = visit_runs([&] { return entries.size() < limit; }, add_entries);
+    if (ledger_.get_summary().run == 0) add_entries(read_initial_index());
+    return {{"entries", std::move(entries)}, {"next_last_run", next}};
+  }
+
+  json list_good_blocks(const FragmentsConfig& fragments) {
+    BlockConditions conditions;
+    take_fraction("max_dead_time", conditions.max_dead_time_fraction);
+    take_fraction("max_missing", conditions.max_missing_fraction);
+    while (const std::optional<std::string> text = take_text("sources")) {
+      const bool is_index_list = text->find_first_not_of("0123456789,-") == std::string::npos;
+      std::ranges::copy(
+          select_sources(fragments, kMaxReadouts, is_index_list ? "readout:" + *text : *text),
+          std::inserter(conditions.sources, conditions.sources.end()));
+    }
+    json blocks = json::object();
+    const json next = visit_runs([] { return true; },
+                                 [&](const RunIndex& run) {
+                                   const std::vector<BlockRange> ranges =
+                                       find_good_blocks(run, conditions);
+                                   if (!ranges.empty())
+                                     blocks[std::to_string(run.start.run)] = ranges;
+                                 });
+    return {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+  }
+
+ private:
+  std::optional<std::string> take_text(const std::string& name) {
+    auto parameter = parameters_.extract(name);
+    return parameter ? std::optional(std::move(parameter.mapped())) : std::nullopt;
+  }
+
+  uint32_t take_integer(const std::string& name, uint32_t default_value) {
+    const std::optional<std::string> text = take_text(name);
+    return text ? parse_parameter<uint32_t>(*text, name) : default_value;
+  }
+
+  void take_fraction(const std::string& name, double& fraction) {
+    const std::optional<std::string> text = take_text(name);
+    if (!text) return;
+    try {
+      fraction = parse_number(*text);
+    } catch (const InputError&) {
+      fraction = -1;
+    }
+    if (fraction >= 0 && fraction <= 1) return;
+    throw InputError(fmt::format("{}={} must be from 0 to 1, such as 0.05 or 5%", name, *text));
+  }
+
+  /// Returns the next run that it would have visited, or null. Take every parameter before.
+  json visit_runs(const std::function<bool()>& needs_more,
+                  const std::function<void(const RunIndex&)>& visit) {
+    if (!parameters_.empty()) {
+      throw InputError(fmt::format("the parameter {} is unknown", parameters_.begin()->first));
+    }
+    const Time deadline = get_monotonic_time() + kPageTime;
+    for (RunNumber run = last_run_; run > 0 && run >= first_run_; --run) {
+      if (!needs_more() || (run < last_run_ && get_monotonic_time() > deadline)) return run;
+      visit(reader_.read_index(ledger_, run));
+    }
+    return nullptr;
+  }
+
+  RunIndex read_initial_index() const {
+    LedgerIndexBuilder builder;
+    LedgerCursor cursor(ledger_, 1);
+    while (cursor.get_next_sequence() <= ledger_.get_summary().position.sequence) {
+      const ByteView encoded = cursor.read_entry();
+      const LedgerEntry entry = decode_entry(encoded);
+      builder.add_entry(entry, advance_position(entry.previous, encoded));
+    }
+    return builder.get_initial_index();
+  }
+
+  const Ledger& ledger_;
+  RunIndexReader& reader_;
+  QueryParameters parameters_;
+  RunNumber first_run_;
+  RunNumber last_run_;
+};
+
+}  // namespace
+
+json answer_shift_query(const Ledger& ledger, RunIndexReader& reader,
+                        const FragmentsConfig& fragments, std::string_view path,
+                        QueryParameters parameters) {
+  ShiftQuery query(ledger, reader, std::move(parameters));
+  if (path == kRunsPath) return query.list_runs();
+  return path == kLogPath ? query.read_log() : query.list_good_blocks(fragments);
+}
+
+}  // namespace talvik

@@ -1,0 +1,24 @@
+// The list of runs, the history of a shift and the good luminosity blocks; see docs/api.md.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "config/fragments_config.h"
+#include "offline/reader/run_index_reader.h"
+#include "service/http/parameters.h"
+
+namespace talvik {
+
+inline constexpr const char* kRunsPath = "/v1/runs";
+inline constexpr const char* kLogPath = "/v1/log";
+inline constexpr const char* kGoodBlocksPath = "/v1/good-blocks";
+inline constexpr std::array kShiftQueryPaths = {kRunsPath, kLogPath, kGoodBlocksPath};
+
+/// Answers GET `path`, one of kShiftQueryPaths. It reads only the indices of the runs that it
+/// reports, from the latest back, and for a bounded time; "next_last_run" says where to continue.
+/// `fragments` resolves the names of source groups. Throws InputError for a bad parameter.
+nlohmann::json answer_shift_query(const Ledger& ledger, RunIndexReader& reader,
+                                  const FragmentsConfig& fragments, std::string_view path,
+                                  QueryParameters parameters);
+
+}  // namespace talvik
