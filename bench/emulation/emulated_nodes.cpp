@@ -83,7 +83,7 @@ class EmulatedTrigger final : public EmulatedNode {
  private:
   void handle_status(bool /*is_new_manager*/, Time now) override {
     const ManagerStatus& manager = manager_.get_status();
-    const bool has_reservation = manager.trigger_incarnation == kIncarnation;
+    const bool has_reservation = manager.trigger && manager.trigger->incarnation == kIncarnation;
     if (has_reservation && emulation_.run_start.load() == kNever) emulation_.run_start = now;
     TriggerStatus status{.run = manager.run,
                          .incarnation = kIncarnation,
@@ -92,8 +92,12 @@ class EmulatedTrigger final : public EmulatedNode {
                          .seen_state = manager.state};
     if (has_reservation) {
       status.run_time = now - emulation_.run_start.load();
-      status.sendable_end = std::min(status.totals.end_event, manager.reserved_end);
-      emulation_.sent_end = status.sendable_end;
+      TriggerSpan span{{emulation_.sent_end, status.totals.end_event}};
+      for (EventNumber event = span.events.first; event < span.events.end; ++event) {
+        span.times.push_back(from_seconds(static_cast<double>(event) / config_.trigger.rate));
+      }
+      emulation_.sent_end = span.events.end;
+      if (span.is_valid()) manager_.send(TriggerRecords{manager.run, status.run_time, span});
     } else {
       status.claim.emplace();
     }

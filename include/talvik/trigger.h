@@ -49,6 +49,7 @@ typedef struct talvik_trigger_counters {
 
 /* What each `kind` asks of the hardware:
  *   START   Begin the run: load `counters`, reset the front ends' counters, and fire within credit.
+ *           Change nothing if it is already in `run_id`.
  *   JOIN    Change only the fencing token. The result is TALVIK_NO_RUN unless it is in `run_id`.
  *   PAUSE   Fire nothing, and count no vetoes.
  *   HOLD    Fire nothing, and count vetoes.

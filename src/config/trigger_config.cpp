@@ -7,14 +7,6 @@ namespace {
 
 constexpr double kMinRate = 0.001;
 constexpr double kMaxRate = 100e6;
-// Every readout reports to the manager after each tick. With this many filters, the manager needs
-// the time that a longer tick saves (journal/control-headroom.md).
-constexpr uint16_t kLargeFarmFilterCount = 1000;
-constexpr Duration kLargeFarmTick = 20ms;
-// Across a network, a tick to 400 readouts takes about 15 ms of processor time on the trigger's
-// machine, and wakes every readout (journal/scale-out.md).
-constexpr uint16_t kLargeReadoutCount = 200;
-constexpr Duration kNetworkTick = 25ms;
 
 void read_step(TableReader& table, TriggerConfig& trigger) {
   RateStep step;
@@ -49,6 +41,8 @@ double get_sustained_rate(const TriggerConfig& trigger) {
 
 void read_trigger(TableReader& table, Config& config) {
   TriggerConfig& trigger = config.trigger;
+  table.read_path("plugin", trigger.plugin);
+  table.read_json("parameters", trigger.parameters);
   table.read_rate("rate", trigger.rate, 0, kMaxRate);
   table.read_enum("arrivals", trigger.arrivals, {"poisson", "periodic"});
   table.read_duration("duration", trigger.duration, 1ms);
@@ -56,12 +50,9 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_integer("max_count", trigger.max_count);
   table.read_integer("first_event", trigger.first_event, 0, 1ULL << 62);
   table.read_duration("luminosity_block", trigger.luminosity_block, 10ms);
-  if (config.cluster.filters >= kLargeFarmFilterCount) trigger.tick = kLargeFarmTick;
-  if (config.cluster.readouts >= kLargeReadoutCount && !shares_one_address(config))
-    trigger.tick = kNetworkTick;
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
-  table.read_duration("reservation_time", trigger.reservation_time);
+  table.read_duration("lookahead", trigger.lookahead, 0s, 1s);
   table.read_fraction("modulation_depth", trigger.modulation_depth);
   table.read_duration("modulation_period", trigger.modulation_period, 1ms);
   table.read_tables("step", [&](TableReader& step) { read_step(step, trigger); });

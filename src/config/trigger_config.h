@@ -1,6 +1,7 @@
 // The [trigger] table. All times count from the start of each run.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 
 #include "base/types.h"
@@ -25,20 +26,19 @@ struct TriggerBurst {
 };
 
 struct TriggerConfig {
-  double rate = 1000;  ///< Hz, until the first step.
+  std::filesystem::path plugin;   ///< Empty for the built-in generator.
+  std::string parameters = "{}";  ///< JSON, for `plugin`.
+  double rate = 1000;             ///< Hz, until the first step.
   Arrivals arrivals = Arrivals::kPoisson;
   Duration duration = 10s;
   uint32_t runs = 1;                  ///< The runs that `talvik run` takes back to back.
   std::optional<uint64_t> max_count;  ///< The most triggers that one run offers.
   EventNumber first_event = 0;
   Duration luminosity_block = 10s;
-  Duration tick = 10ms;
+  Duration tick = 20ms;  ///< The interval between two chunks of the trigger record.
+  /// How far ahead of their times a software trigger records, commits and announces its triggers.
+  Duration lookahead = 100ms;
   Duration busy_delay{};  ///< The propagation delay of credits.
-  /// The ledger reserves event numbers for this time ahead, which saves each trigger the wait for a
-  /// commit. Off, because the count is then only bounded after a loss of the trigger's disk, and
-  /// wrong after a restore from a recent copy. Set it to `readout.buffer_time` if a source cannot
-  /// take its triggers late in a log outage, or etcd is slow: journal/trigger-reservation.md.
-  Duration reservation_time{};
   /// Multiplies the rate by 1 + modulation_depth * sin(2 pi time / modulation_period).
   double modulation_depth = 0;
   Duration modulation_period = 1s;

@@ -18,6 +18,7 @@
 #include "node/source_watcher.h"
 #include "plugin/loader.h"
 #include "plugin/plugin_source.h"
+#include "plugin/trigger/loader.h"
 #include "plugin/worker_pool.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
@@ -63,7 +64,9 @@ class NodeProcess {
   void run_trigger() {
     const auto disk = create_disk_queue(node_.data_directory, loop_);
     const DataServer server(config_, id_);
-    Trigger trigger(config_, draw_system_random(), transport_, *disk);
+    const auto device = load_trigger_device(config_);
+    Trigger trigger(create_trigger_settings(config_), draw_system_random(), transport_, *disk,
+                    *device);
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(trigger);
   }

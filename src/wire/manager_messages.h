@@ -21,12 +21,6 @@ struct ManagerStatus {
   std::optional<Duration> run_time;  ///< A lower bound of the trigger's run clock.
   EventNumber decided_below = 0;     ///< Every lower event has a committed outcome.
   ReleaseState released;             ///< Includes the events below `decided_below`.
-  EventNumber triggered_end = 0;     ///< After the highest event that the manager has heard of.
-  uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation, or 0.
-  EventNumber reserved_end = 0;      ///< Likewise.
-  uint32_t luminosity_block_count = 0;
-  EventNumber luminosity_end_event = 0;
-  Duration luminosity_end_time{};
   std::vector<SourceId> down_sources;
   std::vector<SourceId> masked_sources;  ///< Masked for the events that are triggered now.
   std::vector<uint16_t> writable_storage;
@@ -34,9 +28,8 @@ struct ManagerStatus {
   RunNumber last_retired_run = 0;
   std::optional<TriggerControl> trigger;  ///< Set only in a status for the trigger.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
-                decided_below, released, triggered_end, trigger_incarnation, reserved_end,
-                luminosity_block_count, luminosity_end_event, luminosity_end_time, down_sources,
-                masked_sources, writable_storage, bottleneck, last_retired_run, trigger)
+                decided_below, released, down_sources, masked_sources, writable_storage, bottleneck,
+                last_retired_run, trigger)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

@@ -1,4 +1,4 @@
-// The messages from and to the trigger, and the status of a readout.
+// The messages from and to the trigger.
 #pragma once
 
 #include "ledger/ledger_file.h"
@@ -40,26 +40,54 @@ struct TriggerCredit {
   TALVIK_FIELDS(run, next_event, limit, run_time, gap_end, needs_triggers, resync_count)
 };
 
+/// Consecutive triggers of one luminosity block.
+struct TriggerSpan {
+  EventInterval events;
+  uint32_t luminosity_block = 0;
+  Duration last_time{};         ///< If the records are lost: a time by which all have fired.
+  std::vector<Duration> times;  ///< On the run clock, ascending. Empty if the records are lost.
+  std::vector<uint16_t> types;  ///< Empty if all are 0.
+  TALVIK_FIELDS(events, luminosity_block, last_time, times, types)
+
+  /// The time by which `event`, one of `events`, has fired.
+  Duration get_time(EventNumber event) const {
+    return times.empty() ? last_time : times[event - events.first];
+  }
+  bool is_valid() const {
+    return events.first < events.end && (types.empty() || types.size() == times.size()) &&
+           (times.empty() ||
+            (times.size() == events.end - events.first && std::ranges::is_sorted(times) &&
+             times.front() >= 0ns && times.back() <= kMaxEncodedDuration));
+  }
+};
+
+/// Trigger to the active manager: triggers that it may assign once their times have come. After a
+/// change of the manager or the connection, they begin again at the first undecided event.
+struct TriggerRecords {
+  static constexpr MessageType kType = MessageType::kTriggerRecords;
+  RunNumber run = 0;
+  std::optional<Duration> run_time;  ///< Unset if the run clock is lost; all have fired then.
+  std::optional<TriggerSpan> span;   ///< Unset for a standby, which keeps only the run clock.
+  TALVIK_FIELDS(run, run_time, span)
+};
+
 /// A trigger process's request for its first TriggerReservation of a run.
 struct TriggerClaim {
   uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
-  EventNumber highest_position = 0;   ///< Of any readout.
-  /// Every readout has reported a position that follows all triggers that it has ever received.
-  bool has_all_positions = false;
-  bool is_record_missing = false;  ///< The disk lacks the run, or its last committed block.
-  std::optional<EventInterval> damaged_events;  ///< Inside the record; their times are lost.
-  TALVIK_FIELDS(previous_incarnation, highest_position, has_all_positions, is_record_missing,
-                damaged_events)
+  bool is_record_missing = false;     ///< The disk lacks the run, or its last committed block.
+  TALVIK_FIELDS(previous_incarnation, is_record_missing)
 };
 
-/// Trigger to the active manager, on each tick and in answer to each ManagerStatus.
+/// Trigger to the active manager, after each sync and in answer to each ManagerStatus.
 struct TriggerStatus {
   static constexpr MessageType kType = MessageType::kTriggerStatus;
   RunNumber run = 0;
   uint64_t incarnation = 0;
   std::optional<Duration> run_time;  ///< Unset with `finished` if the run clock is lost.
   std::optional<Duration> echoed_send_time;
-  TriggerInterval totals;  ///< Synced so far, from the first uncommitted luminosity block.
+  /// Synced so far, from the first uncommitted luminosity block. With a software trigger it ends up
+  /// to `trigger.lookahead` after `run_time`.
+  TriggerInterval totals;
   std::optional<NodeId> busy_cause;
   bool finished = false;  ///< It will issue nothing more, and has synced that.
   RunState seen_state = RunState::kReady;
@@ -67,14 +95,19 @@ struct TriggerStatus {
   std::vector<TriggerInterval> uncommitted_blocks;
   std::vector<SourceId> silent_sources;
   NodeCounters counters;
-  EventNumber sendable_end = 0;  ///< The lower events are synced, reserved and have credit.
   std::optional<TriggerClaim> claim;
+  /// Synced events without a record, in order, that the ledger may not have declared.
+  std::vector<EventInterval> lost_records;
+  uint32_t resync_count = 0;
+  /// While the trigger is paused or held: exactly the lower events have fired.
+  std::optional<EventNumber> final_count;
   std::optional<uint64_t> free_disk_bytes;
   std::string disk_error;    ///< Of the last access to the record; empty if that succeeded.
-  std::string device_error;  ///< Why the trigger plug-in or its hardware does not respond.
+  std::string device_error;  ///< A fault of the trigger plug-in or its hardware.
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
-                sendable_end, claim, free_disk_bytes, disk_error, device_error)
+                claim, lost_records, resync_count, final_count, free_disk_bytes, disk_error,
+                device_error)
 };
 
 }  // namespace talvik

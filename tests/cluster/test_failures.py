@@ -204,9 +204,8 @@ def test_count_trigger_outage_as_dead_time(cluster):
     assert events == list(range(report["triggered"]))
 
 
-@pytest.mark.parametrize("reservation_time", ["1s", None])
-def test_report_unconfirmed_triggers_after_loss_of_trigger_disk(cluster, reservation_time):
-    cluster.up({"trigger.reservation_time": reservation_time})
+def test_keep_exact_count_after_loss_of_trigger_disk(cluster):
+    cluster.up()
     cluster.control("start")
     decided_count = count_decided(cluster.wait_for_events(300))
     assert not cluster.close()  # Kills every node.
@@ -216,10 +215,9 @@ def test_report_unconfirmed_triggers_after_loss_of_trigger_disk(cluster, reserva
                                      "--allow-lost-trigger-record").stdout)
     [restart] = report["runs"][0]["trigger_restarts"]
     assert restart["record_lost"] and restart["known_end"] >= decided_count
-    assert report["triggered"] == count_decided(report) == restart["possible_end"]
-    assert report["unconfirmed_triggers"] == restart["possible_end"] - restart["known_end"]
-    has_warning = any("upper bound" in warning for warning in report["audit"]["warnings"])
-    assert has_warning == (report["unconfirmed_triggers"] > 0) == (reservation_time is not None)
+    assert report["triggered"] == count_decided(report) == restart["known_end"]
+    assert report["unconfirmed_triggers"] == 0
+    assert not any("upper bound" in warning for warning in report["audit"]["warnings"])
 
 
 def test_give_no_audit_warning_after_power_cut(cluster):

@@ -204,9 +204,7 @@ def check_trigger_restarts(history, run):
 
 
 def check_committed_count(history, run):
-    """By default the ledger has the exact count before any source gets the trigger."""
-    if parse_quantity(run.configuration.get("trigger", {}).get("reservation_time", 0)):
-        return
+    """The ledger has the exact count before any source gets the trigger."""
     subject = f"run={run.number}"
     for restart in history.records["trigger_restart"]:
         if restart["run"] == run.number and restart["possible_end"] != restart["known_end"]:

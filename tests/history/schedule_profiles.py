@@ -165,7 +165,7 @@ class ProfileDrawer(FaultDrawer):
         self.choose_address_count()
         self.scenario["manager"].update(source_timeout="2s", auto_mask_after="100ms",
                                         block_events=self.random.choice([0, 7, 200]))
-        self.scenario["trigger"]["reservation_time"] = self.random.choice(["0s", "100ms", "1s"])
+        self.scenario["trigger"]["lookahead"] = self.random.choice(["0s", "100ms", "1s"])
         self.scenario["selection"]["path"] = [
             {"name": name, "prescale": self.random.choice(prescales)}
             for name, prescales in (("first", [1, 2]), ("second", [0, 3]))]

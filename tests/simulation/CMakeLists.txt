@@ -3,7 +3,8 @@ list(FILTER sources EXCLUDE REGEX "(main|_test)\\.cpp$")
 add_library(talvik_simulation STATIC ${sources})
 target_include_directories(talvik_simulation PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(talvik_simulation PUBLIC
-  talvik_trigger talvik_readout talvik_manager talvik_filter talvik_storage talvik_config)
+  talvik_trigger talvik_trigger_plugin
+  talvik_readout talvik_manager talvik_filter talvik_storage talvik_config)
 
 add_library(talvik_simulation_main OBJECT main.cpp)
 target_link_libraries(talvik_simulation_main PRIVATE talvik_simulation)

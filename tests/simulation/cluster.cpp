@@ -150,7 +150,9 @@ void Cluster::corrupt_disk(NodeId storage_node) {
 // Asks for the oldest undecided event, so that a premature release shows in the step that makes it.
 void Cluster::probe_readout(NodeId readout) {
   const RunHistory& run = get_run();
-  if (run.state == RunState::kStopped) return;
+  // A request proves to the readout that its events have fired.
+  const size_t index = run.decided_below - run.first_event;
+  if (index >= run.events.size() || !run.events[index].trigger_time_ns) return;
   const FragmentRequest request{checker_.get_events().get_run(), {run.decided_below, 1}, 1};
   // No request of a real filter may wait behind it.
   network_.probe_node(

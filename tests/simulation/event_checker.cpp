@@ -1,7 +1,7 @@
 #include "simulation/event_checker.h"
 
 #include "format/trigger_lineage.h"
-#include "roles/trigger/schedule.h"
+#include "plugin/trigger/schedule.h"
 
 namespace talvik::simulation {
 namespace {
@@ -167,9 +167,8 @@ void EventChecker::check_restart(const TriggerRestart& restart) {
       (run.trigger_stop_count > 0 || hardware_->get_run(restart.run).overflow_count > 0);
   simulator_.require(run.has_lost_record || may_lose_records || !restart.is_record_lost,
                      "wrong restart: run={} declares an intact record lost", restart.run);
-  simulator_.require(
-      config_.trigger.reservation_time != 0ns || restart.possible_end == restart.known_end,
-      "wrong restart: run={} has unconfirmed events", restart.run);
+  simulator_.require(restart.possible_end == restart.known_end,
+                     "wrong restart: run={} has unconfirmed events", restart.run);
   run.trigger_restarts.push_back(restart);
 }
 
@@ -321,7 +320,7 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
 
 // Each scheduled trigger outside a pause is issued or vetoed, also while the trigger is down.
 void EventChecker::check_offered_count(const TriggerInterval& interval) {
-  TriggerSchedule schedule(config_, get_run());
+  TriggerSchedule schedule(config_.trigger, config_.seed, get_run());
   uint64_t scheduled_count = 0;
   for (Duration time{}; (time = schedule.draw_next_time()) < interval.end_time;) {
     scheduled_count += time >= interval.start_time ? 1 : 0;

@@ -1,5 +1,6 @@
 #include "simulation/host.h"
 
+#include "plugin/trigger/loader.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
 #include "roles/readout/readout.h"
@@ -15,7 +16,11 @@ void Host::start_node(const Environment& environment) {
   switch (id.role) {
     case Role::kTrigger:
       disk_queue = environment.create_disk_queue();
-      return process.start(std::make_unique<Trigger>(config, incarnation, *transport, *disk_queue));
+      trigger_device = environment.hardware != nullptr
+                           ? environment.hardware->create_device(process)
+                           : create_generator(config);
+      return process.start(std::make_unique<Trigger>(create_trigger_settings(config), incarnation,
+                                                     *transport, *disk_queue, *trigger_device));
     case Role::kReadout:
       source = environment.create_source();
       if (environment.hardware != nullptr) {

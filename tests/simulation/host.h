@@ -2,6 +2,7 @@
 
 #include "config/config.h"
 #include "plugin/interface/selection_pool.h"
+#include "plugin/interface/trigger_device.h"
 #include "simulation/disk.h"
 #include "simulation/log_model.h"
 #include "simulation/trigger_hardware.h"
@@ -42,6 +43,7 @@ struct Host {
   // The resources of the running node.
   std::unique_ptr<DiskQueue> disk_queue;
   std::unique_ptr<FragmentSource> source;
+  std::unique_ptr<TriggerDevice> trigger_device;
   ZeroedMemory buffer;
   std::unique_ptr<OutcomeLog> log;
   ControlTarget* control = nullptr;

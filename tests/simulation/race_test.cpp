@@ -73,6 +73,11 @@ class Race : public testing::TestWithParam<uint64_t> {
     cluster->get_log().choose_fault = [fault](uint16_t, const LogWrite*) { return fault; };
   }
 
+  /// The trigger's run clock in its last report.
+  Duration get_run_time() {
+    return cluster->get_status(cluster->get_leader()).trigger.status.run_time.value();
+  }
+
   /// Follows the highest event that a readout has received.
   EventNumber get_seen_end() { return cluster->get_run().events.size(); }
 
@@ -224,8 +229,8 @@ TEST_P(Race, ReplayRecordAfterTriggerCrashInBroadcast) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
-TEST_P(Race, DecideReservedEventsAfterTriggerDiskLoss) {
-  start_cluster({"trigger.reservation_time=2s"});
+TEST_P(Race, DecideCountedEventsAfterTriggerDiskLoss) {
+  start_cluster();
   cluster->get_disk(kTriggerId).save_backup();
   wait_for_events(20);
   set_log_fault(LogFault::kLoseRequest);
@@ -236,23 +241,23 @@ TEST_P(Race, DecideReservedEventsAfterTriggerDiskLoss) {
   const RunHistory& run = finish_test();
   ASSERT_EQ(run.trigger_restarts.size(), 1);
   EXPECT_TRUE(run.trigger_restarts[0].is_record_lost);
-  EXPECT_LT(run.trigger_restarts[0].known_end, seen_end);
   EXPECT_GE(run.decided_below, seen_end);
-  EXPECT_EQ(run.decided_below, run.trigger_restarts[0].possible_end);
+  EXPECT_EQ(run.decided_below, run.trigger_restarts[0].known_end);
 }
 
 TEST_P(Race, CountOnlyRecordedEventsAfterPowerLoss) {
   start_cluster({"trigger.arrivals=periodic"});
   const EventNumber seen_end = get_seen_end();
+  const EventNumber issued_end = get_records<TriggerReservation>().back().issued_end;
   restart_cluster(StopMode::kPowerLoss);
   const RunHistory& run = finish_test();
   EXPECT_TRUE(run.trigger_restarts.empty());  // The audit warns of each.
   EXPECT_GE(run.decided_below, seen_end);
-  EXPECT_LE(run.decided_below, seen_end + 8);  // Two ticks may be recorded and not yet received.
+  EXPECT_LE(run.decided_below, issued_end + 12);  // Two ticks may be recorded and not committed.
 }
 
-TEST_P(Race, SkipNoReservedNumberIfAllReadoutsOutliveTriggerDisk) {
-  start_cluster({"manager.source_timeout=5s", "trigger.reservation_time=2s"});
+TEST_P(Race, SkipNoNumberIfAllReadoutsOutliveTriggerDisk) {
+  start_cluster({"manager.source_timeout=5s"});
   restart_node(kTriggerId, StopMode::kEmptyDisk);
   wait_for_events(50);
   const RunHistory& run = finish_test();
@@ -324,7 +329,7 @@ TEST_P(Race, ChargeLongLogOutageToEtcd) {
 }
 
 TEST_P(Race, IgnoreRepeatedCommandBehindLongQueue) {
-  start_cluster();
+  start_cluster({"cluster.managers=1"});  // A failover would empty the queue.
   // The client repeats each unanswered command, so repetitions queue up behind all the others.
   set_log_fault(LogFault::kLoseRequest);
   for (int index = 0; index < 100; ++index) {
@@ -337,27 +342,14 @@ TEST_P(Race, IgnoreRepeatedCommandBehindLongQueue) {
   finish_test();
 }
 
-TEST_P(Race, WriteOneEntryPerTick) {
-  start_cluster({"trigger.arrivals=periodic"});
+TEST_P(Race, CommitCountsWithoutExtraEntries) {
+  start_cluster({"trigger.arrivals=periodic", "manager.commit_interval=10ms"});
   const size_t entry_count = entries.size();
   const size_t reservation_count = get_records<TriggerReservation>().size();
   simulator.run_for(1s);
-  EXPECT_GE(get_records<TriggerReservation>().size() - reservation_count, 95);
+  EXPECT_GE(get_records<TriggerReservation>().size() - reservation_count, 48);
   EXPECT_LE(entries.size() - entry_count, 102);
   finish_test();
-}
-
-TEST_P(Race, SendReservedTriggersThroughLogOutage) {
-  start_cluster({"readout.buffer_size=1MB", "trigger.reservation_time=3s"});
-  set_log_fault(LogFault::kLoseRequest);
-  const EventNumber first_event = get_seen_end();
-  simulator.run_for(2500ms);
-  EXPECT_GT(get_seen_end() - first_event, 600);  // 750 are expected at 300 Hz.
-  set_log_fault(LogFault::kNone);
-  EXPECT_EQ(finish_test().incomplete_count, 0);
-  for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
-    EXPECT_EQ(block.interval.vetoed_count, 0);
-  }
 }
 
 TEST_P(Race, RefuseLogThatGrewAfterRollback) {
@@ -464,9 +456,7 @@ TEST_P(Race, BoundControlMessagesByTick) {
 
 TEST_P(Race, KeepRunClockThroughFailoverWhileTriggerWaits) {
   start_cluster({"manager.source_timeout=5s"});
-  const auto get_origin = [&] {
-    return simulator.get_time() - cluster->get_status(cluster->get_leader()).run_time;
-  };
+  const auto get_origin = [&] { return simulator.get_time() - get_run_time(); };
   const Duration origin = get_origin();
   cluster->stop_node(kTriggerId, StopMode::kKill);
   simulator.run_for(1s);
@@ -484,8 +474,7 @@ TEST_P(Race, RecordCommitTimeInLaterEntry) {
   // `origin` is late by the age of the trigger's last chunk, so `commit_times` are lower bounds.
   constexpr Duration kMaxSkew = 40ms;
   std::map<uint64_t, Duration> commit_times;
-  const Duration origin =
-      simulator.get_time() - cluster->get_status(cluster->get_leader()).run_time;
+  const Duration origin = simulator.get_time() - get_run_time();
   cluster->get_log().on_commit = [&, record = cluster->get_log().on_commit](const LogWrite& write) {
     record(write);
     if (!write.entry.empty()) commit_times[entries.size() - 1] = simulator.get_time() - origin;

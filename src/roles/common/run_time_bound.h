@@ -26,11 +26,16 @@ class RunTimeBound {
     return origin_ ? std::optional(now - *origin_) : std::nullopt;
   }
 
-  /// The time from which the run clock has passed `run_time` at any drift; kNever without a sample.
+  /// A value that the run clock has passed at any drift. Unset without a sample.
+  std::optional<Duration> get_passed_time(Time now) const {
+    return get_run_time(now - get_max_drift(now - sample_time_));
+  }
+
+  /// A time from which `get_passed_time` is at least `run_time`; kNever without a sample.
   Time get_passing_time(Duration run_time) const {
     if (!origin_) return kNever;
     const Time time = *origin_ + run_time;
-    return time + get_max_drift(std::max(time - sample_time_, 0ns));
+    return time + 2 * get_max_drift(std::max(time - sample_time_, 0ns));
   }
 
  private:

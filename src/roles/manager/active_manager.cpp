@@ -5,6 +5,7 @@
 
 #include "roles/common/failure_domains.h"
 #include "roles/manager/filter_message_checks.h"
+#include "roles/manager/trigger_reservations.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
 
@@ -37,12 +38,12 @@ ActiveManager::ActiveManager(const Config& config, const std::string& plugins, T
       scheduler_(config.manager, config.cluster.filters, transport, ledger_, clock,
                  replica.get_head().epoch),
       commands_(config, plugins, ledger_),
-      reservations_(config, ledger_),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}
 
 void ActiveManager::handle_connect(NodeId peer, Time now) {
+  if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
   transport_.send(peer, create_status(now));
 }
 
@@ -56,8 +57,7 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
 bool ActiveManager::handle_message(const Frame& frame, Time now) {
   switch (frame.peer.role) {
     case Role::kTrigger:
-      return dispatch_message<TriggerStatus>(
-          frame, [&](TriggerStatus& status) { handle_trigger_status(std::move(status), now); });
+      return handle_trigger_message(frame, now);
     case Role::kReadout:
       is_progress_stale_ = true;
       return dispatch_message<ReadoutStatus>(frame, [&](const auto& status) {
@@ -114,11 +114,22 @@ bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
              frame, [&](auto& request) { storage_.handle_request(node, std::move(request)); });
 }
 
-void ActiveManager::handle_trigger_status(TriggerStatus status, Time now) {
-  if (!is_current_run(status.run)) return;
-  clock_.handle_status(status, now);
-  trigger_.update(std::move(status), now);
+bool ActiveManager::handle_trigger_message(const Frame& frame, Time now) {
   is_progress_stale_ = true;
+  const auto handle_records = [&](TriggerRecords& records) {
+    if (records.span && !records.span->is_valid()) return false;
+    if (is_current_run(records.run)) {
+      clock_.handle_records(std::move(records), ledger_.decided_below, now);
+    }
+    return true;
+  };
+  const auto handle_status = [&](TriggerStatus& status) {
+    if (!is_current_run(status.run)) return;
+    clock_.handle_status(status, now);
+    trigger_.update(std::move(status), now);
+  };
+  return dispatch_message<TriggerRecords>(frame, handle_records) ||
+         dispatch_message<TriggerStatus>(frame, handle_status);
 }
 
 bool ActiveManager::is_current_run(RunNumber run) {
@@ -142,42 +153,40 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   scheduler_.handle_commit(entry, now);
   storage_.stream_entries();
   commands_.handle_commit();
-  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
-  broadcast_status(now);
-  // The trigger waits for this commit, and not for the next periodic status.
-  const TriggerStatus& trigger = trigger_.status;
-  if (trigger.incarnation == ledger_.reservation.incarnation &&
-      (trigger.claim || trigger.sendable_end < trigger.totals.end_event)) {
-    transport_.send(kTriggerId, create_status(now));
+  update_progress(now);
+  // The trigger waits for these commits, and not for the next periodic status.
+  if (std::ranges::any_of(entry.records, is_awaited_by_trigger)) {
+    send_trigger_status(create_status(now), now);
   }
+  broadcast_status(now);
+}
+
+void ActiveManager::update_progress(Time now) {
+  clock_.update_fired_end(now);
+  sources_.set_fired_end(std::max(clock_.get_fired_end(), ledger_.decided_below));
+  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
+  progress_time_ = now;
+  is_progress_stale_ = false;
 }
 
 Time ActiveManager::advance(Time now) {
   if (now >= check_time_ + kCheckInterval) run_periodic_checks(now);
   Time deadline = check_time_ + kCheckInterval;
   if (ledger_.is_run_open() && now >= start_time_ + kAdoptionTime) {
-    const EventNumber next_event = scheduler_.get_next_event();
-    if (is_progress_stale_ && now >= progress_time_ + kProgressInterval) {
-      progress_ = sources_.get_progress(next_event, trigger_.status, now);
-      progress_time_ = now;
-      is_progress_stale_ = false;
-    }
-    if (is_progress_stale_) deadline = std::min(deadline, progress_time_ + kProgressInterval);
-    deadline = std::min(deadline, scheduler_.assign_blocks(progress_.available_below,
-                                                           progress_.mean_event_bytes, now));
+    const auto get_update_time = [&] {
+      return std::max(is_progress_stale_ ? now : clock_.get_next_firing_time(),
+                      progress_time_ + kProgressInterval);
+    };
+    if (now >= get_update_time()) update_progress(now);
+    deadline = std::min(
+        {deadline, get_update_time(),
+         scheduler_.assign_blocks(progress_.available_below, progress_.mean_event_bytes, now)});
   }
-  return std::min(deadline, write_entry_if_due(now));
-}
-
-// Returns the time at which a deferred entry is due.
-Time ActiveManager::write_entry_if_due(Time now) {
-  if (!replica_.is_writable()) return kNever;
-  if (!reservations_.is_entry_urgent(trigger_.status)) {
-    if (!replica_.is_entry_due(now) || now < entry_check_time_ + kProgressInterval) return kNever;
-    if (const Time time = reservations_.get_entry_time(now); time > now) return time;
+  if (replica_.is_writable() && replica_.is_entry_due(now) &&
+      now >= entry_check_time_ + kProgressInterval) {
+    write_entry(now);
   }
-  write_entry(now);
-  return kNever;
+  return deadline;
 }
 
 void ActiveManager::run_periodic_checks(Time now) {
@@ -234,57 +243,18 @@ void ActiveManager::write_entry(Time now) {
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
   if (!commands_.collect_records(trigger_.status.totals.end_event, records) &&
-      !reservations_.collect_claim(trigger_.status, get_triggered_end(), records)) {
+      !collect_trigger_claim(ledger_, trigger_.status, records)) {
     sources_.collect_records(trigger_.status, records, now);
-    if (records.empty()) scheduler_.collect_outcomes(records, UINT64_MAX);
-    collect_run_records(records);
+    if (records.empty())
+      scheduler_.collect_outcomes(records, get_durable_end(ledger_, trigger_.status));
+    // The entry that stops the run must carry the commit time of its last outcomes, if it can.
+    const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
+    collect_trigger_records(ledger_, trigger_.status, may_stop, records);
     storage_.collect_records(records, now);
-    reservations_.collect_extension(trigger_.status, records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
   if (records.empty() && !(has_untimed_outcomes_ && entry.previous_commit_time)) return;
   replica_.write_entry(std::move(entry), storage_.get_trim_sequence(), now);
-}
-
-void ActiveManager::collect_run_records(std::vector<LedgerRecord>& records) const {
-  const TriggerStatus& trigger = trigger_.status;
-  if (!ledger_.is_run_open() || trigger.run != ledger_.run ||
-      trigger.incarnation != ledger_.reservation.incarnation) {
-    return;
-  }
-  const TriggerInterval& committed = ledger_.luminosity;
-  uint32_t next_block = committed.luminosity_block;
-  EventNumber next_event = committed.end_event;
-  for (TriggerInterval block : trigger.uncommitted_blocks) {
-    if (block.luminosity_block != next_block || block.end_event > ledger_.decided_below) continue;
-    block.first_event = next_event;  // It differs only if the trigger has lost its record.
-    next_event = block.end_event = std::max(block.end_event, next_event);
-    ++next_block;
-    records.emplace_back(LuminosityBlock{ledger_.run, std::move(block)});
-  }
-  if (!trigger.finished) return;
-  if (ledger_.state != RunState::kDraining) {
-    records.emplace_back(RunStateChange{ledger_.run, RunState::kDraining});
-  } else if (next_block >= trigger.luminosity_block_count &&
-             trigger.totals.end_event > next_event) {
-    // The trigger lost its record, and put these events in a block that was already committed.
-    if (!records.empty() || trigger.totals.end_event > ledger_.decided_below) return;
-    records.emplace_back(LuminosityBlock{ledger_.run,
-                                         {next_block, committed.end_time, committed.end_time,
-                                          next_event, trigger.totals.end_event}});
-  } else if (records.empty() && trigger.seen_state == RunState::kDraining &&
-             committed.luminosity_block >= trigger.luminosity_block_count &&
-             committed.end_event >= std::max({ledger_.get_decided_end(), scheduler_.get_end_event(),
-                                              ledger_.reservation.issued_end}) &&
-             (clock_.get_upper_bound(commit_time_) || !trigger.run_time)) {
-    records.emplace_back(RunStateChange{ledger_.run, RunState::kStopped});
-  }
-}
-
-EventNumber ActiveManager::get_triggered_end() const {
-  return std::max({trigger_.status.totals.end_event, ledger_.reservation.issued_end,
-                   ledger_.get_decided_end(), scheduler_.get_end_event(),
-                   sources_.get_highest_resolved()});
 }
 
 ManagerStatus ActiveManager::create_status(Time now) const {
@@ -309,16 +279,15 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .run_time = clock_.get_lower_bound(now),
           .decided_below = ledger_.decided_below,
           .released = ledger_.get_release_state(),
-          .triggered_end = get_triggered_end(),
-          .trigger_incarnation = ledger_.reservation.incarnation,
-          .reserved_end = ledger_.reservation.reserved_end,
-          .luminosity_block_count = ledger_.luminosity.luminosity_block,
-          .luminosity_end_event = ledger_.luminosity.end_event,
-          .luminosity_end_time = ledger_.luminosity.end_time,
           .down_sources = ledger_.down_sources,
           .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
           .bottleneck = find_bottleneck(now)};
+}
+
+void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
+  clock_.get_timeline().fill_control(status.trigger.emplace(create_trigger_control(ledger_)), now);
+  transport_.send(kTriggerId, status);
 }
 
 // Every node gets the status when the state changes, and otherwise in turn.
@@ -338,9 +307,10 @@ void ActiveManager::broadcast_status(Time now) {
   broadcast_time_ = now;
   status_cursor_ = (status_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
 
+  send_trigger_status(status, now);
   const Bytes body = encode(status);
   for (const auto& [id, node] : config_.nodes) {
-    if (id.role == Role::kManager || id.role == Role::kReadout) continue;
+    if (id.role != Role::kFilter && id.role != Role::kStorage) continue;
     if (has_changed || is_status_due(id)) transport_.send_frame(id, ManagerStatus::kType, body, {});
   }
 }

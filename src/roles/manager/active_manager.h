@@ -6,7 +6,6 @@
 #include "roles/manager/scheduler.h"
 #include "roles/manager/source_monitor.h"
 #include "roles/manager/storage_monitor.h"
-#include "roles/manager/trigger_reservations.h"
 #include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
 
@@ -39,15 +38,14 @@ class ActiveManager {
 
   bool handle_filter_message(const Frame& frame, Time now);
   bool handle_storage_message(const Frame& frame, Time now);
-  void handle_trigger_status(TriggerStatus status, Time now);
+  bool handle_trigger_message(const Frame& frame, Time now);
+  void update_progress(Time now);
   bool is_current_run(RunNumber run);
   void run_periodic_checks(Time now);
-  Time write_entry_if_due(Time now);
   void write_entry(Time now);
-  void collect_run_records(std::vector<LedgerRecord>& records) const;
-  EventNumber get_triggered_end() const;
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
+  void send_trigger_status(ManagerStatus status, Time now);
   bool is_status_due(NodeId node) const;
 
   // In cluster_status.cpp.
@@ -64,7 +62,6 @@ class ActiveManager {
   StorageMonitor storage_;
   Scheduler scheduler_;
   CommandQueue commands_;
-  TriggerReservations reservations_;
   uint64_t other_run_messages_ = 0;
 
   Time start_time_;

@@ -50,6 +50,8 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
       entry = queue.erase(entry);
       continue;
     }
+    // A new manager may adopt events before it has their trigger records.
+    if (first >= clock_.get_fired_end()) return false;
     const std::optional<uint16_t> best_filter = filters_.choose_filter(std::nullopt, now);
     if (!best_filter) return false;
     const auto other_filter = filters_.choose_filter(events_.get_event(first).last_filter, now);
@@ -60,7 +62,7 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
     const uint16_t filter = other_filter.value_or(*best_filter);
     const uint32_t size = std::min(get_block_size(filter, 0ns), retry.max_block_size);
     const EventRange events =
-        find_block(first, first + std::min<uint64_t>(retry.end - first, size));
+        find_block(first, std::min({retry.end, first + size, clock_.get_fired_end()}));
     queue.erase(entry);
     if (events.get_end() < retry.end) queue.emplace(events.get_end(), retry);
     send_assignment(filter, events, is_hedge, now);
@@ -147,7 +149,6 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedg
                 std::vector(events.count, EventStage::kUnselected)},
                now,
                is_hedge});
-  end_event_ = std::max(end_event_, events.get_end());
   if (!is_hedge) return;
   hedge_budget_ -= events.count;
   ++hedge_count_;

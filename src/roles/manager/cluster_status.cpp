@@ -71,11 +71,8 @@ NodeId ActiveManager::find_bottleneck(Time now) const {
 }
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
-  const TriggerInterval& uncommitted = trigger_.status.totals;
   const TriggerInterval totals = sum_run_intervals(ledger_, trigger_.status);
-  // Recorded triggers beyond the reservation have not been sent, and would vanish with the record.
-  const EventNumber sent_end = std::min(uncommitted.end_event, ledger_.reservation.reserved_end);
-  status.triggered = std::max({sent_end, scheduler_.get_next_event(), ledger_.get_decided_end(),
+  status.triggered = std::max({clock_.get_fired_end(), ledger_.get_decided_end(),
                                ledger_.reservation.issued_end}) -
                      ledger_.first_event;
   status.vetoed = totals.vetoed_count;
@@ -109,8 +106,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
 void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   status.trigger = trigger_.get_report(now);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-    const Duration lag =
-        clock_.get_event_age(sources_.estimate_resolved_below(source, trigger_.status, now), now);
+    const Duration lag = clock_.get_event_age(sources_.estimate_resolved_below(source, now), now);
     status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns});

@@ -38,6 +38,11 @@ bool Manager::handle_message(const Frame& frame, Time now) {
       replica_.handle_witness(frame.peer, witness.position, now);
     });
   }
+  if (!active_ && frame.peer == kTriggerId && frame.type == TriggerRecords::kType) {
+    return dispatch_message<TriggerRecords>(frame, [&](const TriggerRecords& records) {
+      if (records.run == clock_run_) clock_.add_sample(records.run_time, now);
+    });
+  }
   return !active_ || active_->handle_message(frame, now);
 }
 
@@ -90,20 +95,22 @@ void Manager::submit_command(const Command& command, std::function<void(CommandR
 
 void Manager::handle_role_change(Time now) {
   if (replica_.is_active()) {
+    update_timeline(false, now);
     active_ = std::make_unique<ActiveManager>(config_, plugins_, transport_, replica_, clock_, now);
   } else {
     std::exchange(active_, nullptr)->get_commands().abandon_commands();
   }
 }
 
-void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
+void Manager::update_timeline(bool is_recent, Time now) {
   const LedgerState& ledger = replica_.get_state();
   if (std::exchange(clock_run_, ledger.run) != ledger.run) clock_ = {};
-  if (active_) {
-    active_->handle_commit(entry, now);
-  } else {
-    clock_.handle_entry(entry, is_recent, now);
-  }
+  clock_.get_timeline().handle_state(ledger.state, is_recent, now);
+}
+
+void Manager::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
+  update_timeline(is_recent || active_, now);
+  if (active_) active_->handle_commit(entry, now);
 }
 
 }  // namespace talvik

@@ -27,6 +27,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
  private:
   void handle_role_change(Time now) override;
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
+  void update_timeline(bool is_recent, Time now);
 
   const Config& config_;
   std::string plugins_;

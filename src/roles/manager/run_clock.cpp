@@ -11,36 +11,43 @@ void RunClock::handle_status(const TriggerStatus& status, Time now) {
   Duration offset = *status.run_time - *status.echoed_send_time;
   if (offset_ && status.incarnation == incarnation_) {
     offset = std::min(offset, *offset_ + get_max_drift(now - offset_time_));
+    // The trigger's reading of a hardware clock steps forward when a faster sample arrives.
+    offset = std::max(offset, *status.run_time - now.time_since_epoch());
   }
   incarnation_ = status.incarnation;
   offset_ = offset;
   offset_time_ = now;
   if (get_lower_bound(now) > get_upper_bound(now)) lower_bound_ = {};
   lower_bound_.add_sample(status.run_time, now);
-  if (samples_.empty() || status.totals.end_event > samples_.back().end_event) {
-    samples_.push_back({status.totals.end_event, Time(status.totals.end_time - offset)});
-  }
 }
 
-// The time in an entry is that of its predecessor, which may be much older.
-void RunClock::handle_entry(const LedgerEntry& entry, bool is_recent, Time now) {
-  if (recent_entry_ && recent_entry_->first == entry.previous.sequence) {
-    lower_bound_.add_sample(entry.previous_commit_time, recent_entry_->second);
-  }
-  if (is_recent) recent_entry_ = {entry.previous.sequence + 1, now};
-}
-
-void RunClock::release_below(EventNumber event) {
-  while (samples_.size() > 1 && samples_.front().end_event <= event) samples_.pop_front();
+void RunClock::handle_records(TriggerRecords records, EventNumber decided_below, Time now) {
+  add_sample(records.run_time, now);
+  std::optional<TriggerSpan>& span = records.span;
+  if (!span || span->events.first > std::max(triggers_.get_events().end, decided_below)) return;
+  if (!records.run_time) fired_end_ = std::max(fired_end_, span->events.end);
+  triggers_.add_span(std::move(*span));
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {
   return offset_ ? std::optional(time.time_since_epoch() + *offset_) : std::nullopt;
 }
 
+void RunClock::update_fired_end(Time now) {
+  if (const std::optional<Duration> run_time = lower_bound_.get_passed_time(now)) {
+    fired_end_ = std::max(fired_end_, triggers_.find_unfired_event(*run_time));
+  }
+}
+
+Time RunClock::get_next_firing_time() const {
+  const TriggerSpan* span = triggers_.find_span(fired_end_);
+  return span != nullptr ? lower_bound_.get_passing_time(span->get_time(fired_end_)) : kNever;
+}
+
 Duration RunClock::get_event_age(EventNumber event, Time now) const {
-  const auto sample = std::ranges::upper_bound(samples_, event, {}, &Sample::end_event);
-  return sample == samples_.end() ? 0ns : std::max(now - sample->time, 0ns);
+  const TriggerSpan* span = triggers_.find_span(event);
+  const std::optional<Duration> run_time = get_upper_bound(now);
+  return span != nullptr && run_time ? std::max(*run_time - span->get_time(event), 0ns) : 0ns;
 }
 
 }  // namespace talvik

@@ -1,40 +1,50 @@
 #pragma once
 
-#include <deque>
-
 #include "roles/common/run_time_bound.h"
-#include "wire/trigger_messages.h"
+#include "roles/common/trigger_window.h"
+#include "roles/manager/run_timeline.h"
 
 namespace talvik {
 
-/// Relates the manager's clock to the trigger's run clock, without synchronized clocks.
+/// Relates the manager's clock to one run's clock, without synchronized clocks, and holds the
+/// records of its undecided triggers.
 class RunClock {
  public:
   void handle_status(const TriggerStatus& status, Time now);
-  /// For a standby, which reads `entry` at `now`. `is_recent` if it has only just been committed.
-  void handle_entry(const LedgerEntry& entry, bool is_recent, Time now);
-  void release_below(EventNumber event);
+  /// The span must be valid. It is ignored if the record of an earlier undecided event is missing.
+  void handle_records(TriggerRecords records, EventNumber decided_below, Time now);
+  /// For a standby, whose clock the trigger does not echo.
+  void add_sample(std::optional<Duration> run_time, Time now) {
+    lower_bound_.add_sample(run_time, now);
+  }
+  void release_below(EventNumber event) { triggers_.release_below(event); }
+  RunTimeline& get_timeline() { return timeline_; }
 
   /// A value that the run clock had not passed at `time`. Unset until the trigger has answered.
   std::optional<Duration> get_upper_bound(Time time) const;
   std::optional<Duration> get_lower_bound(Time time) const {
     return lower_bound_.get_run_time(time);
   }
-  /// The time since `event` was triggered, to within a tick; 0 if it has not been.
+
+  /// Includes triggers whose time has not come. A lookup is a binary search over a few hundred
+  /// spans.
+  const TriggerWindow& get_triggers() const { return triggers_; }
+  /// Every lower event has fired, and is decided or in get_triggers(). It never decreases.
+  EventNumber get_fired_end() const { return fired_end_; }
+  void update_fired_end(Time now);
+  /// The time at which get_fired_end() can next grow, unless more records arrive.
+  Time get_next_firing_time() const;
+  /// The time since `event` fired; 0 if it has not, or is not in get_triggers().
   Duration get_event_age(EventNumber event, Time now) const;
 
  private:
-  struct Sample {
-    EventNumber end_event;
-    Time time;
-  };
-
   uint64_t incarnation_ = 0;
   std::optional<Duration> offset_;  // An upper bound of the run clock minus the manager's clock.
   Time offset_time_;
   RunTimeBound lower_bound_;
-  std::optional<std::pair<uint64_t, Time>> recent_entry_;  // Its sequence, and when it was read.
-  std::deque<Sample> samples_;
+  TriggerWindow triggers_;
+  EventNumber fired_end_ = 0;
+  RunTimeline timeline_;
 };
 
 }  // namespace talvik

@@ -41,7 +41,6 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
 
 void Scheduler::handle_message(uint16_t filter, HeldBlock block, Time now) {
   if (attempts_.find_attempt(filter, block.attempt) != nullptr) return;
-  end_event_ = std::max(end_event_, block.events.get_end());
   attempts_.add_attempt(filter, {std::move(block), now});
 }
 
@@ -52,7 +51,6 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
     outcomes_.add_rejected(report, rejected, filter, std::max<uint16_t>(event.assignment_count, 1),
                            now);
   }
-  end_event_ = std::max(end_event_, report.events.get_end());
   if (report.build) {
     statistics_.add_events(FarmStatistics::kBuild, report.events.count,
                            report.build->total * static_cast<double>(report.events.count));
@@ -95,7 +93,6 @@ void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) 
     for (EventNumber number = events.first; number < events.get_end(); ++number) {
       events_.get_event(number).has_outcome = true;
     }
-    end_event_ = std::max(end_event_, events.get_end());
     outcomes_.add_stored(std::move(report), now);
   }
   if (attempt != nullptr) attempts_.end_events(filter, *attempt, events);
@@ -146,7 +143,6 @@ void Scheduler::reset_run() {
   available_times_.clear();
   rate_sample_ = {};
   next_event_ = ledger_.decided_below;
-  end_event_ = 0;
 }
 
 void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end) {

@@ -38,8 +38,6 @@ class Scheduler {
 
   /// Each lower event has been assigned, or has an outcome.
   EventNumber get_next_event() const { return next_event_; }
-  /// After the highest event of this run that it has assigned or heard of from a filter; or 0.
-  EventNumber get_end_event() const { return end_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterPool& get_filters() { return filters_; }
@@ -77,7 +75,6 @@ class Scheduler {
   FarmStatistics statistics_;
 
   EventNumber next_event_;
-  EventNumber end_event_ = 0;
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;

@@ -70,13 +70,11 @@ EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
   return status.run == ledger_.run ? status.resolved_below : ledger_.first_event;
 }
 
-EventNumber SourceMonitor::estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
-                                                   Time now) const {
+EventNumber SourceMonitor::estimate_resolved_below(SourceId source, Time now) const {
   const Source& state = sources_[source];
   if (state.status.run != ledger_.run || !is_audible(source, now))
     return get_resolved_below(source);
-  return get_resolved_below(source) + trigger.sendable_end -
-         std::min(trigger.sendable_end, state.fired_end);
+  return get_resolved_below(source) + fired_end_ - std::min(fired_end_, state.fired_end);
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
@@ -89,44 +87,27 @@ EventNumber SourceMonitor::get_assignable_below(SourceId source, const TriggerSt
   return std::max(get_resolved_below(source), is_in_contact ? state.status.room_below : 0);
 }
 
-EventNumber SourceMonitor::get_highest_resolved() const {
-  EventNumber highest = 0;
-  for (SourceId source = 0; source < ledger_.source_count; ++source) {
-    highest = std::max(highest, get_resolved_below(source));
-  }
-  return highest;
-}
-
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
                                                     const TriggerStatus& trigger, Time now) const {
   Progress progress{.available_below = UINT64_MAX};
-  EventNumber lowest_resolved = UINT64_MAX;
   for (SourceId source = 0; source < ledger_.source_count; ++source) {
     if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
     progress.mean_event_bytes += sources_[source].status.mean_fragment_bytes;
     if (sources_[source].status.run == ledger_.run) {
       progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
     }
-    lowest_resolved = std::min(lowest_resolved, get_resolved_below(source));
     const EventNumber assignable_below = get_assignable_below(source, trigger, now);
     if (assignable_below < progress.available_below) {
       progress.available_below = assignable_below;
       progress.slowest_source = source;
     }
   }
-  // While the trigger is absent, the committed events that every source has resolved are still
-  // built.
-  const EventNumber fired_end = std::max(
-      trigger.run == ledger_.run ? trigger.sendable_end : ledger_.first_event,
-      lowest_resolved == UINT64_MAX ? 0
-                                    : std::min(lowest_resolved, ledger_.reservation.issued_end));
   progress.available_below =
-      std::min({progress.available_below, fired_end, ledger_.find_mask_boundary(next_event)});
+      std::min({progress.available_below, fired_end_, ledger_.find_mask_boundary(next_event)});
   return progress;
 }
 
 void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time now) {
-  fired_end_ = std::max(trigger.status.sendable_end, ledger_.first_event);
   if (!ledger_.is_run_open()) restart_timeouts(now);
   // A source is not to blame while the trigger is silent.
   const bool has_trigger = trigger.has_reported_within(kRecentTime, now);

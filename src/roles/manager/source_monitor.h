@@ -31,6 +31,8 @@ class SourceMonitor {
   /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
   void update_times(const PeerState<TriggerStatus>& trigger, Time now);
 
+  /// The lower events have fired, and the manager has their trigger records.
+  void set_fired_end(EventNumber event) { fired_end_ = event; }
   /// The progress from `next_event` on, up to the first mask boundary.
   Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now) const;
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
@@ -40,9 +42,7 @@ class SourceMonitor {
   bool is_audible(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
   /// The same, advanced by the events that have fired since its report, if that is recent.
-  EventNumber estimate_resolved_below(SourceId source, const TriggerStatus& trigger,
-                                      Time now) const;
-  EventNumber get_highest_resolved() const;
+  EventNumber estimate_resolved_below(SourceId source, Time now) const;
 
  private:
   struct Source : PeerState<ReadoutStatus> {

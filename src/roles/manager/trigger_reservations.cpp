@@ -5,85 +5,104 @@
 namespace talvik {
 namespace {
 
-// The longest time for which an extension waits for an entry with other records.
-constexpr Duration kMaxExtensionDelay = 100ms;
-// Covers the fluctuation of a low rate.
-constexpr uint64_t kSpareEventCount = 16;
+bool holds_reservation(const LedgerState& ledger, const TriggerStatus& trigger) {
+  return ledger.is_run_open() && trigger.run == ledger.run &&
+         trigger.incarnation == ledger.reservation.incarnation;
+}
 
-uint64_t get_reserved_count(const Config& config) {
-  const Duration time = config.trigger.reservation_time;
-  if (time == 0ns) return 0;
-  return kSpareEventCount +
-         static_cast<uint64_t>(to_seconds(time) * get_sustained_rate(config.trigger));
+TriggerRestart declare_loss(RunNumber run, EventInterval events) {
+  return {run, true, events.first, events.end, events.end};
+}
+
+void collect_luminosity_blocks(const LedgerState& ledger, const TriggerStatus& trigger,
+                               std::vector<LedgerRecord>& records) {
+  uint32_t next_block = ledger.luminosity.luminosity_block;
+  EventNumber next_event = ledger.luminosity.end_event;
+  for (const TriggerInterval& block : trigger.uncommitted_blocks) {
+    if (block.luminosity_block != next_block || block.first_event != next_event ||
+        block.end_event < next_event || block.end_event > ledger.decided_below) {
+      continue;
+    }
+    next_event = block.end_event;
+    ++next_block;
+    records.emplace_back(LuminosityBlock{ledger.run, block});
+  }
 }
 
 }  // namespace
 
-TriggerReservations::TriggerReservations(const Config& config, const LedgerState& ledger)
-    : config_(config), ledger_(ledger), reserved_count_(get_reserved_count(config)) {}
-
-bool TriggerReservations::collect_claim(const TriggerStatus& trigger, EventNumber triggered_end,
-                                        std::vector<LedgerRecord>& records) const {
-  const TriggerReservation& previous = ledger_.reservation;
+bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigger,
+                           std::vector<LedgerRecord>& records) {
+  const TriggerReservation& previous = ledger.reservation;
   const std::optional<TriggerClaim>& claim = trigger.claim;
   // The comparison of incarnations refuses the delayed claim of a process that has been replaced.
-  if (!ledger_.is_run_open() || !claim || claim->previous_incarnation != previous.incarnation) {
+  // A process that has missed a luminosity block reads its record again.
+  if (!ledger.is_run_open() || !claim || claim->previous_incarnation != previous.incarnation ||
+      trigger.luminosity_block_count < ledger.luminosity.luminosity_block) {
     return false;
   }
-  if (const std::optional<EventInterval>& damaged = claim->damaged_events) {
-    records.emplace_back(
-        TriggerRestart{ledger_.run, true, damaged->first, damaged->end, damaged->end});
+  for (const EventInterval events : trigger.lost_records) {
+    records.emplace_back(declare_loss(ledger.run, events));
   }
-  TriggerRestart restart{.run = ledger_.run, .recorded_end = trigger.totals.end_event};
-  restart.known_end = std::max({restart.recorded_end, claim->highest_position, triggered_end});
-  restart.possible_end = claim->has_all_positions
-                             ? restart.known_end
-                             : std::max(restart.known_end, previous.reserved_end);
-  restart.is_record_lost = (claim->is_record_missing && previous.incarnation != 0) ||
-                           restart.known_end > restart.recorded_end;
-  if (restart.is_record_lost || restart.possible_end > restart.known_end) {
-    records.emplace_back(restart);
+  const EventNumber recorded_end = trigger.totals.end_event;
+  const EventNumber issued_end = std::max(recorded_end, previous.issued_end);
+  if ((claim->is_record_missing && previous.incarnation != 0) || issued_end > recorded_end) {
+    records.emplace_back(declare_loss(ledger.run, {recorded_end, issued_end}));
   }
-  records.emplace_back(create_reservation(
-      trigger.incarnation, restart.is_record_lost ? restart.possible_end : restart.known_end));
+  records.emplace_back(TriggerReservation{ledger.run, trigger.incarnation, issued_end, issued_end});
   return true;
 }
 
-void TriggerReservations::collect_extension(const TriggerStatus& trigger,
-                                            std::vector<LedgerRecord>& records, Time now) {
-  if (!has_new_count(trigger)) return;
-  const EventNumber issued_end = trigger.totals.end_event;
-  const bool is_half_used = issued_end + reserved_count_ / 2 > ledger_.reservation.reserved_end;
-  if (records.empty() && !is_half_used && now < extension_time_ + kMaxExtensionDelay) return;
-  extension_time_ = now;
-  records.emplace_back(create_reservation(trigger.incarnation, issued_end));
+EventNumber get_durable_end(const LedgerState& ledger, const TriggerStatus& trigger) {
+  return std::max(ledger.reservation.issued_end,
+                  holds_reservation(ledger, trigger) ? trigger.totals.end_event : 0);
 }
 
-bool TriggerReservations::is_entry_urgent(const TriggerStatus& trigger) const {
-  return follows_ticks() && has_new_count(trigger);
+void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& trigger, bool may_stop,
+                             std::vector<LedgerRecord>& records) {
+  if (!holds_reservation(ledger, trigger)) return;
+  const TriggerState& state = ledger.trigger;
+  for (const EventInterval events : trigger.lost_records) {
+    if (events.end <= state.lost_record_end) continue;
+    records.emplace_back(
+        declare_loss(ledger.run, {std::max(events.first, state.lost_record_end), events.end}));
+  }
+  const EventNumber issued_end = get_durable_end(ledger, trigger);
+  if (issued_end > ledger.reservation.issued_end) {
+    records.emplace_back(
+        TriggerReservation{ledger.run, trigger.incarnation, issued_end, issued_end});
+  }
+  collect_luminosity_blocks(ledger, trigger, records);
+  if (!trigger.finished) {
+    if (state.is_resync_requested && trigger.resync_count == state.resync_count &&
+        trigger.final_count == ledger.decided_below) {
+      records.emplace_back(Resync{ledger.run, trigger.final_count});
+    }
+  } else if (ledger.state != RunState::kDraining) {
+    records.emplace_back(RunStateChange{ledger.run, RunState::kDraining});
+  } else if (may_stop && records.empty() && trigger.seen_state == RunState::kDraining &&
+             ledger.luminosity.luminosity_block >= trigger.luminosity_block_count &&
+             ledger.luminosity.end_event >= issued_end) {
+    records.emplace_back(RunStateChange{ledger.run, RunState::kStopped});
+  }
 }
 
-Time TriggerReservations::get_entry_time(Time now) const {
-  const Time count_time = extension_time_ + config_.trigger.tick;
-  const Duration margin = config_.manager.commit_interval / 2;
-  const bool is_count_imminent = now >= count_time - margin && now < count_time + margin;
-  return follows_ticks() && is_count_imminent ? count_time + margin : now;
+bool is_awaited_by_trigger(const LedgerRecord& record) {
+  return std::holds_alternative<TriggerReservation>(record) ||
+         std::holds_alternative<RunStateChange>(record) || std::holds_alternative<Resync>(record);
 }
 
-// With a shorter tick, one entry per tick would exceed the rate that `commit_interval` allows.
-bool TriggerReservations::follows_ticks() const {
-  return reserved_count_ == 0 && config_.trigger.tick >= config_.manager.commit_interval;
-}
-
-bool TriggerReservations::has_new_count(const TriggerStatus& trigger) const {
-  return ledger_.is_run_open() && trigger.incarnation == ledger_.reservation.incarnation &&
-         trigger.totals.end_event > ledger_.reservation.issued_end;
-}
-
-TriggerReservation TriggerReservations::create_reservation(uint64_t incarnation,
-                                                           EventNumber issued_end) const {
-  return {ledger_.run, incarnation, issued_end,
-          std::max(ledger_.reservation.reserved_end, issued_end + reserved_count_)};
+TriggerControl create_trigger_control(const LedgerState& ledger) {
+  const TriggerInterval& committed = ledger.luminosity;
+  TriggerControl control{.incarnation = ledger.reservation.incarnation,
+                         .issued_end = ledger.reservation.issued_end,
+                         .state = ledger.trigger,
+                         .next_block = committed.start_next(false),
+                         .vetoed_count = committed.vetoed_count,
+                         .inactive_time = committed.paused_time};
+  for (const DeadTime& dead_time : committed.dead_times)
+    control.inactive_time += dead_time.duration;
+  return control;
 }
 
 }  // namespace talvik

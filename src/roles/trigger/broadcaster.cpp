@@ -7,29 +7,44 @@ namespace {
 
 constexpr Duration kSilenceTimeout = 500ms;
 constexpr EventNumber kMaxBatchEvents = 65536;
+// Above the processor time of one send across a network (journal/scale-out.md).
+constexpr Duration kIntervalPerReceiver = 45us;
 
 }  // namespace
 
-Broadcaster::Broadcaster(Transport& transport, size_t source_count)
-    : transport_(transport), links_(source_count) {}
+Broadcaster::Broadcaster(Transport& transport, const TriggerWindow& triggers, size_t source_count)
+    : transport_(transport), triggers_(triggers), links_(source_count) {}
 
-void Broadcaster::reset(EventNumber first_event) {
-  run_ = 0;
-  highest_position_ = previous_end_ = 0;
-  reserved_end_.reset();
-  first_event_ = first_event;
-  times_.clear();
-  untimed_events_.clear();
-  encoded_range_.reset();
+void Broadcaster::close_run() {
+  query_ = {};
+  sendable_end_ = broadcast_end_ = 0;
+  requested_events_.reset();
   for (Link& link : links_) link.next_event = link.limit = std::nullopt;
 }
 
-void Broadcaster::query_readouts(RunNumber run, Time now) {
-  run_ = run;
-  for (size_t source = 0; source < links_.size(); ++source) {
-    links_[source].credit_time = now;
-    send_query(source);
+void Broadcaster::query_readouts(RunNumber run, const TriggerState& state, Time now) {
+  if (get_resync_count() != state.resync_count) {
+    for (Link& link : links_) {
+      link.next_event = link.limit = std::nullopt;
+      link.credit_time = now;
+    }
   }
+  query_.run = run;
+  query_.query = true;
+  query_.resync_count = state.resync_count;
+  query_.counter_origin = state.counter_origin;
+  for (size_t source = 0; source < links_.size(); ++source) send_query(source);
+}
+
+std::optional<uint32_t> Broadcaster::get_resync_count() const {
+  return query_.run != 0 ? std::optional(query_.resync_count) : std::nullopt;
+}
+
+void Broadcaster::set_progress(EventNumber sendable_end, EventNumber position,
+                               std::optional<Duration> run_time) {
+  sendable_end_ = sendable_end;
+  query_.first_event = position;
+  query_.run_time = run_time;
 }
 
 void Broadcaster::exclude_sources(const ManagerStatus& status) {
@@ -52,125 +67,91 @@ void Broadcaster::handle_disconnect(SourceId source) {
 }
 
 void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Time now) {
-  if (run_ == 0) return;
+  if (credit.resync_count != get_resync_count()) return;
   Link& link = links_[source];
   link.credit_time = now;
   link.limit = credit.limit;
-  link.has_received_triggers = credit.next_event > credit.gap_end;
-  link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
-  highest_position_ = std::max(highest_position_, credit.next_event);
+  if (credit.needs_triggers)
+    link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
   send_triggers_to(source);
 }
 
-void Broadcaster::add_chunk(const TriggerChunk& chunk) {
-  const TriggerInterval& interval = chunk.interval;
-  if (chunk.time_offsets.size() != interval.end_event - interval.first_event) {
-    if (times_.empty()) {
-      first_event_ = interval.end_event;
-    } else {
-      untimed_events_.push_back({get_end_event(), interval.end_event});
-      times_.resize(interval.end_event - first_event_);
-    }
+Time Broadcaster::send_triggers(Time now) {
+  if (broadcast_end_ >= sendable_end_) return kNever;
+  if (now < broadcast_time_) return broadcast_time_;
+  broadcast_end_ = sendable_end_;
+  broadcast_time_ = now;
+  for (size_t source = 0; source < links_.size(); ++source) {
+    if (links_[source].next_event) broadcast_time_ += kIntervalPerReceiver;
+    send_triggers_to(source);
   }
-  for (const uint32_t offset : chunk.time_offsets) {
-    times_.push_back(interval.start_time + Duration(offset));
-  }
+  return kNever;
 }
 
-void Broadcaster::send_triggers() {
-  for (size_t source = 0; source < links_.size(); ++source) send_triggers_to(source);
-}
-
-void Broadcaster::release_below(EventNumber event) {
-  const EventNumber end = std::clamp(event, first_event_, get_end_event());
-  times_.erase(times_.begin(), times_.begin() + static_cast<ptrdiff_t>(end - first_event_));
-  first_event_ = end;
-  std::erase_if(untimed_events_, [end](EventInterval events) { return events.end <= end; });
-}
-
-std::optional<Broadcaster::Limit> Broadcaster::get_limit() const {
-  std::optional<Limit> lowest;
+Broadcaster::Limit Broadcaster::get_limit() const {
+  Limit lowest{0};
   for (size_t source = 0; source < links_.size(); ++source) {
     const Link& link = links_[source];
-    if (link.down || link.masked) continue;
-    if (!link.limit) return std::nullopt;
-    if (!lowest || *link.limit < lowest->end_event) {
-      lowest = {*link.limit, static_cast<SourceId>(source)};
+    if (!link.down && !link.masked && (!lowest.source || link.limit < lowest.end_event)) {
+      lowest = {link.limit, static_cast<SourceId>(source)};
     }
   }
-  return lowest.value_or(Limit{});
-}
-
-EventNumber Broadcaster::get_deliverable_end() const {
-  EventNumber end = get_sendable_end();
-  for (const Link& link : links_) {
-    if (!link.down && !link.masked) end = std::min(end, link.limit.value_or(end));
-  }
-  return end;
-}
-
-bool Broadcaster::has_all_positions() const {
-  return std::ranges::all_of(
-      links_, [](const Link& link) { return link.limit && link.has_received_triggers; });
+  return lowest;
 }
 
 bool Broadcaster::is_silent(SourceId source, Time now) const {
   const Link& link = links_[source];
-  return !link.connected || now - link.credit_time > kSilenceTimeout;
+  return query_.run != 0 && (!link.connected || now - link.credit_time > kSilenceTimeout);
 }
 
 std::vector<SourceId> Broadcaster::get_silent_sources(Time now) const {
   std::vector<SourceId> sources;
-  for (size_t source = 0; run_ != 0 && source < links_.size(); ++source) {
+  for (size_t source = 0; source < links_.size(); ++source) {
     if (is_silent(source, now)) sources.push_back(source);
   }
   return sources;
 }
 
 void Broadcaster::send_query(SourceId source) {
-  if (run_ == 0) return;
-  // A restarted readout need not miss the triggers that still wait for a commit.
-  const EventNumber position =
-      reserved_end_ ? std::max(first_event_, get_sendable_end()) : get_end_event();
-  transport_.send({Role::kReadout, source},
-                  TriggerBatch{run_, std::max(position, previous_end_), true});
+  if (query_.run != 0) transport_.send({Role::kReadout, source}, query_);
 }
 
 void Broadcaster::send_triggers_to(SourceId source) {
   const Link& link = links_[source];
-  if (!link.next_event || !link.limit || !reserved_end_) return;
-  if (*link.next_event < first_event_) send_range(source, first_event_, first_event_);
-  const EventNumber end = std::min(*link.limit, get_sendable_end());
+  if (!link.next_event) return;
+  const auto skip_to = [&](EventNumber event) {
+    if (*link.next_event < event) send_batch(source, {event, event});
+  };
+  skip_to(triggers_.get_events().first);
+  const EventNumber end = std::min(*link.limit, broadcast_end_);
   while (*link.next_event < end) {
     const EventNumber first = *link.next_event;
-    const EventInterval untimed = find_untimed_events(first);
-    if (untimed.first <= first) {
-      send_range(source, untimed.end, untimed.end);
+    if (const TriggerSpan& span = *triggers_.find_span(first); span.times.empty()) {
+      skip_to(span.events.end);
     } else {
-      send_range(source, first, std::min({end, first + kMaxBatchEvents, untimed.first}));
+      send_batch(source, {first, std::min(end, first + kMaxBatchEvents)});
     }
   }
   // A masked readout catches up instead: an unmask may already cover these events.
-  if (link.down && *link.next_event < get_sendable_end()) {
-    send_range(source, get_sendable_end(), get_sendable_end());
-  }
+  if (link.down) skip_to(broadcast_end_);
 }
 
-// Returns the first interval that ends after `event`, or an empty one at UINT64_MAX.
-EventInterval Broadcaster::find_untimed_events(EventNumber event) const {
-  const auto events = std::ranges::upper_bound(untimed_events_, event, {}, &EventInterval::end);
-  return events == untimed_events_.end() ? EventInterval{UINT64_MAX, UINT64_MAX} : *events;
-}
-
-void Broadcaster::send_range(SourceId source, EventNumber first, EventNumber end) {
-  if (encoded_range_ != std::pair(first, end)) {
-    encoded_range_ = {first, end};
-    const auto begin = times_.begin() + static_cast<ptrdiff_t>(first - first_event_);
-    encoded_batch_ = encode(
-        TriggerBatch{run_, first, false, {begin, begin + static_cast<ptrdiff_t>(end - first)}});
+// Sends the times of `events`, up to the first lost record.
+void Broadcaster::send_batch(SourceId source, EventInterval events) {
+  if (requested_events_ != std::pair(events.first, events.end)) {
+    requested_events_ = {events.first, events.end};
+    TriggerBatch batch{.run = query_.run, .first_event = events.first, .run_time = query_.run_time};
+    for (encoded_end_ = events.first; encoded_end_ < events.end;) {
+      const TriggerSpan span =
+          slice_span(*triggers_.find_span(encoded_end_), {encoded_end_, events.end});
+      if (span.times.empty()) break;
+      batch.times.insert(batch.times.end(), span.times.begin(), span.times.end());
+      encoded_end_ = span.events.end;
+    }
+    encoded_batch_ = encode(batch);
   }
   transport_.send_frame({Role::kReadout, source}, TriggerBatch::kType, encoded_batch_, {});
-  links_[source].next_event = end;
+  links_[source].next_event = encoded_end_;
 }
 
 }  // namespace talvik

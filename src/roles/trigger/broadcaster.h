@@ -1,27 +1,33 @@
 #pragma once
 
-#include <deque>
-
+#include "roles/common/trigger_window.h"
 #include "wire/manager_messages.h"
-#include "wire/trigger_messages.h"
 
 namespace talvik {
 
-/// Delivers durable, reserved triggers to every readout, within that readout's credit.
+/// The trigger's side of its connections to the readouts. It collects their credit, and announces
+/// triggers, within that credit, to those that ask for it.
 class Broadcaster {
  public:
   struct Limit {
-    EventNumber end_event = 0;  ///< Every required readout has room below this event.
-    SourceId source = 0;        ///< The readout with the least room.
+    /// Every required readout has room below this event. Unset until each has answered the query.
+    std::optional<EventNumber> end_event;
+    /// The readout with the least room, or without an answer. Unset if none is required.
+    std::optional<SourceId> source;
   };
 
-  Broadcaster(Transport& transport, size_t source_count);
+  /// Both references must outlive it.
+  Broadcaster(Transport& transport, const TriggerWindow& triggers, size_t source_count);
 
-  /// Forgets all triggers and credits. Sends nothing until `query_readouts`, and no trigger until
-  /// `set_reserved_end`.
-  void reset(EventNumber first_event);
-  /// Asks every readout for its position in `run` and its credit.
-  void query_readouts(RunNumber run, Time now);
+  /// Forgets all credit. Sends nothing until `query_readouts`.
+  void close_run();
+  /// Asks every readout for its credit in `run`, after the resyncs of `state`.
+  void query_readouts(RunNumber run, const TriggerState& state, Time now);
+  /// Of the last query; unset without one.
+  std::optional<uint32_t> get_resync_count() const;
+  /// The events below `sendable_end` may be announced. A restarted readout starts at `position`.
+  void set_progress(EventNumber sendable_end, EventNumber position,
+                    std::optional<Duration> run_time);
   /// The readouts that are down or masked do not limit the trigger. Only those that are down may
   /// miss undecided triggers.
   void exclude_sources(const ManagerStatus& status);
@@ -29,23 +35,11 @@ class Broadcaster {
   void handle_connect(SourceId source);
   void handle_disconnect(SourceId source);
   void handle_credit(SourceId source, const TriggerCredit& credit, Time now);
+  /// Announces the new triggers, unless the last broadcast was too recent for its size. Returns the
+  /// time for the next call.
+  Time send_triggers(Time now);
 
-  void add_chunk(const TriggerChunk& chunk);
-  void set_reserved_end(EventNumber event) { reserved_end_ = event; }
-  /// Earlier processes may have sent the lower events, so a restarted readout starts at `event`.
-  void set_previous_end(EventNumber event) { previous_end_ = event; }
-  void send_triggers();
-  void release_below(EventNumber event);
-
-  /// Unset until every required readout has answered the query.
-  std::optional<Limit> get_limit() const;
-  /// The highest position that a readout has reported.
-  EventNumber get_highest_position() const { return highest_position_; }
-  /// True if no readout can have received a trigger beyond its reported position. That is unknown
-  /// for one that has not answered, or has received no trigger since its start.
-  bool has_all_positions() const;
-  /// The lower events are synced, reserved, and within the credit of every required readout.
-  EventNumber get_deliverable_end() const;
+  Limit get_limit() const;
   bool is_silent(SourceId source, Time now) const;
   std::vector<SourceId> get_silent_sources(Time now) const;
 
@@ -54,34 +48,26 @@ class Broadcaster {
     bool connected = false;
     bool down = false;
     bool masked = false;
-    bool has_received_triggers = false;
-    std::optional<EventNumber> next_event;  // Unset until this connection has granted credit.
+    std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
     Time credit_time;
   };
 
-  EventNumber get_end_event() const { return first_event_ + times_.size(); }
-  EventNumber get_sendable_end() const {
-    return std::min(get_end_event(), reserved_end_.value_or(0));
-  }
   void send_query(SourceId source);
   void send_triggers_to(SourceId source);
-  EventInterval find_untimed_events(EventNumber event) const;
-  void send_range(SourceId source, EventNumber first, EventNumber end);
+  void send_batch(SourceId source, EventInterval events);
 
   Transport& transport_;
+  const TriggerWindow& triggers_;
   std::vector<Link> links_;
-  RunNumber run_ = 0;  // 0 until the query.
-  EventNumber highest_position_ = 0;
-  EventNumber previous_end_ = 0;
-  std::optional<EventNumber> reserved_end_;
-  EventNumber first_event_ = 0;
-  std::deque<Duration> times_;  // Of the undecided events, from first_event_ on.
-  // The parts of times_ whose record was lost, in order. The readouts skip them.
-  std::vector<EventInterval> untimed_events_;
-  // Most readouts get the same range, which is encoded once.
-  std::optional<std::pair<EventNumber, EventNumber>> encoded_range_;
+  TriggerBatch query_;  // Its run is 0 until the readouts are queried.
+  EventNumber sendable_end_ = 0;
+  EventNumber broadcast_end_ = 0;
+  Time broadcast_time_;  // The earliest for the next broadcast.
+  // Most readouts get the same events, which are encoded once.
+  std::optional<std::pair<EventNumber, EventNumber>> requested_events_;
   Bytes encoded_batch_;
+  EventNumber encoded_end_ = 0;
 };
 
 }  // namespace talvik

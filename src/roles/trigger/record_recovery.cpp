@@ -21,8 +21,8 @@ Bytes read_contents(FileSystem& file_system, const std::string& path) {
 std::vector<TriggerChunk> scan_chunks(ByteView input) {
   std::vector<TriggerChunk> chunks;
   while (!input.empty()) {
-    if (const std::optional<ByteView> body = read_record(input, kTriggerRecordFormat)) {
-      if (auto chunk = decode<TriggerChunk>(*body)) chunks.push_back(std::move(*chunk));
+    if (std::optional<TriggerChunk> chunk = read_trigger_chunk(input)) {
+      chunks.push_back(std::move(*chunk));
     } else {
       input = input.subspan(1);
     }
@@ -87,9 +87,7 @@ void replace_file(FileSystem& file_system, const std::string& path, ByteView con
 // A file in which records move is replaced atomically.
 uint64_t write_file(FileSystem& file_system, const std::string& path, const RecordFile& file) {
   Bytes records;
-  for (const TriggerChunk& chunk : file.chunks) {
-    append_record(records, kTriggerRecordFormat, encode(chunk));
-  }
+  for (const TriggerChunk& chunk : file.chunks) append_trigger_chunk(records, chunk);
   const bool is_prefix = std::ranges::mismatch(records, file.contents).in1 == records.end();
   (is_prefix ? write_contents : replace_file)(file_system, path, records);
   return records.size();

@@ -8,6 +8,7 @@ namespace talvik {
 namespace {
 
 constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSpaceQueryInterval = 1s;
 constexpr Duration kMaxMergedLength = 4s;  // Time offsets are 32 bits of nanoseconds.
 
 bool has_all_times(const TriggerChunk& chunk) {
@@ -24,6 +25,11 @@ bool merge_chunk(TriggerChunk& chunk, const TriggerChunk& next) {
   }
   const auto shift =
       static_cast<uint32_t>((next.interval.start_time - interval.start_time).count());
+  if (!chunk.types.empty() || !next.types.empty()) {
+    chunk.types.resize(chunk.time_offsets.size());
+    chunk.types.insert(chunk.types.end(), next.types.begin(), next.types.end());
+    chunk.types.resize(chunk.time_offsets.size() + next.time_offsets.size());
+  }
   for (const uint32_t offset : next.time_offsets) chunk.time_offsets.push_back(shift + offset);
   interval.extend(next.interval);
   chunk.ends_luminosity_block = next.ends_luminosity_block;
@@ -57,7 +63,7 @@ struct Recorder::Files {
       synced_sizes.erase(synced_sizes.begin(), synced_sizes.lower_bound(block));
     }
     Bytes record;
-    append_record(record, kTriggerRecordFormat, encode(chunk));
+    append_trigger_chunk(record, chunk);
     file->write(synced_sizes[block], record);
     file->sync();
     synced_sizes[block] += record.size();
@@ -78,6 +84,7 @@ void Recorder::open_run(const RecordOrigin& origin, ReadCallback on_read) {
 void Recorder::append(TriggerChunk chunk) { unwritten_.push_back(std::move(chunk)); }
 
 void Recorder::advance(Time now) {
+  if (now >= space_query_time_) submit_space_query();
   if (has_job_ || now < retry_time_ || (!on_read_ && unwritten_.empty())) return;
   has_job_ = true;
   if (!wait_start_) wait_start_ = now;
@@ -85,6 +92,17 @@ void Recorder::advance(Time now) {
 }
 
 Duration Recorder::get_wait_time(Time now) const { return now - wait_start_.value_or(now); }
+
+void Recorder::submit_space_query() {
+  space_query_time_ = kNever;
+  auto free_bytes = std::make_shared<std::optional<uint64_t>>();
+  disk_.submit(
+      [free_bytes](FileSystem& file_system) { *free_bytes = file_system.get_free_bytes(); },
+      [this, free_bytes](std::error_code /*error*/, Time now) {
+        free_bytes_ = *free_bytes;
+        space_query_time_ = now + kSpaceQueryInterval;
+      });
+}
 
 void Recorder::submit_read() {
   auto record = std::make_shared<RecoveredRecord>();
@@ -119,8 +137,9 @@ void Recorder::submit_write() {
 // Returns true if the job succeeded and its `files` are still open.
 bool Recorder::finish_job(const Files& files, std::error_code error, Time now) {
   has_job_ = false;
+  const std::string previous_error = std::exchange(error_, error ? error.message() : "");
   if (error) {
-    spdlog::error("trigger record of run={}: {}", files.run, error.message());
+    if (error_ != previous_error) spdlog::error("trigger record of run={}: {}", files.run, error_);
     retry_time_ = now + kRetryDelay;
     return false;
   }

@@ -26,9 +26,13 @@ class Recorder {
   void advance(Time now);
   /// How long the disk has kept chunks waiting.
   Duration get_wait_time(Time now) const;
+  std::optional<uint64_t> get_free_bytes() const { return free_bytes_; }
+  /// The error of the last read or write, or an empty string.
+  const std::string& get_error() const { return error_; }
 
  private:
   struct Files;
+  void submit_space_query();
   void submit_read();
   void submit_write();
   bool finish_job(const Files& files, std::error_code error, Time now);
@@ -43,6 +47,9 @@ class Recorder {
   bool has_job_ = false;
   std::optional<Time> wait_start_;
   Time retry_time_;
+  std::string error_;
+  Time space_query_time_;  // kNever while a query is running.
+  std::optional<uint64_t> free_bytes_;
 };
 
 }  // namespace talvik

@@ -1,61 +1,61 @@
 #include "roles/trigger/trigger.h"
 
+#include "base/assert.h"
 #include "base/log.h"
-
 #include "base/random.h"
 
 namespace talvik {
 namespace {
 
-constexpr Duration kManagerSilenceTimeout = 300ms;
+// A manager, or the trigger's own polling, has stalled after this time.
+constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kSlowDiskTime = 100ms;
-constexpr size_t kMaxReportedBlocks = 16;
-
-/// The number of events of the mean size that every readout's buffer holds.
-uint64_t get_buffer_event_count(const Config& config) {
-  uint64_t count = UINT32_MAX;
-  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    const auto payload_size = static_cast<size_t>(get_mean_payload_size(config.fragments, source));
-    count = std::min(count, config.nodes.at({Role::kReadout, source}).buffer_size /
-                                get_fragment_size(payload_size));
-  }
-  return count;
-}
+constexpr Duration kStandbyInterval = 100ms;
+constexpr Duration kHealthInterval = 1s;
+constexpr EventNumber kMaxMessageEvents = 65536;
 
 }  // namespace
 
-Trigger::Trigger(const Config& config, uint64_t incarnation, Transport& transport, DiskQueue& disk)
-    : config_(config),
+Trigger::Trigger(const TriggerSettings& settings, uint64_t incarnation, Transport& transport,
+                 DiskQueue& disk, TriggerDevice& device)
+    : settings_(settings),
       incarnation_(incarnation),
       transport_(transport),
+      device_(device),
       manager_(transport),
-      broadcaster_(transport, config.cluster.readouts),
-      recorder_(disk,
-                [this](const TriggerChunk& chunk, Time now) {
-                  add_synced_chunk(chunk);
-                  send_status(now);
-                  broadcaster_.send_triggers();
-                }),
-      buffer_event_count_(get_buffer_event_count(config)) {}
+      broadcaster_(transport, triggers_, settings.source_count),
+      recorder_(disk, [this](const TriggerChunk& chunk, Time now) {
+        const bool is_contiguous = run_.record.add_chunk(chunk);
+        TALVIK_ASSERT(is_contiguous, "the record of run={} has a gap before event={}", chunk.run,
+                      chunk.interval.first_event);
+        run_.has_record_ended = chunk.ends_run;
+        send_status(now);
+      }) {}
 
-void Trigger::handle_connect(NodeId peer, Time /*now*/) {
+void Trigger::handle_connect(NodeId peer, Time now) {
   manager_.handle_connect(peer);
-  if (peer.role == Role::kReadout) broadcaster_.handle_connect(peer.index);
+  if (peer.role == Role::kManager) connected_managers_.insert(peer);
+  if (peer.role != Role::kReadout) return;
+  if (is_driving()) update_progress(now);
+  broadcaster_.handle_connect(peer.index);
 }
 
 void Trigger::handle_disconnect(NodeId peer, Time /*now*/) {
   manager_.handle_disconnect(peer);
+  connected_managers_.erase(peer);
   if (peer.role == Role::kReadout) broadcaster_.handle_disconnect(peer.index);
 }
 
 bool Trigger::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kManager) {
-    return dispatch_message<ManagerStatus>(
-        frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
+    return dispatch_message<ManagerStatus>(frame, [&](const ManagerStatus& status) {
+      if (status.trigger) handle_manager_status(frame.peer, status, now);
+      return status.trigger.has_value();
+    });
   }
   return dispatch_message<TriggerCredit>(frame, [&](const TriggerCredit& credit) {
     if (credit.run == run_.number) {
-      run_.kept_clock.add_sample(credit.run_time, now);
+      run_.previous_clock.add_sample(credit.run_time, now);
       broadcaster_.handle_credit(frame.peer.index, credit, now);
     } else {
       ++counters_.other_run_messages;
@@ -64,192 +64,175 @@ bool Trigger::handle_message(const Frame& frame, Time now) {
 }
 
 Time Trigger::advance(Time now) {
-  if (now >= tick_time_) {
-    tick_time_ = std::max(tick_time_ + config_.trigger.tick, now + config_.trigger.tick / 2);
-    const std::optional<Broadcaster::Limit> limit = broadcaster_.get_limit();
-    if (run_.is_read && !run_.generator &&
-        (run_.has_reservation || manager_.get_status().state == RunState::kStopped)) {
-      start_clock(now);
-    } else if (create_claim()) {
-      send_status(now);
-    }
-    if (run_.generator) recover_events();
-    if (run_.generator && !run_.generator->is_finished()) {
-      offer_triggers(limit.value_or(Broadcaster::Limit{}), now);
-    }
+  if (now >= health_time_) {
+    health_time_ = now + kHealthInterval;
+    health_error_ = device_.check_health(now);
+  }
+  if (now >= poll_time_) {
+    poll_time_ = now + settings_.tick;
+    if (is_driving()) poll_device(now);
   }
   recorder_.advance(now);
-  return tick_time_;
+  return std::min(poll_time_, broadcaster_.send_triggers(now));
+}
+
+bool Trigger::is_driving() const {
+  return run_.driver && !run_.is_replaced && manager_.get_status().state != RunState::kStopped;
 }
 
 void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
-  if (manager_.handle_status(peer, status, now) == ManagerFollower::kStale) return;
+  const RunState previous_state = manager_.get_status().state;
+  const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
+  if (result == ManagerFollower::kStale) return;
   if (status.run > run_.number) open_run(status);
   reopen_run_if_outdated(status);
-  run_.triggered_end = std::max(run_.triggered_end, status.triggered_end);
-  run_.kept_clock.add_sample(status.run_time, now);
-  if (!run_.has_reservation) broadcaster_.set_previous_end(run_.triggered_end);
-  if (status.trigger_incarnation == incarnation_) {
-    run_.has_reservation = true;
-    broadcaster_.set_reserved_end(status.reserved_end);
-    recorder_.confirm_blocks(status.luminosity_block_count);
+  const TriggerControl& control = get_control();
+  run_.start_age.add_sample(control.start_age, now);
+  run_.previous_clock.add_sample(status.run_time, now);
+  if (control.incarnation == incarnation_ && run_.is_read) {
+    if (!run_.driver) create_driver(now);
+    run_.record.release_committed(control);
+    recorder_.confirm_blocks(control.next_block.luminosity_block);
+  } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
+    spdlog::error("another trigger process has taken over run={}", run_.number);
   }
+  if (status.state != previous_state) poll_time_ = now;
+  if (result == ManagerFollower::kNewManager) run_.delivered_end = 0;
   broadcaster_.exclude_sources(status);
-  broadcaster_.release_below(status.decided_below);
-  while (!run_.closed_blocks.empty() &&
-         run_.closed_blocks.front().luminosity_block < status.luminosity_block_count) {
-    run_.closed_blocks.pop_front();
+  triggers_.release_below(status.decided_below);
+  send_status(now);
+  if (is_driving()) {
+    update_progress(now);
+  } else {
+    broadcaster_.close_run();
   }
-  send_status(now);  // First, so that the manager can assign blocks during the broadcast.
-  broadcaster_.send_triggers();
 }
 
 void Trigger::open_run(const ManagerStatus& status) {
-  run_ = {.number = status.run, .previous_incarnation = status.trigger_incarnation};
-  run_.open_block = {status.luminosity_block_count, status.luminosity_end_time,
-                     status.luminosity_end_time, status.luminosity_end_event,
-                     status.luminosity_end_event};
-  run_.finished = status.state == RunState::kStopped;
-  broadcaster_.reset(status.luminosity_end_event);
-  recorder_.open_run(
-      {status.run, run_.open_block, run_.previous_incarnation, incarnation_, run_.finished},
-      [this](const auto& record, Time now) { restore_run(record, now); });
+  const TriggerControl& control = get_control();
+  Run run{status.run, control.incarnation, SyncedRecord(control)};
+  if (status.run == run_.number) run.previous_clock = run_.previous_clock;
+  run_ = std::move(run);
+  triggers_ = TriggerWindow(control.next_block.first_event);
+  broadcaster_.close_run();
+  recorder_.open_run({status.run, control.next_block, control.incarnation, incarnation_,
+                      status.state == RunState::kStopped},
+                     [this](const auto& record, Time now) { restore_run(record, now); });
 }
 
 // Until this process holds the reservation, the claim or the luminosity blocks of an earlier one
 // can still be committed, and the record on disk may lack either.
 void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
-  if (run_.has_reservation || run_.generator) return;
-  if (status.trigger_incarnation != run_.previous_incarnation &&
-      status.trigger_incarnation != incarnation_) {
+  if (run_.driver) return;
+  const TriggerControl& control = get_control();
+  if (control.incarnation != run_.previous_incarnation && control.incarnation != incarnation_) {
     // The lineage already lists the present incarnation, which no claim can now commit.
-    incarnation_ = combine_seeds(incarnation_, status.trigger_incarnation);
-  } else if (status.luminosity_block_count <= run_.open_block.luminosity_block) {
+    incarnation_ = combine_seeds(incarnation_, control.incarnation);
+  } else if (control.next_block.luminosity_block <= run_.record.get_open_block().luminosity_block) {
     return;
   }
-  const EventNumber triggered_end = run_.triggered_end;
-  const RunTimeBound kept_clock = run_.kept_clock;
   open_run(status);
-  run_.triggered_end = triggered_end;
-  run_.kept_clock = kept_clock;
 }
 
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
-  run_.damaged_events = record.damaged_events;
   run_.is_record_missing =
-      record.is_new || (record.chunks.empty() && run_.open_block.luminosity_block > 0);
+      record.is_new || (record.chunks.empty() && run_.record.get_open_block().luminosity_block > 0);
   for (const TriggerChunk& chunk : record.chunks) {
-    if (chunk.interval.luminosity_block == run_.open_block.luminosity_block &&
-        chunk.interval.first_event == run_.open_block.end_event) {
-      add_synced_chunk(chunk);
+    if (run_.record.add_chunk(chunk)) {
+      triggers_.add_span(create_span(chunk, chunk.interval.first_event));
     }
-    run_.finished |= chunk.ends_run;
+    run_.has_record_ended |= chunk.ends_run;
   }
+  if (record.damaged_events) run_.record.add_damage(*record.damaged_events);
   run_.is_read = true;
-  broadcaster_.query_readouts(run_.number, now);
+  send_status(now);
 }
 
-void Trigger::add_synced_chunk(const TriggerChunk& chunk) {
-  broadcaster_.add_chunk(chunk);
-  TriggerInterval& block = run_.open_block;
-  block.extend(chunk.interval);
-  run_.was_paused = chunk.interval.paused_time > 0ns;
-  if (chunk.ends_luminosity_block) {
-    run_.closed_blocks.push_back(block);
-    block = block.start_next(true);
-  }
-  run_.finished |= chunk.ends_run;
+void Trigger::create_driver(Time now) {
+  const SyncedRecord& record = run_.record;
+  run_.has_record_ended &= record.get_open_block().end_event >= get_control().issued_end;
+  DeviceDriver::Origin origin{
+      ChunkBuilder(run_.number, record.get_open_block(), record.get_vetoed_count(),
+                   record.get_inactive_time(),
+                   {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); },
+                    [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); }}),
+      record.ends_in_pause(), run_.has_record_ended};
+  run_.driver = device_.is_software()
+                    ? create_software_driver(settings_, device_, std::move(origin), now)
+                    : create_hardware_driver(settings_, device_, std::move(origin),
+                                             run_.previous_incarnation == 0, now);
+  run_.recovery_end_time = now + kStallTimeout;
+  poll_time_ = now;
 }
 
-// The record on disk may be old or empty, so the claim waits for the positions of the readouts.
-std::optional<TriggerClaim> Trigger::create_claim() const {
-  if (!run_.is_read || run_.has_reservation || run_.generator ||
-      !(broadcaster_.get_limit() || run_.finished)) {
-    return std::nullopt;
-  }
-  return TriggerClaim{run_.previous_incarnation, get_known_end(), broadcaster_.has_all_positions(),
-                      run_.is_record_missing, run_.damaged_events};
-}
-
-// A manager forgets the uncommitted count of the previous process once this one has reported.
-EventNumber Trigger::get_known_end() const {
-  return std::max(broadcaster_.get_highest_position(), run_.triggered_end);
-}
-
-// Runs once the claim is committed: `triggered_end` then follows every event that is to be counted.
-void Trigger::start_clock(Time now) {
+void Trigger::poll_device(Time now) {
+  DeviceDriver& driver = *run_.driver;
   const ManagerStatus& status = manager_.get_status();
-  const TriggerInterval& recorded = run_.open_block;
-  const std::optional<Duration> kept_time = run_.kept_clock.get_run_time(now);
-  const Duration run_time = std::max(recorded.end_time, kept_time.value_or(0ns));
-  Generator& generator =
-      run_.generator.emplace(config_, run_.number, status.run_duration, recorded,
-                             [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); });
-  run_.finished |= status.state == RunState::kStopped;  // Its claim can no longer be committed.
-  if (run_.finished) {
-    generator.set_finished();
-  } else {
-    recover_events();
+  const TriggerState& state = get_control().state;
+  const bool has_queried = broadcaster_.get_resync_count() == state.resync_count;
+  if (now - driver.get_reading_time() > settings_.tick + kStallTimeout ||
+      state.is_resync_requested || !has_queried) {
+    run_.recovery_end_time = now + kStallTimeout;
   }
-  const bool has_started =
-      recorded.end_time > 0ns || generator.get_next_event() > recorded.end_event;
-  // A clock that resumed at the end of the record would understate every later commit time.
-  if (has_started && !kept_time) {
-    if (!run_.finished) spdlog::warn("run={} was interrupted: no node kept its clock", run_.number);
-    return generator.finish();
+  const Broadcaster::Limit credit = broadcaster_.get_limit();
+  const NodeId cause = find_busy_cause(credit, now);
+  std::optional<EventNumber> limit;
+  if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
+
+  const bool had_clock = driver.get_run_time(now).has_value();
+  poll_time_ = now + driver.poll_device(
+                         {status, get_control(), limit, cause, now - manager_.get_status_time(),
+                          run_.start_age.get_run_time(now).value_or(0ns),
+                          run_.previous_clock.get_run_time(now)},
+                         now);
+  if (device_.is_software() || now >= flush_time_) {
+    flush_time_ = now + settings_.tick;
+    driver.flush_chunk();
   }
-  run_.clock_origin = now - run_time;
-  // The time of a pause or resume during the outage is unknown, so all of it is dead time then.
-  const bool was_paused = run_.was_paused && status.state == RunState::kPaused;
-  generator.offer_until(run_time, {was_paused, 0, kTriggerId});
+  const bool is_busy = status.state == RunState::kRunning && !driver.is_finished() && had_clock &&
+                       driver.get_next_event() >= limit.value_or(0) &&
+                       triggers_.find_unfired_event(*driver.get_run_time(now)) >= limit.value_or(0);
+  run_.busy_cause = is_busy ? std::optional(cause) : std::nullopt;
+  update_progress(now);
+  if (now >= standby_time_) send_clock_to_standbys(now);
+  // A source needs the run clock to extend the stamps of a run that starts late.
+  const bool starts_late = !had_clock && driver.get_run_time(now) >= kRunStartTimeout;
+  if (driver.get_resync_count() == state.resync_count && (!has_queried || starts_late)) {
+    broadcaster_.query_readouts(run_.number, state, now);
+  }
 }
 
-// After the loss of the record, a peer may reveal an issued event at any time: a readout that was
-// down returns, or a filter reports a block of an earlier manager.
-void Trigger::recover_events() {
-  if (manager_.get_status().state == RunState::kStopped) return;
-  run_.generator->recover_events(get_known_end());
-}
-
-void Trigger::offer_triggers(Broadcaster::Limit limit, Time now) {
+EventNumber Trigger::delay_limit(EventNumber limit, Time now) {
   auto& delayed = run_.delayed_limits;
   delayed.emplace_back(now, limit);
-  while (delayed.size() > 1 && delayed[1].first + config_.trigger.busy_delay <= now) {
-    delayed.pop_front();
-  }
-  if (delayed.front().second.end_event < limit.end_event) limit = delayed.front().second;
-  const NodeId cause = find_busy_cause(limit, now);
-  limit.end_event = extend_limit(limit.end_event);
-
-  Generator& generator = *run_.generator;
-  const RunState state = manager_.get_status().state;
-  generator.offer_until(now - *run_.clock_origin,
-                        {state == RunState::kPaused, limit.end_event, cause});
-  if (state >= RunState::kDraining) generator.finish();
-  const bool is_busy = state == RunState::kRunning && !generator.is_finished() &&
-                       generator.get_next_event() >= limit.end_event;
-  run_.busy_cause = is_busy ? std::optional(cause) : std::nullopt;
+  while (delayed.size() > 1 && delayed[1].first + settings_.busy_delay <= now) delayed.pop_front();
+  return std::min(limit, delayed.front().second);
 }
 
-// Credit assumes the maximum fragment size, and grows as smaller fragments arrive. Triggers that
-// wait for a commit bring none, so they are not charged to it, up to what the buffers would hold.
-// No buffer can overflow: the broadcaster still sends only within each readout's credit.
+// Credit assumes the maximum fragment size, and grows as smaller fragments arrive. Software
+// triggers that wait for a commit bring none, so they are not charged to it, up to what the buffers
+// would hold. No buffer can overflow: they are announced only within each readout's credit.
 EventNumber Trigger::extend_limit(EventNumber credit_limit) {
-  const ManagerStatus& status = manager_.get_status();
-  const EventNumber recorded_end = run_.open_block.end_event;
-  if (recorded_end > status.reserved_end) {
-    run_.extended_limit =
-        std::max(run_.extended_limit, std::min(credit_limit + (recorded_end - status.reserved_end),
-                                               status.decided_below + buffer_event_count_));
+  const EventNumber issued_end = get_control().issued_end;
+  const EventNumber recorded_end = run_.record.get_open_block().end_event;
+  if (device_.is_software() && recorded_end > issued_end) {
+    const EventNumber buffer_end =
+        manager_.get_status().decided_below + settings_.buffer_event_count;
+    run_.extended_limit = std::max(
+        run_.extended_limit, std::min(credit_limit + (recorded_end - issued_end), buffer_end));
   }
   return std::max(credit_limit, run_.extended_limit);
 }
 
 // A full buffer is usually a symptom; the manager knows what keeps it from draining.
-NodeId Trigger::find_busy_cause(Broadcaster::Limit limit, Time now) {
-  if (recorder_.get_wait_time(now) > kSlowDiskTime) return kTriggerId;
-  if (broadcaster_.is_silent(limit.source, now)) return {Role::kReadout, limit.source};
-  const NodeId cause = now - manager_.get_status_time() > kManagerSilenceTimeout
+NodeId Trigger::find_busy_cause(const Broadcaster::Limit& limit, Time now) {
+  if (now < run_.recovery_end_time || recorder_.get_wait_time(now) > kSlowDiskTime) {
+    return run_.stall_cause.emplace(kTriggerId);
+  }
+  if (limit.source && (!limit.end_event || broadcaster_.is_silent(*limit.source, now))) {
+    return {Role::kReadout, *limit.source};
+  }
+  const NodeId cause = now - manager_.get_status_time() > kStallTimeout
                            ? manager_.get_manager()
                            : manager_.get_status().bottleneck;
   if (cause.role == Role::kManager || cause.role == Role::kEtcd) {
@@ -257,31 +240,76 @@ NodeId Trigger::find_busy_cause(Broadcaster::Limit limit, Time now) {
   } else if (limit.end_event > run_.extended_limit) {
     run_.stall_cause.reset();
   }
-  // After a stall of commits, every readout lags until it has taken the triggers that waited.
+  // After a stall, every readout lags until it has taken the triggers that waited.
   return cause.role == Role::kReadout ? run_.stall_cause.value_or(cause) : cause;
 }
 
+void Trigger::update_progress(Time now) {
+  const std::optional<Duration> run_time = run_.driver->get_run_time(now);
+  const EventNumber issued_end = get_control().issued_end;
+  EventNumber sendable_end = triggers_.get_events().end;
+  EventNumber position = run_.deliverable_end = sendable_end;
+  if (device_.is_software()) {
+    sendable_end = std::min(sendable_end, issued_end);
+    position =
+        run_time ? std::min(sendable_end, triggers_.find_unfired_event(*run_time)) : issued_end;
+    const Broadcaster::Limit limit = broadcaster_.get_limit();
+    run_.deliverable_end =
+        limit.source ? std::min(sendable_end, limit.end_event.value_or(0)) : sendable_end;
+  }
+  broadcaster_.set_progress(sendable_end, position, run_time);
+  if (run_time || run_.driver->is_finished()) send_records(now);
+}
+
+void Trigger::send_records(Time now) {
+  if (!manager_.is_connected()) return;
+  EventNumber& first = run_.delivered_end;
+  for (first = std::max(first, triggers_.get_events().first); first < run_.deliverable_end;) {
+    const EventNumber end = std::min(run_.deliverable_end, first + kMaxMessageEvents);
+    const TriggerRecords records{run_.number, run_.driver->get_run_time(now),
+                                 slice_span(*triggers_.find_span(first), {first, end})};
+    manager_.send(records);
+    first = records.span->events.end;
+  }
+}
+
+void Trigger::send_clock_to_standbys(Time now) {
+  const TriggerRecords sample{run_.number, run_.driver->get_run_time(now)};
+  if (!sample.run_time) return;
+  standby_time_ = now + kStandbyInterval;
+  for (const NodeId manager : connected_managers_) {
+    if (manager != manager_.get_manager() || !manager_.is_connected())
+      transport_.send(manager, sample);
+  }
+}
+
 void Trigger::send_status(Time now) {
+  if (run_.is_replaced) return;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
   const ManagerStatus& manager_status = manager_.get_status();
   TriggerStatus status{
       .run = run_.number,
       .incarnation = incarnation_,
       .echoed_send_time = manager_status.send_time + (now - manager_.get_status_time()),
-      .totals = run_.closed_blocks.empty() ? run_.open_block : run_.closed_blocks.front(),
       .busy_cause = run_.busy_cause,
-      .finished = run_.finished && run_.generator,
+      .finished = manager_status.state == RunState::kStopped,
       .seen_state = manager_status.state,
-      .luminosity_block_count = run_.open_block.luminosity_block,
       .silent_sources = broadcaster_.get_silent_sources(now),
       .counters = counters_,
-      .sendable_end = broadcaster_.get_deliverable_end(),
-      .claim = create_claim()};
-  if (run_.clock_origin) status.run_time = now - *run_.clock_origin;
-  for (size_t index = 0; index < run_.closed_blocks.size(); ++index) {
-    const bool is_last = index + 1 == run_.closed_blocks.size();
-    status.totals.extend(is_last ? run_.open_block : run_.closed_blocks[index + 1]);
-    if (index < kMaxReportedBlocks) status.uncommitted_blocks.push_back(run_.closed_blocks[index]);
+      .free_disk_bytes = recorder_.get_free_bytes(),
+      .disk_error = recorder_.get_error(),
+      .device_error = health_error_};
+  run_.record.fill_status(status);
+  if (const DeviceDriver* driver = run_.driver.get()) {
+    status.run_time = driver->get_run_time(now);
+    status.finished |= run_.has_record_ended && driver->is_finished();
+    if (const std::optional<uint32_t> resync_count = driver->get_resync_count()) {
+      status.resync_count = *resync_count;
+      if (get_control().state.is_resync_requested) status.final_count = driver->get_final_count();
+    }
+    if (health_error_.empty()) status.device_error = driver->get_error();
+  } else if (run_.is_read && !status.finished) {
+    status.claim = {run_.previous_incarnation, run_.is_record_missing};
   }
   manager_.send(status);
 }

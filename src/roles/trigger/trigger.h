@@ -1,21 +1,23 @@
 #pragma once
 
+#include <set>
+
 #include "roles/common/manager_follower.h"
-#include "roles/common/run_time_bound.h"
 #include "roles/trigger/broadcaster.h"
-#include "roles/trigger/generator.h"
+#include "roles/trigger/device_driver.h"
 #include "roles/trigger/recorder.h"
-#include "wire/manager_messages.h"
-#include "wire/trigger_messages.h"
+#include "roles/trigger/synced_record.h"
 
 namespace talvik {
 
-/// Stands in for the trigger hardware: offers triggers, records them durably, and sends
-/// them once the ledger has their count.
+/// Gives the readouts' credit to a trigger device, records what it fires, and passes the triggers
+/// to the manager and to the readouts that ask for them. The triggers of hardware are passed on at
+/// once, and those of a software trigger once the ledger has their count.
 class Trigger final : public Node {
  public:
-  /// `incarnation` must differ at each start. The other arguments must outlive the trigger.
-  Trigger(const Config& config, uint64_t incarnation, Transport& transport, DiskQueue& disk);
+  /// `incarnation` must differ at each start. The last three arguments must outlive the trigger.
+  Trigger(const TriggerSettings& settings, uint64_t incarnation, Transport& transport,
+          DiskQueue& disk, TriggerDevice& device);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
@@ -27,48 +29,55 @@ class Trigger final : public Node {
   struct Run {
     RunNumber number = 0;
     uint64_t previous_incarnation = 0;  // The record is compared with the lineage of this process.
-    bool is_read = false;               // The record on disk has been read.
+    SyncedRecord record;
+    RunTimeBound start_age;
+    RunTimeBound previous_clock;  // Of the previous process, from the managers and readouts.
+    bool is_read = false;         // The record on disk has been read.
     bool is_record_missing = false;
-    std::optional<EventInterval> damaged_events;
-    bool has_reservation = false;  // The ledger names this process.
-    bool finished = false;
-    bool was_paused = false;           // In the last synced chunk.
-    EventNumber triggered_end = 0;     // The highest that any manager has stated.
-    RunTimeBound kept_clock;           // Of the previous process, from the managers and readouts.
-    std::optional<Time> clock_origin;  // Unset with `generator` if no node kept the clock.
-    std::optional<Generator> generator;
-    std::deque<TriggerInterval> closed_blocks;  // Synced, and not yet committed.
-    TriggerInterval open_block;                 // Synced.
-    std::deque<std::pair<Time, Broadcaster::Limit>> delayed_limits;
+    bool has_record_ended = false;
+    bool is_replaced = false;              // Another process has taken the reservation.
+    std::unique_ptr<DeviceDriver> driver;  // Set once the ledger names this process.
+    std::deque<std::pair<Time, EventNumber>> delayed_limits;
+    EventNumber deliverable_end = 0;    // The manager may get the lower events.
+    EventNumber delivered_end = 0;      // On the present connection to the manager.
     EventNumber extended_limit = 0;     // Outlasts a stall, while the credit catches up.
+    Time recovery_end_time;             // Until then, dead time is the result of its own outage.
     std::optional<NodeId> stall_cause;  // Until the credit has caught up.
     std::optional<NodeId> busy_cause;
   };
 
+  const TriggerControl& get_control() const { return *manager_.get_status().trigger; }
+  bool is_driving() const;
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void open_run(const ManagerStatus& status);
   void reopen_run_if_outdated(const ManagerStatus& status);
   void restore_run(const RecoveredRecord& record, Time now);
-  void add_synced_chunk(const TriggerChunk& chunk);
-  std::optional<TriggerClaim> create_claim() const;
-  EventNumber get_known_end() const;
-  void start_clock(Time now);
-  void recover_events();
-  void offer_triggers(Broadcaster::Limit limit, Time now);
+  void create_driver(Time now);
+  void poll_device(Time now);
+  EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
-  NodeId find_busy_cause(Broadcaster::Limit limit, Time now);
+  NodeId find_busy_cause(const Broadcaster::Limit& limit, Time now);
+  void update_progress(Time now);
+  void send_records(Time now);
   void send_status(Time now);
+  void send_clock_to_standbys(Time now);
 
-  const Config& config_;
+  TriggerSettings settings_;
   uint64_t incarnation_;
   Transport& transport_;
+  TriggerDevice& device_;
   ManagerFollower manager_;
+  std::set<NodeId> connected_managers_;
+  TriggerWindow triggers_;
   Broadcaster broadcaster_;
   Recorder recorder_;
-  uint64_t buffer_event_count_;
   NodeCounters counters_;
   Run run_;
-  Time tick_time_;
+  Time poll_time_;
+  Time flush_time_;
+  Time standby_time_;
+  Time health_time_;
+  std::string health_error_;
 };
 
 }  // namespace talvik

@@ -49,9 +49,9 @@ talvik_plant_bug(no_incarnation_check roles/manager/outcome_queue.cpp
 talvik_plant_bug(unsynced_trigger roles/trigger/recorder.cpp
   "file->sync()" "void()"
   "reused number|unbalanced")
-# A trigger that has lost its record continues after the highest event that a survivor knows.
+# A trigger that has lost its record continues at the end of what is left of it.
 talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
-  "restart.is_record_lost ? restart.possible_end : restart.known_end" "restart.known_end"
+  "std::max(recorded_end, previous.issued_end)" "recorded_end"
   "reused number|unbalanced")
 # A restarted trigger continues the record of a disk that was replaced.
 talvik_plant_bug(ignored_lineage roles/trigger/record_recovery.cpp

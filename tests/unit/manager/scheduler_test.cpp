@@ -40,6 +40,7 @@ class SchedulerTest : public testing::Test {
  protected:
   SchedulerTest() {
     commit_records({RunStart{.run = 1, .source_count = 4}, StorageChange{0}, StorageChange{1}});
+    clock.handle_records({.span = TriggerSpan{.events = {0, UINT32_MAX}}}, 0, now);
   }
 
   void connect_filter(uint16_t filter, FilterStatus status = {}) {

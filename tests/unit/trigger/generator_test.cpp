@@ -1,34 +1,59 @@
-#include "roles/trigger/generator.h"
+#include "plugin/trigger/generator.h"
+
+#include <gmock/gmock.h>
 
 #include "config/load.h"
+#include "plugin/trigger/loader.h"
 #include "support/check_property.h"
 
 namespace talvik {
 namespace {
 
-TEST(GeneratorTest, issue_within_credit_and_veto_the_rest) {
-  const Config config =
-      parse_config("[trigger]\nrate='1kHz'\narrivals='periodic'\nluminosity_block='300ms'");
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+TEST(Generator, issue_ahead_within_credit_and_veto_only_due_triggers) {
+  const Config config = parse_config("[trigger]\nrate='1kHz'\narrivals='periodic'");
   check_property([&] {
-    TriggerInterval total;
-    Generator generator(config, 1, 1s, {}, [&](const TriggerChunk& chunk) {
-      const TriggerInterval& interval = chunk.interval;
-      RC_ASSERT(interval.first_event == total.end_event);
-      RC_ASSERT(interval.start_time.count() == total.end_time.count());
-      RC_ASSERT(chunk.time_offsets.size() == interval.end_event - interval.first_event);
-      RC_ASSERT(interval.luminosity_block == interval.start_time / 300ms);
-      total.extend(interval);
-    });
+    const auto generator = create_generator(config);
+    talvik_trigger_counters counters{};
+    std::string error;
+    generator->apply_transition({.kind = TALVIK_TRANSITION_START,
+                                 .luminosity_block_ns = 300'000'000,
+                                 .counters = &counters},
+                                {}, error);
     EventNumber limit = 0;
-    for (Duration time{}; !generator.is_finished();) {
-      time += draw_between(1, 100) * 1ms;
-      limit += draw_between(0, 100);
-      generator.offer_until(time, {.credit_limit = limit});
-      RC_ASSERT(generator.get_next_event() <= limit);
+    for (Duration time{}; Duration(counters.time_ns) < 1s;) {
+      const talvik_trigger_counters previous = counters;
+      time = std::min<Duration>(time + draw_between(1, 100) * 1ms, 1s);
+      generator->set_credit_limit(limit += draw_between(0, 100), {});
+      generator->schedule_triggers(time, std::min<Duration>(time + 100ms, 1s));
+      generator->read_counters(counters, {});
+      std::vector<talvik_trigger_record> records(1000);
+      RC_ASSERT(generator->read_records(records) == counters.next_event - previous.next_event);
+      RC_ASSERT(counters.next_event <= limit);
+      RC_ASSERT(counters.dead_time_ns == previous.dead_time_ns || counters.time_ns <= time.count());
     }
-    RC_ASSERT(total.end_event + total.vetoed_count == 1000U);
-    RC_ASSERT(total.vetoed_count == 0U || !total.dead_times.empty());
+    RC_ASSERT(counters.next_event + counters.vetoed_count == 1000U);
+    RC_ASSERT(counters.vetoed_count == 0U || counters.dead_time_ns > 0);
   });
+}
+
+TEST(TriggerLoader, name_the_defect_of_a_plugin) {
+  talvik_trigger_plugin_v2 plugin = get_generator_plugin();
+  const auto create_device = [&] { create_trigger_device(&plugin, "", "{}", 1); };
+  EXPECT_THAT(create_device, ThrowsMessage<InputError>(HasSubstr("generator failed in create")));
+  plugin.struct_size = offsetof(talvik_trigger_plugin_v2, read_records);
+  EXPECT_THAT(create_device, ThrowsMessage<InputError>(HasSubstr("NULL")));
+  EXPECT_THAT([] { load_trigger_device({.trigger = {.plugin = "absent.so"}}); },
+              ThrowsMessage<InputError>(HasSubstr("absent.so")));
+}
+
+TEST(TriggerLoader, ignore_functions_beyond_struct_size) {
+  talvik_trigger_plugin_v2 plugin = get_generator_plugin();
+  plugin.struct_size = offsetof(talvik_trigger_plugin_v2, schedule_triggers);
+  EXPECT_FALSE(
+      create_trigger_device(&plugin, "", make_generator_parameters({}, 1), 1)->is_software());
 }
 
 }  // namespace

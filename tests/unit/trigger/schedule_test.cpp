@@ -1,4 +1,4 @@
-#include "roles/trigger/schedule.h"
+#include "plugin/trigger/schedule.h"
 
 #include <gtest/gtest.h>
 
@@ -10,7 +10,7 @@ namespace talvik {
 namespace {
 
 TriggerSchedule create_schedule(const std::string& keys, RunNumber run = 1) {
-  return {parse_config("[trigger]\n" + keys), run};
+  return {parse_config("[trigger]\n" + keys).trigger, 1, run};
 }
 
 /// Counts the triggers in [begin, end), and checks that all times increase.

@@ -1,4 +1,4 @@
-#include "roles/trigger/schedule.h"
+#include "plugin/trigger/schedule.h"
 
 #include <algorithm>
 #include <numbers>
@@ -15,9 +15,9 @@ constexpr Duration kHorizon = Duration::max() / 2;
 
 }  // namespace
 
-TriggerSchedule::TriggerSchedule(const Config& config, RunNumber run)
-    : trigger_(config.trigger),
-      random_(combine_seeds(combine_seeds(config.seed, kScheduleSeed), run)) {}
+TriggerSchedule::TriggerSchedule(TriggerConfig trigger, uint64_t seed, RunNumber run)
+    : trigger_(std::move(trigger)),
+      random_(combine_seeds(combine_seeds(seed, kScheduleSeed), run)) {}
 
 Duration TriggerSchedule::draw_next_time() {
   if (pending_time_) return *std::exchange(pending_time_, std::nullopt);

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "base/random.h"
-#include "config/config.h"
+#include "config/trigger_config.h"
 
 namespace talvik {
 
 /// The times at which one run offers triggers. They depend only on the seed and the run number.
 class TriggerSchedule {
  public:
-  TriggerSchedule(const Config& config, RunNumber run);
+  TriggerSchedule(TriggerConfig trigger, uint64_t seed, RunNumber run);
 
   /// Returns strictly increasing times since the start of the run, ignoring `trigger.duration`.
   /// Returns Duration::max() if no trigger ever follows.

@@ -1,0 +1,1 @@
+talvik_add_library(trigger_plugin talvik_plugin)

@@ -1,0 +1,22 @@
+#pragma once
+
+#include <memory>
+
+#include "config/config.h"
+#include "plugin/interface/trigger_device.h"
+
+namespace talvik {
+
+/// Creates an instance of `plugin`, the talvik_trigger_plugin_v2 of the library `path`. Throws
+/// InputError if the table is invalid or `create` fails.
+std::unique_ptr<TriggerDevice> create_trigger_device(const void* plugin,
+                                                     const std::filesystem::path& path,
+                                                     const std::string& parameters,
+                                                     uint32_t source_count);
+
+std::unique_ptr<TriggerDevice> create_generator(const Config& config);
+
+/// Creates the plug-in that `trigger.plugin` names, or else the generator. Throws InputError.
+std::unique_ptr<TriggerDevice> load_trigger_device(const Config& config);
+
+}  // namespace talvik

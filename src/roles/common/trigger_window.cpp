@@ -1,0 +1,66 @@
+#include "roles/common/trigger_window.h"
+
+namespace talvik {
+
+TriggerSpan slice_span(const TriggerSpan& span, EventInterval events) {
+  events = {std::max(events.first, span.events.first), std::min(events.end, span.events.end)};
+  const auto slice_values = [&]<class T>(const std::vector<T>& values) {
+    if (values.empty()) return values;
+    return std::vector<T>(&values[events.first - span.events.first],
+                          values.data() + (events.end - span.events.first));
+  };
+  return {events, span.luminosity_block, span.last_time, slice_values(span.times),
+          slice_values(span.types)};
+}
+
+void TriggerWindow::add_span(TriggerSpan span) {
+  if (span.events.end <= events_.end) return;
+  if (span.events.first > events_.end) {
+    spans_.clear();
+    events_.first = span.events.first;
+  } else if (span.events.first < events_.end) {
+    span = slice_span(span, {events_.end, span.events.end});
+  }
+  events_.end = span.events.end;
+  spans_.push_back(std::move(span));
+}
+
+void TriggerWindow::release_below(EventNumber event) {
+  events_.first = std::clamp(event, events_.first, events_.end);
+  while (!spans_.empty() && spans_.front().events.end <= event) spans_.pop_front();
+}
+
+const TriggerSpan* TriggerWindow::find_span(EventNumber event) const {
+  if (event < events_.first || event >= events_.end) return nullptr;
+  return &*std::ranges::partition_point(
+      spans_, [event](const TriggerSpan& span) { return span.events.end <= event; });
+}
+
+EventNumber TriggerWindow::find_unfired_event(Duration run_time) const {
+  const auto span = std::ranges::partition_point(spans_, [run_time](const TriggerSpan& other) {
+    return other.get_time(other.events.end - 1) <= run_time;
+  });
+  if (span == spans_.end()) return events_.end;
+  const auto fired_count = std::ranges::upper_bound(span->times, run_time) - span->times.begin();
+  return std::max(events_.first, span->events.first + fired_count);
+}
+
+std::optional<EventNumber> TriggerWindow::find_first_event(uint32_t luminosity_block) const {
+  const auto span =
+      std::ranges::lower_bound(spans_, luminosity_block, {}, &TriggerSpan::luminosity_block);
+  if (span == spans_.end()) return std::nullopt;
+  return std::max(events_.first, span->events.first);
+}
+
+std::vector<Duration> TriggerWindow::get_times(EventRange events) const {
+  std::vector<Duration> times(events.count, -1ns);
+  const TriggerSpan* span = nullptr;
+  for (EventNumber event = events.first; event < events.get_end(); ++event) {
+    if (span == nullptr || event == span->events.end) span = find_span(event);
+    if (span != nullptr && !span->times.empty())
+      times[event - events.first] = span->get_time(event);
+  }
+  return times;
+}
+
+}  // namespace talvik

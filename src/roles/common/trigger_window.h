@@ -1,0 +1,38 @@
+#pragma once
+
+#include <deque>
+
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+
+/// The records of a run's triggers, from the first undecided event on.
+class TriggerWindow {
+ public:
+  TriggerWindow() = default;
+  explicit TriggerWindow(EventNumber first_event) : events_{first_event, first_event} {}
+
+  /// Appends the events of `span` from get_events().end on. If it starts later, the earlier events
+  /// are released.
+  void add_span(TriggerSpan span);
+  void release_below(EventNumber event);
+
+  EventInterval get_events() const { return events_; }
+  /// Returns nullptr unless the window contains `event`.
+  const TriggerSpan* find_span(EventNumber event) const;
+  /// Returns the first event that may not have fired at `run_time`, or the end of the window.
+  EventNumber find_unfired_event(Duration run_time) const;
+  /// Returns the first event in the window of `luminosity_block` or a later one.
+  std::optional<EventNumber> find_first_event(uint32_t luminosity_block) const;
+  /// Returns the time of each of `events`; -1 ns where the record is lost or not in the window.
+  std::vector<Duration> get_times(EventRange events) const;
+
+ private:
+  EventInterval events_;
+  std::deque<TriggerSpan> spans_;  // The first may begin before the window.
+};
+
+/// Returns the part of `span` within `events`, which must overlap it.
+TriggerSpan slice_span(const TriggerSpan& span, EventInterval events);
+
+}  // namespace talvik

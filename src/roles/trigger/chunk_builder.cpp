@@ -1,0 +1,189 @@
+#include "roles/trigger/chunk_builder.h"
+
+#include <utility>
+
+#include "base/assert.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kMaxChunkLength = 1s;  // Time offsets are 32 bits of nanoseconds.
+constexpr Duration kEmptyChunkLength = 100ms;
+// These bound the work and the events that one corrupt reading can cause.
+constexpr Duration kMaxReadingLength = 7 * 24h;
+constexpr uint64_t kMaxReadingEvents = 1 << 28;
+constexpr Duration kMinLuminosityBlockLength = 10ms;
+
+}  // namespace
+
+TriggerSpan create_span(const TriggerChunk& chunk, EventNumber first_event) {
+  const TriggerInterval& interval = chunk.interval;
+  TriggerSpan span{{first_event, interval.end_event}, interval.luminosity_block, interval.end_time};
+  const size_t first_index = first_event - interval.first_event;
+  for (size_t index = first_index; index < chunk.time_offsets.size(); ++index) {
+    span.times.push_back(interval.start_time + Duration(chunk.time_offsets[index]));
+    if (!chunk.types.empty()) span.types.push_back(chunk.types[index]);
+  }
+  return span;
+}
+
+ChunkBuilder::ChunkBuilder(RunNumber run, const TriggerInterval& open_block, uint64_t vetoed_count,
+                           Duration inactive_time, Output output)
+    : output_(std::move(output)),
+      counters_{.struct_size = sizeof counters_,
+                .luminosity_block = open_block.luminosity_block,
+                .luminosity_block_start_ns = open_block.start_time.count(),
+                .time_ns = open_block.end_time.count(),
+                .next_event = open_block.end_event,
+                .vetoed_count = vetoed_count,
+                .dead_time_ns = inactive_time.count()},
+      chunk_{run, open_block.start_next(false)},
+      block_start_(open_block.start_time),
+      next_time_(open_block.end_time),
+      published_end_(open_block.end_event) {}
+
+std::string ChunkBuilder::check_counters(const talvik_trigger_counters& counters) const {
+  if (counters.time_ns < counters_.time_ns || counters.dead_time_ns < 0 ||
+      counters.time_ns - counters_.time_ns > kMaxReadingLength.count()) {
+    return fmt::format("time_ns={} with dead_time_ns={} cannot follow time_ns={}", counters.time_ns,
+                       counters.dead_time_ns, counters_.time_ns);
+  }
+  if (counters.next_event - counters_.next_event > kMaxReadingEvents) {
+    return fmt::format("next_event={} cannot follow next_event={}", counters.next_event,
+                       counters_.next_event);
+  }
+  const uint32_t block = chunk_.interval.luminosity_block;
+  if (counters.luminosity_block >
+      block + 1 + (Duration(counters.time_ns) - block_start_) / kMinLuminosityBlockLength) {
+    return fmt::format("luminosity_block={} cannot follow luminosity_block={}",
+                       counters.luminosity_block, block);
+  }
+  return {};
+}
+
+void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
+                               std::span<const talvik_trigger_record> records,
+                               std::span<const TimeInterval> pauses, NodeId cause) {
+  const talvik_trigger_counters previous = std::exchange(counters_, counters);
+  const Duration end_time(counters.time_ns);
+  const Duration length = end_time - Duration(previous.time_ns);
+  TALVIK_ASSERT(length >= 0ns && counters.next_event >= previous.next_event,
+                "time_ns={} or next_event={} has decreased", counters.time_ns, counters.next_event);
+  const Duration inactive_time =
+      std::clamp(Duration(counters.dead_time_ns - previous.dead_time_ns), 0ns, length);
+  remainder_ = {length - inactive_time, inactive_time,
+                counters.vetoed_count - std::min(counters.vetoed_count, previous.vetoed_count),
+                pauses, cause};
+  for (const talvik_trigger_record& record : records) {
+    if (record.event >= chunk_.interval.end_event && record.event < counters.next_event &&
+        Duration(record.time_ns) >= next_time_ && record.time_ns <= counters.time_ns) {
+      add_lost_events(record.event, Duration(record.time_ns));
+      add_record(record);
+    }
+  }
+  add_lost_events(counters.next_event, end_time);
+  cut_chunks(end_time - 1ns);  // A run that ends with a luminosity block opens no further one.
+  extend_chunk(end_time);
+  publish_triggers();
+  remainder_ = {};
+}
+
+void ChunkBuilder::add_lost_events(EventNumber end_event, Duration last_time) {
+  TriggerInterval& interval = chunk_.interval;
+  if (end_event <= interval.end_event) return;
+  if (!chunk_.time_offsets.empty()) {
+    extend_chunk(std::min(next_time_, Duration(counters_.time_ns)));
+    close_chunk(false);
+  }
+  output_.on_span({{interval.end_event, end_event}, interval.luminosity_block, last_time});
+  published_end_ = interval.end_event = end_event;
+  counters_.next_event = std::max(counters_.next_event, end_event);
+  close_chunk(false);
+}
+
+void ChunkBuilder::flush_chunk() {
+  const TriggerInterval& interval = chunk_.interval;
+  if (!chunk_.time_offsets.empty() ||
+      interval.end_time - interval.start_time >= kEmptyChunkLength) {
+    close_chunk(false);
+  }
+}
+
+void ChunkBuilder::end_run() {
+  chunk_.ends_run = true;
+  close_chunk(true);
+}
+
+void ChunkBuilder::add_record(const talvik_trigger_record& record) {
+  const Duration time(record.time_ns);
+  cut_chunks(time);
+  if (record.type != 0 || !chunk_.types.empty()) {
+    chunk_.types.resize(chunk_.time_offsets.size());
+    chunk_.types.push_back(record.type);
+  }
+  chunk_.time_offsets.push_back(static_cast<uint32_t>((time - chunk_.interval.start_time).count()));
+  ++chunk_.interval.end_event;
+  next_time_ = time + 1ns;
+}
+
+// The blocks that began and ended between two readings are taken to have equal lengths.
+Duration ChunkBuilder::get_block_end() const {
+  const uint32_t block = chunk_.interval.luminosity_block;
+  if (counters_.luminosity_block <= block) return Duration::max();
+  const Duration last_start = std::clamp(Duration(counters_.luminosity_block_start_ns),
+                                         block_start_, Duration(counters_.time_ns));
+  return std::max(block_start_ + (last_start - block_start_) / (counters_.luminosity_block - block),
+                  chunk_.interval.end_time);
+}
+
+// Closes the chunks that end by `time`.
+void ChunkBuilder::cut_chunks(Duration time) {
+  while (true) {
+    const Duration block_end = get_block_end();
+    const Duration chunk_end = std::min(block_end, chunk_.interval.start_time + kMaxChunkLength);
+    if (chunk_end > time) return;
+    extend_chunk(chunk_end);
+    close_chunk(chunk_end == block_end);
+  }
+}
+
+void ChunkBuilder::extend_chunk(Duration time) {
+  TriggerInterval& interval = chunk_.interval;
+  const Duration live_time = std::min(time - interval.end_time, remainder_.live_time);
+  const Duration inactive_time = time - interval.end_time - live_time;
+  Duration paused_time{};
+  for (const TimeInterval& pause : remainder_.pauses) {
+    paused_time +=
+        std::max(std::min(pause.end, time) - std::max(pause.start, interval.end_time), 0ns);
+  }
+  paused_time = std::min(paused_time, inactive_time);
+  uint64_t vetoed_count = remainder_.vetoed_count;
+  if (inactive_time < remainder_.inactive_time) {
+    vetoed_count =
+        static_cast<uint64_t>(static_cast<double>(vetoed_count) * to_seconds(inactive_time) /
+                              to_seconds(remainder_.inactive_time));
+  }
+  interval.end_time = time;
+  interval.vetoed_count += vetoed_count;
+  interval.paused_time += paused_time;
+  add_dead_time(interval.dead_times, remainder_.cause, inactive_time - paused_time);
+  remainder_.live_time -= live_time;
+  remainder_.inactive_time -= inactive_time;
+  remainder_.vetoed_count -= vetoed_count;
+  next_time_ = std::max(next_time_, time);
+}
+
+void ChunkBuilder::publish_triggers() {
+  const EventNumber first_event = std::exchange(published_end_, chunk_.interval.end_event);
+  if (first_event < published_end_) output_.on_span(create_span(chunk_, first_event));
+}
+
+void ChunkBuilder::close_chunk(bool ends_luminosity_block) {
+  publish_triggers();
+  chunk_.ends_luminosity_block = ends_luminosity_block;
+  if (ends_luminosity_block) block_start_ = chunk_.interval.end_time;
+  TriggerChunk next{chunk_.run, chunk_.interval.start_next(ends_luminosity_block)};
+  output_.on_chunk(std::exchange(chunk_, std::move(next)));
+}
+
+}  // namespace talvik

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+
+#include "talvik/trigger.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+
+/// On the run clock.
+struct TimeInterval {
+  Duration start{};
+  Duration end{};
+};
+
+/// Turns the readings of a trigger device into the chunks of the trigger record. Each instant
+/// becomes live, paused or dead time. Where a chunk ends between two readings, their live time is
+/// taken to come first: a trigger fires until its credit is used.
+class ChunkBuilder {
+ public:
+  struct Output {
+    std::function<void(TriggerSpan)> on_span;  ///< Gets each trigger in the call that adds it.
+    std::function<void(TriggerChunk)> on_chunk;
+  };
+
+  /// Continues `open_block`. `vetoed_count` and `inactive_time`, which is dead and paused time,
+  /// are the run's totals at its end.
+  ChunkBuilder(RunNumber run, const TriggerInterval& open_block, uint64_t vetoed_count,
+               Duration inactive_time, Output output);
+
+  /// The counters at the end of the last reading.
+  const talvik_trigger_counters& get_counters() const { return counters_; }
+  /// Returns why `counters` cannot follow the last reading, or an empty string.
+  std::string check_counters(const talvik_trigger_counters& counters) const;
+
+  /// `counters` must pass `check_counters`. An event without a valid record in `records` is lost.
+  /// Time without credit is paused time as far as `pauses` cover it, and else charged to `cause`.
+  void add_reading(const talvik_trigger_counters& counters,
+                   std::span<const talvik_trigger_record> records,
+                   std::span<const TimeInterval> pauses, NodeId cause);
+  /// Adds the events below `end_event`, which have no record and fire by `last_time`.
+  void add_lost_events(EventNumber end_event, Duration last_time);
+  /// Closes the open chunk, unless it is short and has no event.
+  void flush_chunk();
+  void end_run();
+
+ private:
+  /// What is left to account for of the current reading.
+  struct Remainder {
+    Duration live_time{};
+    Duration inactive_time{};
+    uint64_t vetoed_count = 0;
+    std::span<const TimeInterval> pauses;
+    NodeId cause;
+  };
+
+  void add_record(const talvik_trigger_record& record);
+  Duration get_block_end() const;
+  void cut_chunks(Duration time);
+  void extend_chunk(Duration time);
+  void publish_triggers();
+  void close_chunk(bool ends_luminosity_block);
+
+  Output output_;
+  talvik_trigger_counters counters_;
+  Remainder remainder_;
+  TriggerChunk chunk_;
+  Duration block_start_;
+  Duration next_time_;  // The earliest valid time of the next record.
+  EventNumber published_end_;
+};
+
+/// Returns the triggers of `chunk` from `first_event` on, of which there must be one.
+TriggerSpan create_span(const TriggerChunk& chunk, EventNumber first_event);
+
+}  // namespace talvik

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <memory>
+
+#include "plugin/interface/trigger_device.h"
+#include "roles/common/run_time_bound.h"
+#include "roles/trigger/chunk_builder.h"
+#include "roles/trigger/trigger_settings.h"
+#include "wire/manager_messages.h"
+
+namespace talvik {
+
+/// A run's clock starts when every node is ready, if that takes less than this time from the
+/// commit of the start. Otherwise it counts from the commit, and the whole delay is dead time.
+inline constexpr Duration kRunStartTimeout = 1s;
+
+/// Takes a TriggerDevice through the rest of one run, for the process that holds the reservation.
+class DeviceDriver {
+ public:
+  /// The end of the trigger record, from which the run continues.
+  struct Origin {
+    ChunkBuilder builder;
+    bool is_paused = false;
+    bool ends_run = false;
+  };
+
+  struct Conditions {
+    const ManagerStatus& status;
+    const TriggerControl& control;
+    std::optional<EventNumber> credit_limit;  ///< Unset until every required readout has answered.
+    NodeId busy_cause;
+    Duration status_age;
+    Duration start_age;                      ///< The time since the run's start was committed.
+    std::optional<Duration> previous_clock;  ///< The run clock as other nodes have kept it.
+  };
+
+  virtual ~DeviceDriver() = default;
+
+  /// Brings the device to the state that `conditions` ask for, and reads it. Returns the interval
+  /// until the next call.
+  virtual Duration poll_device(const Conditions& conditions, Time now) = 0;
+  void flush_chunk() { builder_.flush_chunk(); }
+
+  /// Unset until the clock has started, and for an interrupted run.
+  std::optional<Duration> get_run_time(Time now) const { return clock_.get_run_time(now); }
+  EventNumber get_next_event() const { return builder_.get_counters().next_event; }
+  /// The resyncs that the device has completed. Unset while it may have fired unknown events.
+  std::optional<uint32_t> get_resync_count() const { return resync_count_; }
+  /// Set while the device is paused or held: its trigger counter, read after it confirmed that.
+  std::optional<EventNumber> get_final_count() const { return final_count_; }
+  /// True once the run's last chunk is closed, and the clock is either running or lost.
+  bool is_finished() const { return is_finished_; }
+  /// The time at which the device last gave new counters.
+  Time get_reading_time() const { return reading_time_; }
+  const std::string& get_error() const { return error_; }
+
+ protected:
+  DeviceDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin, Time now);
+
+  /// True if the record or the ledger shows that an earlier process started the run clock.
+  bool has_run_started(const Conditions& conditions) const;
+  /// The time at which a new run clock starts.
+  static Duration get_start_time(const Conditions& conditions);
+  /// Returns the committed pauses, as far as the status confirms them.
+  std::vector<TimeInterval> find_pauses(const Conditions& conditions, Duration run_time) const;
+  /// Begins or repeats the transition `kind`, and returns the device's result.
+  int apply_transition(uint32_t kind, const Conditions& conditions,
+                       const talvik_trigger_counters& counters, Time now);
+  /// Appends the device's new records to those that wait for `add_reading`.
+  void read_records();
+  /// Returns false, and sets the error, if the device's latest `counters` are invalid.
+  bool accept_counters(const talvik_trigger_counters& counters);
+  void add_reading(const talvik_trigger_counters& counters, std::span<const TimeInterval> pauses,
+                   NodeId cause);
+  void finish_run();
+
+  const TriggerSettings& settings_;
+  TriggerDevice& device_;
+  ChunkBuilder builder_;
+  RunTimeBound clock_;
+  std::optional<uint32_t> resync_count_;
+  uint32_t mode_ = 0;  // RESUME, PAUSE, HOLD or STOP; 0 while it is unknown.
+  bool was_paused_;    // At the end of the last reading.
+  bool has_record_ended_;
+  Time reading_time_;
+  std::string error_;
+
+ private:
+  bool is_finished_ = false;
+  std::optional<EventNumber> final_count_;
+  uint32_t pending_kind_ = 0;
+  uint64_t sequence_ = 0;
+  std::vector<talvik_trigger_record> records_;
+};
+
+/// For a device with a clock and counters of its own, which outlive this process.
+/// `is_first_process` means that no other one has held the run's reservation.
+std::unique_ptr<DeviceDriver> create_hardware_driver(const TriggerSettings& settings,
+                                                     TriggerDevice& device,
+                                                     DeviceDriver::Origin origin,
+                                                     bool is_first_process, Time now);
+/// For a device that implements TriggerDevice::schedule_triggers.
+std::unique_ptr<DeviceDriver> create_software_driver(const TriggerSettings& settings,
+                                                     TriggerDevice& device,
+                                                     DeviceDriver::Origin origin, Time now);
+
+}  // namespace talvik

@@ -1,0 +1,134 @@
+// Schedules a software trigger `trigger.lookahead` ahead, so that each trigger is synced, committed
+// and announced before its time.
+#include "base/log.h"
+#include "roles/trigger/device_driver.h"
+
+namespace talvik {
+namespace {
+
+// Triggers start from the commit of a resume that arrives within this time. A longer delay is dead.
+constexpr Duration kResumeTimeout = 250ms;
+// A restarted trigger waits this long for the readouts, whose run clock may beat the manager's.
+constexpr Duration kClockQueryTimeout = 1s;
+constexpr Duration kStartPollInterval = 1ms;
+
+class SoftwareDriver final : public DeviceDriver {
+ public:
+  SoftwareDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin, Time now)
+      : DeviceDriver(settings, device, std::move(origin), now), creation_time_(now) {}
+
+  Duration poll_device(const Conditions& conditions, Time now) override {
+    reading_time_ = now;
+    error_.clear();
+    const uint32_t resync_count = conditions.control.state.resync_count;
+    if (!get_run_time(now) || is_finished() ||
+        (resync_count_ != resync_count && set_mode(TALVIK_TRANSITION_RESYNC, conditions, now))) {
+      resync_count_ = resync_count;
+    }
+    if (!get_run_time(now) && !is_finished()) {
+      if (!is_ready(conditions, now)) return kStartPollInterval;
+      start_clock(conditions, now);
+    }
+    if (get_run_time(now) && !is_finished()) schedule_triggers(conditions, now);
+    return settings_.tick;
+  }
+
+ private:
+  bool is_ready(const Conditions& conditions, Time now) const {
+    if (conditions.credit_limit) return true;
+    if (conditions.previous_clock) return now >= creation_time_ + kClockQueryTimeout;
+    return !has_run_started(conditions) && conditions.start_age >= kRunStartTimeout;
+  }
+
+  bool set_mode(uint32_t kind, const Conditions& conditions, Time now) {
+    return mode_ == kind ||
+           apply_transition(kind, conditions, builder_.get_counters(), now) == TALVIK_OK;
+  }
+
+  Duration get_horizon() const { return Duration(builder_.get_counters().time_ns); }
+
+  void start_clock(const Conditions& conditions, Time now) {
+    const bool has_started = has_run_started(conditions);
+    const Duration run_time =
+        std::max(conditions.previous_clock.value_or(get_start_time(conditions)),
+                 get_horizon() - settings_.lookahead);
+    outage_end_ = run_time;
+    outage_cause_ = conditions.previous_clock ? kTriggerId : conditions.busy_cause;
+    if (conditions.control.issued_end > get_next_event()) {
+      outage_end_ += settings_.lookahead;  // The lost triggers may be scheduled up to that time.
+      builder_.add_lost_events(conditions.control.issued_end, outage_end_);
+    }
+    // A clock that resumed at the end of the record would understate every later commit time.
+    if (has_started && !conditions.previous_clock) {
+      if (!has_record_ended_) {
+        spdlog::warn("run={} was interrupted: no node kept its clock", conditions.status.run);
+      }
+      return finish_run();
+    }
+    if (!has_record_ended_ && !set_mode(TALVIK_TRANSITION_START, conditions, now)) return;
+    clock_.add_sample(run_time, now);
+    if (has_record_ended_) finish_run();
+  }
+
+  void schedule_triggers(const Conditions& conditions, Time now) {
+    const Duration run_time = *get_run_time(now);
+    const RunState state = conditions.status.state;
+    const std::vector<TimeInterval> pauses = find_pauses(conditions, run_time);
+    Duration end_time = run_time;
+    if (state == RunState::kRunning) end_time += settings_.lookahead;
+    if (state == RunState::kPaused && !pauses.empty()) end_time = pauses.back().end;
+    const Duration duration = conditions.status.run_duration;
+    if (duration > 0ns) end_time = std::min(end_time, duration);
+    while (get_horizon() < end_time && schedule_segment(conditions, pauses, end_time, now)) {
+    }
+    was_paused_ = state == RunState::kPaused;
+    if (state >= RunState::kDraining || (duration > 0ns && get_horizon() >= duration)) finish_run();
+  }
+
+  // Schedules up to the next change of the conditions. Returns false if it made no progress.
+  bool schedule_segment(const Conditions& conditions, std::span<const TimeInterval> pauses,
+                        Duration end_time, Time now) {
+    const Duration run_time = *get_run_time(now);
+    const Duration start_time = get_horizon();
+    uint32_t mode = conditions.control.state.is_resync_requested
+                        ? uint32_t{TALVIK_TRANSITION_HOLD}
+                        : uint32_t{TALVIK_TRANSITION_RESUME};
+    const auto pause = std::ranges::find_if(
+        pauses, [start_time](const TimeInterval& other) { return other.end > start_time; });
+    if (pause != pauses.end() && pause->start <= start_time) {
+      mode = TALVIK_TRANSITION_PAUSE;
+      end_time = std::min(end_time, pause->end);
+    } else {
+      if (pause != pauses.end()) end_time = std::min(end_time, pause->start);
+      if (was_paused_ && run_time - start_time > kResumeTimeout) {
+        outage_end_ = std::max(outage_end_, run_time);
+        outage_cause_ = kTriggerId;
+      }
+    }
+    const bool is_outage = start_time < outage_end_;
+    if (is_outage) end_time = std::min(end_time, outage_end_);
+    if (!set_mode(mode, conditions, now)) return false;
+    device_.set_credit_limit(is_outage ? 0 : conditions.credit_limit.value_or(0), now);
+    device_.schedule_triggers(std::min(run_time, end_time), end_time);
+    talvik_trigger_counters counters{.struct_size = sizeof counters};
+    if (device_.read_counters(counters, now) != TALVIK_OK || !accept_counters(counters))
+      return false;
+    read_records();
+    add_reading(counters, pauses, is_outage ? outage_cause_ : conditions.busy_cause);
+    return get_horizon() > start_time;
+  }
+
+  Time creation_time_;
+  Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.
+  NodeId outage_cause_;
+};
+
+}  // namespace
+
+std::unique_ptr<DeviceDriver> create_software_driver(const TriggerSettings& settings,
+                                                     TriggerDevice& device,
+                                                     DeviceDriver::Origin origin, Time now) {
+  return std::make_unique<SoftwareDriver>(settings, device, std::move(origin), now);
+}
+
+}  // namespace talvik

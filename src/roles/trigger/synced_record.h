@@ -1,0 +1,42 @@
+#pragma once
+
+#include <deque>
+
+#include "wire/trigger_control.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik {
+
+/// The totals of the part of a run's trigger record that is synced and not yet committed.
+class SyncedRecord {
+ public:
+  SyncedRecord() = default;
+  /// Starts after the luminosity blocks that `control` states as committed.
+  explicit SyncedRecord(const TriggerControl& control);
+
+  /// Returns false, and ignores `chunk`, unless it starts at the end of the record.
+  bool add_chunk(const TriggerChunk& chunk);
+  /// Notes damage that recovery has repaired. It is declared even if it covers no event.
+  void add_damage(EventInterval events);
+  /// Forgets what `control` states as committed. It must name this process.
+  void release_committed(const TriggerControl& control);
+  /// Sets the fields of `status` that describe the record.
+  void fill_status(TriggerStatus& status) const;
+
+  const TriggerInterval& get_open_block() const { return open_block_; }
+  /// Of the whole run.
+  uint64_t get_vetoed_count() const { return vetoed_count_; }
+  /// The dead and paused time of the whole run.
+  Duration get_inactive_time() const { return inactive_time_; }
+  bool ends_in_pause() const { return ends_in_pause_; }
+
+ private:
+  std::deque<TriggerInterval> closed_blocks_;
+  TriggerInterval open_block_;
+  std::vector<EventInterval> lost_records_;
+  uint64_t vetoed_count_ = 0;
+  Duration inactive_time_{};
+  bool ends_in_pause_ = false;
+};
+
+}  // namespace talvik

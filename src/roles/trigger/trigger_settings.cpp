@@ -1,0 +1,24 @@
+#include "roles/trigger/trigger_settings.h"
+
+#include "config/config.h"
+#include "format/fragment.h"
+
+namespace talvik {
+
+TriggerSettings create_trigger_settings(const Config& config) {
+  uint64_t event_count = UINT32_MAX;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    const auto payload_size = static_cast<size_t>(get_mean_payload_size(config.fragments, source));
+    event_count = std::min(event_count, config.nodes.at({Role::kReadout, source}).buffer_size /
+                                            get_fragment_size(payload_size));
+  }
+  const TriggerConfig& trigger = config.trigger;
+  return {.source_count = config.cluster.readouts,
+          .buffer_event_count = event_count,
+          .luminosity_block = trigger.luminosity_block,
+          .tick = trigger.tick,
+          .lookahead = trigger.lookahead,
+          .busy_delay = trigger.busy_delay};
+}
+
+}  // namespace talvik

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace talvik {
+
+struct Config;
+
+/// See TriggerConfig for the durations.
+struct TriggerSettings {
+  uint16_t source_count = 0;
+  /// The number of events of the mean size that every readout's buffer holds.
+  uint64_t buffer_event_count = 0;
+  Duration luminosity_block{};
+  Duration tick{};
+  Duration lookahead{};
+  Duration busy_delay{};
+};
+
+TriggerSettings create_trigger_settings(const Config& config);
+
+}  // namespace talvik

@@ -1,0 +1,85 @@
+#include "roles/trigger/chunk_builder.h"
+
+#include "roles/common/trigger_window.h"
+#include "support/check_property.h"
+
+namespace talvik {
+namespace {
+
+constexpr int64_t kBlockLengthNs = 3'000'000'000;
+
+TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
+  check_property([] {
+    std::vector<TriggerChunk> chunks;
+    TriggerWindow window;
+    ChunkBuilder builder(1, {}, 0, 0ns,
+                         {[&](TriggerSpan span) { window.add_span(std::move(span)); },
+                          [&](TriggerChunk chunk) { chunks.push_back(std::move(chunk)); }});
+    const std::array<TimeInterval, 1> pauses{{{2s, 5s}}};
+    std::map<EventNumber, std::pair<int64_t, uint16_t>> expected;
+    talvik_trigger_counters counters{};
+    for (int reading = draw_between(1, 8); reading > 0; --reading) {
+      std::vector<talvik_trigger_record> records;
+      for (int count = draw_between(0, 6); count > 0; --count, ++counters.next_event) {
+        counters.time_ns += draw_between(1, 900'000'000);
+        if (draw_between(0, 4) == 1) continue;
+        records.push_back({counters.next_event, counters.time_ns, draw_between<uint16_t>(0, 2)});
+        expected[counters.next_event] = {counters.time_ns, records.back().type};
+      }
+      const auto dead_time_ns = draw_between<int64_t>(1, 3 * kBlockLengthNs);
+      counters.time_ns += dead_time_ns;
+      counters.dead_time_ns += dead_time_ns;
+      counters.vetoed_count += draw_between(0, 1000);
+      counters.luminosity_block = counters.time_ns / kBlockLengthNs;
+      counters.luminosity_block_start_ns = counters.luminosity_block * kBlockLengthNs;
+      RC_ASSERT(builder.check_counters(counters).empty());
+      builder.add_reading(counters, records, pauses, kTriggerId);
+      RC_ASSERT(window.get_events().end == counters.next_event);
+      if (draw_between(0, 2) == 0) builder.flush_chunk();
+    }
+    builder.end_run();
+
+    TriggerInterval total;
+    std::map<EventNumber, std::pair<int64_t, uint16_t>> actual;
+    for (const TriggerChunk& written : chunks) {
+      Bytes record;
+      append_trigger_chunk(record, written);
+      ByteView input = record;
+      const TriggerChunk chunk = read_trigger_chunk(input).value();
+      const TriggerInterval& interval = chunk.interval;
+      RC_ASSERT(interval.first_event == total.end_event);
+      RC_ASSERT(interval.start_time.count() == total.end_time.count());
+      for (size_t index = 0; index < chunk.time_offsets.size(); ++index) {
+        const EventNumber event = interval.first_event + index;
+        const int64_t time_ns = interval.start_time.count() + chunk.time_offsets[index];
+        actual[event] = {time_ns, chunk.types.empty() ? 0 : chunk.types[index]};
+        RC_ASSERT(interval.luminosity_block == time_ns / kBlockLengthNs);
+        RC_ASSERT(window.find_span(event)->get_time(event).count() == time_ns);
+      }
+      total.extend(interval);
+    }
+    RC_ASSERT(actual == expected);
+    RC_ASSERT(total.end_event == counters.next_event);
+    RC_ASSERT(total.vetoed_count == counters.vetoed_count);
+    RC_ASSERT(total.end_time.count() == counters.time_ns);
+    const Duration dead_time = total.dead_times.empty() ? 0ns : total.dead_times[0].duration;
+    RC_ASSERT((dead_time + total.paused_time).count() == counters.dead_time_ns);
+    RC_ASSERT(to_seconds(total.paused_time) <= 3);
+  });
+}
+
+TEST(ChunkBuilder, refuse_counters_that_decrease_or_jump) {
+  const ChunkBuilder builder(1, {.end_time = 1000ns, .end_event = 10}, 0, 0ns, {});
+  EXPECT_EQ(builder.check_counters({.time_ns = 1000, .next_event = 10}), "");
+  for (const talvik_trigger_counters& counters : std::vector<talvik_trigger_counters>{
+           {.time_ns = 999, .next_event = 10},
+           {.time_ns = INT64_MAX, .next_event = 10},
+           {.time_ns = 1000, .next_event = 9},
+           {.time_ns = 1000, .next_event = UINT64_MAX / 2},
+           {.luminosity_block = 1000, .time_ns = 1000, .next_event = 10}}) {
+    EXPECT_NE(builder.check_counters(counters), "");
+  }
+}
+
+}  // namespace
+}  // namespace talvik
