@@ -16,6 +16,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
+STAGES = ("assignment", "build", "slot_wait", "selection", "storage", "commit")
+
 
 def take_run(
     binary: str, scenario: str, settings: list[str],
@@ -47,11 +49,14 @@ def format_report(report: dict[str, Any]) -> str:
         f"{role[0]}{seconds / report['duration_s']:.1f}"
         for role, seconds in report.get("running_cpu_seconds_by_role", {}).items()
     )
+    stages = "/".join(f"{report.get('stage_latency_ms', {}).get(name, 0):.0f}" for name in STAGES)
     return (
         f"{report['built_gb_per_s']:.2f}GB/s dead={report['dead_time_fraction']:.2%}"
         f" ms={latency['p50']:.0f}/{latency['p999']:.0f}"
         f"/{report['accepted_latency_ms']['p999']:.0f} late={report['late']}"
         f" again={report['reassigned']} incomplete={report['incomplete']} [{cores}]"
+        f" stages={stages} slots={report.get('slot_utilization', 0):.0%}"
+        f" block={report.get('mean_block_events', 0):.1f}"
         f" {report['peak_resident_bytes'] / 1e9:.0f}GB start={report['startup_s']:.1f}s"
         f" {'clean' if report['audit']['ok'] else 'AUDIT FAILED'}"
     )
@@ -62,7 +67,8 @@ def main() -> int:
         description=__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,
         epilog="ms is p50 / p99.9 / p99.9 of accepted events. The brackets hold the cores used by"
-        " each role (by initial) while the trigger ran.",
+        " each role (by initial) while the trigger ran. The stages are the mean ms of "
+        + ", ".join(STAGES) + ".",
     )
     parser.add_argument("scenario")
     parser.add_argument("variants", nargs="+", help="space-separated TABLE.KEY=VALUE settings")

@@ -77,6 +77,12 @@ std::string format_totals(const json& report) {
       "Events", fmt::format("{} over 250 ms, {} reassigned, {} selection errors",
                             format_known(report.at("late"), 0), get_count(report, "reassigned"),
                             format_known(report.at("selection_errors"), 0)));
+  if (report.contains("slot_utilization")) {
+    text += format_line("Farm", fmt::format("slots {:.1f}% busy, {:.1f} events per block",
+                                            100 * get_number(report, "slot_utilization"),
+                                            get_number(report, "mean_block_events")));
+    text += format_line("  mean by stage", format_largest(report["stage_latency_ms"], 1, "ms"));
+  }
   if (!report.at("missing_sources").empty()) {
     text += format_line("Missing sources", format_largest(report["missing_sources"], 0, "events"));
   }

@@ -45,6 +45,7 @@ void RunRecorder::CounterTotal::update(uint64_t value) {
 
 void RunRecorder::record_status(const ClusterStatus& status, Time now) {
   record_counters(status);
+  farm_.record_statistics(status.epoch, status.farm);
   for (const FilterReport& filter : status.filters) {
     raise_to(peak_filter_bytes_, filter.status.peak_bytes);
   }
@@ -142,6 +143,7 @@ void RunRecorder::add_to_report(json& report) const {
   report["peak_resident_bytes"] = peak_total_resident_bytes_;
   report["peak_resident_bytes_by_role"] = format_by_role(peak_resident_bytes_);
   report["peak_node_resident_bytes_by_role"] = format_by_role(peak_node_resident_bytes_);
+  farm_.add_to_report(report);
   report["counters"] = format_counters();
   report["lagging_nodes"] = format_lagging_nodes();
   report["samples"] = format_samples();

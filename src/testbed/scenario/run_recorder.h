@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "deploy/process_table.h"
+#include "testbed/scenario/farm_recorder.h"
 #include "wire/control.h"
 
 namespace talvik {
@@ -60,6 +61,7 @@ class RunRecorder {
 
   const ProcessTable& processes_;
   std::array<double, kRoleCount> running_cpu_seconds_{};
+  FarmRecorder farm_;
   std::vector<Sample> samples_;
   Duration sample_interval_ = 250ms;
   Time next_sample_time_;
