@@ -9,6 +9,7 @@
 #include <mutex>
 
 #include "base/types.h"
+#include "offline/reader/block_columns.h"
 #include "talvik/reader.h"
 
 namespace talvik {
@@ -89,6 +90,17 @@ py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
   return columns;
 }
 
+py::dict read_luminosity_blocks(const RunReader& run) {
+  const std::vector<LuminosityBlockInfo> blocks = run.read_luminosity_blocks();
+  py::dict columns;
+  visit_block_columns([&]<class T>(const char* name, T LuminosityBlockInfo::*member) {
+    std::vector<T> values(blocks.size());
+    std::ranges::transform(blocks, values.begin(), member);
+    columns[name] = move_to_array(values);
+  });
+  return columns;
+}
+
 void bind_event(py::module_& module) {
   py::class_<Memory>(module, "Memory", py::buffer_protocol()).def_buffer([](Memory& memory) {
     return py::buffer_info(memory.bytes.data(), std::ssize(memory.bytes), memory.is_read_only);
@@ -97,10 +109,19 @@ void bind_event(py::module_& module) {
       .def_readonly("event", &StoredEvent::event)
       .def_readonly("trigger_time_ns", &StoredEvent::trigger_time_ns)
       .def_readonly("selection_error", &StoredEvent::selection_error)
-      .def_readonly("paths", &StoredEvent::paths)
+      .def_readonly("reduced", &StoredEvent::reduced)
       .def_readonly("missing_sources", &StoredEvent::missing_sources)
       .def_property_readonly(
           "outcome", [](const StoredEvent& event) { return static_cast<int>(event.outcome); })
+      .def(
+          "view_products",
+          [](const StoredEvent& event) {
+            py::dict products;
+            for (const StoredProduct& product : event.products) {
+              products[py::str(product.name)] = create_array<uint8_t>({product.data, event.memory});
+            }
+            return products;
+          })
       .def("view_fragments",
            [](const StoredEvent& event) { return view_payloads(event.fragments, event.memory); });
 }
@@ -131,6 +152,9 @@ void bind_run(py::module_& module) {
       .def("get_info", &RunReader::get_info)
       .def("list_paths", &RunReader::list_paths)
       .def("list_streams", &RunReader::list_streams)
+      .def("list_event_paths", &RunReader::list_event_paths)
+      .def("list_event_tags", &RunReader::list_event_tags)
+      .def("read_luminosity_blocks", &read_luminosity_blocks)
       .def("open_events",
            [](const RunReader& run, uint64_t first_event, uint64_t end_event,
               const std::optional<std::string>& stream) {

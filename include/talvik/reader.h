@@ -1,4 +1,5 @@
-// Reads the events and outcomes of a run from a data directory. Link with -ltalvik_reader.
+// Reads the events and outcomes of a run from a data directory, or from the output of
+// `talvik transfer`. Link with -ltalvik_reader.
 // Functions throw std::runtime_error for an unknown run or stream, and for data with no good copy.
 #pragma once
 
@@ -13,6 +14,7 @@
 namespace talvik {
 
 struct Dataset;
+struct RunMenu;
 
 enum class OutcomeKind : uint8_t { kRejected, kAccepted, kIncomplete };
 
@@ -25,6 +27,28 @@ struct RunInfo {
   bool pruned = false;        ///< Its events are deleted; its outcomes remain.
   std::string configuration;  ///< TOML.
   std::string plugins;        ///< JSON with the names and versions of the plug-ins.
+  bool has_outcomes = true;   ///< False for stream files without the rest of a complete transfer.
+};
+
+/// A luminosity block. Times are since the run's start.
+struct LuminosityBlockInfo {
+  uint32_t luminosity_block = 0;
+  uint64_t first_event = 0;
+  uint64_t end_event = 0;  ///< Exclusive.
+  int64_t start_time_ns = 0;
+  int64_t end_time_ns = 0;
+  int64_t paused_time_ns = 0;
+  int64_t dead_time_ns = 0;
+  uint64_t vetoed = 0;
+  uint64_t accepted = 0;
+  uint64_t rejected = 0;
+  uint64_t incomplete = 0;
+};
+
+/// Bytes that the selection attached to an event.
+struct StoredProduct {
+  std::string name;
+  std::span<const uint8_t> data;  ///< 8-byte aligned.
 };
 
 /// An accepted or incomplete event, with every checksum verified.
@@ -35,11 +59,15 @@ struct StoredEvent {
   OutcomeKind outcome = OutcomeKind::kAccepted;
   bool selected = true;  ///< False if a missing source that is not masked prevented it.
   bool selection_error = false;
-  uint64_t paths = 0;  ///< Bit i is set if trigger path i kept the event.
+  uint64_t paths = 0;  ///< Bit i is set if trigger path i, below 64, kept the event.
   /// The payloads by source id, each 8-byte aligned. `data()` is null for a missing source.
   std::vector<std::span<const uint8_t>> fragments;
   std::vector<uint16_t> missing_sources;
-  std::shared_ptr<const void> memory;  ///< Keeps `fragments` valid.
+  std::shared_ptr<const void> memory;  ///< One allocation that holds `fragments` and `products`.
+  std::vector<uint16_t> path_indices;  ///< Of all trigger paths that kept the event, in order.
+  std::vector<StoredProduct> products;
+  /// Its stream dropped fragments. Those are null, but their sources are not in `missing_sources`.
+  bool reduced = false;
 };
 
 /// Consecutive rows of the outcome table, as columns.
@@ -85,16 +113,27 @@ class OutcomeReader {
 /// One run, as of the time of construction. Its readers may outlive it. Thread-safe.
 class RunReader {
  public:
-  RunReader(const std::filesystem::path& data_directory, uint32_t run);
+  /// `path` is a data directory, a destination of `talvik transfer` or one run in it, a stream
+  /// file, or a directory of stream files.
+  RunReader(const std::filesystem::path& path, uint32_t run);
   RunReader(const Dataset& dataset, uint32_t run);
 
   const RunInfo& get_info() const;
-  /// Returns the names of the trigger paths in the mask `paths`, in bit order.
+  /// Returns the names of the trigger paths in the mask `paths`, in order. The default
+  /// means all paths, also those from 64 on.
   std::vector<std::string> list_paths(uint64_t paths = UINT64_MAX) const;
   /// Returns the sorted stream tags of the trigger paths in the mask `paths`.
   std::vector<std::string> list_streams(uint64_t paths = UINT64_MAX) const;
+  std::vector<std::string> list_event_paths(const StoredEvent& event) const;
+  /// Returns the sorted stream tags of the paths that kept `event`.
+  std::vector<std::string> list_event_tags(const StoredEvent& event) const;
+  /// Returns the closed luminosity blocks, or those of which there is a stream file.
+  std::vector<LuminosityBlockInfo> read_luminosity_blocks() const;
+  /// For `talvik replay`. The type is not public.
+  RunMenu read_menus() const;
 
-  /// With `stream`, yields only the events that a path with this tag kept.
+  /// With `stream`, yields only the events of that stream: a stream tag, "errors" (the selection
+  /// failed), "incomplete" (it did not run) or "untagged" (a path without a tag kept the event).
   std::unique_ptr<EventReader> open_events(EventSpan span = {},
                                            const std::optional<std::string>& stream = {}) const;
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span = {}) const;
@@ -105,7 +144,7 @@ class RunReader {
   std::shared_ptr<const State> state_;
 };
 
-/// Returns the numbers of the runs in `data_directory`, in order.
-std::vector<uint32_t> list_runs(const std::filesystem::path& data_directory);
+/// Returns the numbers of the runs at `path`, in order. See RunReader for `path`.
+std::vector<uint32_t> list_runs(const std::filesystem::path& path);
 
 }  // namespace talvik

@@ -50,24 +50,30 @@ class Event:
         self.trigger_time_ns = stored.trigger_time_ns
         self.selection_error = stored.selection_error
         self.missing_sources = stored.missing_sources
+        self.reduced = stored.reduced
 
     @cached_property
     def fragments(self) -> list[NDArray[np.uint8] | None]:
-        """The payloads by source id, as read-only views; None for a missing source.
+        """The payloads by source id, as read-only views; None for a missing or dropped source.
 
-        A view keeps the memory of its batch alive. Copy a fragment to retain only its own bytes.
+        A view keeps a read buffer of several MB alive. Copy a fragment to retain only its bytes.
         """
         return self._stored.view_fragments()
+
+    @cached_property
+    def products(self) -> dict[str, NDArray[np.uint8]]:
+        """What the selection attached to the event, by name, as read-only views."""
+        return self._stored.view_products()
 
     @property
     def paths(self) -> list[str]:
         """The names of the trigger paths that kept the event."""
-        return self._reader.list_paths(self._stored.paths)
+        return self._reader.list_event_paths(self._stored)
 
     @property
     def streams(self) -> list[str]:
         """The stream tags of `paths`."""
-        return self._reader.list_streams(self._stored.paths)
+        return self._reader.list_event_tags(self._stored)
 
     def __repr__(self) -> str:
         return f"Event(number={self.number}, outcome={self.outcome.name}, paths={self.paths})"
@@ -88,7 +94,11 @@ class EventIterator(Iterator[Event]):
 
 
 class Run:
-    """Run `number` of `data_directory`. Iterating it yields each stored event once."""
+    """Run `number` of `data_directory`. Iterating it yields each stored event once.
+
+    `data_directory` may also be a destination of `talvik transfer`, one run in it, a stream file,
+    or a directory of stream files.
+    """
 
     def __init__(self, data_directory: str | PathLike[str], number: int) -> None:
         self._reader = RunReader(data_directory, number)
@@ -112,13 +122,18 @@ class Run:
     ) -> EventIterator:
         """Yields the stored events from `first_event` to before `end_event`, in event order.
 
-        With `stream`, yields only the events that have this stream tag.
+        With `stream`, yields only the events of this stream: a tag of `streams`, "errors",
+        "incomplete" or "untagged".
         """
         return EventIterator(self._reader.open_events(first_event, end_event, stream), self._reader)
 
     def load_outcomes(self, *, first_event: int = 0, end_event: int = _UINT64_MAX) -> Columns:
         """Returns one array per column, with one row for each event, rejected ones too."""
         return self._reader.open_outcomes(first_event, end_event).read_rows(_UINT64_MAX)
+
+    def load_luminosity_blocks(self) -> Columns:
+        """Returns the counts and the dead time, with one row for each luminosity block."""
+        return self._reader.read_luminosity_blocks()
 
     def read_outcome_chunks(self, row_count: int = 1_000_000) -> Iterator[Columns]:
         """Like load_outcomes, in chunks of `row_count` rows, for runs that exceed the memory."""

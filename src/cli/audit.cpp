@@ -14,7 +14,10 @@ struct Arguments {
 };
 
 int print_report(const Arguments& arguments) {
-  const nlohmann::json report = create_report(arguments.data.open_source(), arguments.report);
+  const nlohmann::json report =
+      arguments.data.is_transferred()
+          ? create_destination_report(arguments.data.directory, arguments.report)
+          : create_report(arguments.data.open_source(), arguments.report);
   if (arguments.json) {
     fmt::print("{}\n", report.dump(2));
   } else {
@@ -36,6 +39,10 @@ SubcommandAction define_report(CLI::App& parser) {
   parser.add_flag("--json", arguments->json, "Print the full report as JSON");
   add_lost_trigger_option(parser, arguments->report.allow_lost_trigger_record);
   if (Audit) {
+    parser
+        .add_option("--transferred", arguments->report.destinations,
+                    "Also verify the runs at this destination of talvik transfer; repeatable")
+        ->allow_extra_args(false);
     parser.add_option("--rejected-sample", arguments->report.rejected_sample_size,
                       "The most rejections to recompute per run. Default: about 2 GB of events");
   }

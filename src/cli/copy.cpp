@@ -23,14 +23,14 @@ void prune_run(const Arguments& arguments) {
   ControlClient client(load_config(arguments.run.data.cluster_file));
   const Command command{
       .kind = Command::kPrune,
-      .run = arguments.run.run,
+      .run = arguments.run.get_run(),
       .comment = "verified copy in " + std::filesystem::absolute(arguments.destination).string()};
   const CommandResult result = client.submit_command(command, kPruneTimeout);
   if (result.status != CommandResult::kCommitted) {
     throw std::runtime_error("the copy is verified, but pruning is not confirmed: " +
                              result.message);
   }
-  fmt::print("Run {} is pruned from the cluster.\n", arguments.run.run);
+  fmt::print("Run {} is pruned from the cluster.\n", arguments.run.get_run());
 }
 
 int copy_run(const Arguments& arguments) {
@@ -45,8 +45,8 @@ int copy_run(const Arguments& arguments) {
     }
   }
   const nlohmann::json report =
-      copy_and_audit_run(arguments.run.open_source(), arguments.run.run, arguments.destination,
-                         arguments.allow_lost_trigger_record);
+      copy_and_audit_run(arguments.run.open_source(), arguments.run.get_run(),
+                         arguments.destination, arguments.allow_lost_trigger_record);
   fmt::print("{}", format_summary(report));
   if (!report["audit"]["ok"].get<bool>()) {
     throw std::runtime_error(

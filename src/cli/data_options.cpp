@@ -4,18 +4,32 @@
 #include "base/log.h"
 
 #include "config/load.h"
+#include "offline/reader/transferred_run.h"
 
 namespace talvik {
+namespace {
+
+/// The selection logs its exceptions, and stdout may carry CSV or JSON.
+void redirect_log() {
+  if (!spdlog::get("talvik")) spdlog::set_default_logger(spdlog::stderr_logger_mt("talvik"));
+}
+
+}  // namespace
 
 void DataOptions::add_options(CLI::App& parser) {
-  CLI::Option* local = parser.add_option("directory", directory, "A data directory on this host");
+  CLI::Option* local =
+      parser.add_option("directory", directory, "A data directory, or output of talvik transfer");
   parser.add_option("--config", cluster_file, "Read from the running nodes of this cluster file")
       ->excludes(local);
 }
 
+bool DataOptions::is_transferred() const {
+  redirect_log();
+  return !directory.empty() && !is_data_directory(directory);
+}
+
 DataSource DataOptions::open_source() const {
-  // The selection logs its exceptions, and stdout may carry CSV or JSON.
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("talvik"));
+  redirect_log();
   if (!cluster_file.empty()) return open_cluster_source(load_config(cluster_file));
   if (directory.empty()) throw InputError("expected a data directory or --config CLUSTER_FILE");
   return open_local_source(directory);
@@ -23,7 +37,26 @@ DataSource DataOptions::open_source() const {
 
 void RunOptions::add_options(CLI::App& parser) {
   data.add_options(parser);
-  parser.add_option("--run", run, "The run number")->required();
+  parser.add_option("--run", run, "The run number");
+}
+
+RunNumber RunOptions::get_run() const {
+  if (run) return *run;
+  if (data.is_transferred()) {
+    const std::vector<RunNumber> runs = list_transferred_runs(data.directory);
+    if (runs.size() == 1) return runs.front();
+  }
+  throw InputError("--run is required");
+}
+
+DataSource RunOptions::open_source() const {
+  if (!data.is_transferred()) return data.open_source();
+  return open_local_source(get_transferred_records(data.directory, get_run()));
+}
+
+RunReader RunOptions::open_run() const {
+  if (data.is_transferred()) return {data.directory, get_run()};
+  return {data.open_source(), get_run()};
 }
 
 void add_lost_trigger_option(CLI::App& parser, bool& allowed) {

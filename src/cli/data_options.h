@@ -15,16 +15,20 @@ struct DataOptions {
   void add_options(CLI::App& parser);
   /// Throws InputError if neither argument was given.
   DataSource open_source() const;
+  /// True if `directory` is given, and can only be output of `talvik transfer`.
+  bool is_transferred() const;
 };
 
-/// DataOptions and a required --run.
+/// DataOptions and --run, which only transferred files of a single run do not need.
 struct RunOptions {
   DataOptions data;
-  RunNumber run = 0;
+  std::optional<RunNumber> run;
 
   void add_options(CLI::App& parser);
-  DataSource open_source() const { return data.open_source(); }
-  RunReader open_run() const { return {open_source(), run}; }
+  RunNumber get_run() const;
+  /// For a transferred run, opens its ledger files and trigger record.
+  DataSource open_source() const;
+  RunReader open_run() const;
 };
 
 void add_lost_trigger_option(CLI::App& parser, bool& allowed);

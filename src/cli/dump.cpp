@@ -17,7 +17,7 @@ int print_events(Arguments arguments) {
   }
   if (dump_events(arguments.run.open_run(), arguments.dump, stdout) == 0 && arguments.event) {
     throw InputError(fmt::format("run={} event={} is not stored: it was rejected or not triggered",
-                                 arguments.run.run, *arguments.event));
+                                 arguments.run.get_run(), *arguments.event));
   }
   return 0;
 }

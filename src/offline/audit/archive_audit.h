@@ -15,6 +15,8 @@ struct Findings {
   uint64_t verified_event_count = 0;   ///< Kept events with two good copies.
   uint64_t recomputed_kept_count = 0;  ///< Verdicts of kept events.
   uint64_t recomputed_rejected_count = 0;
+  uint64_t transferred_event_count = 0;  ///< Summed over the destinations, like the bytes.
+  uint64_t transferred_bytes = 0;
 };
 
 /// The same ledger files in the archives of all storage nodes.

@@ -9,7 +9,8 @@ namespace talvik {
 /// A Dataset whose storage nodes can also scan their files.
 struct DataSource : Dataset {
   std::map<uint16_t, std::shared_ptr<const NodeScanner>> scanners;
-  bool live = false;  ///< The nodes are running, so a run may be in progress.
+  bool live = false;         ///< The nodes are running, so a run may be in progress.
+  bool holds_events = true;  ///< False for the records of a transferred run.
 };
 
 /// Throws InputError if `directory` is not a data directory.

@@ -14,15 +14,15 @@ json format_outcome(const RunIndex& run, const DecidedBlock& block, EventNumber 
   const BlockOutcome& outcome = block.outcome;
   const auto index = static_cast<uint32_t>(event - outcome.first_event);
   const KeptEvent* kept = find_kept_event(outcome, index);
-  const uint64_t paths = kept != nullptr ? kept->paths : 0;
-  const TriggerPaths menu(run.start.plugins);
+  const PathList paths = kept != nullptr ? kept->get_paths() : PathList{};
+  const TriggerPaths menu(get_run_menu(run).menu);
   json result = {
       {"run", outcome.run},
       {"event", event},
       {"outcome", get_outcome_name(get_outcome_kind(kept))},
       {"flags", json::array()},
       {"paths", menu.list_paths(paths)},
-      {"streams", menu.list_streams(paths)},
+      {"streams", menu.list_tags(paths)},
       {"missing_sources", json::array()},
       {"storage_nodes", json::array()},
       {"filter", outcome.filter},

@@ -5,7 +5,9 @@
 #include "offline/audit/outcome_audit.h"
 #include "offline/audit/statistics.h"
 #include "offline/audit/storage_audit.h"
+#include "offline/audit/transfer_audit.h"
 #include "offline/reader/run_index_reader.h"
+#include "offline/reader/transferred_run.h"
 
 namespace talvik {
 namespace {
@@ -201,7 +203,7 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
                                get_run_state_name(run.state));
   } else if (options_.audit) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
-    if (!run.pruned)
+    if (!run.pruned && source_.holds_events)
       storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run.start, findings_);
   }
   TriggerStream triggers(source_.trigger, ledger_, number, findings_.errors,
@@ -234,6 +236,16 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   triggers.read_remaining_chunks();
   if (outcome_audit) outcome_audit->finish_audit(outcomes.get_next_event());
   if (storage_audit) storage_audit->finish_audit();
+  if (storage_audit && source_.live && findings_.errors.count > 0 &&
+      Ledger(source_).get_summary().get_pruned_end(number) >
+          ledger_.get_summary().get_pruned_end(number)) {
+    findings_.warnings.add_error(
+        "run={} was pruned during the audit, which explains missing copies; repeat the audit",
+        number);
+  }
+  for (const std::filesystem::path& destination : options_.destinations) {
+    audit_transferred_run(ledger_, run, destination, findings_);
+  }
 }
 
 json format_audit(const ReportParts& parts) {
@@ -246,6 +258,8 @@ json format_audit(const ReportParts& parts) {
           {"ledger_entries", parts.ledger_entry_count},
           {"verified_bytes", findings.verified_bytes},
           {"verified_events", findings.verified_event_count},
+          {"transferred_events", findings.transferred_event_count},
+          {"transferred_bytes", findings.transferred_bytes},
           {"recomputed_kept_verdicts", findings.recomputed_kept_count},
           {"recomputed_rejected_verdicts", findings.recomputed_rejected_count}};
 }
@@ -273,6 +287,32 @@ json create_report(const DataSource& source, const ReportOptions& options) {
 
 json create_report(const std::filesystem::path& data_directory, const ReportOptions& options) {
   return create_report(open_local_source(data_directory), options);
+}
+
+json create_destination_report(const std::filesystem::path& destination,
+                               const ReportOptions& options) {
+  const std::vector<RunNumber> listed =
+      options.runs.empty() ? list_run_directories(destination) : options.runs;
+  if (listed.empty()) {
+    throw InputError(
+        fmt::format("{} is not a data directory, and not a destination of talvik transfer",
+                    destination.string()));
+  }
+  ReportParts parts;
+  for (const RunNumber run : std::set(listed.begin(), listed.end())) {
+    const std::optional<RunDirectory> directory = find_run_directory(destination, run);
+    if (directory && !directory->read_block_count()) {
+      parts.findings.errors.add_error("the transfer of run={} is not complete", run);
+      continue;
+    }
+    DataSource source = open_local_source(get_transferred_records(destination, run));
+    source.holds_events = false;
+    ReportOptions run_options = options;
+    run_options.runs = {run};
+    if (options.audit) run_options.destinations.push_back(destination);
+    ReportBuilder(source, run_options, parts).add_runs();
+  }
+  return format_report(std::move(parts), options.audit);
 }
 
 json create_cluster_report(const Config& cluster, const ReportOptions& options) {

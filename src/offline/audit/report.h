@@ -25,6 +25,8 @@ struct ReportOptions {
   /// events then have no independent count; a scenario that replaces that disk implies it
   /// (journal/audit.md).
   bool allow_lost_trigger_record = false;
+  /// Destinations of `talvik transfer`, each of which must hold every kept event of the runs.
+  std::vector<std::filesystem::path> destinations;
 };
 
 /// Returns the report of docs/audit.md for the nodes' directories below `data_directory`. Damage
@@ -33,6 +35,10 @@ struct ReportOptions {
 /// Throws InputError if `data_directory` is not a data directory or lacks one of `options.runs`.
 nlohmann::json create_report(const std::filesystem::path& data_directory,
                              const ReportOptions& options);
+
+/// Like create_report, for the runs at `destination`, from their own records and stream files.
+nlohmann::json create_destination_report(const std::filesystem::path& destination,
+                                         const ReportOptions& options);
 
 /// Like create_report, with the data left on the running trigger and storage nodes of `cluster`.
 nlohmann::json create_cluster_report(const Config& cluster, const ReportOptions& options);

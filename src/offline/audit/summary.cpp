@@ -108,7 +108,14 @@ std::string format_audit(const json& audit) {
       get_count(audit, "verified_events"), get_number(audit, "verified_bytes") / 1e9,
       get_count(audit, "recomputed_kept_verdicts"),
       get_count(audit, "recomputed_rejected_verdicts"));
-  return format_line("Verified", checked) +
+  const std::string transferred =
+      audit.value("transferred_bytes", uint64_t{0}) == 0
+          ? ""
+          : format_line("Transferred",
+                        fmt::format("{} kept events, once in each of their streams ({:.3f} GB)",
+                                    get_count(audit, "transferred_events"),
+                                    get_number(audit, "transferred_bytes") / 1e9));
+  return format_line("Verified", checked) + transferred +
          format_messages(audit.at("warnings"), get_count(audit, "warning_count"), "warning") +
          format_messages(audit.at("errors"), error_count, "error") +
          format_line("Audit",

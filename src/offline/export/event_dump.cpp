@@ -10,24 +10,32 @@ namespace {
 void print_event(const RunReader& run, const StoredEvent& event, std::FILE* output) {
   size_t payload_size = 0;
   for (const ByteView payload : event.fragments) payload_size += payload.size();
-  fmt::print(
-      output,
-      "run={} event={} outcome={} time_ns={} fragments={} payload_bytes={} paths=[{}] "
-      "streams=[{}] missing_sources=[{}]{}\n",
-      event.run, event.event, get_outcome_name(event.outcome), event.trigger_time_ns.value_or(-1),
-      event.fragments.size() - event.missing_sources.size(), payload_size,
-      fmt::join(run.list_paths(event.paths), " "), fmt::join(run.list_streams(event.paths), " "),
-      fmt::join(event.missing_sources, " "), event.selection_error ? " selection_error" : "");
+  const size_t fragment_count = std::ranges::count_if(
+      event.fragments, [](ByteView payload) { return payload.data() != nullptr; });
+  fmt::print(output,
+             "run={} event={} outcome={} time_ns={} fragments={} payload_bytes={} paths=[{}] "
+             "streams=[{}] missing_sources=[{}]{}{}\n",
+             event.run, event.event, get_outcome_name(event.outcome),
+             event.trigger_time_ns.value_or(-1), fragment_count, payload_size,
+             fmt::join(run.list_event_paths(event), " "),
+             fmt::join(run.list_event_tags(event), " "), fmt::join(event.missing_sources, " "),
+             event.selection_error ? " selection_error" : "", event.reduced ? " reduced" : "");
+}
+
+void print_bytes(const std::string& label, ByteView bytes, size_t byte_count, std::FILE* output) {
+  fmt::print(output, "  {} size={} payload={:02x}{}\n", label, bytes.size(),
+             fmt::join(bytes.first(std::min(byte_count, bytes.size())), ""),
+             bytes.size() > byte_count ? "..." : "");
 }
 
 void print_fragments(const StoredEvent& event, size_t byte_count, std::FILE* output) {
   for (size_t source = 0; source < event.fragments.size(); ++source) {
     const ByteView payload = event.fragments[source];
-    if (payload.data() == nullptr) continue;
-    fmt::print(output, "  source={} size={} payload={:02x}{}\n", source, payload.size(),
-               fmt::join(payload.first(std::min(byte_count, payload.size())), ""),
-               payload.size() > byte_count ? "..." : "");
+    if (payload.data() != nullptr)
+      print_bytes(fmt::format("source={}", source), payload, byte_count, output);
   }
+  for (const StoredProduct& product : event.products)
+    print_bytes("product=" + product.name, product.data, byte_count, output);
 }
 
 }  // namespace

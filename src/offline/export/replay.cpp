@@ -64,7 +64,7 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
   ReplayCounts counts;
   fmt::print(output, "event,online_paths,replay_paths,match\n");
   while (const std::optional<StoredEvent> event = reader->read_event()) {
-    if (!event->selected || !event->trigger_time_ns ||
+    if (!event->selected || event->reduced || !event->trigger_time_ns ||
         (event->selection_error && !options.include_errors)) {
       ++counts.skipped;
       continue;

@@ -20,7 +20,8 @@ constexpr Duration kListingRetryDelay = 5s;
 void check_against_outcome(const BatchView& batch, const BlockOutcome& outcome) {
   const auto matches = [&](const KeptEvent& kept, const StoredEventView& event) {
     return event.header.event == outcome.first_event + kept.index &&
-           event.header.flags == kept.flags && event.header.paths == kept.paths;
+           event.header.flags == kept.flags && event.header.paths == kept.paths &&
+           std::ranges::equal(event.trailer.high_paths, kept.high_paths);
   };
   if (!std::ranges::equal(outcome.kept, batch.events, matches)) {
     throw std::runtime_error("the batch contradicts the ledger");

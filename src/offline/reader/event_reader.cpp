@@ -6,16 +6,24 @@
 namespace talvik {
 namespace {
 
+/// Returns what the ledger says about the event.
+StoredEvent describe_kept_event(const DecidedBlock& block, const KeptEvent& kept) {
+  return {.run = block.outcome.run,
+          .event = block.outcome.first_event + kept.index,
+          .outcome = get_outcome_kind(&kept),
+          .selected = was_selection_run(block.get_missing_ranges(kept.index)),
+          .selection_error = (kept.flags & kEventSelectionError) != 0,
+          .paths = kept.paths,
+          .path_indices = kept.get_paths()};
+}
+
 StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
                          uint16_t source_count) {
   const auto index = static_cast<uint32_t>(view.header.event - block.outcome.first_event);
-  StoredEvent event{.run = block.outcome.run,
-                    .event = view.header.event,
-                    .outcome = get_outcome_kind(find_kept_event(block.outcome, index)),
-                    .selected = was_selection_run(block.get_missing_ranges(index)),
-                    .selection_error = (view.header.flags & kEventSelectionError) != 0,
-                    .paths = view.header.paths,
-                    .missing_sources = list_missing_sources(view, source_count)};
+  StoredEvent event = describe_kept_event(block, *find_kept_event(block.outcome, index));
+  event.missing_sources = list_missing_sources(view, source_count);
+  for (const ProductView& product : view.trailer.products)
+    event.products.push_back({std::string(product.name), product.data});
   event.fragments.resize(source_count);
   for (const FragmentHeader* fragment : view.fragments) {
     event.trigger_time_ns = fragment->trigger_time_ns;
@@ -54,10 +62,10 @@ std::deque<ReadResult> read_events(BatchFinder& finder, const std::vector<Decide
 /// Plans the reads of the requested events of a run on the storage nodes.
 class StoredRunPlanner {
  public:
-  StoredRunPlanner(RunStatePointer run, EventSpan span, std::optional<uint64_t> path_mask)
+  StoredRunPlanner(RunStatePointer run, EventSpan span, std::optional<std::string> stream)
       : run_(std::move(run)),
         span_(span),
-        path_mask_(path_mask),
+        stream_(std::move(stream)),
         outcomes_(run_->ledger, run_->header, span, errors_),
         finder_(run_->dataset, run_->info.run, {span.first_event, span.end_event}) {}
 
@@ -65,7 +73,7 @@ class StoredRunPlanner {
     std::optional<EventNumber> first_event;
     const auto read_block = [&] {
       std::optional<DecidedBlock> block = outcomes_.read_block();
-      while (block && !is_requested(block->outcome)) block = outcomes_.read_block();
+      while (block && !is_requested(*block)) block = outcomes_.read_block();
       if (block && !first_event) first_event = block->outcome.first_event;
       return block;
     };
@@ -80,17 +88,22 @@ class StoredRunPlanner {
       explain_failures(results, *first_event);
       std::erase_if(results, [this](const ReadResult& result) {
         const auto* event = std::get_if<StoredEvent>(&result);
-        return event != nullptr && path_mask_ && (event->paths & *path_mask_) == 0;
+        return event != nullptr && !is_in_stream(*event);
       });
       return results;
     };
   }
 
  private:
-  bool is_requested(const BlockOutcome& outcome) const {
+  bool is_in_stream(const StoredEvent& event) const {
+    return !stream_ || std::ranges::binary_search(run_->paths.list_streams(event), *stream_);
+  }
+
+  bool is_requested(const DecidedBlock& block) const {
+    const BlockOutcome& outcome = block.outcome;
     return std::ranges::any_of(outcome.kept, [&](const KeptEvent& kept) {
       return contains_event(span_, outcome.first_event + kept.index) &&
-             (!path_mask_ || (kept.paths & *path_mask_) != 0);
+             (!stream_ || is_in_stream(describe_kept_event(block, kept)));
     });
   }
 
@@ -113,7 +126,7 @@ class StoredRunPlanner {
 
   RunStatePointer run_;
   EventSpan span_;
-  std::optional<uint64_t> path_mask_;
+  std::optional<std::string> stream_;
   ErrorList errors_;
   KeptOutcomeStream outcomes_;
   BatchFinder finder_;
@@ -135,9 +148,16 @@ ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes
   return [&finder, blocks = std::move(blocks), span] { return read_events(finder, blocks, span); };
 }
 
-std::unique_ptr<EventReader> create_event_reader(RunStatePointer run, EventSpan span,
-                                                 std::optional<uint64_t> path_mask) {
-  const auto planner = std::make_shared<StoredRunPlanner>(std::move(run), span, path_mask);
+std::unique_ptr<EventReader> StoredRun::open_events(
+    EventSpan span, const std::optional<std::string>& stream) const {
+  if (info.pruned)
+    throw InputError(fmt::format("run={} is pruned: only its outcomes remain", info.run));
+  if (std::max(span.first_event, info.first_event) < header.pruned_blocks.end_event) {
+    throw InputError(fmt::format(
+        "run={}: the events below {} are pruned; read the transferred files, or start there",
+        info.run, header.pruned_blocks.end_event));
+  }
+  const auto planner = std::make_shared<StoredRunPlanner>(shared_from_this(), span, stream);
   return create_prefetching_reader(
       [planner](uint64_t size_bytes) { return planner->plan_task(size_bytes); });
 }

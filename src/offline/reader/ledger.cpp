@@ -191,6 +191,8 @@ RunIndex Ledger::read_run_header(RunNumber run, std::optional<EventNumber> event
   for (const Bytes& encoded : read_entries(get_first_sequence(file_index))) {
     const LedgerEntry entry = decode_entry(encoded);
     for (const LedgerRecord& record : entry.records) {
+      const auto* menu = std::get_if<MenuRecord>(&record);
+      if (menu != nullptr && menu->run == run) header.menus = {menu->menu};
       const auto* start = std::get_if<RunStart>(&record);
       if (start == nullptr || start->run != run) continue;
       header.start = *start;

@@ -39,9 +39,9 @@ class Ledger {
   std::optional<RunIndex> read_stored_summary(RunNumber run) const;
   /// Sets `pruned`, `pruned_blocks` and `retired`.
   void set_retention(RunIndex& run) const;
-  /// Returns the `start`, `start_sequence`, `state`, retention and `moves` of `run`, without
-  /// reading its outcomes. With `event`, `moves` may lack those of other batches. Throws InputError
-  /// if the ledger has no such run, or if it is retired.
+  /// Returns the `start`, `start_sequence`, `state`, first menu, retention and `moves` of `run`,
+  /// without reading its outcomes. With `event`, `moves` may lack those of other batches. Throws
+  /// InputError if the ledger has no such run, or if it is retired.
   RunIndex read_run_header(RunNumber run, std::optional<EventNumber> event = {}) const;
   /// Returns the trigger process of the last TriggerReservation of `run`, or 0 if there is none.
   uint64_t find_trigger_incarnation(RunNumber run) const;

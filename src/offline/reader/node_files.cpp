@@ -143,6 +143,12 @@ std::string get_node_directory_name(NodeId node) {
   return fmt::format("{}-{}", get_role_name(node.role), node.index);
 }
 
+bool is_data_directory(const fs::path& path) {
+  return std::ranges::any_of(list_names(path), [](const std::string& name) {
+    return name == get_node_directory_name({Role::kStorage, parse_name_suffix<uint16_t>(name)});
+  });
+}
+
 Dataset open_data_directory(const fs::path& directory) {
   Dataset dataset{
       open_node_directory(directory / get_node_directory_name(kTriggerId), Role::kTrigger)};

@@ -79,7 +79,9 @@ std::string get_segment_path(RunNumber run, const SegmentName& name);
 /// Returns a name such as "storage-1".
 std::string get_node_directory_name(NodeId node);
 
-/// Throws InputError if `directory` has no "storage-N" subdirectory.
+/// True if `path` has a "storage-N" subdirectory.
+bool is_data_directory(const std::filesystem::path& path);
+/// Throws InputError unless is_data_directory.
 Dataset open_data_directory(const std::filesystem::path& directory);
 
 }  // namespace talvik

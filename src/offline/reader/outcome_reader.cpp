@@ -68,8 +68,8 @@ class LedgerOutcomeReader final : public OutcomeReader {
 
 }  // namespace
 
-std::unique_ptr<OutcomeReader> create_outcome_reader(RunStatePointer run, EventSpan span) {
-  return std::make_unique<LedgerOutcomeReader>(std::move(run), span);
+std::unique_ptr<OutcomeReader> StoredRun::open_outcomes(EventSpan span) const {
+  return std::make_unique<LedgerOutcomeReader>(shared_from_this(), span);
 }
 
 }  // namespace talvik

@@ -16,7 +16,7 @@ RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
   return std::move(*index);
 }
 
-RunIndex RunIndexReader::build_index(const Ledger& ledger, RunNumber run) {
+const RunIndex& RunIndexReader::build_index(const Ledger& ledger, RunNumber run) {
   const uint64_t first_file = ledger.get_summary().retention.get_first_file(run);
   if (first_file != first_file_) {
     builder_ = {};

@@ -10,10 +10,11 @@ class RunIndexReader {
  public:
   /// Throws InputError if the ledger has no such run.
   RunIndex read_index(const Ledger& ledger, RunNumber run);
+  /// Reads only the ledger files, and copies nothing. The result lacks Ledger::set_retention, and
+  /// is valid until the next call.
+  const RunIndex& build_index(const Ledger& ledger, RunNumber run);
 
  private:
-  RunIndex build_index(const Ledger& ledger, RunNumber run);
-
   uint64_t first_file_ = 0;
   uint64_t next_sequence_ = 1;
   LedgerIndexBuilder builder_;

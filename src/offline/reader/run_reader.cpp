@@ -1,65 +1,89 @@
-#include <fmt/core.h>
-
 #include <numeric>
 
-#include "offline/reader/run_state.h"
+#include "offline/reader/transferred_run.h"
 
 namespace talvik {
+namespace {
 
-RunReader::State::State(Dataset source, RunNumber run)
-    : dataset(std::move(source)),
-      ledger(dataset),
-      header(ledger.read_run_header(run)),
-      paths(header.start.plugins),
-      info{.run = run,
-           .first_event = header.start.first_event,
-           .source_count = header.start.source_count,
-           .unix_time_ns = header.start.unix_time_ns,
-           .stopped = header.state == RunState::kStopped,
-           .pruned = header.pruned,
-           .configuration = header.start.configuration,
-           .plugins = header.start.plugins} {}
-
-RunReader::RunReader(const std::filesystem::path& data_directory, uint32_t run)
-    : RunReader(open_data_directory(data_directory), run) {}
-
-RunReader::RunReader(const Dataset& dataset, uint32_t run) {
-  dataset.check_holds_run(run);
-  state_ = std::make_shared<const State>(dataset, run);
+PathList expand_mask(const TriggerPaths& paths, uint64_t mask) {
+  return mask == UINT64_MAX ? paths.list_all_indices() : join_paths(mask);
 }
+
+}  // namespace
+
+void RunReader::State::set_start(const RunStart& start) {
+  info.run = start.run;
+  info.first_event = start.first_event;
+  info.source_count = start.source_count;
+  info.unix_time_ns = start.unix_time_ns;
+  info.configuration = start.configuration;
+  info.plugins = start.plugins;
+}
+
+StoredRun::StoredRun(Dataset source, RunNumber run) : dataset(std::move(source)), ledger(dataset) {
+  dataset.check_holds_run(run);
+  header = ledger.read_run_header(run);
+  paths = TriggerPaths(get_run_menu(header).menu);
+  set_start(header.start);
+  info.stopped = header.state == RunState::kStopped;
+  info.pruned = header.pruned;
+}
+
+RunReader::RunReader(const std::filesystem::path& path, uint32_t run)
+    : state_(is_data_directory(path)
+                 ? std::make_shared<const StoredRun>(open_data_directory(path), run)
+                 : open_transferred_run(path, run)) {}
+
+RunReader::RunReader(const Dataset& dataset, uint32_t run)
+    : state_(std::make_shared<const StoredRun>(dataset, run)) {}
 
 const RunInfo& RunReader::get_info() const { return state_->info; }
 
 std::vector<std::string> RunReader::list_paths(uint64_t paths) const {
-  return state_->paths.list_paths(paths);
+  return state_->paths.list_paths(expand_mask(state_->paths, paths));
 }
 
 std::vector<std::string> RunReader::list_streams(uint64_t paths) const {
-  return state_->paths.list_streams(paths);
+  return state_->paths.list_tags(expand_mask(state_->paths, paths));
 }
+
+std::vector<std::string> RunReader::list_event_paths(const StoredEvent& event) const {
+  return state_->paths.list_paths(event.path_indices);
+}
+
+std::vector<std::string> RunReader::list_event_tags(const StoredEvent& event) const {
+  return state_->paths.list_tags(event.path_indices);
+}
+
+std::vector<LuminosityBlockInfo> RunReader::read_luminosity_blocks() const {
+  std::vector<LuminosityBlockInfo> blocks;
+  for (const LuminositySummary& block : state_->read_luminosity_blocks()) {
+    const TriggerInterval& interval = block.interval;
+    Duration dead_time{};
+    for (const DeadTime& part : interval.dead_times) dead_time += part.duration;
+    blocks.push_back({interval.luminosity_block, interval.first_event, interval.end_event,
+                      interval.start_time.count(), interval.end_time.count(),
+                      interval.paused_time.count(), dead_time.count(), interval.vetoed_count,
+                      block.accepted, block.rejected, block.incomplete});
+  }
+  return blocks;
+}
+
+RunMenu RunReader::read_menus() const { return state_->read_menus(); }
 
 std::unique_ptr<EventReader> RunReader::open_events(
     EventSpan span, const std::optional<std::string>& stream) const {
-  if (state_->info.pruned) {
-    throw InputError(fmt::format("run={} is pruned: only its outcomes remain", state_->info.run));
-  }
-  const EventNumber pruned_end = state_->header.pruned_blocks.end_event;
-  if (std::max(span.first_event, state_->info.first_event) < pruned_end) {
-    throw InputError(
-        fmt::format("run={}: the events below {} are pruned; read the transferred files, or start "
-                    "at that event",
-                    state_->info.run, pruned_end));
-  }
-  return create_event_reader(
-      state_, span, stream ? std::optional(state_->paths.get_stream_mask(*stream)) : std::nullopt);
+  if (stream) state_->paths.check_stream(*stream);
+  return state_->open_events(span, stream);
 }
 
 std::unique_ptr<OutcomeReader> RunReader::open_outcomes(EventSpan span) const {
-  return create_outcome_reader(state_, span);
+  return state_->open_outcomes(span);
 }
 
-std::vector<uint32_t> list_runs(const std::filesystem::path& data_directory) {
-  const Dataset dataset = open_data_directory(data_directory);
+std::vector<uint32_t> list_runs(const std::filesystem::path& path) {
+  if (std::vector<uint32_t> runs = list_transferred_runs(path); !runs.empty()) return runs;
+  const Dataset dataset = open_data_directory(path);
   if (dataset.only_run) return {*dataset.only_run};
   std::vector<uint32_t> runs(Ledger(dataset).get_summary().run);
   std::iota(runs.begin(), runs.end(), 1);

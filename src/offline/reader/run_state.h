@@ -6,21 +6,38 @@
 
 namespace talvik {
 
+/// A run on storage nodes, or in transferred files. Thread-safe.
 struct RunReader::State {
-  State(Dataset source, RunNumber run);
+  virtual ~State() = default;
+  /// `stream` must be a stream of the run.
+  virtual std::unique_ptr<EventReader> open_events(
+      EventSpan span, const std::optional<std::string>& stream) const = 0;
+  virtual std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const = 0;
+  virtual std::vector<LuminositySummary> read_luminosity_blocks() const = 0;
+  virtual RunMenu read_menus() const = 0;
 
-  Dataset dataset;
-  Ledger ledger;
-  RunIndex header;
+  void set_start(const RunStart& start);
+
   TriggerPaths paths;
   RunInfo info;
 };
 
-using RunStatePointer = std::shared_ptr<const RunReader::State>;
+/// A std::shared_ptr must own it.
+struct StoredRun final : RunReader::State, std::enable_shared_from_this<StoredRun> {
+  StoredRun(Dataset source, RunNumber run);
+  std::unique_ptr<EventReader> open_events(EventSpan span,
+                                           const std::optional<std::string>& stream) const override;
+  std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override;
+  std::vector<LuminositySummary> read_luminosity_blocks() const override {
+    return ledger.read_run_index(info.run).luminosity_blocks;
+  }
+  RunMenu read_menus() const override { return get_run_menu(ledger.read_run_index(info.run)); }
 
-/// With `path_mask`, yields only the events that one of those paths kept.
-std::unique_ptr<EventReader> create_event_reader(RunStatePointer run, EventSpan span,
-                                                 std::optional<uint64_t> path_mask);
-std::unique_ptr<OutcomeReader> create_outcome_reader(RunStatePointer run, EventSpan span);
+  Dataset dataset;
+  Ledger ledger;
+  RunIndex header;
+};
+
+using RunStatePointer = std::shared_ptr<const StoredRun>;
 
 }  // namespace talvik

@@ -1,6 +1,6 @@
 #include "offline/reader/trigger_paths.h"
 
-#include <fmt/ranges.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -29,41 +29,67 @@ RunMenu get_run_menu(const RunIndex& run) {
                                       : run.menus;
 }
 
-TriggerPaths::TriggerPaths(const std::string& plugins)
-    : paths_(parse_plugin_description(plugins).paths) {}
-
-PathList TriggerPaths::get_all_paths() const {
-  PathList paths(paths_.size());
-  std::iota(paths.begin(), paths.end(), 0);
-  return paths;
+PathList TriggerPaths::list_all_indices() const {
+  PathList indices(paths_.size());
+  std::iota(indices.begin(), indices.end(), 0);
+  return indices;
 }
 
-std::vector<std::string> TriggerPaths::list_paths(PathView paths) const {
+std::vector<std::string> TriggerPaths::list_paths(PathView indices) const {
   std::vector<std::string> names;
-  for (const uint16_t path : paths) {
-    if (path < paths_.size()) names.push_back(paths_[path].name);
+  for (const uint16_t index : indices) {
+    if (index < paths_.size()) names.push_back(paths_[index].name);
   }
   return names;
 }
 
-std::vector<std::string> TriggerPaths::list_streams(PathView paths) const {
-  std::set<std::string> streams;
-  for (const uint16_t path : paths) {
-    if (path < paths_.size())
-      streams.insert(paths_[path].streams.begin(), paths_[path].streams.end());
+std::vector<std::string> TriggerPaths::list_tags(PathView indices) const {
+  std::set<std::string> tags;
+  for (const uint16_t index : indices) {
+    if (index < paths_.size())
+      tags.insert(paths_[index].streams.begin(), paths_[index].streams.end());
   }
+  return {tags.begin(), tags.end()};
+}
+
+std::vector<std::string> TriggerPaths::list_streams() const {
+  std::set<std::string> streams = {kErrorStream, kIncompleteStream, kUntaggedStream};
+  for (const MenuPath& path : paths_) streams.insert(path.streams.begin(), path.streams.end());
   return {streams.begin(), streams.end()};
 }
 
-PathList TriggerPaths::get_stream_paths(const std::string& stream) const {
-  PathList paths = get_all_paths();
-  std::erase_if(
-      paths, [&](uint16_t path) { return std::ranges::count(paths_[path].streams, stream) == 0; });
-  if (paths.empty()) {
-    throw InputError(fmt::format("stream={} is unknown; the run has the streams [{}]", stream,
-                                 fmt::join(list_streams(get_all_paths()), ", ")));
+std::vector<std::string> TriggerPaths::list_streams(const StoredEvent& event) const {
+  if (event.selection_error) return {kErrorStream};
+  if (!event.selected) return {kIncompleteStream};
+  std::vector<std::string> streams = list_tags(event.path_indices);
+  const auto is_untagged = [this](uint16_t index) {
+    return index >= paths_.size() || paths_[index].streams.empty();
+  };
+  if ((streams.empty() || std::ranges::any_of(event.path_indices, is_untagged)) &&
+      std::ranges::count(streams, kUntaggedStream) == 0) {
+    streams.emplace_back(kUntaggedStream);
+    std::ranges::sort(streams);
   }
-  return paths;
+  return streams;
+}
+
+void TriggerPaths::check_stream(const std::string& stream) const {
+  const std::vector<std::string> streams = list_streams();
+  if (std::ranges::binary_search(streams, stream)) return;
+  throw InputError(fmt::format("stream={} is unknown; the run has the streams [{}]", stream,
+                               fmt::join(streams, ", ")));
+}
+
+std::vector<bool> TriggerPaths::get_kept_sources(const std::string& stream,
+                                                 uint16_t source_count) const {
+  const auto settings = std::ranges::find(streams_, stream, &MenuStream::name);
+  const bool is_whole = settings == streams_.end() || !settings->sources;
+  std::vector<bool> is_kept(source_count, is_whole);
+  if (is_whole) return is_kept;
+  for (const SourceId source : *settings->sources) {
+    if (source < source_count) is_kept[source] = true;
+  }
+  return is_kept;
 }
 
 }  // namespace talvik

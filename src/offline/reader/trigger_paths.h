@@ -1,38 +1,42 @@
 #pragma once
 
 #include "ledger/ledger_index.h"
+#include "talvik/reader.h"
 
 namespace talvik {
 
-/// Returns the menus of `run`. A run of ledger version 1 or 2 has one, made from RunStart::plugins,
-/// without a SelectionCode; if that text is malformed, it has no paths.
+/// The streams that every run has. They keep whole events.
+inline constexpr const char* kErrorStream = "errors";           ///< The selection failed.
+inline constexpr const char* kIncompleteStream = "incomplete";  ///< The selection did not run.
+inline constexpr const char* kUntaggedStream = "untagged";      ///< Kept by a path with no stream.
+
+/// Returns the menus of `run`, also for a release that recorded its paths in RunStart::plugins. If
+/// that is malformed, there are no paths.
 RunMenu get_run_menu(const RunIndex& run);
 
-/// The names and stream tags of a run's trigger paths.
+/// The trigger paths and streams of a run, which do not change during it.
 class TriggerPaths {
  public:
-  explicit TriggerPaths(std::vector<MenuPath> paths) : paths_(std::move(paths)) {}
-  explicit TriggerPaths(const RunIndex& run) : TriggerPaths(get_run_menu(run).menu.paths) {}
-  /// `plugins` is the RunStart::plugins of ledger version 1 or 2.
-  explicit TriggerPaths(const std::string& plugins);
+  TriggerPaths() = default;
+  explicit TriggerPaths(Menu menu)
+      : paths_(std::move(menu.paths)), streams_(std::move(menu.streams)) {}
 
-  PathList get_all_paths() const;
-  std::vector<std::string> list_paths(PathView paths) const;
-  /// Returns the sorted tags of `paths`, each once.
-  std::vector<std::string> list_streams(PathView paths) const;
-  /// Returns the paths tagged with `stream`. Throws InputError if there is none.
-  PathList get_stream_paths(const std::string& stream) const;
-
-  std::vector<std::string> list_paths(uint64_t mask) const { return list_paths(join_paths(mask)); }
-  std::vector<std::string> list_streams(uint64_t mask) const {
-    return list_streams(join_paths(mask));
-  }
-  uint64_t get_stream_mask(const std::string& stream) const {
-    return get_path_mask(get_stream_paths(stream));
-  }
+  PathList list_all_indices() const;
+  std::vector<std::string> list_paths(PathView indices) const;
+  /// Returns the sorted stream tags of the paths `indices`, each once.
+  std::vector<std::string> list_tags(PathView indices) const;
+  /// Returns all tags and the streams that every run has, sorted.
+  std::vector<std::string> list_streams() const;
+  /// Returns the sorted streams that hold `event`; at least one.
+  std::vector<std::string> list_streams(const StoredEvent& event) const;
+  /// Throws InputError if the run has no such stream.
+  void check_stream(const std::string& stream) const;
+  /// Returns whether the transferred files of `stream` keep each source.
+  std::vector<bool> get_kept_sources(const std::string& stream, uint16_t source_count) const;
 
  private:
   std::vector<MenuPath> paths_;
+  std::vector<MenuStream> streams_;
 };
 
 }  // namespace talvik

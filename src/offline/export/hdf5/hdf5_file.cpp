@@ -26,7 +26,13 @@ hid_t create_file(const std::filesystem::path& path) {
   // HDF5 1.10 frees a file whose last write failed, and its exit handler then closes it again.
   H5dont_atexit();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);
-  return H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, H5P_DEFAULT);
+  // The format of HDF5 1.8 allows attributes above 64 kB, such as the names of 4,096 paths.
+  const Hdf5Handle access(H5Pcreate(H5P_FILE_ACCESS), "H5Pcreate");
+  check_result(H5Pset_libver_bounds(access.get(), H5F_LIBVER_V18, H5F_LIBVER_V18),
+               "H5Pset_libver_bounds");
+  const hid_t file = H5Fcreate(path.c_str(), H5F_ACC_TRUNC, H5P_DEFAULT, access.get());
+  check_result(file, "H5Fcreate");  // Closing `access` clears the error stack.
+  return file;
 }
 
 int get_rank(hsize_t width) { return width == 0 ? 1 : 2; }

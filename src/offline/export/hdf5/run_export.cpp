@@ -4,8 +4,11 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <map>
+
 #include "base/system.h"
 #include "offline/export/hdf5/hdf5_file.h"
+#include "offline/reader/block_columns.h"
 
 namespace talvik {
 namespace {
@@ -13,6 +16,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr int64_t kLayoutVersion = 1;
+constexpr int64_t kMissingSize = -1;
+constexpr int64_t kDroppedSize = -2;  ///< The stream does not keep the source.
 constexpr size_t kOutcomeChunkRows = 1 << 18;
 
 void write_attributes(const Hdf5File& file, const RunReader& run) {
@@ -55,6 +60,59 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
   return count;
 }
 
+void write_luminosity_blocks(const Hdf5File& file, const std::vector<LuminosityBlockInfo>& blocks) {
+  visit_block_columns([&]<class T>(const std::string& name, T LuminosityBlockInfo::*member) {
+    const hid_t wide_type = std::is_signed_v<T> ? H5T_NATIVE_INT64 : H5T_NATIVE_UINT64;
+    Hdf5Column column(file, ("luminosity_blocks/" + name).c_str(),
+                      std::is_same_v<T, uint32_t> ? H5T_NATIVE_UINT32 : wide_type);
+    for (const LuminosityBlockInfo& block : blocks) column.append_value(block.*member);
+    column.flush_rows();
+  });
+}
+
+/// The tables with any number of rows for each stored event.
+class EventDetails {
+ public:
+  explicit EventDetails(const Hdf5File& file) : file_(file) {}
+
+  void add_event(uint64_t row, const StoredEvent& event) {
+    for (const uint16_t index : event.path_indices) {
+      path_row_.append_value(row);
+      path_index_.append_value(index);
+    }
+    for (const StoredProduct& product : event.products) {
+      const auto [entry, is_new] = name_indices_.try_emplace(product.name, names_.size());
+      if (is_new) names_.push_back(product.name);
+      product_row_.append_value(row);
+      name_index_.append_value(entry->second);
+      offset_.append_value(std::exchange(data_size_, data_size_ + product.data.size()));
+      size_.append_value<uint64_t>(product.data.size());
+      data_.append_bytes(std::as_bytes(product.data));
+    }
+  }
+
+  void finish_tables() {
+    for (Hdf5Column* column :
+         {&path_row_, &path_index_, &product_row_, &name_index_, &offset_, &size_, &data_}) {
+      column->flush_rows();
+    }
+    file_.write_attribute("product_names", names_);
+  }
+
+ private:
+  const Hdf5File& file_;
+  Hdf5Column path_row_{file_, "event_paths/event_row", H5T_NATIVE_UINT64};
+  Hdf5Column path_index_{file_, "event_paths/path_index", H5T_NATIVE_UINT16};
+  Hdf5Column product_row_{file_, "products/event_row", H5T_NATIVE_UINT64};
+  Hdf5Column name_index_{file_, "products/name_index", H5T_NATIVE_UINT32};
+  Hdf5Column offset_{file_, "products/offset", H5T_NATIVE_UINT64};
+  Hdf5Column size_{file_, "products/size", H5T_NATIVE_UINT64};
+  Hdf5Column data_{file_, "products/data", H5T_NATIVE_UINT8};
+  std::map<std::string, uint32_t> name_indices_;
+  std::vector<std::string> names_;
+  uint64_t data_size_ = 0;
+};
+
 uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_count) {
   Hdf5Column number(file, "events/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "events/outcome", H5T_NATIVE_UINT8);
@@ -64,6 +122,7 @@ uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_c
   Hdf5Column offset(file, "events/fragment_offset", H5T_NATIVE_UINT64, source_count);
   Hdf5Column size(file, "events/fragment_size", H5T_NATIVE_INT64, source_count);
   Hdf5Column data(file, "events/data", H5T_NATIVE_UINT8);
+  EventDetails details(file);
   uint64_t count = 0;
   for (uint64_t data_size = 0; const std::optional<StoredEvent> event = reader.read_event();
        ++count) {
@@ -76,12 +135,16 @@ uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_c
     std::vector<int64_t> sizes;
     for (const ByteView payload : event->fragments) {
       offsets.push_back(std::exchange(data_size, data_size + payload.size()));
-      sizes.push_back(payload.data() != nullptr ? static_cast<int64_t>(payload.size()) : -1);
+      sizes.push_back(payload.data() != nullptr ? static_cast<int64_t>(payload.size())
+                                                : kDroppedSize);
       data.append_bytes(std::as_bytes(payload));
     }
+    for (const SourceId source : event->missing_sources) sizes.at(source) = kMissingSize;
     offset.append_values(offsets);
     size.append_values(sizes);
+    details.add_event(count, *event);
   }
+  details.finish_tables();
   for (Hdf5Column* column : {&number, &outcome, &flags, &paths, &time, &offset, &size, &data}) {
     column->flush_rows();
   }
@@ -93,7 +156,11 @@ ExportCounts write_file(const RunReader& run, const ExportOptions& options, cons
       options.outcomes_only ? nullptr : run.open_events(options.span, options.stream);
   const Hdf5File file(path);
   write_attributes(file, run);
-  ExportCounts counts{write_outcomes(file, *run.open_outcomes(options.span))};
+  write_luminosity_blocks(file, run.read_luminosity_blocks());
+  ExportCounts counts;
+  if (run.get_info().has_outcomes || options.outcomes_only) {
+    counts.outcome_count = write_outcomes(file, *run.open_outcomes(options.span));
+  }
   if (events) counts.event_count = write_events(file, *events, run.get_info().source_count);
   file.flush_file();
   return counts;

@@ -1,0 +1,111 @@
+#include "offline/transfer/transfer.h"
+
+#include <fmt/core.h>
+
+#include "cli/data_options.h"
+#include "config/load.h"
+#include "deploy/data_directory.h"
+#include "offline/transfer/durable_destination.h"
+#include "service/control/client.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kCommandTimeout = 30s;
+/// Added to the age at which a storage node closes a segment.
+constexpr Duration kPublicationMargin = 15s;
+
+struct Arguments {
+  DataOptions data;
+  TransferOptions transfer;
+  std::optional<RunNumber> run;
+};
+
+void submit_command(ControlClient& client, Command command) {
+  command.user = "transfer";
+  const CommandResult result = client.submit_command(command, kCommandTimeout);
+  if (result.status == CommandResult::kCommitted) return;
+  throw std::runtime_error(
+      fmt::format("{} is not confirmed: {}", describe_command(command), result.message));
+}
+
+int run_transfer(Arguments arguments) {
+  DataOptions& data = arguments.data;
+  TransferOptions& options = arguments.transfer;
+  if (arguments.run) options.first_run = options.last_run = *arguments.run;
+  if (!data.directory.empty() && find_lock_holder(data.directory)) {
+    data.cluster_file = get_cluster_file_path(data.directory);
+  }
+  std::optional<Config> cluster;
+  std::optional<ControlClient> client;
+  if (!data.cluster_file.empty()) {
+    cluster = load_config(data.cluster_file);
+    options.publication_timeout = cluster->storage.segment_max_age + kPublicationMargin;
+    options.cluster_directories = list_cluster_directories(*cluster);
+    if (options.prune) client.emplace(*cluster);
+  } else if (data.directory.empty()) {
+    throw InputError("expected --config CLUSTER_FILE or --data DIRECTORY");
+  } else if (options.prune || options.follow) {
+    throw InputError("--follow and --prune need a running cluster, or --config CLUSTER_FILE");
+  }
+  options.submit_command = [&](const Command& command) { submit_command(*client, command); };
+  options.print_error = [](const std::string& text) { fmt::print(stderr, "talvik: {}\n", text); };
+  options.print_progress = [](const std::string& text) {
+    fmt::print("{}\n", text);
+    std::fflush(stdout);
+  };
+  return transfer_runs(data.open_source(), options) ? 0 : 1;
+}
+
+SubcommandAction define_transfer(CLI::App& parser) {
+  const auto arguments = std::make_shared<Arguments>();
+  TransferOptions& options = arguments->transfer;
+  parser
+      .add_option("destination", options.destinations, "Directories, each of which gets all files")
+      ->required();
+  parser.add_option("--config", arguments->data.cluster_file,
+                    "Read from the running nodes of this cluster file");
+  parser
+      .add_option("--data", arguments->data.directory,
+                  "The data directory of a cluster on this host")
+      ->excludes("--config");
+  parser.add_flag("--follow", options.follow,
+                  "Wait for further luminosity blocks and runs, and repeat what fails");
+  parser
+      .add_option("--run", arguments->run, "Only this run. Default: every run that is not pruned")
+      ->check(CLI::PositiveNumber);
+  parser.add_option("--first-run", options.first_run, "Skip the runs before this one")
+      ->check(CLI::PositiveNumber)
+      ->excludes("--run");
+  parser.add_option("--jobs", options.job_count, "Luminosity blocks in progress at a time")
+      ->check(CLI::Range(1, 64))
+      ->capture_default_str();
+  parser.add_flag("--prune", options.prune,
+                  "Delete each luminosity block from the cluster once it is verified");
+  parser
+      .add_flag("--redundant", options.is_redundant,
+                "Declare that one destination survives the loss of a disk")
+      ->needs("--prune");
+  parser
+      .add_flag("--drop-raw-data", options.drop_raw_data,
+                "Also prune events whose streams keep only a part of them")
+      ->needs("--prune");
+  parser
+      .add_flag("--retire", options.retire,
+                "Also delete the ledger files and trigger record of each run but the last")
+      ->needs("--prune");
+  parser
+      .add_flag("--allow-lost-events", options.allow_lost_events,
+                "Omit and list the events that have no good copy")
+      ->needs("--run")
+      ->excludes("--follow");
+  add_lost_trigger_option(parser, options.allow_lost_trigger_record);
+  return [arguments] { return run_transfer(*arguments); };
+}
+
+const bool kRegistered = register_subcommand(
+    "transfer", "Write one file per stream and luminosity block, and optionally prune them",
+    define_transfer);
+
+}  // namespace
+}  // namespace talvik

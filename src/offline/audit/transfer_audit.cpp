@@ -1,0 +1,211 @@
+#include "offline/audit/transfer_audit.h"
+
+#include "offline/reader/kept_outcome_stream.h"
+
+namespace talvik {
+namespace {
+
+class BlockVerifier {
+ public:
+  explicit BlockVerifier(const ExpectedBlock& expected)
+      : expected_(expected),
+        paths_(expected.description.menus.menu),
+        events_(expected.list_events()),
+        tallies_(events_.size()) {}
+
+  void add_file(const StreamFile& file) {
+    const auto& [stream, description] = file.get_header();
+    if (encode(description) != encode(expected_.description)) {
+      throw std::runtime_error(file.get_path().string() + ": the header differs from the ledger");
+    }
+    streams_.push_back(stream);
+    result_.size_bytes += file.get_size();
+    lost_events_.insert(file.get_index().lost_events.begin(), file.get_index().lost_events.end());
+    const std::vector<bool> kept_sources =
+        paths_.get_kept_sources(stream, description.start.source_count);
+    const std::unique_ptr<EventReader> reader = file.open_events();
+    while (const std::optional<StoredEvent> event = reader->read_event()) {
+      if (const char* defect = add_event(*event, stream, kept_sources)) {
+        throw std::runtime_error(
+            fmt::format("{}: event={} {}", file.get_path().string(), event->event, defect));
+      }
+    }
+  }
+
+  VerifiedBlock finish_block() {
+    const BlockDescription& description = expected_.description;
+    std::ranges::sort(streams_);
+    if (streams_ != paths_.list_streams()) {
+      throw std::runtime_error(
+          fmt::format("run={} luminosity_block={} does not have one file for each stream",
+                      description.start.run, description.block.interval.luminosity_block));
+    }
+    for (size_t index = 0; index < events_.size(); ++index) {
+      const Tally& tally = tallies_[index];
+      if (tally.file_count == 0 && lost_events_.contains(events_[index])) {
+        ++result_.lost_count;
+        continue;
+      }
+      if (tally.file_count != tally.stream_count) {
+        throw std::runtime_error(fmt::format(
+            "run={} event={} is in {} transferred files; expected {}", description.start.run,
+            events_[index], tally.file_count, tally.stream_count));
+      }
+      ++result_.event_count;
+      result_.reduced_count += tally.is_whole ? 0 : 1;
+    }
+    return result_;
+  }
+
+ private:
+  struct Tally {
+    size_t file_count = 0;
+    size_t stream_count = 1;
+    bool is_whole = false;
+  };
+
+  /// Returns a description of the defect, or null.
+  const char* add_event(const StoredEvent& event, const std::string& stream,
+                        std::vector<bool> expected_sources) {
+    const auto number = std::ranges::lower_bound(events_, event.event);
+    if (number == events_.end() || *number != event.event)
+      return "is not a kept event of the block";
+    if (!has_committed_outcome(event)) return "differs from its outcome in the ledger";
+    for (const SourceId source : event.missing_sources) {
+      if (source < expected_sources.size()) expected_sources[source] = false;
+    }
+    for (size_t source = 0; source < expected_sources.size(); ++source) {
+      if (expected_sources[source] != (event.fragments[source].data() != nullptr)) {
+        return "does not have the fragments that its stream keeps";
+      }
+    }
+    const std::vector<std::string> streams = paths_.list_streams(event);
+    if (!std::ranges::binary_search(streams, stream)) return "does not belong to this stream";
+    Tally& tally = tallies_[number - events_.begin()];
+    tally = {tally.file_count + 1, streams.size(), tally.is_whole || !event.reduced};
+    return nullptr;
+  }
+
+  bool has_committed_outcome(const StoredEvent& event) const {
+    const DecidedBlock& block = *std::ranges::upper_bound(expected_.outcomes, event.event, {},
+                                                          &DecidedBlock::get_end_event);
+    const auto index = static_cast<uint32_t>(event.event - block.outcome.first_event);
+    const KeptEvent* kept = find_kept_event(block.outcome, index);
+    const std::vector<MissingRange> missing = block.get_missing_ranges(index);
+    return event.path_indices == kept->get_paths() && event.outcome == get_outcome_kind(kept) &&
+           event.selection_error == ((kept->flags & kEventSelectionError) != 0) &&
+           event.selected == was_selection_run(missing) &&
+           event.missing_sources == list_sources(missing);
+  }
+
+  const ExpectedBlock& expected_;
+  TriggerPaths paths_;
+  std::vector<EventNumber> events_;
+  std::vector<Tally> tallies_;  ///< One for each of `events_`.
+  std::vector<std::string> streams_;
+  std::set<EventNumber> lost_events_;
+  VerifiedBlock result_;
+};
+
+}  // namespace
+
+std::vector<EventNumber> ExpectedBlock::list_events() const {
+  const EventSpan span = get_span();
+  std::vector<EventNumber> events;
+  for (const DecidedBlock& block : outcomes) {
+    for (const KeptEvent& kept : block.outcome.kept) {
+      const EventNumber event = block.outcome.first_event + kept.index;
+      if (span.first_event <= event && event < span.end_event) events.push_back(event);
+    }
+  }
+  return events;
+}
+
+BlockDescription describe_block(const RunIndex& run, uint32_t block) {
+  const LuminositySummary& summary = run.luminosity_blocks.at(block);
+  const RunMenu all = get_run_menu(run);
+  // A later change may start at the first event of an empty block, and must not alter its files.
+  size_t version = std::ranges::lower_bound(all.first_events, summary.interval.first_event) -
+                   all.first_events.begin();
+  RunMenu menus{all.get_menu(version)};
+  for (;
+       version < all.first_events.size() && all.first_events[version] < summary.interval.end_event;
+       ++version) {
+    menus.changes.push_back(all.changes.at(version));
+    menus.first_events.push_back(all.first_events[version]);
+  }
+  return {run.start, std::move(menus), summary};
+}
+
+ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
+                                  BlockDescription description) {
+  ExpectedBlock expected{std::move(description)};
+  ErrorList errors;
+  KeptOutcomeStream outcomes(ledger, run, expected.get_span(), errors);
+  while (std::optional<DecidedBlock> block = outcomes.read_block())
+    expected.outcomes.push_back(std::move(*block));
+  errors.throw_first_error();
+  const LuminositySummary& summary = expected.description.block;
+  if (const size_t count = expected.list_events().size();
+      count != summary.accepted + summary.incomplete) {
+    throw std::runtime_error(fmt::format(
+        "run={} luminosity_block={} has {} kept outcomes, but its summary counts {}", run.start.run,
+        summary.interval.luminosity_block, count, summary.accepted + summary.incomplete));
+  }
+  return expected;
+}
+
+VerifiedBlock verify_stream_files(const std::vector<StreamFilePointer>& files,
+                                  const ExpectedBlock& expected) {
+  BlockVerifier verifier(expected);
+  for (const StreamFilePointer& file : files) verifier.add_file(*file);
+  return verifier.finish_block();
+}
+
+VerifiedBlock verify_transferred_block(const RunDirectory& directory,
+                                       const ExpectedBlock& expected) {
+  const TriggerInterval& interval = expected.description.block.interval;
+  const std::optional<BlockManifest> manifest = directory.read_manifest(interval.luminosity_block);
+  if (!manifest || manifest->first_event != interval.first_event ||
+      manifest->end_event != interval.end_event) {
+    throw std::runtime_error(directory.get_manifest_path(interval.luminosity_block).string() +
+                             (manifest ? " differs from the ledger" : " is missing"));
+  }
+  std::vector<StreamFilePointer> files;
+  for (const ManifestFile& file : manifest->files)
+    files.push_back(directory.open_file(*manifest, file));
+  return verify_stream_files(files, expected);
+}
+
+void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
+                           const std::filesystem::path& destination, Findings& findings) {
+  const RunNumber number = run.start.run;
+  const std::optional<RunDirectory> directory = find_run_directory(destination, number);
+  const std::optional<RunIdentity> identity = directory ? directory->read_identity() : std::nullopt;
+  if (!identity || identity->run_id != compute_run_id(run.start)) {
+    return findings.errors.add_error("{} does not hold run={} of this cluster",
+                                     destination.string(), number);
+  }
+  if (identity->first_block > 0) {
+    findings.warnings.add_error(
+        "run={}: the luminosity blocks below {} were pruned before the transfer to {}", number,
+        identity->first_block, destination.string());
+  }
+  for (uint32_t block = identity->first_block; block < run.luminosity_blocks.size(); ++block) {
+    try {
+      const VerifiedBlock verified = verify_transferred_block(
+          *directory, read_expected_block(ledger, run, describe_block(run, block)));
+      findings.transferred_event_count += verified.event_count;
+      findings.transferred_bytes += verified.size_bytes;
+      if (verified.lost_count > 0) {
+        findings.errors.add_error(
+            "run={} luminosity_block={} was transferred without {} lost events", number, block,
+            verified.lost_count);
+      }
+    } catch (const std::runtime_error& error) {
+      findings.errors.add_error("{}", error.what());
+    }
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,49 @@
+// Compares transferred files with the ledger.
+#pragma once
+
+#include "offline/audit/archive_audit.h"
+#include "offline/reader/outcome_stream.h"
+#include "offline/reader/run_directory.h"
+
+namespace talvik {
+
+/// What the stream files of one luminosity block must hold.
+struct ExpectedBlock {
+  BlockDescription description;
+  /// The outcomes that keep events of the block. The first and last may extend beyond it.
+  std::vector<DecidedBlock> outcomes;
+
+  EventSpan get_span() const {
+    return {description.block.interval.first_event, description.block.interval.end_event};
+  }
+  /// Returns the kept events of the block, in order.
+  std::vector<EventNumber> list_events() const;
+};
+
+/// `run` is the result of Ledger::read_run_header. Throws std::runtime_error for a ledger defect.
+ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
+                                  BlockDescription description);
+
+BlockDescription describe_block(const RunIndex& run, uint32_t block);
+
+struct VerifiedBlock {
+  uint64_t event_count = 0;
+  uint64_t size_bytes = 0;
+  uint64_t reduced_count = 0;  ///< The events that are whole in no stream.
+  uint64_t lost_count = 0;     ///< The events that the files declare as lost.
+};
+
+/// Reads every byte of `files`. Throws std::runtime_error unless there is one for each stream, and
+/// each kept event that is not declared as lost is once in each of its streams and in no other,
+/// with its outcome and exactly the fragments that the stream keeps.
+VerifiedBlock verify_stream_files(const std::vector<StreamFilePointer>& files,
+                                  const ExpectedBlock& expected);
+/// Likewise, for the files that the block's manifest lists.
+VerifiedBlock verify_transferred_block(const RunDirectory& directory,
+                                       const ExpectedBlock& expected);
+
+/// Verifies every luminosity block of `run` at `destination`.
+void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
+                           const std::filesystem::path& destination, Findings& findings);
+
+}  // namespace talvik

@@ -1,0 +1,157 @@
+#include "offline/reader/run_directory.h"
+
+#include <fmt/core.h>
+
+#include <charconv>
+#include <nlohmann/json.hpp>
+
+#include "format/segment_file.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr const char* kManifestDirectory = "blocks";
+
+/// Returns a file name that differs for each `stream`, and has no special character.
+std::string escape_stream_name(const std::string& stream) {
+  constexpr size_t kMaxSize = 100;
+  std::string name;
+  for (const unsigned char byte : stream) {
+    const bool is_plain = (byte < 128 && std::isalnum(byte) != 0) || byte == '_' || byte == '-';
+    name += is_plain ? std::string(1, static_cast<char>(byte)) : fmt::format("%{:02X}", byte);
+  }
+  if (!name.empty() && name.size() <= kMaxSize) return name;
+  return fmt::format("{}+{:016x}", name.substr(0, kMaxSize), compute_crc64(view_text(stream)));
+}
+
+std::string format_document(const json& document) {
+  return document.dump(2, ' ', false, json::error_handler_t::replace) + "\n";
+}
+
+template <class T>
+std::optional<T> read_document(const fs::path& path, T (*convert)(const json&)) {
+  const std::optional<Bytes> contents = read_local_file(path);
+  if (!contents) return std::nullopt;
+  try {
+    return convert(json::parse(*contents));
+  } catch (const json::exception& error) {
+    throw std::runtime_error(fmt::format("{} is malformed: {}", path.string(), error.what()));
+  }
+}
+
+}  // namespace
+
+std::string compute_run_id(const RunStart& start) {
+  return fmt::format("{:016x}", compute_crc64(encode(start)));
+}
+
+std::string get_stream_file_path(RunNumber run, uint32_t block, const std::string& stream) {
+  return fmt::format("streams/{0}/{1}-block-{2:06}-{0}{3}", escape_stream_name(stream),
+                     get_run_directory_name(run), block, kStreamFileSuffix);
+}
+
+std::string format_run_identity(const RunIdentity& identity) {
+  return format_document(
+      {{"run", identity.run}, {"run_id", identity.run_id}, {"first_block", identity.first_block}});
+}
+
+std::string format_block_manifest(const BlockManifest& manifest) {
+  json files = json::array();
+  for (const ManifestFile& file : manifest.files) {
+    files.push_back(
+        {{"stream", file.stream},
+         {"path", get_stream_file_path(manifest.run, manifest.luminosity_block, file.stream)},
+         {"size", file.size},
+         {"event_count", file.event_count},
+         {"crc32c", file.crc32c}});
+  }
+  return format_document({{"run", manifest.run},
+                          {"luminosity_block", manifest.luminosity_block},
+                          {"first_event", manifest.first_event},
+                          {"end_event", manifest.end_event},
+                          {"files", files}});
+}
+
+std::string format_completion(uint32_t block_count) {
+  return format_document({{"block_count", block_count}});
+}
+
+fs::path RunDirectory::get_manifest_path(uint32_t block) const {
+  return path_ / kManifestDirectory / fmt::format("block-{:06}.json", block);
+}
+
+std::optional<RunIdentity> RunDirectory::read_identity() const {
+  if (!fs::is_directory(path_)) return std::nullopt;
+  return read_document<RunIdentity>(get_identity_path(), [](const json& document) {
+    return RunIdentity{document.at("run"), document.at("run_id"), document.at("first_block")};
+  });
+}
+
+std::optional<BlockManifest> RunDirectory::read_manifest(uint32_t block) const {
+  auto result = read_document<BlockManifest>(get_manifest_path(block), [](const json& document) {
+    BlockManifest manifest{document.at("run"), document.at("luminosity_block"),
+                           document.at("first_event"), document.at("end_event")};
+    for (const json& file : document.at("files")) {
+      manifest.files.push_back(
+          {file.at("stream"), file.at("size"), file.at("event_count"), file.at("crc32c")});
+    }
+    return manifest;
+  });
+  if (result && (result->files.empty() || result->luminosity_block != block)) {
+    throw std::runtime_error(get_manifest_path(block).string() + " lists no file of its block");
+  }
+  return result;
+}
+
+std::optional<uint32_t> RunDirectory::read_block_count() const {
+  return read_document<uint32_t>(get_completion_path(), [](const json& document) {
+    return document.at("block_count").get<uint32_t>();
+  });
+}
+
+std::vector<uint32_t> RunDirectory::list_blocks() const {
+  std::vector<uint32_t> blocks;
+  for (const std::string& name : list_names(path_ / kManifestDirectory)) {
+    uint32_t block = 0;
+    std::from_chars(name.data() + (name.find('-') + 1), name.data() + name.size(), block);
+    if (get_manifest_path(block).filename() == name) blocks.push_back(block);
+  }
+  std::ranges::sort(blocks);
+  return blocks;
+}
+
+StreamFilePointer RunDirectory::open_file(const BlockManifest& manifest,
+                                          const ManifestFile& file) const {
+  const fs::path path =
+      path_ / get_stream_file_path(manifest.run, manifest.luminosity_block, file.stream);
+  auto opened = std::make_shared<const StreamFile>(path);
+  if (opened->get_size() != file.size || opened->get_checksum() != file.crc32c ||
+      opened->get_index().entries.size() != file.event_count) {
+    throw std::runtime_error(path.string() + " differs from its manifest");
+  }
+  return opened;
+}
+
+std::optional<RunDirectory> find_run_directory(const fs::path& path, RunNumber run) {
+  for (const RunDirectory& directory : {RunDirectory(path, run), RunDirectory(path)}) {
+    const std::optional<RunIdentity> identity = directory.read_identity();
+    if (identity && identity->run == run) return directory;
+  }
+  return std::nullopt;
+}
+
+std::vector<RunNumber> list_run_directories(const fs::path& path) {
+  if (const auto identity = RunDirectory(path).read_identity()) return {identity->run};
+  std::vector<RunNumber> runs;
+  for (const std::string& name : list_names(path)) {
+    const std::optional<RunNumber> run = parse_run_directory_name(name);
+    if (run && fs::exists(RunDirectory(path, *run).get_identity_path())) runs.push_back(*run);
+  }
+  std::ranges::sort(runs);
+  return runs;
+}
+
+}  // namespace talvik

@@ -1,0 +1,228 @@
+#include "offline/reader/transferred_run.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "offline/reader/run_directory.h"
+#include "offline/reader/stream_merger.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Returns `path` if it is a file, and otherwise the stream files in it.
+std::vector<fs::path> list_stream_files(const fs::path& path) {
+  if (fs::is_regular_file(path)) return {path};
+  std::vector<fs::path> files;
+  for (const std::string& name : list_names(path)) {
+    if (name.ends_with(kStreamFileSuffix)) files.push_back(path / name);
+  }
+  return files;
+}
+
+/// The files of one luminosity block, or a gap of blocks that should be there.
+struct BlockFiles {
+  EventInterval events;
+  std::map<std::string, std::function<StreamFilePointer()>> openers;  ///< By stream.
+  std::string gap;  ///< If not empty, the error that a reader gets.
+};
+
+void append_prescale_changes(RunMenu& menus, const BlockDescription& block) {
+  const TriggerInterval& interval = block.block.interval;
+  for (size_t version = 0; version <= block.menus.first_events.size(); ++version) {
+    const std::vector<double> previous = menus.get_prescales(menus.changes.size());
+    const std::vector<double> next = block.menus.get_prescales(version);
+    PrescaleChange change{block.start.run, interval.luminosity_block};
+    for (size_t path = 0; path < std::min(previous.size(), next.size()); ++path) {
+      if (next[path] != previous[path])
+        change.prescales.push_back({static_cast<uint16_t>(path), next[path]});
+    }
+    if (change.prescales.empty()) continue;
+    menus.changes.push_back(std::move(change));
+    menus.start_change(version == 0 ? interval.first_event : block.menus.first_events[version - 1]);
+  }
+}
+
+class TransferredRun final : public RunReader::State,
+                             public std::enable_shared_from_this<TransferredRun> {
+ public:
+  TransferredRun(fs::path path, RunNumber run) : path_(std::move(path)) {
+    if (const std::optional<RunDirectory> directory = find_run_directory(path_, run)) {
+      add_run_directory(*directory);
+    } else {
+      add_stream_files(run);
+    }
+    const auto first = std::ranges::find(blocks_, "", &BlockFiles::gap);
+    if (first == blocks_.end()) {
+      throw InputError(
+          fmt::format("{} is not a data directory, and has no transferred file of run={}",
+                      path_.string(), run));
+    }
+    const StreamFilePointer file = open_any_file(*first);
+    set_start(file->get_header().description.start);
+    paths = TriggerPaths(file->get_header().description.menus.menu);
+    run_id_ = compute_run_id(file->get_header().description.start);
+  }
+
+  std::unique_ptr<EventReader> open_events(
+      EventSpan span, const std::optional<std::string>& stream) const override {
+    return std::make_unique<Reader>(shared_from_this(), span, stream);
+  }
+
+  std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override {
+    return RunReader(open_data_directory(get_transferred_records(path_, info.run)), info.run)
+        .open_outcomes(span);
+  }
+
+  std::vector<LuminositySummary> read_luminosity_blocks() const override {
+    std::vector<LuminositySummary> summaries;
+    for (const BlockFiles& block : blocks_) {
+      if (block.gap.empty())
+        summaries.push_back(open_any_file(block)->get_header().description.block);
+    }
+    return summaries;
+  }
+
+  RunMenu read_menus() const override {
+    std::optional<RunMenu> menus;
+    for (const BlockFiles& block : blocks_) {
+      if (!block.gap.empty()) continue;
+      const StreamFilePointer file = open_any_file(block);
+      if (!menus) menus = {file->get_header().description.menus.menu};
+      append_prescale_changes(*menus, file->get_header().description);
+    }
+    return std::move(*menus);
+  }
+
+ private:
+  class Reader final : public EventReader {
+   public:
+    Reader(std::shared_ptr<const TransferredRun> run, EventSpan span,
+           std::optional<std::string> stream)
+        : run_(std::move(run)), span_(span), stream_(std::move(stream)) {}
+
+    std::optional<StoredEvent> read_event() override {
+      while (true) {
+        if (!errors_.empty()) throw std::runtime_error(errors_.extract(errors_.begin()).value());
+        if (std::optional<StoredEvent> event = events_->read_event()) return event;
+        if (next_index_ == run_->blocks_.size()) return std::nullopt;
+        const BlockFiles& block = run_->blocks_[next_index_++];
+        if (block.events.first < span_.end_event && span_.first_event < block.events.end)
+          open_block(block);
+      }
+    }
+
+   private:
+    void open_block(const BlockFiles& block) {
+      if (!block.gap.empty()) errors_.insert(block.gap);
+      std::vector<std::unique_ptr<EventReader>> streams;
+      for (const auto& [stream, open_file] : block.openers) {
+        try {
+          if (stream == stream_.value_or(stream)) streams.push_back(open_stream(*open_file()));
+        } catch (const std::runtime_error& error) {
+          errors_.insert(error.what());
+        }
+      }
+      events_ = merge_streams(std::move(streams));
+    }
+
+    std::unique_ptr<EventReader> open_stream(const StreamFile& file) {
+      if (compute_run_id(file.get_header().description.start) != run_->run_id_) {
+        throw std::runtime_error(fmt::format("{} belongs to run={} of another cluster",
+                                             file.get_path().string(), run_->info.run));
+      }
+      for (const EventNumber event : file.get_index().lost_events) {
+        if (event < span_.first_event || event >= span_.end_event) continue;
+        errors_.insert(
+            fmt::format("run={} event={} had no good copy at its transfer", run_->info.run, event));
+      }
+      return file.open_events(span_);
+    }
+
+    std::shared_ptr<const TransferredRun> run_;
+    EventSpan span_;
+    std::optional<std::string> stream_;
+    size_t next_index_ = 0;
+    std::set<std::string> errors_;
+    std::unique_ptr<EventReader> events_ = merge_streams({});
+  };
+
+  static StreamFilePointer open_any_file(const BlockFiles& block) {
+    for (auto opener = block.openers.begin();;) {
+      try {
+        return opener->second();
+      } catch (const std::runtime_error&) {
+        if (++opener == block.openers.end()) throw;
+      }
+    }
+  }
+
+  void add_run_directory(const RunDirectory& directory) {
+    uint32_t next_block = 0;
+    const auto add_gap = [&](uint32_t end_block, EventNumber end_event) {
+      if (next_block >= end_block) return;
+      blocks_.push_back(
+          {.events = {blocks_.empty() ? 0 : blocks_.back().events.end, end_event},
+           .gap = fmt::format("{} lacks the luminosity blocks {} to {}",
+                              directory.get_path().string(), next_block, end_block - 1)});
+    };
+    const std::optional<uint32_t> block_count = directory.read_block_count();
+    for (const uint32_t block : directory.list_blocks()) {
+      std::optional<BlockManifest> listed = directory.read_manifest(block);
+      if (!listed) continue;
+      const auto manifest = std::make_shared<BlockManifest>(std::move(*listed));
+      add_gap(block, manifest->first_event);
+      blocks_.push_back({{manifest->first_event, manifest->end_event}});
+      for (const ManifestFile& file : manifest->files) {
+        blocks_.back().openers[file.stream] = [=] { return directory.open_file(*manifest, file); };
+      }
+      next_block = block + 1;
+    }
+    add_gap(block_count.value_or(0), UINT64_MAX);
+    info.stopped = info.has_outcomes = block_count.has_value();
+  }
+
+  void add_stream_files(RunNumber run) {
+    std::map<uint32_t, BlockFiles> blocks;
+    for (const fs::path& path : list_stream_files(path_)) {
+      const StreamFileHeader header = StreamFile(path).get_header();
+      if (header.description.start.run != run) continue;
+      const TriggerInterval& interval = header.description.block.interval;
+      BlockFiles& block = blocks[interval.luminosity_block];
+      block.events = {interval.first_event, interval.end_event};
+      block.openers[header.stream] = [path] { return std::make_shared<const StreamFile>(path); };
+    }
+    for (auto& [number, block] : blocks) blocks_.push_back(std::move(block));
+    info.has_outcomes = false;
+  }
+
+  fs::path path_;
+  std::string run_id_;
+  std::vector<BlockFiles> blocks_;
+};
+
+}  // namespace
+
+std::vector<RunNumber> list_transferred_runs(const fs::path& path) {
+  if (is_data_directory(path)) return {};
+  if (std::vector<RunNumber> runs = list_run_directories(path); !runs.empty()) return runs;
+  std::set<RunNumber> runs;
+  for (const fs::path& file : list_stream_files(path))
+    runs.insert(StreamFile(file).get_header().description.start.run);
+  return {runs.begin(), runs.end()};
+}
+
+std::shared_ptr<const RunReader::State> open_transferred_run(const fs::path& path, RunNumber run) {
+  return std::make_shared<const TransferredRun>(path, run);
+}
+
+fs::path get_transferred_records(const fs::path& path, RunNumber run) {
+  const std::optional<RunDirectory> directory = find_run_directory(path, run);
+  if (directory && directory->read_block_count()) return directory->get_records_path();
+  throw InputError(fmt::format(
+      "{} is not a data directory, and holds no complete transfer of run={}", path.string(), run));
+}
+
+}  // namespace talvik

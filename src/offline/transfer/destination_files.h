@@ -1,0 +1,50 @@
+// Crash-safe changes to a run's directory at a destination. They throw std::system_error.
+#pragma once
+
+#include "offline/reader/run_directory.h"
+
+namespace talvik {
+
+/// Creates the directory with its `identity`, unless it has one. Throws InputError if it belongs to
+/// a run of another cluster.
+void create_run_directory(const RunDirectory& directory, const RunIdentity& identity);
+
+/// Syncs the file `path`, and evicts it from the page cache, so that a read comes from the disk.
+void evict_file(const std::filesystem::path& path);
+
+/// Holds unfinished files. Its destructor removes what was not published.
+class PartialDirectory {
+ public:
+  /// Removes what earlier processes left under the same `name`, so the caller must hold its lock.
+  PartialDirectory(const RunDirectory& run, const std::string& name);
+  PartialDirectory(const PartialDirectory&) = delete;
+  PartialDirectory& operator=(const PartialDirectory&) = delete;
+  ~PartialDirectory();
+
+  /// Returns where the file or directory that is to become `target` must be written.
+  std::filesystem::path get_path(const std::filesystem::path& target) const {
+    return path_ / target.filename();
+  }
+  /// Renames it to `target`, durably.
+  void publish_path(const std::filesystem::path& target) const;
+  void publish_text(const std::filesystem::path& target, std::string_view text) const;
+
+ private:
+  std::filesystem::path path_;
+};
+
+/// Divides the work on a run among processes. The kernel releases the locks of one that dies. They
+/// only avoid double work: two processes write the same bytes, and publish them atomically.
+class WorkLocks {
+ public:
+  explicit WorkLocks(const RunDirectory& run);
+
+  /// Returns false if another process holds the lock.
+  bool try_lock(uint32_t index) const;
+  void unlock(uint32_t index) const;
+
+ private:
+  FileDescriptor file_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <condition_variable>
+#include <future>
+
+#include "offline/reader/run_index_reader.h"
+#include "offline/transfer/block_transfer.h"
+#include "offline/transfer/destination_files.h"
+
+namespace talvik {
+
+inline constexpr Duration kTransferRetryInterval = 2s;
+
+/// What the runs of one transfer share. Jobs use only `source`, `options` and `notify_job_end`.
+struct TransferContext {
+  const Dataset& source;
+  const TransferOptions& options;
+  std::shared_ptr<const Ledger> ledger;
+  size_t running_job_count = 0;
+
+  std::mutex mutex;
+  std::condition_variable job_end;
+  bool has_job_ended = false;  ///< Guarded by `mutex`.
+
+  bool has_free_slot() const { return running_job_count < options.job_count; }
+  void notify_job_end();
+  void wait_for_job(Time deadline);
+  /// Returns false after printing the error that `step` throws. Passes on an InputError.
+  bool try_step(const std::function<void()>& step) const;
+};
+
+/// Takes one run through its stages: transfer each luminosity block, prune the blocks in order,
+/// transfer the run's records, prune the run, retire it. It prunes only blocks that this process
+/// has verified, and holds their locks until then, so that no other process verifies them again.
+class RunTransfer {
+ public:
+  enum Status : uint8_t { kUnfinished, kFinished, kFailed };
+
+  /// `context` must outlive it.
+  RunTransfer(TransferContext& context, RunNumber run)
+      : context_(context), options_(context.options), run_(run), is_pruning_(options_.prune) {}
+
+  /// Does what needs no waiting. `is_oldest` says that no earlier run is in progress.
+  Status advance(bool is_oldest);
+
+ private:
+  struct Job {
+    std::future<TransferredBlock> future;
+    std::atomic<bool> has_ended = false;
+    std::optional<TransferredBlock> result;
+    Time retry_time;  ///< kNever after a failure that is not repeated.
+    ~Job() {
+      if (future.valid()) future.wait();
+    }
+  };
+
+  Status advance_stages(bool is_oldest);
+  void update_index();
+  void open_directories();
+  void start_job(Job& job, std::function<TransferredBlock()> work);
+  bool can_start(uint32_t lock_index, const Job& job) const;
+  void collect_job(uint32_t lock_index, Job& job);
+  bool has_manifests(uint32_t block) const;
+  /// Returns true if no block that is closed so far needs a further job.
+  bool advance_blocks();
+  void start_block_job(uint32_t block, Job& job);
+  void prune_blocks();
+  void stop_pruning(const std::string& reason);
+  Status finish_run(bool is_oldest);
+  void submit_command(Command command) const;
+
+  TransferContext& context_;
+  const TransferOptions& options_;
+  RunNumber run_;
+  bool is_pruning_;
+  bool has_failed_ = false;
+  Time retry_time_;
+
+  RunIndexReader index_reader_;
+  RunIndex stopped_index_;
+  const RunIndex* index_ = nullptr;  ///< `stopped_index_`, or that of `index_reader_`.
+  std::vector<RunDirectory> directories_;
+  std::optional<WorkLocks> locks_;
+
+  uint32_t pruned_count_ = 0;
+  bool is_run_pruned_ = false;
+  uint32_t next_block_ = 0;       ///< Each lower one is finished, or in `jobs_`.
+  std::map<uint32_t, Job> jobs_;  ///< By luminosity block.
+  Job records_job_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,106 @@
+#include "offline/transfer/stream_writer.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/assert.h"
+
+namespace talvik {
+namespace {
+
+/// Smaller pieces are collected into writes of this size.
+constexpr size_t kBufferSize = 256 << 10;
+/// Write-back starts after this much, so that it overlaps with the reading of further events.
+constexpr uint64_t kWriteBackSize = 8 << 20;
+
+}  // namespace
+
+StreamWriter::StreamWriter(const std::vector<std::filesystem::path>& paths,
+                           const StreamFileHeader& header)
+    : kept_sources_(TriggerPaths(header.description.menus.menu)
+                        .get_kept_sources(header.stream, header.description.start.source_count)),
+      totals_{header.stream} {
+  for (const std::filesystem::path& path : paths) {
+    FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
+    check_system_call(static_cast<bool>(file), "create " + path.string());
+    outputs_.push_back({std::move(file), "write " + path.string()});
+  }
+  Bytes record;
+  append_record(record, kStreamHeaderFormat, encode(header));
+  append_padded(record);
+}
+
+void StreamWriter::add_event(const StoredEvent& event) {
+  TALVIK_ASSERT(index_.entries.empty() || index_.entries.back().event < event.event,
+                "event={} is out of order in stream={}", event.event, totals_.stream);
+  EventDescription description{event.event,           event.trigger_time_ns, event.selected,
+                               event.selection_error, event.path_indices,    event.missing_sources};
+  std::vector<ByteView> parts;  // Fragments that are adjacent in memory are one part.
+  for (size_t source = 0; source < std::min(event.fragments.size(), kept_sources_.size());
+       ++source) {
+    const ByteView payload = event.fragments[source];
+    if (payload.data() == nullptr || !kept_sources_[source]) continue;
+    ++description.fragment_count;
+    const uint8_t* start = payload.data() - sizeof(FragmentHeader);
+    if (parts.empty() || parts.back().data() + parts.back().size() != start)
+      parts.emplace_back(start, start);
+    parts.back() = {parts.back().data(), start + get_fragment_size(payload.size())};
+  }
+  for (const StoredProduct& product : event.products) {
+    description.products.push_back({product.name, static_cast<uint32_t>(product.data.size())});
+    parts.push_back(product.data);
+  }
+  append_padded(encode(description));
+  for (const ByteView part : parts) append_padded(part);
+  index_.entries.push_back({event.event, totals_.size, totals_.crc32c});
+}
+
+ManifestFile StreamWriter::finish_file(std::vector<EventNumber> lost_events) {
+  index_.lost_events = std::move(lost_events);
+  Bytes records;
+  append_record(records, kStreamIndexFormat, encode(index_));
+  append_record(records, kStreamTrailerFormat, view_object(totals_.size));
+  append_bytes(records);
+  write_bytes(buffer_);
+  // Only this descriptor is certain to learn of a failed write-back.
+  for (const Output& output : outputs_)
+    check_system_call(fsync(output.file.get()) == 0, output.operation);
+  totals_.event_count = index_.entries.size();
+  return totals_;
+}
+
+void StreamWriter::append_padded(ByteView bytes) {
+  constexpr std::array<uint8_t, kStreamAlignment> kZeros{};
+  append_bytes(bytes);
+  append_bytes({kZeros.data(), round_up(bytes.size(), kStreamAlignment) - bytes.size()});
+}
+
+void StreamWriter::append_bytes(ByteView bytes) {
+  totals_.crc32c = compute_crc32c(bytes, totals_.crc32c);
+  totals_.size += bytes.size();
+  if (buffer_.size() + bytes.size() > kBufferSize) {
+    write_bytes(buffer_);
+    buffer_.clear();
+  }
+  if (bytes.size() > kBufferSize) return write_bytes(bytes);
+  buffer_.insert(buffer_.end(), bytes.begin(), bytes.end());
+}
+
+void StreamWriter::write_bytes(ByteView bytes) {
+  for (const Output& output : outputs_) {
+    for (ByteView rest = bytes; !rest.empty();) {
+      const ssize_t count = write(output.file.get(), rest.data(), rest.size());
+      check_system_call(count > 0 || errno == EINTR, output.operation);
+      rest = rest.subspan(std::max<ssize_t>(count, 0));
+    }
+  }
+  written_size_ += bytes.size();
+  for (; submitted_size_ + kWriteBackSize <= written_size_; submitted_size_ += kWriteBackSize) {
+    for (const Output& output : outputs_) {
+      sync_file_range(output.file.get(), static_cast<off_t>(submitted_size_), kWriteBackSize,
+                      SYNC_FILE_RANGE_WRITE);
+    }
+  }
+}
+
+}  // namespace talvik

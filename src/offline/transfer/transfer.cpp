@@ -1,0 +1,92 @@
+#include "offline/transfer/transfer.h"
+
+#include "offline/transfer/durable_destination.h"
+#include "offline/transfer/run_transfer.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kMinPollInterval = 200ms;
+constexpr Duration kMaxPollInterval = 3s;
+
+void check_pruning_rules(const TransferOptions& options) {
+  for (const std::filesystem::path& destination : options.destinations) {
+    check_durable_destination(destination, options.cluster_directories);
+  }
+  if (options.is_redundant || count_file_systems(options.destinations) >= 2) return;
+  throw InputError(
+      "--prune needs two destinations in different file systems, or --redundant if the storage of "
+      "one destination survives the loss of a disk");
+}
+
+class Transfer {
+ public:
+  Transfer(const Dataset& source, const TransferOptions& options)
+      : context_{source, options}, next_run_(options.first_run), last_run_(options.last_run) {}
+
+  bool transfer_all() {
+    if (!context_.options.follow) {
+      poll_ledger();
+      if (last_run_ == next_run_) context_.ledger->check_run_exists(last_run_);
+      last_run_ = std::min(last_run_, context_.ledger->get_summary().run);
+    }
+    while (next_run_ <= last_run_ || !runs_.empty()) {
+      if (get_monotonic_time() >= next_poll_time_ &&
+          !context_.try_step([this] { poll_ledger(); })) {
+        if (!context_.options.follow) return false;
+        next_poll_time_ = get_monotonic_time() + kTransferRetryInterval;
+      }
+      if (!context_.ledger || !advance_runs()) context_.wait_for_job(next_poll_time_);
+    }
+    return !has_failed_;
+  }
+
+ private:
+  void poll_ledger() {
+    const Time start_time = get_monotonic_time();
+    auto ledger = std::make_shared<const Ledger>(context_.source);
+    // The nodes that answer may be behind one that has failed.
+    if (!context_.ledger || ledger->get_summary().position.sequence >=
+                                context_.ledger->get_summary().position.sequence) {
+      context_.ledger = std::move(ledger);
+    }
+    // A poll decodes the last ledger file, whose size grows with the trigger rate.
+    const Time now = get_monotonic_time();
+    next_poll_time_ = now + std::clamp(10 * (now - start_time), kMinPollInterval, kMaxPollInterval);
+  }
+
+  /// Returns true if a run was added or finished.
+  bool advance_runs() {
+    const size_t initial_count = runs_.size();
+    for (auto run = runs_.begin(); run != runs_.end();) {
+      const RunTransfer::Status status = run->second.advance(run == runs_.begin());
+      has_failed_ |= status == RunTransfer::kFailed;
+      run = status == RunTransfer::kUnfinished ? std::next(run) : runs_.erase(run);
+    }
+    next_run_ = std::max<uint64_t>(
+        next_run_, context_.ledger->get_summary().retention.last_retired_run + 1ULL);
+    if (!context_.has_free_slot() ||
+        next_run_ > std::min(last_run_, context_.ledger->get_summary().run)) {
+      return runs_.size() < initial_count;
+    }
+    runs_.try_emplace(next_run_, context_, next_run_);
+    ++next_run_;
+    return true;
+  }
+
+  TransferContext context_;
+  std::map<RunNumber, RunTransfer> runs_;
+  uint64_t next_run_;
+  RunNumber last_run_;
+  Time next_poll_time_;
+  bool has_failed_ = false;
+};
+
+}  // namespace
+
+bool transfer_runs(const Dataset& source, const TransferOptions& options) {
+  if (options.prune) check_pruning_rules(options);
+  return Transfer(source, options).transfer_all();
+}
+
+}  // namespace talvik

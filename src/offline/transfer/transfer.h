@@ -1,0 +1,40 @@
+// `talvik transfer`: moves the luminosity blocks of runs to destinations (docs/data-access.md).
+#pragma once
+
+#include <functional>
+
+#include "offline/reader/node_files.h"
+#include "wire/command.h"
+
+namespace talvik {
+
+struct TransferOptions {
+  std::vector<std::filesystem::path> destinations;
+  RunNumber first_run = 1;
+  RunNumber last_run = UINT32_MAX;
+  /// Waits for further blocks and runs, and repeats what fails. Without it, the transfer covers
+  /// the blocks that are closed when it reaches their run.
+  bool follow = false;
+  size_t job_count = 4;  ///< The luminosity blocks in progress at a time.
+  /// How long a block waits for storage nodes to publish its events.
+  Duration publication_timeout{};
+
+  bool prune = false;
+  bool is_redundant = false;  ///< One destination suffices for `prune`.
+  bool drop_raw_data = false;
+  bool retire = false;
+  bool allow_lost_events = false;
+  bool allow_lost_trigger_record = false;                  ///< See ReportOptions.
+  std::vector<std::filesystem::path> cluster_directories;  ///< See check_durable_destination.
+
+  /// Returns once the command is committed, or throws std::runtime_error.
+  std::function<void(const Command&)> submit_command;
+  std::function<void(const std::string&)> print_progress;
+  std::function<void(const std::string&)> print_error;
+};
+
+/// Returns true if all work is done, and false if an error was printed for a part of it. Throws
+/// InputError if the destinations do not allow what `options` asks for.
+bool transfer_runs(const Dataset& source, const TransferOptions& options);
+
+}  // namespace talvik

@@ -1,0 +1,250 @@
+#include "offline/transfer/transfer.h"
+
+#include <fmt/core.h>
+
+#include "base/random.h"
+#include "fixture.h"
+#include "offline/export/replay.h"
+#include "offline/transfer/destination_files.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::ThrowsMessage;
+
+/// The run has five luminosity blocks, of which the last is empty.
+class TransferTest : public RecordedRunTest {
+ protected:
+  TransferTest() {
+    run_ = RecordedRun(create_shape(R"(crash_events = [5000000300]
+path = [{name = "jet", streams = ["physics", ".."]}]
+[[fault]]
+action = "drop_fragments"
+target = "readout:1"
+at = "98ms"
+for = "4ms")"));
+    run_.write_files(directory_);
+    options_.submit_command = [this](const Command& command) { commands_.push_back(command); };
+    options_.print_progress = [](const std::string& /*text*/) {};
+    options_.print_error = [this](const std::string& text) { errors_.push_back(text); };
+  }
+
+  bool transfer_run() { return transfer_runs(open_data_directory(directory_), options_); }
+  bool transfer_and_prune() {
+    options_.prune = options_.is_redundant = true;
+    return transfer_run();
+  }
+  BlockPrune get_last_prune() const {
+    BlockPrune last;
+    for (const Command& command : commands_) {
+      if (command.kind == Command::kPruneBlocks) last = command.pruned_blocks;
+    }
+    return last;
+  }
+
+  fs::path get_file(uint32_t block, const std::string& stream) const {
+    return run_directory_.get_path() / get_stream_file_path(1, block, stream);
+  }
+  std::vector<std::string> audit_destination() const {
+    return create_destination_report(destination_, {})["audit"]["errors"];
+  }
+
+  /// Makes the two streams of the path "jet" keep only these sources.
+  void reduce_streams(std::vector<SourceId> physics, std::vector<SourceId> other) {
+    Menu menu = RunReader(directory_, 1).read_menus().menu;
+    menu.streams = {{"physics", physics}, {"..", other}};
+    run_.entries.front().records.emplace_back(MenuRecord{.run = 1, .menu = menu});
+    run_.write_files(directory_);
+  }
+
+  /// Returns everything that a reader yields for each event.
+  static std::vector<Bytes> read_contents(const fs::path& path,
+                                          std::optional<std::string> stream = {},
+                                          EventSpan span = {}) {
+    std::vector<Bytes> contents;
+    const std::unique_ptr<EventReader> reader = RunReader(path, 1).open_events(span, stream);
+    while (const std::optional<StoredEvent> event = reader->read_event()) {
+      contents.push_back(encode(EventDescription{event->event, event->trigger_time_ns,
+                                                 event->selected, event->selection_error,
+                                                 event->path_indices, event->missing_sources}));
+      for (const ByteView payload : event->fragments)
+        Encoder(contents.back()).write(Bytes(payload.begin(), payload.end()));
+    }
+    return contents;
+  }
+
+  fs::path destination_ = root_ / "destination";
+  RunDirectory run_directory_{destination_, 1};
+  TransferOptions options_{.destinations = {destination_}};
+  std::vector<Command> commands_;
+  std::vector<std::string> errors_;
+};
+
+TEST_F(TransferTest, write_each_event_once_to_each_of_its_streams_at_each_destination) {
+  options_.destinations.push_back(root_ / "second");
+  ASSERT_TRUE(transfer_run());
+  for (const fs::path& destination : options_.destinations) {
+    EXPECT_EQ(read_contents(destination), read_contents(directory_));
+    for (const char* stream : {"physics", "..", "untagged", "errors", "incomplete"}) {
+      EXPECT_FALSE(read_contents(destination, stream).empty()) << stream;
+      EXPECT_EQ(read_contents(destination, stream), read_contents(directory_, stream));
+    }
+  }
+  EXPECT_EQ(read_contents(destination_, "incomplete").size(), 4);
+  EXPECT_EQ(read_contents(destination_, "errors").size(), 1);
+  EXPECT_THAT(commands_, IsEmpty());
+}
+
+TEST_F(TransferTest, audit_and_replay_destination_after_cluster_is_gone) {
+  ASSERT_TRUE(transfer_run());
+  const nlohmann::json expected = create_report(directory_, {.audit = false});
+  fs::remove_all(directory_);
+  EXPECT_THAT(audit_destination(), IsEmpty());
+  EXPECT_EQ(create_destination_report(destination_, {.audit = false}), expected);
+  ReplayCounts counts;
+  capture_lines(
+      [&](std::FILE* output) { counts = replay_run(RunReader(destination_, 1), {}, output); });
+  EXPECT_EQ(counts.replayed, list_kept_events().size() - 5);
+  EXPECT_EQ(counts.different, 0);
+}
+
+TEST_F(TransferTest, read_renamed_file_alone) {
+  ASSERT_TRUE(transfer_run());
+  fs::rename(get_file(2, "physics"), root_ / "file");
+  fs::remove_all(destination_);
+  EXPECT_EQ(read_contents(root_ / "file"),
+            read_contents(directory_, "physics", {kFirstEvent + 200, kFirstEvent + 300}));
+  const std::vector<LuminosityBlockInfo> blocks =
+      RunReader(root_ / "file", 1).read_luminosity_blocks();
+  ASSERT_EQ(blocks.size(), 1);
+  EXPECT_EQ(blocks[0].luminosity_block, 2);
+  EXPECT_EQ(blocks[0].accepted + blocks[0].rejected, 100);
+  EXPECT_EQ(blocks[0].dead_time_ns, 1'000'000);
+}
+
+TEST_F(TransferTest, detect_any_flipped_byte_of_stream_file) {
+  ASSERT_TRUE(transfer_run());
+  const fs::path file = get_file(0, "incomplete");
+  Random random(1);
+  for (int trial = 0; trial < 300; ++trial) {
+    const uint64_t offset = random.draw_below(fs::file_size(file));
+    flip_byte(file, offset);
+    EXPECT_THROW(read_contents(file), std::runtime_error) << "offset=" << offset;
+    flip_byte(file, offset);
+  }
+}
+
+TEST_F(TransferTest, report_missing_block_and_missing_file_and_continue) {
+  ASSERT_TRUE(transfer_run());
+  fs::remove(run_directory_.get_manifest_path(0));
+  fs::remove(get_file(1, "errors"));
+  EXPECT_THAT(audit_destination(), testing::ElementsAre(HasSubstr("block-000000.json is missing"),
+                                                        HasSubstr("block-000001-errors.tvx")));
+  const std::unique_ptr<EventReader> reader = RunReader(destination_, 1).open_events();
+  for (const char* text : {"lacks the luminosity blocks 0 to 0", "block-000001-errors.tvx"}) {
+    EXPECT_THAT([&] { reader->read_event(); }, ThrowsMessage<std::runtime_error>(HasSubstr(text)));
+  }
+  EXPECT_EQ(read_event_numbers(*reader).size(),
+            read_contents(directory_, {}, {kFirstEvent + 100}).size());
+}
+
+TEST_F(TransferTest, detect_files_that_contradict_the_ledger) {
+  ASSERT_TRUE(transfer_run());
+  run_.find_outcome(run_.batches[0]).kept[0].paths ^= 4;
+  run_.write_files(directory_);
+  const std::vector<std::string> errors =
+      create_report(directory_, {.destinations = {destination_}})["audit"]["errors"];
+  EXPECT_THAT(errors, match_error("differs from its outcome in the ledger"));
+}
+
+TEST_F(TransferTest, repair_what_a_crash_or_damage_left_before_pruning) {
+  ASSERT_TRUE(transfer_run());
+  flip_byte(get_file(0, "physics"), fs::file_size(get_file(0, "physics")) - 2000);
+  fs::remove(run_directory_.get_manifest_path(1));
+  fs::remove(get_file(2, "untagged"));
+  fs::create_directories(run_directory_.get_path() / "partial/block-000001.0/file");
+  fs::remove_all(run_directory_.get_records_path() / "trigger-0");
+  EXPECT_TRUE(transfer_and_prune());
+  EXPECT_THAT(audit_destination(), IsEmpty());
+  EXPECT_TRUE(fs::is_empty(run_directory_.get_path() / "partial"));
+  EXPECT_EQ(get_last_prune().block_count, 5);
+  EXPECT_EQ(commands_.back().kind, Command::kPrune);
+}
+
+TEST_F(TransferTest, prune_no_batch_that_a_failed_block_needs) {
+  // The batch from event 96 to 103 has events of blocks 0 and 1.
+  const auto lost = std::ranges::find_if(run_.batches, [](const RecordedBatch& batch) {
+    return batch.header.first_event > kFirstEvent + 100;
+  });
+  lost->nodes.clear();
+  run_.write_files(directory_);
+  EXPECT_FALSE(transfer_and_prune());
+  EXPECT_THAT(errors_, match_error("have no good copy"));
+  EXPECT_THAT(run_directory_.list_blocks(), testing::ElementsAre(0, 2, 3, 4));
+  EXPECT_EQ(commands_.back().kind, Command::kPruneBlocks);
+  EXPECT_EQ(get_last_prune().end_event, kFirstEvent + 96);
+
+  options_.allow_lost_events = true;
+  EXPECT_TRUE(transfer_and_prune());
+  EXPECT_THAT(
+      audit_destination(),
+      testing::ElementsAre(HasSubstr(fmt::format("without {} lost events", lost->events.size()))));
+  EXPECT_THROW(read_contents(destination_), std::runtime_error);
+}
+
+TEST_F(TransferTest, drop_raw_data_only_with_the_option) {
+  reduce_streams({0, 2}, {});
+  EXPECT_FALSE(transfer_and_prune());
+  EXPECT_THAT(errors_, match_error("--drop-raw-data"));
+  EXPECT_THAT(commands_, IsEmpty());
+  EXPECT_THAT(audit_destination(), IsEmpty());
+  options_.drop_raw_data = true;
+  EXPECT_TRUE(transfer_and_prune());
+  EXPECT_TRUE(commands_.front().pruned_blocks.drops_raw_data);
+}
+
+TEST_F(TransferTest, join_fragments_of_reduced_streams) {
+  reduce_streams({0, 2}, {1, 3});
+  ASSERT_TRUE(transfer_run());
+  const StoredEvent event =
+      RunReader(destination_, 1).open_events({}, "physics")->read_event().value();
+  EXPECT_TRUE(event.reduced && event.missing_sources.empty());
+  for (size_t source = 0; source < 4; ++source)
+    EXPECT_EQ(event.fragments[source].data() != nullptr, source % 2 == 0);
+  EXPECT_EQ(read_contents(destination_), read_contents(directory_));
+}
+
+TEST_F(TransferTest, refuse_to_prune_with_one_file_system) {
+  options_.prune = true;
+  options_.destinations.push_back(root_ / "second");
+  EXPECT_THAT([&] { transfer_run(); }, ThrowsMessage<InputError>(HasSubstr("--redundant")));
+  EXPECT_FALSE(fs::exists(destination_));
+}
+
+TEST_F(TransferTest, refuse_destination_of_another_cluster) {
+  ASSERT_TRUE(transfer_run());
+  ++std::get<RunStart>(run_.entries[0].records[0]).unix_time_ns;
+  run_.write_files(directory_);
+  EXPECT_THAT([&] { transfer_and_prune(); },
+              ThrowsMessage<InputError>(HasSubstr("another cluster")));
+  EXPECT_THAT(commands_, IsEmpty());
+}
+
+TEST_F(TransferTest, tell_reader_that_its_events_were_pruned_meanwhile) {
+  const RunReader opened(directory_, 1);
+  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  std::erase_if(run_.batches,
+                [](const auto& batch) { return batch.header.first_event < kFirstEvent + 200; });
+  run_.write_files(directory_);
+  EXPECT_THAT([&] { opened.open_events()->read_event(); },
+              ThrowsMessage<std::runtime_error>(HasSubstr("have been pruned since")));
+  EXPECT_THROW(read_contents(directory_), InputError);
+  EXPECT_EQ(read_contents(directory_, {}, {kFirstEvent + 200}).size(), list_kept_events().size());
+  EXPECT_TRUE(audit_files()["ok"]);
+}
+
+}  // namespace
+}  // namespace talvik
