@@ -12,7 +12,10 @@ add_executable(talvik_simulate $<TARGET_OBJECTS:talvik_simulation_main>)
 target_link_libraries(talvik_simulate PRIVATE talvik_simulation)
 add_test(NAME simulation_seeds COMMAND talvik_simulate --count 2000 --jobs 2)
 
-add_executable(talvik_simulation_tests race_test.cpp seed_test.cpp)
+file(GLOB test_sources CONFIGURE_DEPENDS *_test.cpp)
+add_library(talvik_simulation_test_objects OBJECT ${test_sources})
+target_link_libraries(talvik_simulation_test_objects PUBLIC talvik_simulation GTest::gtest_main)
+add_executable(talvik_simulation_tests $<TARGET_OBJECTS:talvik_simulation_test_objects>)
 target_link_libraries(talvik_simulation_tests PRIVATE talvik_simulation GTest::gtest_main)
 add_test(NAME simulation_races COMMAND talvik_simulation_tests)
 

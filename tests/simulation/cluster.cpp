@@ -147,13 +147,19 @@ void Cluster::corrupt_disk(NodeId storage_node) {
   get_disk(storage_node).corrupt_file();
 }
 
-// Asks for the oldest undecided event, so that a premature release shows in the step that makes it.
+// Asks for an undecided event, so that a premature release shows soon after the step that makes it.
+// Half of the probes take the oldest one.
 void Cluster::probe_readout(NodeId readout) {
   const RunHistory& run = get_run();
+  size_t index = run.decided_below - run.first_event;
+  if (index >= run.events.size()) return;
+  if (simulator_.draw_chance(0.5)) {
+    index += simulator_.get_random().draw_below(run.events.size() - index);
+    while (run.events[index].is_decided) --index;
+  }
   // A request proves to the readout that its events have fired.
-  const size_t index = run.decided_below - run.first_event;
-  if (index >= run.events.size() || !run.events[index].trigger_time_ns) return;
-  const FragmentRequest request{checker_.get_events().get_run(), {run.decided_below, 1}, 1};
+  if (!run.events[index].trigger_time_ns) return;
+  const FragmentRequest request{checker_.get_events().get_run(), {run.first_event + index, 1}, 1};
   // No request of a real filter may wait behind it.
   network_.probe_node(
       {{Role::kFilter, UINT16_MAX}, readout, FragmentRequest::kType, encode(request)});

@@ -144,6 +144,19 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
   }
 }
 
+void EventChecker::check_release(RunNumber run, const ReleaseState& released) {
+  if (run != get_run()) return;
+  auto exception = released.undecided.begin();
+  for (EventNumber event = runs_.back().decided_below; event < released.below; ++event) {
+    while (exception != released.undecided.end() && exception->end <= event) ++exception;
+    if (is_decided(run, event) ||
+        (exception != released.undecided.end() && exception->first <= event))
+      continue;
+    return simulator_.require(false, "release before commit: a status releases run={} event={}",
+                              run, event);
+  }
+}
+
 void EventChecker::check_record(const LedgerRecord& record) {
   for_each_outcome(record, [this](const BlockOutcome& outcome) { check_outcome(outcome); });
   std::visit(Overloaded{[this](const RunStart& start) { start_run(start); },
@@ -203,7 +216,7 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   }
 
   const Verdict verdict =
-      missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event);
+      missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event, outcome.filter);
   const bool is_incomplete = (missing_sources | masked_sources) != 0;
   const bool is_kept = missing_sources != 0 || verdict.paths != 0 || verdict.error;
   const int flags =

@@ -69,6 +69,7 @@ class EventChecker final : public WorkloadObserver {
   void observe_record_loss();
 
   void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
+  void check_release(RunNumber run, const ReleaseState& released);
   void check_record(const LedgerRecord& record);
   /// Compares the stopped runs with the trigger's durable record.
   void check_trigger_record(const MemoryFileSystem& disk);

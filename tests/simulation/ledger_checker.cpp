@@ -41,6 +41,7 @@ void LedgerChecker::check_status(uint16_t manager, const ManagerStatus& status) 
                          chain_hashes_[status.position.sequence] == status.position.chain_hash,
                      "uncommitted status: manager={} announces sequence={}", manager,
                      status.position.sequence);
+  events_.check_release(status.run, status.released);
 }
 
 // The faults must explain half of `source_timeout`. Heartbeats and redials account for the rest.

@@ -13,10 +13,12 @@ Workload draw_workload(Simulator& simulator) {
           .max_payload_size = simulator.draw_choice<uint32_t>({16, 256, 2048}),
           .large_fraction = simulator.draw_choice({0.0, 0.1, 0.9}),
           .fault_fraction = simulator.draw_choice({0.0, 0.0, 0.02, 0.2}),
-          .accept_fraction = simulator.draw_choice({0.02, 0.1, 1.0}),
+          .accept_fraction = simulator.draw_choice({0.02, 0.1, 0.6, 1.0}),
           .error_fraction = simulator.draw_choice({0.0, 0.02}),
           .max_selection_time = simulator.draw_choice<Duration>({100us, 3ms, 20ms}),
-          .slow_fraction = simulator.draw_choice({0.0, 0.0, 0.03})};
+          .slow_fraction = simulator.draw_choice({0.0, 0.0, 0.03}),
+          .long_fraction = simulator.draw_choice({0.0, 0.0, 0.005}),
+          .has_filter_verdicts = simulator.draw_chance(0.5)};
 }
 
 ClusterSettings draw_settings(Simulator& simulator) {

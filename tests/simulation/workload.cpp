@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <utility>
 
 namespace talvik::simulation {
 namespace {
@@ -10,6 +11,7 @@ Random create_random(const Workload& workload, uint64_t stream, RunNumber run, E
   return Random(combine_seeds(workload.seed + (stream << 32) + run, event));
 }
 
+constexpr uint64_t kTimeStream = 0;
 constexpr uint64_t kFaultStream = 1;
 constexpr uint64_t kVerdictStream = 2;
 constexpr uint64_t kSizeStream = 3;
@@ -82,12 +84,14 @@ class Selection final : public SelectionPool {
     const double event_share = 1.0 / static_cast<double>(event_count);
     for (const uint32_t index : indices) {
       const bool is_slow = simulator_.draw_chance(workload_.slow_fraction * event_share);
-      queue_.push_back(
-          {job,
-           {.event_index = index,
-            .is_abandoned =
-                job->request.is_speculative && simulator_.draw_chance(0.3 * event_share),
-            .selection_time = simulator_.draw_duration(1us, is_slow ? 400ms : max_time)}});
+      const bool is_long = workload_.is_long(job->request.run, job->request.first_event + index);
+      queue_.push_back({job,
+                        {.event_index = index,
+                         .is_abandoned = job->request.is_speculative &&
+                                         simulator_.draw_chance(0.3 * event_share),
+                         .selection_time = simulator_.draw_duration(1us, is_long   ? 1500ms
+                                                                         : is_slow ? 400ms
+                                                                                   : max_time)}});
     }
     start_tasks();
     return job->id;
@@ -97,10 +101,7 @@ class Selection final : public SelectionPool {
     std::erase_if(queue_, [&](const Task& task) {
       const uint32_t index = task.result.event_index;
       if (task.job->id != job || index < first_index || index >= end_index) return false;
-      process_.post(0ns, [owner = task.job, index](Time now) {
-        const EventResult result{.event_index = index, .is_abandoned = true};
-        owner->callback({&result, 1}, now);
-      });
+      deliver_result(task.job, {.event_index = index, .is_abandoned = true});
       return true;
     });
   }
@@ -110,6 +111,7 @@ class Selection final : public SelectionPool {
     SelectionJob request;
     Callback callback;
     JobId id = 0;
+    std::vector<EventResult> results;  // Not yet delivered.
   };
   struct Task {
     std::shared_ptr<Job> job;
@@ -119,14 +121,29 @@ class Selection final : public SelectionPool {
   void start_tasks() {
     for (; !queue_.empty() && busy_slot_count_ < slot_count_; queue_.pop_front()) {
       ++busy_slot_count_;
-      process_.post(
-          queue_.front().result.selection_time, [this, task = queue_.front()](Time now) mutable {
-            task.result.verdict = select_event(task.job->request, task.result.event_index);
-            --busy_slot_count_;
-            start_tasks();
-            task.job->callback({&task.result, 1}, now);
-          });
+      schedule_end(queue_.front(), queue_.front().result.selection_time);
     }
+  }
+
+  void schedule_end(Task task, Duration delay) {
+    process_.post(delay, [this, task = std::move(task)](Time) mutable {
+      const EventNumber event = task.job->request.first_event + task.result.event_index;
+      if (workload_.should_hold && workload_.should_hold(process_.get_id().index, event)) {
+        return schedule_end(task, 2ms);
+      }
+      task.result.verdict = select_event(task.job->request, task.result.event_index);
+      --busy_slot_count_;
+      start_tasks();
+      deliver_result(task.job, task.result);
+    });
+  }
+
+  // The results of a job that end close together share a callback, and so a batch.
+  void deliver_result(const std::shared_ptr<Job>& job, const EventResult& result) {
+    job->results.push_back(result);
+    if (job->results.size() > 1) return;
+    process_.post(simulator_.draw_choice<Duration>({0ns, 1ms}),
+                  [job](Time now) { job->callback(std::exchange(job->results, {}), now); });
   }
 
   // Reads the memory as late as possible, to detect a premature reuse.
@@ -140,7 +157,7 @@ class Selection final : public SelectionPool {
                               : reinterpret_cast<const FragmentHeader*>(&memory_.at(offset * 8));
     }
     observer_.check_event(job.run, job.first_event + index, fragments);
-    return workload_.get_verdict(job.run, job.first_event + index);
+    return workload_.get_verdict(job.run, job.first_event + index, process_.get_id().index);
   }
 
   const Workload& workload_;
@@ -164,8 +181,13 @@ FragmentFault Workload::get_fault(SourceId source, RunNumber run, EventNumber ev
       1 + random.draw_below(static_cast<uint64_t>(FragmentFault::kMisnumber)));
 }
 
-Verdict Workload::get_verdict(RunNumber run, EventNumber event) const {
-  Random random = create_random(*this, kVerdictStream, run, event);
+bool Workload::is_long(RunNumber run, EventNumber event) const {
+  return create_random(*this, kTimeStream, run, event).draw_uniform() < long_fraction;
+}
+
+Verdict Workload::get_verdict(RunNumber run, EventNumber event, uint16_t filter) const {
+  Random random = create_random(*this, kVerdictStream, run,
+                                has_filter_verdicts ? combine_seeds(event, filter) : event);
   if (random.draw_uniform() < error_fraction) return {.error = true};
   return {.paths = random.draw_uniform() < accept_fraction ? 1 + random.draw_below(7) : 0};
 }

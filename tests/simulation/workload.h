@@ -27,9 +27,14 @@ struct Workload {
   double error_fraction = 0;
   Duration max_selection_time = 1ms;  ///< Of one job.
   double slow_fraction = 0;           ///< Of the jobs: they take up to 400 ms.
+  double long_fraction = 0;           ///< Of the events: each attempt takes up to 1.5 s.
+  bool has_filter_verdicts = false;   ///< Each filter draws other verdicts.
+  /// If set: the selection of an event does not end while this returns true.
+  std::function<bool(uint16_t filter, EventNumber event)> should_hold;
 
   FragmentFault get_fault(SourceId source, RunNumber run, EventNumber event) const;
-  Verdict get_verdict(RunNumber run, EventNumber event) const;
+  Verdict get_verdict(RunNumber run, EventNumber event, uint16_t filter) const;
+  bool is_long(RunNumber run, EventNumber event) const;
   /// Writes the header and the payload, without faults.
   void write_fragment(SourceId source, const talvik_trigger& trigger, FragmentHeader* output) const;
   /// True if `fragment` is what write_fragment produces for its own stamp.

@@ -5,3 +5,7 @@ add_executable(talvik_simulate_farm ${sources}
   ${PROJECT_SOURCE_DIR}/src/testbed/bench/rate_search.cpp)
 target_include_directories(talvik_simulate_farm PRIVATE ${PROJECT_SOURCE_DIR}/plugins)
 target_link_libraries(talvik_simulate_farm PRIVATE talvik_simulation nlohmann_json::nlohmann_json)
+
+add_test(NAME simulation_farm COMMAND /usr/bin/python3 -B -m pytest ${CMAKE_CURRENT_SOURCE_DIR})
+set_tests_properties(simulation_farm PROPERTIES ENVIRONMENT
+  "FARM_SIMULATOR=$<TARGET_FILE:talvik_simulate_farm>;PYTHONPATH=${PROJECT_SOURCE_DIR}/bench/farms")

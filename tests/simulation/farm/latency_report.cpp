@@ -40,6 +40,8 @@ struct LatencySamples {
   Samples all, accepted, timely_accepted, overhead, accepted_commit, first_third, last_third;
   std::array<Samples, kStageNames.size()> stages, late_stages;
   std::vector<uint64_t> late_counts;  // By second of the run.
+  ordered_json worst_event;           // With the highest latency beyond its selection.
+  double worst_overhead = 0;
   uint64_t incomplete_count = 0;
   uint64_t reassigned_count = 0;
   uint64_t steady_commit_count = 0;  // In the last two thirds of the run.
@@ -70,6 +72,13 @@ struct LatencySamples {
         late_stages[stage].push_back(stages[stage].back());
       }
     }
+    if (overhead.back() > worst_overhead) {
+      worst_overhead = overhead.back();
+      worst_event = {{"trigger_time_s", to_seconds(event.trigger_time)}, {"filter", event.filter}};
+      for (size_t stage = 0; stage < stages.size(); ++stage) {
+        worst_event[std::string(kStageNames[stage]) + "_ms"] = stages[stage].back();
+      }
+    }
     if (!event.is_accepted) return;
     accepted.push_back(all.back());
     accepted_commit.push_back(stages.back().back());
@@ -97,6 +106,7 @@ ordered_json summarize_latencies(const EventTimeline& timeline, Duration duratio
                       {"accepted_latency_ms", summarize_samples(samples.accepted)},
                       {"timely_accepted_latency_ms", summarize_samples(samples.timely_accepted)},
                       {"beyond_selection_ms", summarize_samples(samples.overhead)},
+                      {"worst_event", samples.worst_event},
                       {"median_latency_ms",
                        {{"first_third", get_quantile(samples.first_third, 0.5)},
                         {"last_third", get_quantile(samples.last_third, 0.5)}}}};

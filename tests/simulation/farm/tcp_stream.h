@@ -1,7 +1,7 @@
 // The timing of one direction of a TCP connection: Reno, with SACK-style repair and a timeout.
 #pragma once
 
-#include <deque>
+#include <list>
 
 #include "simulation/farm/fabric.h"
 
@@ -57,7 +57,7 @@ class TcpStream {
   Attachment& sender_;
   Attachment& receiver_;
   Duration min_timeout_;
-  std::deque<Segment> segments_;  // From `delivered_offset_` to `sent_offset_`.
+  std::list<Segment> segments_;  // From `delivered_offset_` to `sent_offset_`.
   uint64_t written_offset_ = 0;
   uint64_t sent_offset_ = 0;
   uint64_t delivered_offset_ = 0;

@@ -1,7 +1,6 @@
-# Builds talvik_simulate_<name>, in which a copy of src/<source> with `replacement` instead of
-# `original` takes precedence over the library's object file. The test passes if some seed fails
-# with a message that matches `expected`.
-function(talvik_plant_bug name source original replacement expected)
+# Builds talvik_simulate_<name> from `objects`. A copy of src/<source> with `replacement` instead of
+# `original` takes precedence over the library's object file.
+function(talvik_add_planted_executable name objects source original replacement)
   set(input ${PROJECT_SOURCE_DIR}/src/${source})
   add_custom_command(OUTPUT ${name}.cpp
     COMMAND ${CMAKE_COMMAND} -DINPUT=${input} -DOUTPUT=${name}.cpp "-DORIGINAL=${original}"
@@ -9,11 +8,25 @@ function(talvik_plant_bug name source original replacement expected)
     DEPENDS ${input} replace_text.cmake
     VERBATIM)
   add_executable(talvik_simulate_${name} EXCLUDE_FROM_ALL ${name}.cpp)
-  target_link_libraries(talvik_simulate_${name} PRIVATE talvik_simulation_main talvik_simulation)
+  target_link_libraries(talvik_simulate_${name} PRIVATE ${objects} talvik_simulation)
   add_dependencies(talvik_planted_bugs talvik_simulate_${name})
+endfunction()
+
+# The test passes if some random seed fails with a message that matches `expected`.
+function(talvik_plant_bug name source original replacement expected)
+  talvik_add_planted_executable(${name} talvik_simulation_main ${source} "${original}" "${replacement}")
   add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --count 2000 --max-failures 5)
   set_tests_properties(planted_${name} PROPERTIES
     FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "seed=[0-9]+ (${expected}):")
+endfunction()
+
+# The test passes if the directed test `race` fails with a message that matches `expected`.
+function(talvik_plant_race_bug name source original replacement race expected)
+  talvik_add_planted_executable(${name} talvik_simulation_test_objects ${source}
+    "${original}" "${replacement}")
+  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --gtest_filter=*.${race}/*)
+  set_tests_properties(planted_${name} PROPERTIES
+    FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "(${expected}):")
 endfunction()
 
 add_custom_target(talvik_planted_bugs)
@@ -23,8 +36,8 @@ set_tests_properties(build_planted_bugs PROPERTIES FIXTURES_SETUP planted_bugs R
 
 # The manager announces as decided what it has only assigned.
 talvik_plant_bug(early_release roles/manager/active_manager.cpp
-  ".decided_below = ledger_.decided_below,"
-  ".decided_below = std::max(ledger_.decided_below, scheduler_.get_next_event()),"
+  "ledger_.get_release_state()"
+  "ReleaseState{std::max(ledger_.decided_below, scheduler_.get_next_event())}"
   "release before commit")
 # A storage node acknowledges a batch on arrival, so that only the other copy may be synced.
 talvik_plant_bug(one_copy roles/storage/staging_area.cpp
@@ -57,3 +70,23 @@ talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
 talvik_plant_bug(ignored_lineage roles/trigger/record_recovery.cpp
   "origin, lineage.confirmed_block_count)" "origin, 999'999)"
   "wrong time|reused number")
+# The manager releases the events that lie between decided ones.
+talvik_plant_bug(released_hole ledger/ledger_state.cpp
+  "released.undecided.push_back({released.below, decided.first})" "void()"
+  "release before commit")
+# A stored batch wins if its last event is undecided, whatever happened to the others.
+talvik_plant_race_bug(partly_decided_batch roles/manager/scheduler.cpp
+  "is_first &= " "is_first = "
+  CommitFirstVerdictOfOverlappingReports "second outcome|assertion")
+# A filter takes a released fragment for a lost one.
+talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
+  "== kFragmentReleased" "== UINT16_MAX"
+  BuildHedgeOfPartlyReleasedBlock "missing source")
+# A new manager takes every event after the first undecided one for undecided.
+talvik_plant_race_bug(forgotten_holes roles/manager/event_table.cpp
+  "ledger_.find_undecided(event).first != event" "false"
+  AdoptEventsAroundHolesAfterFailover "second outcome")
+# A readout keeps an exception until the release state has none.
+talvik_plant_race_bug(pinned_exception roles/readout/released_events.cpp
+  "rest.first < kept.first" "rest.first < kept.first && state.undecided.empty()"
+  ReleaseHolesAfterLostStatus "no progress")
