@@ -82,6 +82,14 @@ void check_membership_change(const Config& current, const Config& next) {
   }
 }
 
+void adopt_members(Config& config, const Config& next) {
+  check_membership_change(config, next);
+  config.cluster.filters = next.cluster.filters;
+  config.cluster.storage_nodes = next.cluster.storage_nodes;
+  config.nodes.insert(next.nodes.begin(), next.nodes.end());
+  config.retired_nodes = next.retired_nodes;
+}
+
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next) {
   const toml::table first = parse_without_members(current);
   const toml::table second = parse_without_members(next);

@@ -16,6 +16,9 @@ Membership get_membership(const Config& config);
 /// domain.
 void check_membership_change(const Config& current, const Config& next);
 
+/// Calls check_membership_change, then gives `config` the members of `next` and nothing else of it.
+void adopt_members(Config& config, const Config& next);
+
 /// Returns a key, other than those that list the members, that the two files set differently.
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next);
 

@@ -154,7 +154,10 @@ std::optional<Supervisor::Result> Supervisor::drain_cluster() {
   if (status == nullptr) return std::nullopt;
   if (driver_.is_settled(*status)) return Result{};
   if (status->state == RunState::kRunning || status->state == RunState::kPaused) {
-    driver_.submit_command({.kind = Command::kStop}, 0s);
+    const CommandResult result =
+        driver_.submit_command({.kind = Command::kStop, .run = status->run}, 0s);
+    if (result.status == CommandResult::kCommitted)
+      driver_.start_monitor();  // Drops the old status.
   } else if (!is_run_in_progress(*status) && lacks_only_lost_batches(*status) &&
              driver_.get_time_without_progress() > kShortTimeout) {
     return Result{0, "; " + driver_.describe_wait()};

@@ -11,6 +11,8 @@
 #include <thread>
 
 #include "base/shared_memory.h"
+#include "config/load.h"
+#include "config/membership.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_monitor.h"
 #include "etcd/etcd_supervisor.h"
@@ -55,10 +57,11 @@ class NodeProcess {
     sigemptyset(&signals);
     sigaddset(&signals, SIGINT);
     sigaddset(&signals, SIGTERM);
+    sigaddset(&signals, SIGHUP);
     sigprocmask(SIG_BLOCK, &signals, nullptr);
     signals_ = FileDescriptor(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
     check_system_call(static_cast<bool>(signals_), "signalfd");
-    loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t, Time) { loop_.stop(); });
+    loop_.watch(signals_.get(), EPOLLIN, [this](uint32_t, Time now) { handle_signal(now); });
   }
 
   void run_trigger() {
@@ -99,7 +102,8 @@ class NodeProcess {
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
     });
-    const ControlServer server(config_, id_.index, loop_, manager);
+    ControlServer server(config_, id_.index, loop_, manager);
+    control_server_ = &server;
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }
@@ -120,9 +124,31 @@ class NodeProcess {
   }
 
  private:
+  void handle_signal(Time now) {
+    signalfd_siginfo signal{};
+    if (read(signals_.get(), &signal, sizeof signal) != sizeof signal) return;
+    signal.ssi_signo == SIGHUP ? reload_members(now) : loop_.stop();
+  }
+
+  void reload_members(Time now) {
+    auto next = std::make_unique<Config>(reloaded_config_ ? *reloaded_config_ : config_);
+    try {
+      adopt_members(*next, load_config(paths_.config_file));
+    } catch (const InputError& error) {
+      return spdlog::error("the reload was refused: {}", error.what());
+    }
+    if (control_server_ != nullptr) control_server_->set_members(*next);
+    transport_.set_members(*next);
+    role_->handle_membership(get_membership(*next), now);
+    spdlog::info("reloaded: filters={} storage_nodes={} retired={}", next->cluster.filters,
+                 next->cluster.storage_nodes, next->retired_nodes.size());
+    reloaded_config_ = std::move(next);
+  }
+
   /// The pollers that `add_pollers` adds run after the node's.
   void run_loop(
       Node& node, const std::function<void()>& add_pollers = [] {}) {
+    role_ = &node;
     spdlog::info("started");
     transport_.attach(node);
     add_pollers();
@@ -136,6 +162,9 @@ class NodeProcess {
   EventLoop loop_;
   TcpTransport transport_;
   FileDescriptor signals_;
+  Node* role_ = nullptr;
+  ControlServer* control_server_ = nullptr;
+  std::unique_ptr<const Config> reloaded_config_;
 };
 
 /// At boot, a service may start before its address is configured or its name resolves.
@@ -160,6 +189,11 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrap
     throw InputError(fmt::format("the cluster has no node {}", format_node_id(id)));
   }
   raise_file_limit();
+  // A reload during start-up stays pending, and one for an etcd member has no effect.
+  sigset_t hangup;
+  sigemptyset(&hangup);
+  sigaddset(&hangup, SIGHUP);
+  pthread_sigmask(SIG_BLOCK, &hangup, nullptr);
   check_system_call(std::signal(SIGPIPE, SIG_IGN) != SIG_ERR, "signal");
   // SIG_IGN survives execve, and would hide the exits of etcd and of selection workers.
   check_system_call(std::signal(SIGCHLD, SIG_DFL) != SIG_ERR, "signal");

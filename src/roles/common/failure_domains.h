@@ -1,22 +1,28 @@
 #pragma once
 
-#include "config/config.h"
+#include <map>
+
+#include "config/cluster_config.h"
+#include "config/storage_config.h"
+#include "wire/node.h"
 
 namespace talvik {
 
 /// The failure domain of each storage node. Two copies count only in different domains.
 class FailureDomains {
  public:
-  /// `nodes` must outlive the object, and may gain nodes.
-  explicit FailureDomains(const std::map<NodeId, NodeConfig>& nodes) : nodes_(nodes) {}
+  explicit FailureDomains(const Membership& members) : domains_(members.storage_domains) {}
+  explicit FailureDomains(const std::map<NodeId, NodeConfig>& nodes) {
+    for (const auto& [id, node] : nodes) {
+      if (id.role == Role::kStorage) domains_.push_back(node.failure_domain);
+    }
+  }
 
   /// True if one failure can take both storage nodes. A node that is not configured shares its
   /// domain with no other.
   bool share_domain(uint16_t first, uint16_t second) const {
-    const auto first_node = nodes_.find({Role::kStorage, first});
-    const auto second_node = nodes_.find({Role::kStorage, second});
-    if (first_node == nodes_.end() || second_node == nodes_.end()) return first == second;
-    return first_node->second.failure_domain == second_node->second.failure_domain;
+    return std::max(first, second) < domains_.size() ? domains_[first] == domains_[second]
+                                                     : first == second;
   }
 
   /// True if `kept_node` is to replace the copies that it has in common with `old_node`. Of two
@@ -26,7 +32,7 @@ class FailureDomains {
   }
 
  private:
-  const std::map<NodeId, NodeConfig>& nodes_;
+  std::vector<uint16_t> domains_;
 };
 
 }  // namespace talvik

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "roles/common/failure_domains.h"
 #include "roles/manager/filter_message_checks.h"
 #include "roles/manager/trigger_reservations.h"
 #include "wire/filter_messages.h"
@@ -22,22 +21,22 @@ constexpr Duration kAdoptionTime = 20ms;
 constexpr Duration kPauseThreshold = 500ms;
 constexpr Duration kIsolationTimeout = 150ms;
 constexpr Duration kReadoutIsolationTimeout = 1s;
-constexpr Duration kMinTenure = 1s;
+constexpr Duration kMinEpochDuration = 1s;
 
 }  // namespace
 
-ActiveManager::ActiveManager(const Config& config, const std::string& plugins, Transport& transport,
-                             LogReplica& replica, RunClock& clock, Time now)
-    : config_(config),
+ActiveManager::ActiveManager(const ManagerSettings& settings, const std::string& plugins,
+                             Transport& transport, LogReplica& replica, RunClock& clock, Time now)
+    : settings_(settings),
       transport_(transport),
       replica_(replica),
       ledger_(replica.get_state()),
       clock_(clock),
-      sources_(config, ledger_, now),
-      storage_(config, transport, replica.get_tail(), now),
-      scheduler_(config.manager, config.cluster.filters, transport, ledger_, clock,
+      sources_(settings_, ledger_, now),
+      storage_(settings_, transport, replica.get_tail(), now),
+      scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
-      commands_(config, plugins, ledger_),
+      commands_(settings_, plugins, ledger_),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}
@@ -52,6 +51,11 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
   if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
+}
+
+void ActiveManager::update_members(Time now) {
+  scheduler_.get_filters().set_size(settings_.members.filter_count);
+  storage_.update_members(now);
 }
 
 bool ActiveManager::handle_message(const Frame& frame, Time now) {
@@ -74,8 +78,9 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
   const uint16_t filter = frame.peer.index;
   const auto handle_status = [&](FilterStatus& status) {
     const std::optional<NodeId> peer = status.blocked_on;
-    if ((peer && !config_.nodes.contains(*peer)) ||
-        status.slowest_source.value_or(0) >= config_.cluster.readouts) {
+    // The filter may have reloaded before this manager.
+    if (peer && peer->index >= settings_.get_node_count(peer->role)) status.blocked_on = frame.peer;
+    if (status.slowest_source.value_or(0) >= settings_.source_count) {
       return false;
     }
     scheduler_.get_filters().handle_status(filter, std::move(status), now);
@@ -92,8 +97,8 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
   const auto handle_outcome = [&](OutcomeReport& report) {
     if (!is_open(report.outcome.run)) return true;
     if (!is_well_formed(report, ledger_.source_count) ||
-        FailureDomains(config_.nodes)
-            .share_domain(report.outcome.storage_nodes[0], report.outcome.storage_nodes[1])) {
+        storage_.get_domains().share_domain(report.outcome.storage_nodes[0],
+                                            report.outcome.storage_nodes[1])) {
       return false;
     }
     scheduler_.handle_message(filter, std::move(report), now);
@@ -202,7 +207,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   } else {
     // No other filter would do better with a node that the manager cannot hear either.
     const auto is_responsive = [&](NodeId node) {
-      return node.role == Role::kReadout ? sources_.is_audible(node.index, now)
+      return node.role == Role::kReadout ? sources_.has_recent_status(node.index, now)
                                          : !storage_.is_congested(now);
     };
     scheduler_.check_attempts(is_responsive, now);
@@ -216,15 +221,16 @@ void ActiveManager::run_periodic_checks(Time now) {
 }
 
 bool ActiveManager::is_isolated(Time now) const {
-  if (now < start_time_ + kMinTenure || now < listening_time_ + kIsolationTimeout) return false;
+  if (now < start_time_ + kMinEpochDuration || now < listening_time_ + kIsolationTimeout)
+    return false;
   bool hears_any = trigger_.has_reported_within(kIsolationTimeout, now);
-  for (uint16_t node = 0; node < config_.cluster.storage_nodes; ++node) {
+  for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     hears_any |= storage_.get_peer(node).has_reported_within(kIsolationTimeout, now);
   }
   // Readouts are busy processes, which an overloaded host can delay for longer.
   size_t heard_count = 0;
   size_t silent_count = 0;
-  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+  for (SourceId source = 0; source < settings_.source_count; ++source) {
     const PeerState<ReadoutStatus>& peer = sources_.get_peer(source);
     hears_any |= peer.has_reported_within(kIsolationTimeout, now);
     if (peer.has_reported_within(kReadoutIsolationTimeout, now)) {
@@ -309,9 +315,11 @@ void ActiveManager::broadcast_status(Time now) {
 
   send_trigger_status(status, now);
   const Bytes body = encode(status);
-  for (const auto& [id, node] : config_.nodes) {
-    if (id.role != Role::kFilter && id.role != Role::kStorage) continue;
-    if (has_changed || is_status_due(id)) transport_.send_frame(id, ManagerStatus::kType, body, {});
+  for (const Role role : {Role::kFilter, Role::kStorage}) {
+    for (NodeId id{role}; id.index < settings_.get_node_count(role); ++id.index) {
+      if (has_changed || is_status_due(id))
+        transport_.send_frame(id, ManagerStatus::kType, body, {});
+    }
   }
 }
 

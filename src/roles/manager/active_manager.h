@@ -15,12 +15,14 @@ namespace talvik {
 class ActiveManager {
  public:
   /// All arguments must outlive it.
-  ActiveManager(const Config& config, const std::string& plugins, Transport& transport,
+  ActiveManager(const ManagerSettings& settings, const std::string& plugins, Transport& transport,
                 LogReplica& replica, RunClock& clock, Time now);
 
   void handle_connect(NodeId peer, Time now);
   void handle_disconnect(NodeId peer, Time now);
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
+  /// Call it after ManagerSettings::members has changed.
+  void update_members(Time now);
   void handle_commit(const LedgerEntry& entry, Time now);
   Time advance(Time now);
 
@@ -52,7 +54,7 @@ class ActiveManager {
   NodeId find_bottleneck(Time now) const;
   void fill_node_reports(ClusterStatus& status, Time now) const;
 
-  const Config& config_;
+  const ManagerSettings& settings_;
   Transport& transport_;
   LogReplica& replica_;
   const LedgerState& ledger_;

@@ -88,6 +88,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.epoch_age = now - start_time_;
   status.hedge_count = scheduler_.get_hedge_count();
   status.farm = scheduler_.get_statistics();
+  status.storage_change_sequence = ledger_.storage_change_sequence;
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
@@ -105,14 +106,14 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
 
 void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   status.trigger = trigger_.get_report(now);
-  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+  for (SourceId source = 0; source < settings_.source_count; ++source) {
     const Duration lag = clock_.get_event_age(sources_.estimate_resolved_below(source, now), now);
     status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns});
   }
   subtract_common_lag(status.readouts);
-  for (uint16_t index = 0; index < config_.cluster.filters; ++index) {
+  for (uint16_t index = 0; index < settings_.members.filter_count; ++index) {
     const FilterPool::Filter& filter = scheduler_.get_filters().get_filter(index);
     status.filters.emplace_back(
         FilterReport{filter.get_report(now), filter.is_excluded(Exclusion::kDraining),
@@ -123,9 +124,13 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
       lag = std::max(lag, filter.status.slowest_source_lag);
     }
   }
-  for (uint16_t node = 0; node < config_.cluster.storage_nodes; ++node) {
+  for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     status.storage_nodes.push_back(
         {storage_.get_peer(node).get_report(now), ledger_.get_storage(node).up});
+  }
+  for (const auto [role, index] : settings_.members.retired_nodes) {
+    (role == Role::kFilter ? status.filters[index].retired : status.storage_nodes[index].retired) =
+        true;
   }
 }
 

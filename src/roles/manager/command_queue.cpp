@@ -6,6 +6,8 @@
 #include <utility>
 #include "roles/manager/retention_commands.h"
 
+#include "config/node_selector.h"
+
 namespace talvik {
 namespace {
 
@@ -13,9 +15,9 @@ constexpr size_t kMaxPendingCount = 1024;
 
 }  // namespace
 
-CommandQueue::CommandQueue(const Config& config, const std::string& plugins,
+CommandQueue::CommandQueue(const ManagerSettings& settings, const std::string& plugins,
                            const LedgerState& ledger)
-    : config_(config), plugins_(plugins), ledger_(ledger) {}
+    : settings_(settings), plugins_(plugins), ledger_(ledger) {}
 
 void CommandQueue::submit(const Command& command, Callback callback) {
   if (pending_.size() >= kMaxPendingCount) {
@@ -85,9 +87,9 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
   switch (command.kind) {
     case Command::kStart:
       if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
-      return Records{RunStart{ledger_.run + 1, config_.trigger.first_event,
-                              config_.cluster.readouts, command.unix_time_ns, command.duration,
-                              config_.text, plugins_}};
+      return Records{RunStart{ledger_.run + 1, settings_.first_event, settings_.source_count,
+                              command.unix_time_ns, command.duration, settings_.configuration_text,
+                              plugins_}};
     case Command::kPause:
       return change_state({RunState::kRunning}, RunState::kPaused);
     case Command::kResume:
@@ -126,8 +128,8 @@ CommandQueue::Translation CommandQueue::change_state(std::initializer_list<RunSt
 CommandQueue::Translation CommandQueue::change_mask(const Command& command,
                                                     EventNumber triggered_end) const {
   IndexList sources = command.get_target_indices();
-  if (command.target.role != Role::kReadout || sources.back() >= config_.cluster.readouts) {
-    return fmt::format("the readouts are 0 to {}", config_.cluster.readouts - 1);
+  if (command.target.role != Role::kReadout || sources.back() >= settings_.source_count) {
+    return fmt::format("the readouts are 0 to {}", settings_.source_count - 1);
   }
   const bool is_mask = command.kind == Command::kMask;
   std::erase_if(sources, [&](SourceId source) {
@@ -158,8 +160,8 @@ CommandQueue::Translation CommandQueue::change_mask(const Command& command,
 CommandQueue::Translation CommandQueue::change_drain(const Command& command) const {
   Records records;
   for (const uint16_t filter : command.get_target_indices()) {
-    if (command.target.role != Role::kFilter || filter >= config_.cluster.filters) {
-      return fmt::format("the filters are 0 to {}", config_.cluster.filters - 1);
+    if (command.target.role != Role::kFilter || filter >= settings_.members.filter_count) {
+      return fmt::format("the filters are 0 to {}", settings_.members.filter_count - 1);
     }
     records.emplace_back(FilterChange{filter, command.kind == Command::kDrain});
   }

@@ -3,8 +3,8 @@
 #include <deque>
 #include <functional>
 
-#include "config/config.h"
 #include "ledger/ledger_state.h"
+#include "roles/manager/manager_settings.h"
 #include "wire/command.h"
 
 namespace talvik {
@@ -15,7 +15,8 @@ class CommandQueue {
   using Callback = std::function<void(CommandResult)>;
 
   /// `plugins` is the description for RunStart; it must outlive the queue.
-  CommandQueue(const Config& config, const std::string& plugins, const LedgerState& ledger);
+  CommandQueue(const ManagerSettings& settings, const std::string& plugins,
+               const LedgerState& ledger);
 
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
@@ -42,7 +43,7 @@ class CommandQueue {
   Translation change_drain(const Command& command) const;
   void answer_first(const CommandResult& result);
 
-  const Config& config_;
+  const ManagerSettings& settings_;
   const std::string& plugins_;
   const LedgerState& ledger_;
   std::deque<Pending> pending_;

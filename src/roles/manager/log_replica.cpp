@@ -25,8 +25,9 @@ constexpr size_t kMaxRecentEpochs = 5;
 
 }  // namespace
 
-LogReplica::LogReplica(const Config& config, uint16_t manager, OutcomeLog& log, Listener& listener)
-    : config_(config), manager_(manager), log_(log), listener_(listener) {}
+LogReplica::LogReplica(const ManagerSettings& settings, uint16_t manager, OutcomeLog& log,
+                       Listener& listener)
+    : settings_(settings), manager_(manager), log_(log), listener_(listener) {}
 
 void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) {
   if (peer.role == Role::kStorage) storage_witnesses_.insert(peer.index);
@@ -38,15 +39,15 @@ void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) 
 // A connection also closes when only the path between two managers fails. That costs at most one
 // needless takeover, because the claim is a compare-and-swap like any other write.
 void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
-  if (manager == head_.manager) suspicion_end_ = now + config_.manager.failover_timeout;
+  if (manager == head_.manager) suspicion_end_ = now + settings_.failover_timeout;
 }
 
-Time LogReplica::follow(bool is_well_connected, Time now) {
+Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
   if (!start_time_) start_time_ = now;
   if (!refusal_.empty() || has_operation_) return kNever;
-  if (write_) return maintain(now);
+  if (write_) return advance_writes(now);
 
-  const uint16_t manager_count = config_.cluster.managers;
+  const uint16_t manager_count = settings_.manager_count;
   const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
   const bool is_unfit = !is_well_connected || (head_.resigned && head_.manager == manager_);
   const bool is_vacant = head_.resigned || now < suspicion_end_;
@@ -82,7 +83,7 @@ Time LogReplica::follow(bool is_well_connected, Time now) {
 Duration LogReplica::get_failover_timeout(Time now) const {
   const auto recent_count =
       std::ranges::count_if(epoch_times_, [&](Time time) { return now - time < kRecentEpochTime; });
-  return config_.manager.failover_timeout * (1 << std::max<ptrdiff_t>(recent_count - 1, 0));
+  return settings_.failover_timeout * (1 << std::max<ptrdiff_t>(recent_count - 1, 0));
 }
 
 void LogReplica::set_head(const LogHead& head, Time now) {
@@ -143,13 +144,15 @@ void LogReplica::verify_witnesses() {
 }
 
 bool LogReplica::has_storage_witnesses(Time now) const {
-  const size_t node_count = config_.cluster.storage_nodes;
+  const size_t node_count =
+      settings_.members.storage_domains.size() -
+      std::ranges::count(settings_.members.retired_nodes, Role::kStorage, &NodeId::role);
   return storage_witnesses_.size() >=
          (now - start_time_.value_or(now) < kWitnessTimeout ? node_count : (node_count + 1) / 2);
 }
 
 bool LogReplica::is_entry_due(Time now) const {
-  return now >= entry_time_ + config_.manager.commit_interval;
+  return now >= entry_time_ + settings_.commit_interval;
 }
 
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
@@ -171,11 +174,11 @@ void LogReplica::resign(Time now) {
   send_write(now);
 }
 
-Time LogReplica::maintain(Time now) {
+Time LogReplica::advance_writes(Time now) {
   if (has_operation_) return kNever;
   const Time write_time = operation_time_ + (write_ ? kRetryInterval : kHeartbeatInterval);
   if (now < write_time) {
-    const Time entry_time = entry_time_ + config_.manager.commit_interval;
+    const Time entry_time = entry_time_ + settings_.commit_interval;
     return now < entry_time ? std::min(write_time, entry_time) : write_time;
   }
   if (!write_) prepare_write(std::nullopt);

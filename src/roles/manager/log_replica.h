@@ -3,8 +3,8 @@
 #include <map>
 #include <set>
 
-#include "config/config.h"
 #include "roles/manager/ledger_tail.h"
+#include "roles/manager/manager_settings.h"
 
 namespace talvik {
 
@@ -22,7 +22,8 @@ class LogReplica {
     virtual void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) = 0;
   };
 
-  LogReplica(const Config& config, uint16_t manager, OutcomeLog& log, Listener& listener);
+  LogReplica(const ManagerSettings& settings, uint16_t manager, OutcomeLog& log,
+             Listener& listener);
 
   bool is_active() const { return active_; }
   const LogHead& get_head() const { return head_; }
@@ -36,7 +37,7 @@ class LogReplica {
   /// Standby: if `manager` is the active one, it has probably exited, so no timeout is awaited.
   void handle_manager_disconnect(uint16_t manager, Time now);
   /// Standby: polls the log. `is_well_connected` replicas take over sooner.
-  Time follow(bool is_well_connected, Time now);
+  Time advance_as_standby(bool is_well_connected, Time now);
 
   /// True if this manager is active and has no unresolved write.
   bool is_writable() const { return active_ && !write_; }
@@ -47,7 +48,7 @@ class LogReplica {
   /// Invites a standby to take over. Requires is_writable.
   void resign(Time now);
   /// Active: repeats an unresolved write, or writes a heartbeat if one is due.
-  Time maintain(Time now);
+  Time advance_writes(Time now);
 
  private:
   Duration get_failover_timeout(Time now) const;
@@ -62,7 +63,7 @@ class LogReplica {
   void set_active(bool active, Time now);
   void refuse_log(std::string reason);
 
-  const Config& config_;
+  const ManagerSettings& settings_;
   uint16_t manager_;
   OutcomeLog& log_;
   Listener& listener_;

@@ -5,12 +5,12 @@
 
 namespace talvik {
 
-Manager::Manager(const Config& config, uint16_t index, std::string plugins, Transport& transport,
-                 OutcomeLog& log)
-    : config_(config),
+Manager::Manager(ManagerSettings settings, uint16_t index, std::string plugins,
+                 Transport& transport, OutcomeLog& log)
+    : settings_(std::move(settings)),
       plugins_(std::move(plugins)),
       transport_(transport),
-      replica_(config, index, log, *this),
+      replica_(settings_, index, log, *this),
       connected_managers_{index} {}
 
 void Manager::handle_connect(NodeId peer, Time now) {
@@ -31,6 +31,11 @@ void Manager::handle_disconnect(NodeId peer, Time now) {
   if (active_) active_->handle_disconnect(peer, now);
 }
 
+void Manager::handle_membership(const Membership& members, Time now) {
+  settings_.members = members;
+  if (active_) active_->update_members(now);
+}
+
 bool Manager::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kManager) return false;  // That connection carries no messages.
   if (frame.type == Witness::kType) {
@@ -47,7 +52,7 @@ bool Manager::handle_message(const Frame& frame, Time now) {
 }
 
 Time Manager::advance(Time now) {
-  if (active_ && config_.cluster.managers > 1 && replica_.is_writable() &&
+  if (active_ && settings_.manager_count > 1 && replica_.is_writable() &&
       now >= isolation_check_time_) {
     isolation_check_time_ = now + 10ms;
     if (active_->is_isolated(now)) {
@@ -56,12 +61,13 @@ Time Manager::advance(Time now) {
     }
   }
   if (!active_) {
-    const ClusterConfig& cluster = config_.cluster;
-    const size_t peer_count = 1 + cluster.readouts + cluster.filters + cluster.storage_nodes;
-    return replica_.follow(2 * connection_count_ > peer_count, now);
+    const Membership& members = settings_.members;
+    const size_t peer_count = 1 + settings_.source_count + members.filter_count +
+                              members.storage_domains.size() - members.retired_nodes.size();
+    return replica_.advance_as_standby(2 * connection_count_ > peer_count, now);
   }
   const Time deadline = active_->advance(now);
-  return std::min(deadline, replica_.maintain(now));
+  return std::min(deadline, replica_.advance_writes(now));
 }
 
 ClusterStatus Manager::get_cluster_status(Time now) const {
@@ -77,10 +83,11 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
                        .decided_below = ledger.decided_below,
                        .luminosity_block_count = ledger.luminosity.luminosity_block,
                        .counts = ledger.counts};
-  status.manager_count = config_.cluster.managers;
+  status.refused_nodes = transport_.list_refused_peers(now);
+  status.manager_count = settings_.manager_count;
   status.etcd = etcd_health_;
   status.counters.malformed_frames = transport_.get_malformed_frame_count();
-  for (uint16_t index = 0; index < config_.cluster.managers; ++index) {
+  for (uint16_t index = 0; index < settings_.manager_count; ++index) {
     if (!connected_managers_.contains(index)) status.unreachable_managers.push_back(index);
   }
   if (active_) active_->fill_cluster_status(status, now);
@@ -96,7 +103,8 @@ void Manager::submit_command(const Command& command, std::function<void(CommandR
 void Manager::handle_role_change(Time now) {
   if (replica_.is_active()) {
     update_timeline(false, now);
-    active_ = std::make_unique<ActiveManager>(config_, plugins_, transport_, replica_, clock_, now);
+    active_ =
+        std::make_unique<ActiveManager>(settings_, plugins_, transport_, replica_, clock_, now);
   } else {
     std::exchange(active_, nullptr)->get_commands().abandon_commands();
   }

@@ -10,11 +10,12 @@ namespace talvik {
 class Manager final : public Node, public ControlTarget, private LogReplica::Listener {
  public:
   /// `plugins` is recorded in each RunStart. The references must outlive the manager.
-  Manager(const Config& config, uint16_t index, std::string plugins, Transport& transport,
+  Manager(ManagerSettings settings, uint16_t index, std::string plugins, Transport& transport,
           OutcomeLog& log);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
+  void handle_membership(const Membership& members, Time now) override;
   bool handle_message(const Frame& frame, Time now) override;
   Time advance(Time now) override;
 
@@ -29,7 +30,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
   void update_timeline(bool is_recent, Time now);
 
-  const Config& config_;
+  ManagerSettings settings_;
   std::string plugins_;
   Transport& transport_;
   LogReplica replica_;

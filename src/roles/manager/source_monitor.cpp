@@ -24,10 +24,10 @@ uint64_t estimate_event_capacity(const ReadoutStatus& status) {
 
 }  // namespace
 
-SourceMonitor::SourceMonitor(const Config& config, const LedgerState& ledger, Time now)
-    : config_(config),
+SourceMonitor::SourceMonitor(const ManagerSettings& settings, const LedgerState& ledger, Time now)
+    : settings_(settings),
       ledger_(ledger),
-      sources_(std::max(config.cluster.readouts, ledger.source_count)) {
+      sources_(std::max(settings_.source_count, ledger.source_count)) {
   restart_timeouts(now);
 }
 
@@ -41,10 +41,10 @@ void SourceMonitor::send_due_statuses(Transport& transport, const ManagerStatus&
   const Duration interval = ledger_.is_run_open() ? kRunStatusInterval : kIdleStatusInterval;
   const uint64_t decided_count = count_decided_events(ledger_);
   Bytes body;
-  for (SourceId id = 0; id < config_.cluster.readouts; ++id) {
+  for (SourceId id = 0; id < settings_.source_count; ++id) {
     Source& source = sources_[id];
     // Each has its own phase, so that no burst of messages delays the assignments.
-    const Duration phase = interval * id / config_.cluster.readouts;
+    const Duration phase = interval * id / settings_.source_count;
     const int64_t period = (now.time_since_epoch() + phase) / interval;
     const bool has_release = source.connected && source.status.run == ledger_.run &&
                              decided_count - source.released_count >
@@ -61,7 +61,7 @@ void SourceMonitor::restart_timeouts(Time now) {
   for (Source& source : sources_) source.reachable_time = now;
 }
 
-bool SourceMonitor::is_audible(SourceId source, Time now) const {
+bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
   return sources_[source].has_reported_within(kRunStatusInterval * 3 / 2, now);
 }
 
@@ -72,7 +72,7 @@ EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
 
 EventNumber SourceMonitor::estimate_resolved_below(SourceId source, Time now) const {
   const Source& state = sources_[source];
-  if (state.status.run != ledger_.run || !is_audible(source, now))
+  if (state.status.run != ledger_.run || !has_recent_status(source, now))
     return get_resolved_below(source);
   return get_resolved_below(source) + fired_end_ - std::min(fired_end_, state.fired_end);
 }
@@ -139,7 +139,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
 
   if (!ledger_.is_down(id)) {
     source.down_time.reset();
-    if (now - source.reachable_time > config_.manager.source_timeout || is_silent) {
+    if (now - source.reachable_time > settings_.source_timeout || is_silent) {
       return make_change(SourceChange::kDown, ledger_.decided_below);
     }
     // A masked readout may miss triggers on every tick, which needs no record.
@@ -160,7 +160,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
     return make_change(SourceChange::kUp, ledger_.get_decided_end());
   }
   if (!source.down_time) source.down_time = now;
-  const std::optional<Duration>& mask_delay = config_.manager.auto_mask_after;
+  const std::optional<Duration>& mask_delay = settings_.auto_mask_after;
   if (mask_delay && now - *source.down_time >= *mask_delay && ledger_.is_run_open() &&
       std::ranges::count(ledger_.masks, id, &SourceMask::source) == 0) {
     return make_change(SourceChange::kMask, ledger_.get_decided_end());

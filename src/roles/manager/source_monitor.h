@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/config.h"
 #include "ledger/ledger_state.h"
+#include "roles/manager/manager_settings.h"
 #include "roles/manager/peer_state.h"
 #include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
@@ -18,7 +18,7 @@ class SourceMonitor {
     EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
   };
 
-  SourceMonitor(const Config& config, const LedgerState& ledger, Time now);
+  SourceMonitor(const ManagerSettings& settings, const LedgerState& ledger, Time now);
 
   void handle_status(SourceId source, const ReadoutStatus& status, Time now);
   /// Sends `status` to the readouts that need it: all if `has_changed`, and otherwise each in turn,
@@ -39,7 +39,7 @@ class SourceMonitor {
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
   /// False once a report of `source` is overdue.
-  bool is_audible(SourceId source, Time now) const;
+  bool has_recent_status(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
   /// The same, advanced by the events that have fired since its report, if that is recent.
   EventNumber estimate_resolved_below(SourceId source, Time now) const;
@@ -56,7 +56,7 @@ class SourceMonitor {
   EventNumber get_assignable_below(SourceId source, const TriggerStatus& trigger, Time now) const;
   std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
-  const Config& config_;
+  const ManagerSettings& settings_;
   const LedgerState& ledger_;
   std::vector<Source> sources_;
   EventNumber fired_end_ = 0;

@@ -14,14 +14,14 @@ constexpr uint64_t kSlackEntries = 1000;
 
 }  // namespace
 
-StorageMonitor::StorageMonitor(const Config& config, Transport& transport, const LedgerTail& tail,
-                               Time now)
-    : config_(config),
+StorageMonitor::StorageMonitor(const ManagerSettings& settings, Transport& transport,
+                               const LedgerTail& tail, Time now)
+    : settings_(settings),
       transport_(transport),
       tail_(tail),
       ledger_(tail.get_state()),
-      domains_(config.nodes),
-      nodes_(config.cluster.storage_nodes) {
+      domains_(settings.members),
+      nodes_(settings_.members.storage_domains.size()) {
   restart_timeouts(now);
 }
 
@@ -30,7 +30,7 @@ void StorageMonitor::handle_status(uint16_t node, const StorageStatus& status, T
   if (!state.connected) state.sent_sequence = status.received_sequence;
   state.update(status, now);
   state.timeout_start = now;
-  if (status.unsynced_bytes > config_.storage.max_unsynced_size)
+  if (status.unsynced_bytes > settings_.max_unsynced_size)
     state.congestion_end = now + kCongestionLifetime;
   stream_entries();
 }
@@ -43,6 +43,12 @@ void StorageMonitor::handle_disconnect(uint16_t node) { nodes_[node].connected =
 
 void StorageMonitor::restart_timeouts(Time now) {
   for (StorageNode& node : nodes_) node.timeout_start = now;
+}
+
+void StorageMonitor::update_members(Time now) {
+  domains_ = FailureDomains(settings_.members);
+  while (nodes_.size() < settings_.get_node_count(Role::kStorage))
+    nodes_.emplace_back().timeout_start = now;
 }
 
 bool StorageMonitor::is_congested(Time now) const {
@@ -75,7 +81,11 @@ void StorageMonitor::collect_records(std::vector<LedgerRecord>& records, Time no
     const auto id = static_cast<uint16_t>(index);
     const StorageNode& node = nodes_[id];
     const StorageState committed = ledger_.get_storage(id);
-    if (now - node.timeout_start > config_.storage.timeout) {
+    // Marking a retired node down makes the others replace its copies. It deletes them only once
+    // the ledger has its incarnation, so each of its processes is first marked up.
+    const bool is_registered = !node.has_reported_within(kSilenceTimeout, now) ||
+                               committed.incarnation == node.status.incarnation;
+    if (now - node.timeout_start > settings_.storage_timeout || (is_retired(id) && is_registered)) {
       if (committed.up || !committed.known) {
         records.emplace_back(StorageChange{id, false, committed.incarnation});
       }
@@ -99,7 +109,8 @@ std::vector<uint16_t> StorageMonitor::get_writable_nodes(Time now) const {
     const bool is_writable =
         node.status_time ? node.connected && node.status.writable && is_committed_incarnation(index)
                          : ledger_.get_storage(index).up;
-    if (is_writable && now - node.timeout_start <= kSilenceTimeout) writable.push_back(index);
+    if (is_writable && !is_retired(index) && now - node.timeout_start <= kSilenceTimeout)
+      writable.push_back(index);
   }
   return writable;
 }
@@ -124,7 +135,7 @@ bool StorageMonitor::is_settled(Time now) const {
   for (size_t index = 0; index < nodes_.size(); ++index) {
     const StorageNode& node = nodes_[index];
     const StorageStatus& status = node.status;
-    if (!node.has_reported_within(kSilenceTimeout, now)) {
+    if (is_retired(index) || !node.has_reported_within(kSilenceTimeout, now)) {
       if (ledger_.get_storage(index).up) return false;
     } else if (is_committed_incarnation(index) && status.archived == ledger_.position &&
                status.published_sequence == ledger_.position.sequence &&

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "config/config.h"
 #include "roles/common/failure_domains.h"
 #include "roles/manager/ledger_tail.h"
+#include "roles/manager/manager_settings.h"
 #include "roles/manager/peer_state.h"
 #include "wire/storage_messages.h"
 
@@ -11,12 +11,16 @@ namespace talvik {
 /// Tracks the storage nodes, streams the ledger to them, and commits their membership changes.
 class StorageMonitor {
  public:
-  StorageMonitor(const Config& config, Transport& transport, const LedgerTail& tail, Time now);
+  StorageMonitor(const ManagerSettings& settings, Transport& transport, const LedgerTail& tail,
+                 Time now);
 
   void handle_status(uint16_t node, const StorageStatus& status, Time now);
   void handle_request(uint16_t node, RelocationRequest request);
   void handle_disconnect(uint16_t node);
   void restart_timeouts(Time now);
+  /// Call it after ManagerSettings::members has changed.
+  void update_members(Time now);
+  const FailureDomains& get_domains() const { return domains_; }
 
   void stream_entries();
   void collect_records(std::vector<LedgerRecord>& records, Time now);
@@ -39,10 +43,13 @@ class StorageMonitor {
     std::optional<RelocationRequest> request;
   };
 
+  bool is_retired(uint16_t node) const {
+    return settings_.members.is_retired({Role::kStorage, node});
+  }
   bool is_committed_incarnation(uint16_t node) const;
   bool is_valid_request(const RelocationRequest& request) const;
 
-  const Config& config_;
+  const ManagerSettings& settings_;
   Transport& transport_;
   const LedgerTail& tail_;
   const LedgerState& ledger_;

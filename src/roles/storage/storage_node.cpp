@@ -21,7 +21,12 @@ class StorageNode final : public Node {
   StorageNode(const StorageConfig& config, FailureDomains domains, uint16_t index,
               uint64_t incarnation, Transport& transport,
               const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
-      : context_{config, index, incarnation, transport, ManagerFollower(transport), domains},
+      : context_{config,
+                 index,
+                 incarnation,
+                 transport,
+                 ManagerFollower(transport),
+                 std::move(domains)},
         write_queue_(create_queue()),
         ledger_queue_(create_queue()),
         maintenance_queue_(create_queue()) {}
@@ -44,6 +49,10 @@ class StorageNode final : public Node {
     archive_.handle_disconnect(peer);
     fetcher_.handle_disconnect(peer);
     relocator_.handle_disconnect(peer);
+  }
+
+  void handle_membership(const Membership& members, Time /*now*/) override {
+    context_.domains = FailureDomains(members);
   }
 
   PayloadTarget get_payload_target(const Frame& frame, Time now) override {

@@ -83,6 +83,8 @@ class ControlServer::Implementation {
   }
   ~Implementation() { proxy_.close(); }
 
+  void set_members(const Config& members) { members_ = std::make_shared<const Config>(members); }
+
  private:
   HttpServer::Handler bind_handler(void (Implementation::*method)(const Request&, Response&)
                                        const) {
@@ -147,17 +149,20 @@ class ControlServer::Implementation {
   void serve_event(const Request& request, Response& response) const {
     const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
     const auto event = parse_parameter<EventNumber>(request.matches[2], "event");
-    set_json_body(response, query_event(config_, get_active_status(request, response), run, event));
+    set_json_body(response,
+                  query_event(*members_.load(), get_active_status(request, response), run, event));
   }
 
   void serve_run_summary(const Request& request, Response& response) const {
     const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
-    set_json_body(response, query_run_summary(config_, get_active_status(request, response), run));
+    set_json_body(response,
+                  query_run_summary(*members_.load(), get_active_status(request, response), run));
   }
 
   void serve_shift_query(const Request& request, Response& response) const {
-    set_json_body(response, forward_shift_query(config_, get_active_status(request, response),
-                                                request.path, request.params));
+    set_json_body(response,
+                  forward_shift_query(*members_.load(), get_active_status(request, response),
+                                      request.path, request.params));
   }
 
   void serve_paths(const Request& request, Response& response) const {
@@ -182,7 +187,7 @@ class ControlServer::Implementation {
     if (!request.get_header_value("Content-Type").starts_with("application/json")) {
       throw HttpError(415, "Content-Type must be application/json");
     }
-    Command command = decode_command(request.body, config_);
+    Command command = decode_command(request.body, *members_.load());
     command.unix_time_ns = get_unix_time().count();
     const ClusterStatus status = get_active_status(request, response);
     // Each repetition during an outage would take one more entry of the command queue.
@@ -205,6 +210,7 @@ class ControlServer::Implementation {
   }
 
   const Config& config_;
+  std::atomic<std::shared_ptr<const Config>> members_{std::make_shared<const Config>(config_)};
   uint16_t manager_;
   TargetProxy proxy_;
   ClusterMonitor monitor_;
@@ -215,6 +221,8 @@ class ControlServer::Implementation {
 ControlServer::ControlServer(const Config& config, uint16_t manager, EventLoop& loop,
                              ControlTarget& target)
     : implementation_(std::make_unique<Implementation>(config, manager, loop, target)) {}
+
+void ControlServer::set_members(const Config& members) { implementation_->set_members(members); }
 
 ControlServer::~ControlServer() = default;
 

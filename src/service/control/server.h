@@ -17,6 +17,9 @@ class ControlServer {
   ControlServer(const Config& config, uint16_t manager, EventLoop& loop, ControlTarget& target);
   ~ControlServer();
 
+  /// Call it after a reload, before the target's status lists an added node.
+  void set_members(const Config& members);
+
  private:
   class Implementation;
   std::unique_ptr<Implementation> implementation_;

@@ -16,7 +16,7 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
     for (const Time end = now_ + duration; now_ < end && claims_.empty(); now_ += 1ms) {
       head_.write_count += is_writer_alive_ ? 1 : 0;
       if (read_callback_) std::exchange(read_callback_, {})(LogSnapshot{head_}, now_);
-      replica_.follow(true, now_);
+      replica_.advance_as_standby(true, now_);
     }
   }
 
@@ -29,13 +29,13 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   void handle_role_change(Time /*now*/) override {}
   void handle_entry(const LedgerEntry& /*entry*/, bool /*is_recent*/, Time /*now*/) override {}
 
-  Config config_ = parse_config("cluster.managers = 3");
+  ManagerSettings settings_ = parse_config("cluster.managers = 3");
   Time now_{1h};
   LogHead head_{.epoch = 1};
   bool is_writer_alive_ = true;
   ReadCallback read_callback_;
   std::vector<LogHead> claims_;
-  LogReplica replica_{config_, 1, *this, *this};
+  LogReplica replica_{settings_, 1, *this, *this};
 };
 
 TEST_F(LogReplicaTest, claim_next_epoch_at_once_when_active_manager_disconnects) {
@@ -49,7 +49,7 @@ TEST_F(LogReplicaTest, claim_next_epoch_at_once_when_active_manager_disconnects)
 TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnects) {
   is_writer_alive_ = false;
   replica_.handle_manager_disconnect(2, now_);
-  run_for(config_.manager.failover_timeout - 1ms);
+  run_for(settings_.failover_timeout - 1ms);
   EXPECT_TRUE(claims_.empty());
   run_for(50ms);
   EXPECT_EQ(claims_.size(), 1);

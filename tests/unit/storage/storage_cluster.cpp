@@ -84,6 +84,9 @@ StorageCluster::~StorageCluster() { spdlog::set_level(spdlog::level::info); }
 void StorageCluster::set_failure_domains(const std::vector<uint16_t>& domains) {
   for (const auto& host : hosts_)
     config_.nodes[host->id].failure_domain = domains.at(host->id.index);
+  for (const auto& host : hosts_) {
+    if (host->node) host->node->handle_membership({.storage_domains = domains}, Time());
+  }
 }
 
 void StorageCluster::start_node(uint16_t index) {

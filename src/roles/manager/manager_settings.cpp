@@ -1,0 +1,24 @@
+#include "roles/manager/manager_settings.h"
+
+#include "config/membership.h"
+
+namespace talvik {
+
+ManagerSettings::ManagerSettings(const Config& config)
+    : ManagerConfig(config.manager),
+      source_count(config.cluster.readouts),
+      manager_count(config.cluster.managers),
+      members(get_membership(config)),
+      first_event(config.trigger.first_event),
+      configuration_text(config.text),
+      storage_timeout(config.storage.timeout),
+      max_unsynced_size(config.storage.max_unsynced_size) {}
+
+uint16_t ManagerSettings::get_node_count(Role role) const {
+  const std::array<size_t, kRoleCount> counts = {
+      1, source_count, manager_count, members.filter_count, members.storage_domains.size(), 0};
+  const auto index = static_cast<size_t>(role);
+  return index < counts.size() ? counts[index] : 0;
+}
+
+}  // namespace talvik

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "config/role_config.h"
+#include "wire/node.h"
+
+namespace talvik {
+
+struct Config;
+
+/// What a manager needs of the cluster file. Only `members` changes while it runs.
+struct ManagerSettings : ManagerConfig {
+  ManagerSettings(const Config& config);
+
+  /// Counts retired nodes too, and no etcd member.
+  uint16_t get_node_count(Role role) const;
+
+  uint16_t source_count;
+  uint16_t manager_count;
+  Membership members;
+  EventNumber first_event;
+  std::string configuration_text;  ///< For the record of each run.
+  Duration storage_timeout;
+  uint64_t max_unsynced_size;  ///< Of a storage node.
+};
+
+}  // namespace talvik
