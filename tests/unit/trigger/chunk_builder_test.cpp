@@ -21,12 +21,13 @@ TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
     for (int reading = draw_between(1, 8); reading > 0; --reading) {
       std::vector<talvik_trigger_record> records;
       for (int count = draw_between(0, 6); count > 0; --count, ++counters.next_event) {
-        counters.time_ns += draw_between(1, 900'000'000);
+        counters.time_ns += static_cast<int64_t>(draw_between(1, 900'000'000));
         if (draw_between(0, 4) == 1) continue;
-        records.push_back({counters.next_event, counters.time_ns, draw_between<uint16_t>(0, 2)});
+        records.push_back(
+            {counters.next_event, counters.time_ns, static_cast<uint16_t>(draw_between(0, 2))});
         expected[counters.next_event] = {counters.time_ns, records.back().type};
       }
-      const auto dead_time_ns = draw_between<int64_t>(1, 3 * kBlockLengthNs);
+      const auto dead_time_ns = static_cast<int64_t>(draw_between(1, 3 * kBlockLengthNs));
       counters.time_ns += dead_time_ns;
       counters.dead_time_ns += dead_time_ns;
       counters.vetoed_count += draw_between(0, 1000);
