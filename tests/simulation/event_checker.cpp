@@ -18,7 +18,8 @@ EventChecker::EventChecker(Simulator& simulator, const Config& config, const Wor
     : simulator_(simulator),
       config_(config),
       workload_(workload),
-      runs_{{.state = RunState::kStopped}} {}
+      runs_{{.state = RunState::kStopped}},
+      credits_(config.cluster.readouts) {}
 
 bool EventChecker::is_decided(RunNumber run, EventNumber event) const {
   if (run != get_run()) return run < get_run();
@@ -63,7 +64,14 @@ bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) con
 
 void EventChecker::attach_hardware(TriggerHardware& hardware) {
   hardware_ = &hardware;
-  hardware.on_fire = [this](const talvik_trigger& trigger) { check_trigger(trigger); };
+  hardware.on_fire = [this](const talvik_trigger& trigger) {
+    check_trigger(trigger);
+    for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+      if (credits_[source].run == trigger.run && trigger.event < credits_[source].limit) continue;
+      get_event(trigger.run, trigger.event).uncredited_sources |=
+          get_bit(source) & runs_.back().excluded_sources;
+    }
+  };
 }
 
 void EventChecker::check_trigger(const talvik_trigger& trigger) {
@@ -87,11 +95,13 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
 
 void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
   check_trigger(trigger);
-  get_event(trigger.run, trigger.event).triggered_sources |= get_bit(source);
+  EventHistory& event = get_event(trigger.run, trigger.event);
+  event.triggered_sources |= get_bit(source) & ~event.uncredited_sources;
 }
 
 void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigger) {
-  get_event(trigger.run, trigger.event).holding_sources |= get_bit(source);
+  EventHistory& event = get_event(trigger.run, trigger.event);
+  event.holding_sources |= get_bit(source) & ~event.uncredited_sources;
 }
 
 void EventChecker::check_event(RunNumber run, EventNumber event,
@@ -131,6 +141,11 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
                        response.run, event);
     if (is_decided(response.run, event) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
+      continue;
+    }
+    // Without its trigger, a readout cannot tell which of two fragments with one number is right.
+    if (hardware_ != nullptr && fragment.flags == 0 &&
+        workload_.get_fault(source, response.run, event - 1) == FragmentFault::kMisnumber) {
       continue;
     }
     const bool may_be_lost =
@@ -241,7 +256,8 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kCorrupt:
       return fault == FragmentFault::kCorrupt;
     case MissingReason::kDesynchronized:
-      return workload_.get_fault(source, get_run(), event - 1) == FragmentFault::kMisnumber;
+      return workload_.get_fault(source, get_run(), event - 1) == FragmentFault::kMisnumber &&
+             is_justified(source, event, MissingReason::kLost);
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
       if (fault != FragmentFault::kDelay) unexplained_losses_.emplace_back(source, event);

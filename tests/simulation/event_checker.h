@@ -11,6 +11,7 @@
 #include "simulation/workload.h"
 #include "support/memory_disk.h"
 #include "wire/pull_messages.h"
+#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 
@@ -22,6 +23,8 @@ struct EventHistory {
   bool is_decided = false;
   SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
   SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
+  /// The hardware fired it beyond their credit, and they have been down or masked in the run.
+  SourceSet uncredited_sources = 0;
 };
 
 struct RunHistory {
@@ -55,6 +58,8 @@ class EventChecker final : public WorkloadObserver {
   const RunHistory& get_history(RunNumber run) const { return runs_.at(run); }
   bool is_decided(RunNumber run, EventNumber event) const;
   bool is_masked(SourceId source, EventNumber event) const;
+  /// The readout's last TriggerCredit.
+  const TriggerCredit& get_credit(SourceId source) const { return credits_[source]; }
   SourceSet get_down_sources() const { return down_sources_; }
 
   /// Makes the log of `hardware` the truth about each run.
@@ -64,6 +69,7 @@ class EventChecker final : public WorkloadObserver {
   void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
   void check_event(RunNumber run, EventNumber event,
                    std::span<const FragmentHeader* const> fragments) override;
+  void observe_credit(SourceId source, const TriggerCredit& credit) { credits_[source] = credit; }
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_record_loss();
@@ -106,6 +112,7 @@ class EventChecker final : public WorkloadObserver {
   const Workload& workload_;
   TriggerHardware* hardware_ = nullptr;
   std::vector<RunHistory> runs_;
+  std::vector<TriggerCredit> credits_;
   SourceSet down_sources_ = 0;
   std::vector<Outage> masks_;
   std::vector<Outage> down_outages_;

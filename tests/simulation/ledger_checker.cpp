@@ -12,7 +12,6 @@ LedgerChecker::LedgerChecker(Simulator& simulator, const Config& config, const W
       config_(config),
       events_(simulator, config, workload),
       storage_(simulator, events_),
-      credits_(config.cluster.readouts),
       outages_(config.cluster.readouts) {}
 
 void LedgerChecker::observe_outage(SourceId source, Duration duration) {
@@ -26,7 +25,7 @@ void LedgerChecker::check_message(const Message& message) {
   } else if (const auto status = message.decode_as<ManagerStatus>()) {
     check_status(sender, *status);
   } else if (const auto credit = message.decode_as<TriggerCredit>()) {
-    credits_[sender] = *credit;
+    events_.observe_credit(sender, *credit);
   } else if (const auto result = message.decode_as<BatchWriteResult>(); result && result->synced) {
     storage_.check_acknowledgement(sender, result->key, result->incarnation);
   } else if (const auto copy = message.decode_as<CopyResponse>(); copy && copy->synced) {

@@ -4,7 +4,6 @@
 #include "ledger/outcome_log.h"
 #include "simulation/storage_checker.h"
 #include "wire/manager_messages.h"
-#include "wire/trigger_messages.h"
 
 namespace talvik::simulation {
 
@@ -16,8 +15,6 @@ class LedgerChecker {
   StorageChecker& get_storage() { return storage_; }
   LedgerPosition get_position() const { return {chain_hashes_.size() - 1, chain_hashes_.back()}; }
   bool has_request(uint64_t request_id) const { return request_ids_.contains(request_id); }
-  /// The credit of the readout's last TriggerCredit.
-  const TriggerCredit& get_credit(SourceId source) const { return credits_[source]; }
 
   /// A fault has kept `source` from the trigger or a manager for the last `duration`.
   void observe_outage(SourceId source, Duration duration);
@@ -37,8 +34,7 @@ class LedgerChecker {
   std::vector<uint64_t> chain_hashes_{0};  // By sequence number.
   std::vector<uint16_t> managers_{0};      // By epoch.
   std::set<uint64_t> request_ids_;
-  std::set<uint64_t> checked_requests_;  // By chain hash.
-  std::vector<TriggerCredit> credits_;
+  std::set<uint64_t> checked_requests_;                // By chain hash.
   std::vector<std::map<Duration, Duration>> outages_;  // By source: end time and duration.
 };
 

@@ -86,8 +86,11 @@ void check_final_state(Cluster& cluster) {
   wait_until(cluster, "buffers and credits return", [&] {
     for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
       const NodeConfig& readout = cluster.get_config().nodes.at({Role::kReadout, source});
-      const size_t slot_count = readout.buffer_size / get_fragment_size(readout.max_payload_size);
-      const TriggerCredit& credit = checker.get_credit(source);
+      size_t slot_count = readout.buffer_size / get_fragment_size(readout.max_payload_size);
+      if (const TriggerHardware* hardware = cluster.get_hardware()) {
+        slot_count = std::min(slot_count, hardware->get_settings().max_unread_fragments);
+      }
+      const TriggerCredit& credit = checker.get_events().get_credit(source);
       if (credit.limit < credit.next_event + slot_count / 2) return false;
     }
     return are_buffers_empty(cluster.get_status(cluster.get_leader()));

@@ -8,6 +8,8 @@
 namespace talvik::simulation {
 namespace {
 
+constexpr double kHardwareFraction = 0.0;  // Of the seeds; the others use the generator.
+
 Workload draw_workload(Simulator& simulator) {
   return {.seed = simulator.get_random().draw_bits(),
           .max_payload_size = simulator.draw_choice<uint32_t>({16, 256, 2048}),
@@ -19,6 +21,18 @@ Workload draw_workload(Simulator& simulator) {
           .slow_fraction = simulator.draw_choice({0.0, 0.0, 0.03}),
           .long_fraction = simulator.draw_choice({0.0, 0.0, 0.005}),
           .has_filter_verdicts = simulator.draw_chance(0.5)};
+}
+
+HardwareSettings draw_hardware(Simulator& simulator) {
+  const HardwareSettings hardware{
+      .max_link_delay = simulator.draw_choice<Duration>({100us, 3ms}),
+      .record_capacity = simulator.draw_choice<size_t>({8, SIZE_MAX, SIZE_MAX}),
+      .max_unread_fragments = simulator.draw_choice<uint64_t>({6, UINT64_MAX, UINT64_MAX}),
+      .has_flow_control = simulator.draw_chance(0.3)};
+  simulator.trace(
+      "setting: hardware record_capacity={} max_unread_fragments={} has_flow_control={}",
+      hardware.record_capacity, hardware.max_unread_fragments, hardware.has_flow_control);
+  return hardware;
 }
 
 ClusterSettings draw_settings(Simulator& simulator) {
@@ -67,6 +81,8 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("storage.max_unsynced_size", {"4096B", "1MB"});
   draw_value("storage.preallocate", {"false", "false", "false", "true"});
   set_value("storage.scrub_interval", "2s");
+  draw_value("trigger.lookahead", {"0ms", "100ms", "100ms", "500ms"});
+  if (simulator.draw_chance(kHardwareFraction)) settings.hardware = draw_hardware(simulator);
   return settings;
 }
 
