@@ -7,9 +7,10 @@
 #include <thread>
 
 #include "config/load.h"
+#include "config/membership.h"
 #include "cpu_time.h"
 #include "deploy/data_directory.h"
-#include "deploy/deployment.h"
+#include "deploy/local_cluster.h"
 #include "deploy/process_usage.h"
 #include "deploy/resources.h"
 #include "service/control/client.h"
@@ -163,8 +164,8 @@ void run_cluster(ClusterBenchmark& benchmark, const std::filesystem::path& direc
   std::erase_if(nodes, [&](NodeId node) { return benchmark.emulated_roles.contains(node.role); });
 
   Console console;
-  LocalCluster cluster(config, nodes, {get_cluster_file_path(directory), directory / "logs"},
-                       console);
+  const Deployment deployment{.config = config, .nodes = nodes, .data_directory = directory};
+  LocalCluster cluster(deployment, console, nullptr);
   for (const NodeId node : nodes) cluster.request_start(node);
   cluster.supervise(get_monotonic_time());
   const EmulatedPeers peers(config, benchmark);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "cli/subcommand.h"
-#include "offline/audit/data_source.h"
+#include "offline/scan/data_source.h"
 #include "talvik/reader.h"
 
 namespace talvik {

@@ -5,7 +5,7 @@
 
 #include "cli/cluster_query.h"
 #include "cli/subcommand.h"
-#include "offline/audit/data_source.h"
+#include "offline/scan/data_source.h"
 #include "service/control/text_output.h"
 #include "service/data/shift_queries.h"
 

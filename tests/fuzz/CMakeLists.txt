@@ -1,7 +1,8 @@
 option(TALVIK_LIBFUZZER "Link the fuzz targets with libFuzzer; see scripts/fuzz.sh" OFF)
 
 add_library(talvik_fuzz_support OBJECT constant_checksum.cpp corpus.cpp etcd_corpus.cpp)
-target_link_libraries(talvik_fuzz_support PUBLIC talvik_simulation talvik_etcd talvik_control)
+target_link_libraries(talvik_fuzz_support PUBLIC talvik_simulation talvik_etcd talvik_control
+  talvik_audit)
 target_compile_definitions(talvik_fuzz_support PRIVATE TALVIK_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}")
 add_library(talvik_fuzz_mutator OBJECT mutate_corpus.cpp)
 target_link_libraries(talvik_fuzz_mutator PRIVATE talvik_simulation)

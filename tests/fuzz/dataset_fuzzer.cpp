@@ -6,11 +6,11 @@
 #include "base/system.h"
 #include "fuzz/corpus.h"
 #include "fuzz/fuzz_input.h"
-#include "offline/audit/data_source.h"
-#include "offline/audit/local_scanner.h"
 #include "offline/audit/outcome_csv.h"
-#include "offline/audit/queries.h"
 #include "offline/audit/report.h"
+#include "offline/query/queries.h"
+#include "offline/scan/data_source.h"
+#include "offline/scan/local_scanner.h"
 
 namespace talvik::fuzz {
 namespace {

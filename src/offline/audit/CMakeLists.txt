@@ -1,1 +1,1 @@
-talvik_add_library(audit talvik_reader talvik_config talvik_plugin talvik_http)
+talvik_add_library(audit talvik_scan talvik_query)

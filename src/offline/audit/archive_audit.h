@@ -3,7 +3,7 @@
 #include <set>
 
 #include "ledger/ledger_file.h"
-#include "offline/audit/data_source.h"
+#include "offline/scan/data_source.h"
 
 namespace talvik {
 

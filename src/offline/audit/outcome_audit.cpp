@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "offline/audit/parallel.h"
+#include "offline/scan/parallel.h"
 
 namespace talvik {
 namespace {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "offline/audit/archive_audit.h"
-#include "offline/audit/recomputer.h"
 #include "offline/reader/outcome_stream.h"
+#include "offline/scan/recomputer.h"
 
 namespace talvik {
 

@@ -3,9 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "offline/audit/outcome_audit.h"
-#include "offline/audit/statistics.h"
 #include "offline/audit/storage_audit.h"
 #include "offline/audit/transfer_audit.h"
+#include "offline/query/statistics.h"
 #include "offline/reader/run_index_reader.h"
 #include "offline/reader/transferred_run.h"
 

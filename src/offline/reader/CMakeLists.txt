@@ -1,4 +1,4 @@
-talvik_add_library(reader talvik_ledger nlohmann_json::nlohmann_json)
+talvik_add_library(reader talvik_wire nlohmann_json::nlohmann_json)
 
 # The public form of this component, for programs that include talvik/reader.h.
 add_library(talvik_reader_shared SHARED $<TARGET_OBJECTS:talvik_reader>)

@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
-#include "offline/audit/parallel.h"
 #include "offline/audit/report.h"
 #include "offline/reader/ledger.h"
 #include "offline/reader/segment_reader.h"
+#include "offline/scan/parallel.h"
 #include "runtime/posix_disk.h"
 
 namespace talvik {

@@ -4,8 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
-#include "offline/audit/data_source.h"
-#include "offline/audit/queries.h"
+#include "offline/query/queries.h"
+#include "offline/scan/data_source.h"
 #include "service/control/archive_query.h"
 
 namespace talvik {
@@ -13,7 +13,7 @@ namespace {
 
 using nlohmann::json;
 
-/// The queries of offline/audit/queries.h throw InputError for an event that is not in their files.
+/// The queries of offline/query/queries.h throw InputError for an event that is not in their files.
 std::optional<json> find_record(const std::function<json()>& query) {
   try {
     return query();

@@ -1,1 +1,1 @@
-talvik_add_library(data_service talvik_audit talvik_http)
+talvik_add_library(data_service talvik_scan talvik_query talvik_http)

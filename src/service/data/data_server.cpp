@@ -5,11 +5,11 @@
 #include <nlohmann/json.hpp>
 
 #include <sstream>
-#include "offline/audit/data_routes.h"
-#include "offline/audit/local_scanner.h"
-#include "offline/audit/parallel.h"
-#include "offline/audit/queries.h"
-#include "offline/audit/statistics.h"
+#include "offline/query/queries.h"
+#include "offline/query/statistics.h"
+#include "offline/scan/data_routes.h"
+#include "offline/scan/local_scanner.h"
+#include "offline/scan/parallel.h"
 #include "service/data/shift_queries.h"
 #include "service/http/server.h"
 

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "fixture.h"
-#include "offline/audit/data_source.h"
+#include "offline/scan/data_source.h"
 #include "service/http/client.h"
 #include "support/reserved_port.h"
 

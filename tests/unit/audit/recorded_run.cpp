@@ -5,9 +5,9 @@
 
 #include "base/random.h"
 #include "config/load.h"
-#include "offline/audit/parallel.h"
 #include "offline/reader/node_files.h"
 #include "offline/reader/segment_reader.h"
+#include "offline/scan/parallel.h"
 #include "plugin/loader.h"
 
 namespace talvik {

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "ledger/ledger_file.h"
-#include "offline/audit/recomputer.h"
+#include "offline/scan/recomputer.h"
 
 namespace talvik {
 

@@ -2,8 +2,8 @@
 
 #include "base/random.h"
 #include "fixture.h"
-#include "offline/audit/latency_histogram.h"
 #include "offline/audit/outcome_csv.h"
+#include "offline/query/latency_histogram.h"
 
 namespace talvik {
 namespace {

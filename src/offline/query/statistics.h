@@ -3,7 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 #include <set>
 
-#include "offline/audit/latency_histogram.h"
+#include "offline/query/latency_histogram.h"
 #include "offline/reader/outcome_stream.h"
 
 namespace talvik {

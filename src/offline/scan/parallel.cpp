@@ -1,4 +1,4 @@
-#include "offline/audit/parallel.h"
+#include "offline/scan/parallel.h"
 
 #include <sched.h>
 

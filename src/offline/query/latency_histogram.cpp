@@ -1,4 +1,4 @@
-#include "offline/audit/latency_histogram.h"
+#include "offline/query/latency_histogram.h"
 
 namespace talvik {
 

@@ -1,7 +1,7 @@
 #include <fmt/format.h>
 
-#include "offline/audit/data_routes.h"
-#include "offline/audit/data_source.h"
+#include "offline/scan/data_routes.h"
+#include "offline/scan/data_source.h"
 #include "service/http/client.h"
 
 namespace talvik {

@@ -1,8 +1,8 @@
-#include "offline/audit/local_scanner.h"
+#include "offline/scan/local_scanner.h"
 
-#include "offline/audit/parallel.h"
-#include "offline/audit/recomputer.h"
 #include "offline/reader/ledger.h"
+#include "offline/scan/parallel.h"
+#include "offline/scan/recomputer.h"
 
 namespace talvik {
 namespace {

@@ -1,4 +1,4 @@
-#include "offline/audit/recomputer.h"
+#include "offline/scan/recomputer.h"
 
 #include <fmt/core.h>
 

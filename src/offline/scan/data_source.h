@@ -1,8 +1,8 @@
 #pragma once
 
 #include "config/config.h"
-#include "offline/audit/manifest.h"
 #include "offline/reader/node_files.h"
+#include "offline/scan/manifest.h"
 
 namespace talvik {
 

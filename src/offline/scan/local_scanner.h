@@ -2,8 +2,8 @@
 
 #include <atomic>
 
-#include "offline/audit/manifest.h"
 #include "offline/reader/segment_reader.h"
+#include "offline/scan/manifest.h"
 
 namespace talvik {
 

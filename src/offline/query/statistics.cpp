@@ -1,4 +1,4 @@
-#include "offline/audit/statistics.h"
+#include "offline/query/statistics.h"
 
 #include <nlohmann/json.hpp>
 #include "format/time_accounting.h"

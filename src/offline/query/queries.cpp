@@ -1,8 +1,8 @@
-#include "offline/audit/queries.h"
+#include "offline/query/queries.h"
 
 #include <nlohmann/json.hpp>
 
-#include "offline/audit/statistics.h"
+#include "offline/query/statistics.h"
 #include "offline/reader/trigger_paths.h"
 
 namespace talvik {

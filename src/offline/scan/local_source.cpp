@@ -1,6 +1,6 @@
-#include "offline/audit/data_source.h"
-#include "offline/audit/local_scanner.h"
-#include "offline/audit/parallel.h"
+#include "offline/scan/data_source.h"
+#include "offline/scan/local_scanner.h"
+#include "offline/scan/parallel.h"
 
 namespace talvik {
 

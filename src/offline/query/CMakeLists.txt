@@ -1,0 +1,1 @@
+talvik_add_library(query talvik_reader)

@@ -1,0 +1,1 @@
+talvik_add_library(scan talvik_reader talvik_config talvik_plugin talvik_http)
