@@ -38,6 +38,8 @@ const std::vector<CommandSpec>& get_command_specs() {
       {Command::kPruneBlocks, "prune_blocks", "", RunScope::kStopped},
       {Command::kRetireRun, "retire_run", "", RunScope::kStopped},
       {Command::kRecordNotices, "record_notices", "", RunScope::kCluster},
+      {Command::kResync, "resync", "Hold triggers, drain, reset the front ends' counters and resume",
+       RunScope::kCurrent},
   };
   // clang-format on
   return specs;

@@ -23,6 +23,7 @@ struct Command {
     kPruneBlocks,
     kRetireRun,
     kRecordNotices,
+    kResync,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -61,6 +62,7 @@ struct CommandSpec {
   RunScope run_scope;
   std::vector<Role> target_roles;  ///< Empty if it has no target. A bare index has the first role.
   std::string_view argument_name;  ///< Of the required text in Command::argument, if it has one.
+  bool is_argument_file = false;   ///< The operator names a file, and the argument is its text.
 };
 
 /// Indexed by Command::Kind.

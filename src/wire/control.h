@@ -42,7 +42,8 @@ std::vector<uint16_t> find_nodes_if(const std::vector<Report>& reports, Predicat
 struct MissingFragments {
   uint64_t lost = 0;
   uint64_t corrupt = 0;
-  uint64_t get_total() const { return lost + corrupt; }
+  uint64_t desynchronized = 0;
+  uint64_t get_total() const { return lost + corrupt + desynchronized; }
 };
 
 struct ReadoutReport : NodeReport<ReadoutStatus> {
@@ -103,6 +104,8 @@ struct ClusterStatus {
   Duration max_latency{};       ///< Likewise.
   Duration commit_age{};        ///< Since the last successful write to the outcome log.
   uint64_t hedge_count = 0;
+  uint32_t resync_count = 0;
+  bool is_resyncing = false;
   FarmStatistics farm;
   uint64_t run_stop_sequence = 0;            ///< The entry that stopped the last run.
   Duration epoch_age{};                      ///< Since this manager became active.
@@ -122,6 +125,7 @@ struct ClusterStatus {
   uint16_t manager_count = 0;
   std::vector<uint16_t> unreachable_managers;
   EtcdHealth etcd;
+  std::vector<Notice> open_alarms;  ///< According to the ledger.
   std::vector<RefusedPeer> refused_nodes;
   uint64_t storage_change_sequence = 0;  ///< The last entry that marked a storage node up or down.
 };

@@ -156,6 +156,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   }
   clock_.release_below(ledger_.decided_below);
   scheduler_.handle_commit(entry, now);
+  quality_.handle_commit(entry);
   storage_.stream_entries();
   commands_.handle_commit();
   update_progress(now);
@@ -212,6 +213,7 @@ void ActiveManager::run_periodic_checks(Time now) {
     };
     scheduler_.check_attempts(is_responsive, now);
   }
+  quality_.update_exclusions(scheduler_.get_next_event(), now);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
     previous_latency_ = std::exchange(latency_, {});
@@ -288,7 +290,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .down_sources = ledger_.down_sources,
           .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
-          .bottleneck = find_bottleneck(now)};
+          .bottleneck = find_bottleneck(get_wait_state(now))};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "roles/manager/bottleneck.h"
 #include "roles/manager/command_queue.h"
 #include "roles/manager/log_replica.h"
+#include "roles/manager/quality_monitor.h"
 #include "roles/manager/run_clock.h"
 #include "roles/manager/scheduler.h"
 #include "roles/manager/source_monitor.h"
@@ -30,6 +32,7 @@ class ActiveManager {
   /// True if all nodes, or most readouts, have fallen silent, so that a standby may do better.
   bool is_isolated(Time now) const;
   void fill_cluster_status(ClusterStatus& status, Time now) const;
+  void set_limiting_etcd_member(uint16_t member) { limiting_etcd_member_ = member; }
 
  private:
   struct LatencyWindow {
@@ -51,7 +54,9 @@ class ActiveManager {
   bool is_status_due(NodeId node) const;
 
   // In cluster_status.cpp.
-  NodeId find_bottleneck(Time now) const;
+  std::optional<NodeId> find_outage(Time now) const;
+  NodeId find_storage_limit() const;
+  WaitState get_wait_state(Time now) const;
   void fill_node_reports(ClusterStatus& status, Time now) const;
 
   const ManagerSettings& settings_;
@@ -63,8 +68,10 @@ class ActiveManager {
   SourceMonitor sources_;
   StorageMonitor storage_;
   Scheduler scheduler_;
+  QualityMonitor quality_{scheduler_.get_filters()};
   CommandQueue commands_;
   uint64_t other_run_messages_ = 0;
+  uint16_t limiting_etcd_member_ = 0;
 
   Time start_time_;
   Time check_time_;

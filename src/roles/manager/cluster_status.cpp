@@ -8,7 +8,8 @@
 namespace talvik {
 namespace {
 
-constexpr Duration kStallTime = 150ms;
+constexpr Duration kLogStallTime = 150ms;
+constexpr Duration kTriggerSilenceTime = 500ms;
 
 /// The lag of the median readout comes from the ticks and the load, not from any one source.
 void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
@@ -42,32 +43,48 @@ TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus
 
 }  // namespace
 
-NodeId ActiveManager::find_bottleneck(Time now) const {
-  if (now - replica_.get_write_time() > kStallTime) return {Role::kEtcd, 0};
+std::optional<NodeId> ActiveManager::find_outage(Time now) const {
+  if (now - replica_.get_write_time() > kLogStallTime)
+    return NodeId{Role::kEtcd, limiting_etcd_member_};
+  const bool is_trigger_silent = now - start_time_ > kTriggerSilenceTime &&
+                                 !trigger_.has_reported_within(kTriggerSilenceTime, now);
+  if (is_trigger_silent || !trigger_.status.disk_error.empty()) return kTriggerId;
   const std::vector<uint16_t> writable = storage_.get_writable_nodes(now);
-  if (writable.size() < 2) {
-    return {Role::kStorage, static_cast<uint16_t>(!writable.empty() && writable[0] == 0 ? 1 : 0)};
+  if (writable.size() >= 2) return std::nullopt;
+  for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
+    if (!std::ranges::binary_search(writable, node) && ledger_.get_storage(node).up) {
+      return NodeId{Role::kStorage, node};  // It failed after those that are down already.
+    }
   }
+  return NodeId{Role::kStorage,
+                static_cast<uint16_t>(!writable.empty() && writable[0] == 0 ? 1 : 0)};
+}
+
+NodeId ActiveManager::find_storage_limit() const {
   for (const SourceId source : ledger_.down_sources) {
     if (!ledger_.is_masked(source, ledger_.decided_below)) return {Role::kReadout, source};
   }
-  const Duration source_lag = clock_.get_event_age(progress_.available_below, now);
-  if (2 * source_lag > std::max(clock_.get_event_age(ledger_.decided_below, now), kStallTime)) {
-    return {Role::kReadout, progress_.slowest_source};
+  if (const auto source = quality_.get_flooding_source()) return {Role::kReadout, *source};
+  const auto get_backlog = [this](uint16_t node) {
+    const PeerState<StorageStatus>& peer = storage_.get_peer(node);
+    return std::pair(peer.connected, peer.status.unsynced_bytes);
+  };
+  uint16_t slowest = 0;
+  for (uint16_t node = 1; node < settings_.get_node_count(Role::kStorage); ++node) {
+    if (get_backlog(node) > get_backlog(slowest)) slowest = node;
   }
-  const FilterPool& filters = scheduler_.get_filters();
-  const uint16_t holder = scheduler_.find_oldest_holder().value_or(0);
-  const FilterStatus& status = filters.get_filter(holder).status;
-  if (status.blocked_on) return *status.blocked_on;
-  if (status.slowest_source &&
-      status.slowest_source_lag > filters.get_farm_costs().get_build_time() / 2) {
-    return {Role::kReadout, *status.slowest_source};
-  }
-  const FilterPool::Load& load = filters.get_filter(holder).load;
-  if (load.storing_event_count <= load.unselected_event_count) return {Role::kFilter, holder};
-  return {Role::kStorage, std::ranges::max(writable, {}, [this](uint16_t node) {
-            return storage_.get_peer(node).status.unsynced_bytes;
-          })};
+  return {Role::kStorage, slowest};
+}
+
+WaitState ActiveManager::get_wait_state(Time now) const {
+  const EventNumber next_event = scheduler_.get_next_event();
+  const EventNumber available_end = std::max(progress_.available_below, next_event);
+  return {.filters = scheduler_.get_filters(),
+          .outage = find_outage(now),
+          .slowest_source = {Role::kReadout, progress_.slowest_source},
+          .storage_limit = find_storage_limit(),
+          .unavailable_count = std::max(clock_.get_fired_end(), available_end) - available_end,
+          .unassigned_count = available_end - next_event};
 }
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
@@ -80,18 +97,21 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.paused_time = totals.paused_time;
   status.dead_times = totals.dead_times;
   status.busy_cause = trigger_.status.busy_cause;
-  status.bottleneck = find_bottleneck(now);
+  status.bottleneck = find_stall_cause(get_wait_state(now), scheduler_.find_oldest_holder());
   status.oldest_event_age = clock_.get_event_age(ledger_.decided_below, now);
   status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
   status.max_latency = previous_latency_.max;
   status.commit_age = now - replica_.get_write_time();
   status.epoch_age = now - start_time_;
+  status.resync_count = ledger_.trigger.resync_count;
+  status.is_resyncing = ledger_.trigger.is_resync_requested;
   status.hedge_count = scheduler_.get_hedge_count();
   status.farm = scheduler_.get_statistics();
   status.storage_change_sequence = ledger_.storage_change_sequence;
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
+  quality_.fill_reports(status);
 
   status.start_obstacles = find_start_obstacles(status);
   status.ready = status.start_obstacles.empty() &&

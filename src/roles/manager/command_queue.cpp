@@ -97,6 +97,11 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
     case Command::kStop:
       if (ledger_.state == RunState::kDraining) return Records{};
       return change_state({RunState::kRunning, RunState::kPaused}, RunState::kDraining);
+    case Command::kResync:
+      if (ledger_.state != RunState::kRunning && ledger_.state != RunState::kPaused) {
+        return change_state({}, RunState::kRunning);
+      }
+      return Records{Resync{ledger_.run}};
     case Command::kMask:
     case Command::kUnmask:
       return change_mask(command, triggered_end);

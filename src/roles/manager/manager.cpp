@@ -66,6 +66,7 @@ Time Manager::advance(Time now) {
                               members.storage_domains.size() - members.retired_nodes.size();
     return replica_.advance_as_standby(2 * connection_count_ > peer_count, now);
   }
+  active_->set_limiting_etcd_member(etcd_health_.limiting_member);
   const Time deadline = active_->advance(now);
   return std::min(deadline, replica_.advance_writes(now));
 }
@@ -86,6 +87,7 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
   status.refused_nodes = transport_.list_refused_peers(now);
   status.manager_count = settings_.manager_count;
   status.etcd = etcd_health_;
+  status.open_alarms = ledger.open_alarms;
   status.counters.malformed_frames = transport_.get_malformed_frame_count();
   for (uint16_t index = 0; index < settings_.manager_count; ++index) {
     if (!connected_managers_.contains(index)) status.unreachable_managers.push_back(index);

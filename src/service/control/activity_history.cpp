@@ -29,6 +29,13 @@ void measure_dead_time(const ClusterStatus& previous, const ClusterStatus& curre
   }
 }
 
+double compute_slot_utilization(const FarmStatistics& previous, const FarmStatistics& current) {
+  constexpr size_t kStage = FarmStatistics::kSelection;
+  const double busy_seconds = current.stages[kStage].seconds - previous.stages[kStage].seconds;
+  const double slot_seconds = current.slot_seconds - previous.slot_seconds;
+  return slot_seconds > 0 ? std::clamp(busy_seconds / slot_seconds, 0.0, 1.0) : 0;
+}
+
 ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStatus& current,
                                 double interval_s) {
   ActivitySample sample{
@@ -40,7 +47,8 @@ ActivitySample compare_statuses(const ClusterStatus& previous, const ClusterStat
           compute_rate(previous.counts.payload_bytes, current.counts.payload_bytes, interval_s),
       .mean_latency = current.mean_latency,
       // Events that are stuck have no latency yet, and must not leave the plot flat.
-      .max_latency = std::max(current.max_latency, current.oldest_event_age)};
+      .max_latency = std::max(current.max_latency, current.oldest_event_age),
+      .slot_utilization = compute_slot_utilization(previous.farm, current.farm)};
   measure_dead_time(previous, current, sample);
   return sample;
 }
@@ -68,11 +76,12 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
     // The manager's fault counters start at 0 with the run.
     if (previous_ && previous_->run != status->run) fault_window_.add_status({});
   }
+  if (previous_ && previous_->resync_count < status->resync_count) fault_window_ = {};
   recent_.faults = fault_window_.add_status(*status);
   if (previous_ && now > previous_time_) {
     const double interval_s = to_seconds(now - previous_time_);
     update_fill_rates(*previous_, *status, interval_s);
-    if (previous_->run != status->run) previous_.emplace();
+    if (previous_->run != status->run) previous_ = ClusterStatus{.farm = previous_->farm};
     recent_.paths = path_history_.add_interval(*previous_, *status, interval_s);
     ActivitySample sample = compare_statuses(*previous_, *status, interval_s);
     sample.unix_time_s = unix_time_s;

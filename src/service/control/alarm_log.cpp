@@ -24,14 +24,13 @@ std::string sanitize_message(const std::string& message) {
 void AlarmLog::update_alarms(const std::vector<Finding>& alarms, Duration unix_time) {
   // The wall clock may step back.
   const auto get_age = [&](int64_t time_ns) { return abs(unix_time - Duration(time_ns)); };
-  std::vector<OpenAlarm>& open_alarms = state_.open_alarms;
-  for (OpenAlarm& open : open_alarms) {
+  for (OpenAlarm& open : open_alarms_) {
     if (open.absent_since_ns == 0) open.absent_since_ns = unix_time.count();
   }
   for (const Finding& alarm : alarms) {
     const auto match = std::ranges::find_if(
-        open_alarms, [&](const OpenAlarm& open) { return open.notice.code == alarm.code; });
-    OpenAlarm& open = match != open_alarms.end() ? *match : open_alarms.emplace_back();
+        open_alarms_, [&](const OpenAlarm& open) { return open.notice.code == alarm.code; });
+    OpenAlarm& open = match != open_alarms_.end() ? *match : open_alarms_.emplace_back();
     open.absent_since_ns = 0;
     const std::string node = alarm.node ? format_node_id(*alarm.node) : "";
     if (alarm.severity > open.notice.severity ||
@@ -44,7 +43,7 @@ void AlarmLog::update_alarms(const std::vector<Finding>& alarms, Duration unix_t
       add_notice(open.notice);
     }
   }
-  std::erase_if(open_alarms, [&](const OpenAlarm& open) {
+  std::erase_if(open_alarms_, [&](const OpenAlarm& open) {
     if (open.absent_since_ns == 0 || get_age(open.absent_since_ns) < kClearDelay) return false;
     add_notice({.unix_time_ns = open.absent_since_ns,
                 .kind = Notice::kCleared,
@@ -56,18 +55,18 @@ void AlarmLog::update_alarms(const std::vector<Finding>& alarms, Duration unix_t
 }
 
 void AlarmLog::add_notice(Notice notice) {
-  std::vector<Notice>& pending = state_.pending_notices;
-  if (pending.size() < kMaxPendingCount) pending.push_back(std::move(notice));
+  if (pending_notices_.size() < kMaxPendingCount) pending_notices_.push_back(std::move(notice));
 }
 
 void AlarmLog::confirm_notices(size_t count) {
-  std::vector<Notice>& pending = state_.pending_notices;
-  pending.erase(pending.begin(), pending.begin() + static_cast<ptrdiff_t>(count));
+  pending_notices_.erase(pending_notices_.begin(),
+                         pending_notices_.begin() + static_cast<ptrdiff_t>(count));
 }
 
-void AlarmLog::adopt_state(State state) {
-  state_.open_alarms = std::move(state.open_alarms);
-  for (Notice& notice : state.pending_notices) add_notice(std::move(notice));
+void AlarmLog::resume_from(std::vector<Notice> open_alarms) {
+  for (const Notice& notice : pending_notices_) update_open_alarms(open_alarms, notice);
+  open_alarms_.clear();
+  for (Notice& notice : open_alarms) open_alarms_.push_back({std::move(notice)});
 }
 
 }  // namespace talvik

@@ -8,29 +8,24 @@ namespace talvik {
 /// begins or changes, and one when it has stayed away for a few seconds.
 class AlarmLog {
  public:
-  struct OpenAlarm {
-    Notice notice;                ///< The latest one about it.
-    int64_t absent_since_ns = 0;  ///< Unix time; 0 while it is present.
-    TALVIK_FIELDS(notice, absent_since_ns)
-  };
-  /// What a standby needs to continue the log after a failover.
-  struct State {
-    std::vector<OpenAlarm> open_alarms;
-    std::vector<Notice> pending_notices;  ///< Not known to be committed.
-    TALVIK_FIELDS(open_alarms, pending_notices)
-  };
-
   void update_alarms(const std::vector<Finding>& alarms, Duration unix_time);
   /// Drops `notice` if thousands are pending already.
   void add_notice(Notice notice);
   /// Removes the first `count` pending notices.
   void confirm_notices(size_t count);
-  /// Takes over the open alarms of the previous active manager, and adds its pending notices.
-  void adopt_state(State state);
-  const State& get_state() const { return state_; }
+  /// For a new active manager: continues from the ledger's `open_alarms` and the pending notices.
+  void resume_from(std::vector<Notice> open_alarms);
+  /// The notices that are not known to be committed.
+  const std::vector<Notice>& get_pending_notices() const { return pending_notices_; }
 
  private:
-  State state_;
+  struct OpenAlarm {
+    Notice notice;                ///< The latest one about it.
+    int64_t absent_since_ns = 0;  ///< Unix time; 0 while it is present.
+  };
+
+  std::vector<OpenAlarm> open_alarms_;
+  std::vector<Notice> pending_notices_;
 };
 
 }  // namespace talvik

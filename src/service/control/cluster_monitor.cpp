@@ -15,8 +15,8 @@ constexpr Duration kStandbyTimeout = 6s;
 
 struct SharedState {
   std::vector<ActivitySample> samples;
-  AlarmLog::State log;
-  TALVIK_FIELDS(samples, log)
+  std::vector<Notice> pending_notices;
+  TALVIK_FIELDS(samples, pending_notices)
 };
 
 std::jthread start_periodic_task(std::function<void()> task) {
@@ -71,7 +71,7 @@ std::optional<ClusterStatus> ClusterMonitor::get_status() const {
 Bytes ClusterMonitor::share_state(uint16_t standby) {
   const std::lock_guard lock(mutex_);
   if (standby < config_.cluster.managers) copy_times_[standby] = get_monotonic_time();
-  return encode(SharedState{history_.get_samples(), log_.get_state()});
+  return encode(SharedState{history_.get_samples(), log_.get_pending_notices()});
 }
 
 void ClusterMonitor::take_sample() {
@@ -103,12 +103,13 @@ void ClusterMonitor::record_leadership(const ClusterStatus& status) {
                 .node = node,
                 .message = fmt::format("{} became active in epoch {}", node, status.epoch)};
   if (std::optional<Predecessor> predecessor = std::exchange(predecessor_, std::nullopt)) {
-    log_.adopt_state(std::move(predecessor->log));
+    for (Notice& pending : predecessor->pending_notices) log_.add_notice(std::move(pending));
     notice.severity = Severity::kWarning;
     notice.code = "failover";
     notice.message += fmt::format(", in place of manager:{}", predecessor->manager);
   }
   log_.add_notice(std::move(notice));
+  log_.resume_from(status.open_alarms);
 }
 
 void ClusterMonitor::copy_active_state() {
@@ -124,12 +125,12 @@ void ClusterMonitor::copy_active_state() {
   lock.lock();
   if (!state || followed_manager_ != active) return;
   history_.replace_samples(state->samples);
-  predecessor_ = {active, std::move(state->log)};
+  predecessor_ = {active, std::move(state->pending_notices)};
 }
 
 void ClusterMonitor::commit_notices() {
   std::unique_lock lock(mutex_);
-  Command command{.kind = Command::kRecordNotices, .notices = log_.get_state().pending_notices};
+  Command command{.kind = Command::kRecordNotices, .notices = log_.get_pending_notices()};
   lock.unlock();
   if (command.notices.empty()) return;
   command.notices.resize(std::min(command.notices.size(), kMaxNoticesPerCommand));

@@ -11,8 +11,8 @@ namespace talvik {
 inline Duration get_unix_time() { return std::chrono::system_clock::now().time_since_epoch(); }
 
 /// Samples one manager's status every second, for rates, plots and the durable history of alarms
-/// and failovers. A standby copies the active manager's samples and open alarms instead, and each
-/// copy tells the active manager that this standby works. Thread-safe.
+/// and failovers. A standby copies the active manager's samples and pending notices instead, and
+/// each copy tells the active manager that this standby works. Thread-safe.
 class ClusterMonitor {
  public:
   /// `config` and `proxy` must outlive the monitor.
@@ -27,7 +27,7 @@ class ClusterMonitor {
  private:
   struct Predecessor {
     uint16_t manager = 0;
-    AlarmLog::State log;
+    std::vector<Notice> pending_notices;
   };
 
   void take_sample();

@@ -35,8 +35,10 @@ FaultCounts FaultWindow::add_status(const ClusterStatus& status) {
   counts.decided_events = get_increase(first.decided_events, counts.decided_events);
   std::ranges::transform(first.missing_fragments, counts.missing_fragments,
                          counts.missing_fragments.begin(), [](auto before, auto after) {
-                           return MissingFragments{get_increase(before.lost, after.lost),
-                                                   get_increase(before.corrupt, after.corrupt)};
+                           return MissingFragments{
+                               get_increase(before.lost, after.lost),
+                               get_increase(before.corrupt, after.corrupt),
+                               get_increase(before.desynchronized, after.desynchronized)};
                          });
   std::ranges::transform(first.selection_errors, counts.selection_errors,
                          counts.selection_errors.begin(), get_increase);

@@ -19,7 +19,8 @@ struct Explanation {
   std::string advice;
 };
 
-Explanation explain_readout(const ReadoutReport& readout, uint16_t index) {
+Explanation explain_readout(const ReadoutReport& readout, uint16_t index,
+                            const FaultCounts& faults) {
   const std::string mask_command = fmt::format("`talvik ctl mask {}`", index);
   if (readout.down) {
     return {"is down, so every event is stored incomplete",
@@ -28,6 +29,11 @@ Explanation explain_readout(const ReadoutReport& readout, uint16_t index) {
   if (!is_reporting(readout)) {
     return {"does not respond",
             fmt::format("Restart it or restore its network, or run {}.", mask_command)};
+  }
+  if (index < faults.missing_fragments.size() && get_lag(readout) <= kLagLimit &&
+      faults.missing_fragments[index].get_total() > 0) {
+    return {"lacks valid fragments, so events are stored without selection",
+            fmt::format("Repair its source, or run {}.", mask_command)};
   }
   if (get_lag(readout) <= kLagLimit && get_occupancy(readout) > kHighOccupancy) {
     return {fmt::format("has its buffer {:.0f}% full", get_occupancy(readout) * 100),
@@ -43,6 +49,11 @@ Explanation explain_filter(const ClusterStatus& status, const FilterReport& filt
   const size_t working_count = find_nodes(status.filters, "ok").size();
   if (working_count == 0) {
     return {"and all other filters are unreachable or drained", "Start or undrain a filter."};
+  }
+  if (is_reporting(filter) && filter.status.is_selection_stalled) {
+    return {"has a selection that does not return, in every slot",
+            "Read its log, and check what the selection waits for. Each event is tried again after "
+            "selection.timeout."};
   }
   return {fmt::format(
               "{}; {} of {} filters take events",
@@ -73,15 +84,15 @@ Explanation explain_trigger(const TriggerStatus& trigger) {
             "Free space on its disk, or replace the disk."};
   }
   if (!trigger.device_error.empty()) {
-    return {"has no answer from its plug-in or hardware: " + trigger.device_error,
+    return {"reports a fault of its plug-in or hardware: " + trigger.device_error,
             "Check the trigger hardware and the link to it."};
   }
   return {"was down or cannot sync its record fast enough", "Check its process and its disk."};
 }
 
-Explanation explain_cause(const ClusterStatus& status, NodeId cause) {
+Explanation explain_cause(const ClusterStatus& status, const FaultCounts& faults, NodeId cause) {
   if (cause.role == Role::kReadout && cause.index < status.readouts.size()) {
-    return explain_readout(status.readouts[cause.index], cause.index);
+    return explain_readout(status.readouts[cause.index], cause.index, faults);
   }
   if (cause.role == Role::kFilter && cause.index < status.filters.size()) {
     return explain_filter(status, status.filters[cause.index], cause.index);
@@ -106,7 +117,7 @@ std::optional<Finding> explain_busy(const ClusterStatus& status, const RecentAct
   const bool has_dead_time = sample.dead_time_fraction > kDeadTimeLimit;
   const std::optional<NodeId> cause = has_dead_time ? sample.dead_time_cause : status.busy_cause;
   if (!cause) return std::nullopt;
-  const Explanation explanation = explain_cause(status, *cause);
+  const Explanation explanation = explain_cause(status, activity.faults, *cause);
   const std::string share =
       has_dead_time ? fmt::format(" {:.1f}% of the time", sample.dead_time_fraction * 100) : "";
   return Finding{

@@ -126,9 +126,9 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_state_counts(Role::kReadout, status.readouts,
                            {"ok", "unreachable", "down", "masked"});
   metrics.add_state_counts(Role::kFilter, status.filters,
-                           {"ok", "unreachable", "draining", "failing"});
+                           {"ok", "unreachable", "draining", "failing", "retired"});
   metrics.add_state_counts(Role::kStorage, status.storage_nodes,
-                           {"ok", "unreachable", "down", "unwritable"});
+                           {"ok", "unreachable", "down", "unwritable", "retired"});
   metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
       .add_node_values(Role::kReadout, status.readouts, get_lag);
   metrics.add_family("readout_occupancy_ratio", "Used fraction of the readout buffer.")
@@ -147,6 +147,9 @@ void add_quality_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("readout_corrupt_fragments_total", "Events in which its fragment was invalid.")
       .add_node_values(Role::kReadout, status.readouts,
                        [](const auto& readout) { return readout.missing.corrupt; });
+  metrics.add_family("readout_desynchronized_fragments_total", "Fragments of another trigger.")
+      .add_node_values(Role::kReadout, status.readouts,
+                       [](const auto& readout) { return readout.missing.desynchronized; });
   metrics.add_family("filter_selection_errors_total", "Events on which its selection failed.")
       .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::selection_errors));
 }

@@ -150,7 +150,8 @@ json create_commands_document() {
     commands.push_back({{"name", spec.name},
                         {"description", spec.description},
                         {"target_roles", encode_each(spec.target_roles, get_role_name)},
-                        {"argument", spec.argument_name}});
+                        {"argument", spec.argument_name},
+                        {"argument_is_file", spec.is_argument_file}});
   }
   return {{"commands", std::move(commands)}};
 }

@@ -63,6 +63,7 @@ void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
   visit("capacity_bytes", readout.status.capacity_bytes);
   visit("lost_fragments", readout.missing.lost);
   visit("corrupt_fragments", readout.missing.corrupt);
+  visit("desynchronized_fragments", readout.missing.desynchronized);
   visit("source_silent", readout.status.is_source_silent);
   visit("source_message", readout.status.health.message);
   visit("plugin_name", readout.status.plugin_name);
@@ -91,6 +92,7 @@ void visit_members(Of<StorageReport> auto& storage, auto& visit) {
   visit("archived_sequence", storage.status.archived.sequence);
   visit("published_sequence", storage.status.published_sequence);
   visit("missing_batches", storage.status.missing_batch_count);
+  visit("lost_ledger_files", storage.status.lost_ledger_file_count);
   visit("single_copy_batches", storage.status.single_copy_batch_count);
   visit("free_bytes", storage.status.free_bytes);
   visit("stored_bytes", storage.status.stored_bytes);
@@ -124,6 +126,8 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);
   visit("commit_age_s", status.commit_age);
+  visit("resyncs", status.resync_count);
+  visit("resyncing", status.is_resyncing);
   visit("hedges", status.hedge_count);
   visit("blocks", status.farm.block_count);
   visit("slot_time_s", status.farm.slot_seconds);

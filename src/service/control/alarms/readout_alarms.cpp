@@ -62,10 +62,25 @@ void check_source_health(AlarmList& alarms) {
       "Check the front end and the readout's log.");
 }
 
+void check_synchronization(AlarmList& alarms) {
+  const FaultCounts& faults = alarms.activity.faults;
+  uint64_t largest_count = 0;
+  const IndexList indices = find_nodes_if(faults.missing_fragments, [&](MissingFragments missing) {
+    largest_count = std::max(largest_count, missing.desynchronized);
+    return alarms.get_fault_severity(missing.desynchronized) != Severity::kOk;
+  });
+  alarms.add_group(
+      alarms.get_fault_severity(largest_count), "readout_desynchronized", Role::kReadout, indices,
+      fmt::format("sending the fragment of another trigger in {:.0f}% of recent events",
+                  faults.get_fraction(largest_count) * 100),
+      "Run `talvik ctl resync`.");
+}
+
 void check_fragments(AlarmList& alarms) {
   const FaultCounts& faults = alarms.activity.faults;
   MissingFragments worst;
   const IndexList indices = find_nodes_if(faults.missing_fragments, [&](MissingFragments missing) {
+    missing.desynchronized = 0;
     if (missing.get_total() > worst.get_total()) worst = missing;
     return alarms.get_fault_severity(missing.get_total()) != Severity::kOk;
   });
@@ -80,6 +95,7 @@ void check_fragments(AlarmList& alarms) {
 
 void check_readouts(AlarmList& alarms) {
   check_presence(alarms);
+  check_synchronization(alarms);
   check_fragments(alarms);
   check_source_health(alarms);
   check_lag(alarms);

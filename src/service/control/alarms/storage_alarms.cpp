@@ -55,6 +55,18 @@ void check_data_loss(AlarmList& alarms) {
        "Restore the files from a disk or a copy, or prune the run to accept the loss."});
 }
 
+void check_ledger_loss(AlarmList& alarms) {
+  uint64_t file_count = 0;
+  const IndexList indices = find_nodes_if(alarms.status.storage_nodes, [&](const auto& storage) {
+    if (!is_reporting(storage)) return false;
+    file_count = std::max<uint64_t>(file_count, storage.status.lost_ledger_file_count);
+    return storage.status.lost_ledger_file_count > 0;
+  });
+  alarms.add_group(Severity::kCritical, "ledger_loss", Role::kStorage, indices,
+                   fmt::format("lacking {} ledger files that are intact on no node", file_count),
+                   "`talvik audit` names their runs. Restore the files from a disk or a copy.");
+}
+
 void check_copies(AlarmList& alarms) {
   const std::vector<StorageReport>& nodes = alarms.status.storage_nodes;
   uint64_t batch_count = 0;
@@ -102,6 +114,7 @@ void check_disk_space(AlarmList& alarms) {
 
 void check_storage_nodes(AlarmList& alarms) {
   check_data_loss(alarms);
+  check_ledger_loss(alarms);
   check_presence(alarms);
   check_copies(alarms);
   check_disk_space(alarms);

@@ -20,7 +20,7 @@ void check_trigger(AlarmList& alarms) {
   const TriggerStatus& trigger = alarms.status.trigger.status;
   if (!trigger.device_error.empty()) {
     add_alarm(alarms.get_outage_severity(), "trigger_device_error",
-              "has no answer from its plug-in or hardware: " + trigger.device_error,
+              "reports a fault of its plug-in or hardware: " + trigger.device_error,
               "Check the trigger hardware and the link to it.");
   }
   if (!trigger.disk_error.empty()) {
