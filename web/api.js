@@ -6,6 +6,7 @@ const REQUEST_TIMEOUT_MS = 8000;
 const COMMAND_ATTEMPT_TIMEOUT_MS = 2500;
 const COMMAND_TIMEOUT_MS = 15000;
 const RETRY_INTERVAL_MS = 250;
+const MAX_TOKEN_BYTES = 4096;
 // A manager that has not committed for this long may have been replaced.
 const CONFIRMED_COMMIT_AGE_S = 0.25;
 
@@ -21,7 +22,12 @@ export class ApiError extends Error {
 }
 
 export const sleep = (milliseconds) => new Promise((resolve) => setTimeout(resolve, milliseconds));
-export const setToken = (token) => sessionStorage.setItem("token", token);
+
+/** A header value is a string of bytes, and `fetch` throws on any other character. */
+export function setToken(token) {
+  const bytes = new TextEncoder().encode(token.trim()).filter((byte) => byte >= 0x20);
+  sessionStorage.setItem("token", String.fromCharCode(...bytes.slice(0, MAX_TOKEN_BYTES)));
+}
 
 async function sendRequest(origin, path, timeoutMs, body) {
   const token = sessionStorage.getItem("token");

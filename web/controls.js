@@ -1,55 +1,138 @@
-import { submitCommand } from "./api.js";
-import { getElement, setNote } from "./dom.js";
+// Run control. Each command passes a dialog, which fixes its run and asks who sends it.
+import { fetchResource, setToken, submitCommand } from "./api.js";
+import { createElement, getElement, setNote, setText } from "./dom.js";
+import { invalidateHistory } from "./history.js";
 
 const ALLOWED_STATES = {
   start: ["ready", "stopped"],
   pause: ["running"],
   resume: ["paused"],
   stop: ["running", "paused"],
+  resync: ["running", "paused"],
+  configure: ["ready", "stopped"],
 };
-const TARGET_ROLES = { mask: "readout", unmask: "readout", drain: "filter", undrain: "filter" };
-const buttons = document.querySelectorAll("button[data-command]");
+// The tab stays open from shift to shift, so it must forget who used it.
+const NAME_LIFETIME_MS = 5 * 60 * 1000;
 
-function readCommand(name) {
-  const command = {
-    command: name,
-    user: getElement("user").value,
-    comment: getElement("comment").value,
-  };
-  if (name in TARGET_ROLES) {
-    const target = getElement("target").value.trim();
-    command.target = /^\d+$/.test(target) ? `${TARGET_ROLES[name]}:${target}` : target;
-  }
-  return command;
+let latestStatus = null;
+let hasRequestedCommands = false;
+let pendingCommand = null;
+let lastUser = { name: "", time: -Infinity };
+
+const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
+
+function describeCommand(command) {
+  return `${capitalize(command.command)} ${command.target ?? `run ${command.run}`}`;
 }
 
-async function executeCommand(name) {
-  const command = readCommand(name);
-  const label = command.target ? `${name} ${command.target}` : name;
-  if (name === "stop" && !confirm("Stop the run? It cannot be resumed.")) return;
-  localStorage.setItem("user", command.user);
+function renderConfirmButton() {
+  const name = getElement("user").value.trim();
+  setText("command-confirm", capitalize(pendingCommand.command) +
+    (pendingCommand.force ? " anyway" : "") + (name ? ` as ${name}` : ""));
+}
+
+function openDialog(command, warning = "", needsToken = false) {
+  pendingCommand = command;
+  setText("command-warning", warning);
+  getElement("command-token-label").hidden = !needsToken;
+  renderConfirmButton();
+  getElement("command-dialog").showModal();
+  if (needsToken) getElement("command-token").focus();
+}
+
+async function prepareCommand(spec, argumentInput) {
+  const command = { command: spec.name, run: latestStatus.run + (spec.name === "start" ? 1 : 0) };
+  const input = spec.target_roles.length > 0 ? getElement("target") : argumentInput;
+  const text = input?.value.trim();
+  if (text === "") {
+    setNote("command-result", `${capitalize(spec.name)} needs a ${spec.argument || "node"}.`, true);
+    return input.focus();
+  }
+  if (spec.target_roles.length > 0) {
+    command.target = /^[\d,-]+$/.test(text) ? `${spec.target_roles[0]}:${text}` : text;
+  }
+  const file = argumentInput?.files?.[0];
+  if (argumentInput) command[spec.argument] = file ? await file.text() : text;
+  setText("command-title", argumentInput
+    ? `${capitalize(spec.name)} ${file?.name ?? text}` : describeCommand(command));
+  setText("command-description", `${spec.description}.`);
+  const isNameRecent = Math.abs(Date.now() - lastUser.time) < NAME_LIFETIME_MS;
+  getElement("user").value = isNameRecent ? lastUser.name : "";
+  getElement("comment").value = "";
+  openDialog(command);
+}
+
+async function executeCommand(command) {
+  const label = getElement("command-title").textContent;
   getElement("controls").disabled = true;
   setNote("command-result", `${label}: sending…`);
   try {
     const result = await submitCommand(command);
-    const start = TARGET_ROLES[name] === "readout" ? `, from event ${result.event}` : "";
+    const start = command.command.endsWith("mask") ? `, from event ${result.event}` : "";
     setNote("command-result", `${label}: committed (run ${result.run}${start})`);
-    getElement("comment").value = "";
+    invalidateHistory();
   } catch (error) {
-    setNote("command-result", `${label}: ${error.message}`, true);
+    const reason = error.message.replace("; --force overrides this", "");
+    setNote("command-result", `${label}: ${reason}`, true);
+    if (error.status === 401) openDialog(command, capitalize(reason), true);
+    else if (reason !== error.message) openDialog({ ...command, force: true }, capitalize(reason));
   }
   getElement("controls").disabled = false;
 }
 
-export function initializeControls() {
-  getElement("user").value = localStorage.getItem("user") ?? "";
-  for (const button of buttons) button.onclick = () => executeCommand(button.dataset.command);
+function confirmCommand(submission) {
+  submission.preventDefault();
+  if (!getElement("command-dialog").open) return;
+  getElement("command-dialog").close();
+  const token = getElement("command-token");
+  if (token.value) setToken(token.value);
+  token.value = "";
+  lastUser = { name: getElement("user").value.trim(), time: Date.now() };
+  executeCommand({ ...pendingCommand, user: lastUser.name, comment: getElement("comment").value });
 }
 
-/** Enables the commands that are valid in the run `state`; none if it is null. */
-export function enableControls(state) {
-  for (const button of buttons) {
+function addCommand(spec) {
+  const button = createElement("button", "", capitalize(spec.name));
+  const input = spec.argument ? createElement("input") : null;
+  Object.assign(button, { title: spec.description, onclick: () => prepareCommand(spec, input) });
+  button.dataset.command = spec.name;
+  if (!input) {
+    return getElement(spec.target_roles.length ? "node-commands" : "run-commands").append(button);
+  }
+  Object.assign(input, { id: `${spec.name}-argument`, placeholder: spec.argument,
+    title: spec.description, type: spec.argument_is_file ? "file" : "text" });
+  getElement("controls").append(createElement("div", "row", input, button));
+}
+
+/** Creates a button for each command of the API, once. */
+export async function loadCommands() {
+  if (hasRequestedCommands) return;
+  hasRequestedCommands = true;
+  try {
+    (await fetchResource("/v1/commands")).commands.forEach(addCommand);
+    enableControls(latestStatus);
+  } catch {
+    hasRequestedCommands = false;
+  }
+}
+
+export function initializeControls() {
+  getElement("command-form").onsubmit = confirmCommand;
+  getElement("command-cancel").onclick = () => getElement("command-dialog").close();
+  getElement("user").oninput = renderConfirmButton;
+  // The second click of a double click would hit whatever the first has brought under the pointer.
+  document.addEventListener("click", (click) => {
+    if (click.detail < 2 || !click.target.matches(":is(#controls, dialog) button")) return;
+    click.preventDefault();
+    click.stopPropagation();
+  }, true);
+}
+
+/** Enables the commands that are valid in the run state of `status`; none if it is null. */
+export function enableControls(status) {
+  latestStatus = status;
+  for (const button of document.querySelectorAll("button[data-command]")) {
     const states = ALLOWED_STATES[button.dataset.command];
-    button.disabled = state === null || (states !== undefined && !states.includes(state));
+    button.disabled = status === null || (states !== undefined && !states.includes(status.state));
   }
 }

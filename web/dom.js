@@ -19,17 +19,20 @@ export function setNote(id, text, isError = false) {
   getElement(id).classList.toggle("error", isError);
 }
 
-/** Replaces the children of element `id` only if they differ from `children`. */
+/** Replaces only those children of element `id` that differ, so that the others keep the focus. */
 export function setChildren(id, children) {
-  const current = getElement(id).childNodes;
-  if (current.length !== children.length ||
-      children.some((child, index) => !child.isEqualNode(current[index]))) {
-    getElement(id).replaceChildren(...children);
-  }
+  const parent = getElement(id);
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+  children.forEach((child, index) => {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (!child.isEqualNode(current)) current.replaceWith(child);
+  });
 }
 
+/** A cell is a text, a number or an element. */
 export function setTable(id, headings, rows) {
   const createRow = (tag, cells) =>
-    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", String(cell))));
+    createElement("tr", "", ...cells.map((cell) => createElement(tag, "", cell)));
   setChildren(id, [createRow("th", headings), ...rows.map((row) => createRow("td", row))]);
 }

@@ -1,9 +1,10 @@
 import { fetchResource, fetchStatus, setToken, sleep } from "./api.js";
-import { enableControls, initializeControls } from "./controls.js";
+import { enableControls, initializeControls, loadCommands } from "./controls.js";
 import { createElement, getElement, setChildren, setText } from "./dom.js";
 import { formatCount, formatDuration, formatPercent, formatQuantity } from "./format.js";
-import { initializeLookup, refreshSummary } from "./ledger.js";
+import { initializeHistory, refreshHistory } from "./history.js";
 import { renderNodes } from "./nodes.js";
+import { refreshPaths } from "./paths.js";
 import { addSamples, drawPlots } from "./plots.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -45,7 +46,8 @@ function renderBalance(status) {
     `${formatPercent(status.dead_time_fraction)} dead time`,
     `${formatCount(status.reassigned)} reassigned`,
     `${formatQuantity(status.payload_bytes, "B")} built`,
-    ...(status.recent ? [formatQuantity(status.recent.built_bytes_per_s, "B/s")] : []),
+    ...(status.recent ? [formatQuantity(status.recent.built_bytes_per_s, "B/s"),
+      `${formatPercent(status.recent.slot_utilization)} of slots busy`] : []),
   ].join(" · "));
 }
 
@@ -58,7 +60,7 @@ function renderStatus(status) {
   renderNodes(status);
   if (status.recent) addSamples([status.recent]);
   drawPlots(status.recent);
-  enableControls(status.state);
+  enableControls(status);
 }
 
 /** Runs on its own timer, so that neither a hung request nor a failed render hides old data. */
@@ -86,7 +88,9 @@ async function pollStatus() {
       const status = await fetchStatus();
       renderStatus(status);
       [lastUpdateTime, lastError] = [Date.now(), null];
-      refreshSummary(status);
+      refreshHistory(status);
+      refreshPaths();
+      loadCommands();
       if (!hasHistory) {
         hasHistory = true;
         fetchResource("/v1/history")
@@ -103,11 +107,11 @@ async function pollStatus() {
 
 getElement("token-form").onsubmit = (submission) => {
   submission.preventDefault();
-  setToken(getElement("token").value.trim());
+  setToken(getElement("token").value);
   getElement("token").value = "";
 };
 initializeControls();
-initializeLookup();
+initializeHistory();
 checkStaleness();
 setInterval(checkStaleness, POLL_INTERVAL_MS);
 document.addEventListener("visibilitychange", checkStaleness);

@@ -10,15 +10,52 @@ function formatStateCounts({ total, ok, ...others }) {
   return [`${formatCount(ok)} of ${formatCount(total)} ok`, ...parts].join(", ");
 }
 
-/** Creates `count` cells that fill about `height` pixels. A click selects the node for a command. */
+const STATE_DESCRIPTIONS = {
+  masked: "masked, and responding",
+  masked_down: "masked, and not delivering",
+  draining: "draining, and still working",
+  drained: "drained, and safe to stop",
+  drained_unreachable: "drained, and not responding",
+};
+const describeState = (state) => STATE_DESCRIPTIONS[state] ?? state.replaceAll("_", " ");
+
+function renderSelectedCell(role) {
+  setText(`${role}-detail`, getElement(`${role}-map`).querySelector(".selected")?.title ??
+    "Select a cell to read its values.");
+}
+
+/** Only the selected cell of a map is a tab stop; the arrow keys reach the others. */
+function selectCell(map, role, index) {
+  [...map.children].forEach((cell, otherIndex) => {
+    cell.tabIndex = otherIndex === index ? 0 : -1;
+    cell.classList.toggle("selected", otherIndex === index);
+  });
+  renderSelectedCell(role);
+}
+
+function moveFocus(map, index, keyEvent) {
+  const columnCount = getComputedStyle(map).gridTemplateColumns.split(" ").length;
+  const step = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -columnCount, ArrowDown: columnCount };
+  if (!(keyEvent.key in step)) return;
+  keyEvent.preventDefault();
+  map.children[index + step[keyEvent.key]]?.focus();
+}
+
+/** Creates `count` cells that fill about `height` pixels. A click names the node for a command. */
 function createCells(map, role, count, height) {
   const size = Math.floor(Math.sqrt(map.clientWidth * height / count)) - 2;
-  map.style.setProperty("--cell-size", `${Math.min(36, Math.max(6, size))}px`);
-  map.replaceChildren(...Array.from({ length: count }, (_, index) => {
-    const cell = createElement("i");
-    cell.onclick = () => { getElement("target").value = `${role}:${index}`; };
-    return cell;
-  }));
+  const minimumSize = matchMedia("(pointer: coarse)").matches ? 16 : 6;
+  map.style.setProperty("--cell-size", `${Math.min(36, Math.max(minimumSize, size))}px`);
+  map.replaceChildren(...Array.from({ length: count }, (_, index) =>
+    Object.assign(createElement("button"), {
+      tabIndex: index === 0 ? 0 : -1,
+      onfocus: () => selectCell(map, role, index),
+      onkeydown: (keyEvent) => moveFocus(map, index, keyEvent),
+      onclick: () => {
+        selectCell(map, role, index);
+        getElement("target").value = `${role}:${index}`;
+      },
+    })));
 }
 
 /** `describeNode(index)` returns {state, detail, occupancy}. Only changed cells are written. */
@@ -28,17 +65,19 @@ function renderMap(role, count, height, cause, describeNode) {
   [...map.children].forEach((cell, index) => {
     const { state, detail, occupancy } = describeNode(index);
     const name = `${role}:${index}`;
-    const className = name === cause ? `${state} cause` : state;
+    const className = [state, name === cause && "cause", cell.matches(".selected") && "selected"]
+      .filter(Boolean).join(" ");
     const title = `${name}: ${detail}`;
     if (cell.className === className && cell.title === title) return;
     Object.assign(cell, { className, title });
     cell.style.setProperty("--occupancy", `${occupancy ?? 0}%`);
   });
+  renderSelectedCell(role);
 }
 
 function describeReadout(map, index) {
-  const state = map.readout_state[index];
-  if (state !== "ok") return { state, detail: state };
+  const state = map.readout_detailed_state[index];
+  if (state !== "ok") return { state, detail: describeState(state) };
   const lag = map.readout_lag_ms[index];
   const occupancy = map.readout_occupancy_percent[index];
   const lagState = lag > LATE_LAG_MS ? "late" : "slow";
@@ -50,11 +89,11 @@ function describeReadout(map, index) {
 }
 
 function describeFilter(map, index) {
-  const state = map.filter_state[index];
+  const state = map.filter_detailed_state[index];
   const eventCount = map.filter_assigned_events[index];
   return {
     state: state === "ok" && eventCount === 0 ? "idle" : state,
-    detail: `${state}, ${eventCount} events assigned`,
+    detail: `${describeState(state)}, ${eventCount} events assigned`,
   };
 }
 

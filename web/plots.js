@@ -105,10 +105,10 @@ function createAxes(plot, width, height) {
 }
 
 function createLegend(plot, latest) {
-  return Object.entries(plot.series).flatMap(([key, label], index) => {
+  return Object.entries(plot.series).map(([key, label], index) => {
     const swatch = createElement("i");
     swatch.style.background = getSeriesColor(index);
-    return [swatch, `${label} ${latest ? plot.formatValue(latest[key]) : "–"}`];
+    return createElement("span", "", swatch, `${label} ${latest ? plot.formatValue(latest[key]) : "–"}`);
   });
 }
 

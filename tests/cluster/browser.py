@@ -38,11 +38,26 @@ class Browser:
     def wait_for_text(self, selector, text):
         wait_until(lambda: text in self.find(selector).text)
 
-    def send_command(self, name):
+    def open_dialog(self, name):
         selector = f"button[data-command={name}]:enabled"
         self.wait_for_element(selector)
         self.find(selector).click()
-        if name == "stop":
-            self.driver.switch_to.alert.accept()
+        self.wait_for_element("dialog[open]")
+
+    def confirm_dialog(self, **fields):
+        """Types `fields` into the inputs with those ids, and returns the command's result."""
+        for name, text in fields.items():
+            field = self.find("#" + name.replace("_", "-"))
+            field.clear()
+            field.send_keys(text)
+        self.find("#command-confirm").click()
         wait_until(lambda: "sending" not in self.find("#command-result").text)
-        assert "committed" in self.find("#command-result").text
+        return self.find("#command-result").text
+
+    def send_command(self, name, user="shifter"):
+        self.open_dialog(name)
+        assert "committed" in self.confirm_dialog(user=user)
+
+    def emulate_phone(self):
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", {
+            "width": 390, "height": 844, "deviceScaleFactor": 1, "mobile": True})

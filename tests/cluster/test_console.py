@@ -2,10 +2,12 @@
 
 import functools
 import http.server
+import json
 import signal
 import threading
 
 import pytest
+from selenium.webdriver import ActionChains, Keys
 
 from browser import Browser
 from control_api import TOKEN, get_active_node, get_active_origin, read_token, write_token
@@ -25,19 +27,25 @@ def read_balance(browser):
             (id) => Number(document.getElementById(id).textContent.replaceAll(",", "")))""")
 
 
+def open_console(cluster, browser):
+    browser.driver.get(get_active_origin(cluster.wait_for_status(bool)))
+    browser.driver.execute_script("sessionStorage.token = arguments[0]", read_token(cluster))
+
+
 def test_shift_takes_a_run(cluster, browser):
     cluster.up()
     origin = get_active_origin(cluster.wait_for_status(bool))
     browser.driver.get(origin)
-    browser.driver.execute_script("sessionStorage.token = arguments[0]", read_token(cluster))
     markup = "<img src=x onerror=alert(1)><b>&amp;</b>"
-    browser.find("#user").send_keys(markup)
-    browser.find("#comment").send_keys(markup)
-    browser.send_command("start")
+    browser.open_dialog("start")
+    assert "api_token" in browser.confirm_dialog(user=markup, comment=markup)
+    assert "api_token" in browser.confirm_dialog(command_token="пароль")
+    assert "committed" in browser.confirm_dialog(command_token=read_token(cluster))
     wait_until(lambda: read_balance(browser)[1] > 0)
     triggered, *parts = read_balance(browser)
     assert triggered == sum(parts)
-    browser.wait_for_text("#operator-actions", f"start {markup} {markup}")
+    browser.wait_for_text("#log", f"start, by {markup}: {markup}")
+    browser.wait_for_text("#runs", f"{markup}: {markup}")
     assert browser.count("img, b") == 0
     browser.wait_for_element("#luminosity-blocks td")
     browser.find("#lookup-event").send_keys("0\n")
@@ -49,9 +57,14 @@ def test_shift_takes_a_run(cluster, browser):
     browser.wait_for_text("#alarms", "has had no outcome")
     browser.find("#readout-map :nth-child(3)").click()
     browser.send_command("mask")
-    browser.wait_for_element("#readout-map :nth-child(3).masked")
+    browser.wait_for_element("#readout-map :nth-child(3).masked_down")
+    browser.open_dialog("unmask")
+    assert "readout:2 not delivering" in browser.confirm_dialog()
+    assert "anyway" in browser.find("#command-confirm").text
+    browser.find("#command-cancel").click()
     wait_until(lambda: read_balance(browser)[3] > 0)
     cluster.signal_node("readout:2", signal.SIGCONT)
+    browser.wait_for_text("#readout-detail", "readout:2: masked, and responding")
     browser.send_command("stop")
     browser.wait_for_text("#run-state", "stopped")
 
@@ -62,11 +75,79 @@ def test_shift_takes_a_run(cluster, browser):
     cluster.audit()
 
 
+def test_commands_name_their_run_and_their_user(cluster, browser):
+    cluster.up({"trigger.first_event": 6000})
+    cluster.control("start", "--comment", "first")
+    cluster.wait_for_events()
+    open_console(cluster, browser)
+    browser.open_dialog("stop")
+    assert browser.confirm_dialog() == "" and browser.count("dialog[open] #user:invalid")
+    cluster.control("stop", "--timeout", "2min")
+    cluster.control("start")
+    browser.wait_for_text("#run-state", "Run 2")
+    assert "is for run 1" in browser.confirm_dialog(user="Ada")
+    assert cluster.wait_for_status(bool)["state"] == "running"
+
+    browser.driver.execute_script("const {now} = Date; Date.now = () => now() + 8 * 3600e3")
+    browser.find("#target").send_keys("1")
+    browser.wait_for_element("button[data-command=drain]:enabled")
+    wait_until(lambda: browser.count("dialog[open]") or ActionChains(browser.driver).double_click(
+        browser.find("button[data-command=drain]")).perform())
+    assert browser.find("#user").get_attribute("value") == ""
+    browser.find("#user").send_keys("Борис")
+    browser.driver.execute_script("comment.value = arguments[0]", "ж" * 600)
+    ActionChains(browser.driver).double_click(browser.find("#command-confirm")).perform()
+    browser.wait_for_text("#log", "drain filter:1, by Борис: " + "ж" * 600)
+    browser.wait_for_element("#filter-map :nth-child(2).drained")
+
+    browser.find("#lookup-run").send_keys("1")
+    browser.find("#lookup-event").send_keys("6,000\n")
+    browser.wait_for_text("#event-result", "Run 1, event 6000: ")
+    assert "latency" in browser.find("#event-result").text
+    browser.wait_for_text("#summary-title", "of run 1, not of the current run 2")
+    browser.wait_for_text("#summary-note", "UTC · stopped")
+    assert "first" in browser.find("#log").text and "drain" not in browser.find("#log").text
+    browser.find("#follow-current").click()
+    browser.wait_for_text("#summary-note", "running")
+    browser.find("#lookup-run").send_keys("99\n")
+    browser.wait_for_text("#event-result", "run=99 does not exist")
+    entries = json.loads(cluster.call("log", cluster.data_directory, "--json").stdout)
+    assert [entry["message"] for entry in entries if entry["kind"] == "command"] == [
+        "start", "stop", "start", "drain filter:1"]
+
+
+def test_console_works_on_a_phone_and_by_keyboard(cluster, browser):
+    cluster.up()
+    cluster.control("start")
+    browser.emulate_phone()
+    open_console(cluster, browser)
+    browser.wait_for_element("button[data-command=stop]:enabled")
+    location = browser.find("button[data-command=stop]").location
+    cluster.control("drain", 1)
+    for node in ("readout:1", "filter:1", "storage:1"):
+        cluster.signal_node(node, signal.SIGSTOP)
+    browser.wait_for_element("#alarms li:nth-child(3)")
+    browser.wait_for_element("#filter-map :nth-child(2).drained_unreachable")
+    assert browser.find("button[data-command=stop]").location == location
+    assert browser.driver.execute_script("return document.documentElement.scrollWidth") == 390
+
+    browser.find("button[data-command=undrain]").send_keys("")
+    while not browser.count("#readout-map :focus"):
+        ActionChains(browser.driver).send_keys(Keys.TAB).perform()
+        assert not browser.count("#lookup-run:focus")
+    ActionChains(browser.driver).send_keys(Keys.ARROW_RIGHT, Keys.ENTER).perform()
+    browser.wait_for_text("#readout-detail", "readout:1: unreachable")
+    assert browser.find("#target").get_attribute("value") == "readout:1"
+
+
 def test_console_follows_failover_and_marks_stale_data(cluster, browser):
     cluster.up(write_token(cluster))
     cluster.control("start")
     status = cluster.wait_for_events()
     browser.driver.get(get_active_origin(status))
+    browser.wait_for_text("#diagnosis", "token")
+    browser.find("#token").send_keys("пароль\n")
+    browser.driver.refresh()
     browser.wait_for_text("#diagnosis", "token")
     browser.find("#token").send_keys(TOKEN + "\n")
     browser.wait_for_text("#run-state", "running")
