@@ -50,9 +50,6 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role);
 /// of the role.
 std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selector);
 
-/// True if all nodes have the same address, so that no switch lies between them.
-bool shares_one_address(const Config& config);
-
 /// The bytes of the largest possible event, fragment headers included.
 uint64_t get_max_event_size(const Config& config);
 /// The bytes per second of all sources together, at the sustained trigger rate.

@@ -1,15 +1,13 @@
 #include <fmt/core.h>
 
-#include <algorithm>
-
 #include "config/sections.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kShapingRetransmissionTimeout = 10ms;
-constexpr uint64_t kLoopbackReceiveBuffer = 2'000'000;
-constexpr uint64_t kMaxReceiveBuffer = 1'000'000'000;
+constexpr uint64_t kMaxWindow = 1'000'000'000'000;
+constexpr uint64_t kWindowWithoutDatagrams = 500'000;
 
 void read_cross_traffic(TableReader& table, Config& config) {
   CrossTraffic& traffic = config.network.cross_traffic.emplace_back();
@@ -48,12 +46,10 @@ void read_network(TableReader& table, Config& config) {
 void read_tcp(TableReader& table, Config& config) {
   TcpConfig& tcp = config.tcp;
   // Every kernel has Reno and allows it to every user (journal/incast.md).
-  if (config.filter.shaping) tcp.congestion_control = "reno";
-  if (config.filter.shaping && !shares_one_address(config)) {
+  if (config.filter.shaping) {
+    tcp.congestion_control = "reno";
     tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
   }
-  if (shares_one_address(config)) tcp.min_receive_buffer = kLoopbackReceiveBuffer;
-  table.read_size("min_receive_buffer", tcp.min_receive_buffer, 0, kMaxReceiveBuffer);
   table.read_text("congestion_control", tcp.congestion_control);
   tcp.requires_retransmission_timeout = table.contains("min_retransmission_timeout");
   table.read_duration("min_retransmission_timeout", tcp.min_retransmission_timeout, 0s, 200ms);
@@ -61,20 +57,13 @@ void read_tcp(TableReader& table, Config& config) {
 
 void read_pull(TableReader& table, Config& config) {
   PullConfig& pull = config.pull;
-  pull.rotation = config.filter.shaping;
-  pull.pacing = pull.split_requests = config.filter.shaping && !shares_one_address(config);
-  table.read_size("window", pull.window, 1000, 1'000'000'000'000);
-  table.read_size("initial_window", pull.initial_window, 32'000, 32 << 20);
-  table.read_boolean("rotation", pull.rotation);
-  table.read_boolean("pacing", pull.pacing);
-  table.read_boolean("split_requests", pull.split_requests);
-  if (pull.window && !config.filter.shaping) table.fail("window", "requires filter.shaping = true");
-}
-
-bool shares_one_address(const Config& config) {
-  return std::ranges::all_of(config.nodes, [&](const auto& node) {
-    return node.second.endpoint.host == config.nodes.begin()->second.endpoint.host;
-  });
+  table.read_size("window", pull.window, 1000, kMaxWindow);
+  if (!config.filter.shaping) {
+    if (pull.window) table.fail("window", "requires filter.shaping = true");
+    pull = {kMaxWindow, 0};
+  }
+  table.read_size("max_datagram_response", pull.max_datagram_response, 0, 48'000);
+  if (pull.max_datagram_response == 0 && !pull.window) pull.window = kWindowWithoutDatagrams;
 }
 
 }  // namespace talvik

@@ -33,21 +33,16 @@ struct TcpConfig {
   Duration min_retransmission_timeout{};  ///< 0 means the system default.
   /// Not a key: the file sets the timeout, so a kernel without the option is an error.
   bool requires_retransmission_timeout = false;
-  /// Of a filter's connections to the readouts; 0 is the system's. On one address it prevents
-  /// hedges at the start of a run. Across a network it is not measured, and off
-  /// (journal/rated-rate.md).
-  uint64_t min_receive_buffer = 0;
 };
 
-/// How a filter shapes its requests. `filter.shaping = false` turns all of it off.
+/// How a filter pulls. `filter.shaping = false` means an unlimited window, and TCP.
 struct PullConfig {
   /// A fixed window in bytes. It avoids the adaptive window's probing losses, but no one size suits
   /// both a shallow port and a long path; set it only for a known network (journal/incast.md).
   std::optional<uint64_t> window;
-  std::optional<uint64_t> initial_window;  ///< Of the adaptive window; the default suits any port.
-  bool rotation = true;                    ///< Each block starts at a random source.
-  bool pacing = true;                      ///< Spreads a window of requests over a round trip.
-  bool split_requests = true;              ///< Limits a response to a part of the window.
+  /// A response that is expected to be larger uses TCP. With 0 all do, and the window is fixed,
+  /// because only datagrams show losses.
+  uint64_t max_datagram_response = 32'000;
 };
 
 }  // namespace talvik

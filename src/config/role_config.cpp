@@ -116,11 +116,9 @@ void read_filter(TableReader& table, Config& config) {
       std::min(to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
                static_cast<double>(filter.memory)));
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
-  table.read_integer("blocks", filter.blocks, 1, 1024);
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
   read_scheduling(table, filter.scheduling);
   table.read_boolean("shaping", filter.shaping);
-  table.read_boolean("straggler_mitigation", filter.straggler_mitigation);
 }
 
 }  // namespace talvik

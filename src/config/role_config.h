@@ -42,11 +42,9 @@ struct FilterConfig {
   /// data.
   uint64_t resident_memory = 0;
   uint16_t resident_filters = UINT16_MAX;
-  uint32_t blocks = 2;             ///< The blocks that a filter accepts at a time.
   Duration coalescing_interval{};  ///< As for the readout.
   SchedulingConfig scheduling;     ///< The selection inherits it.
   bool shaping = true;
-  bool straggler_mitigation = true;
 };
 
 }  // namespace talvik

@@ -26,6 +26,9 @@ class FrameReader {
   /// Reads at most `scratch.size()` bytes of headers and bodies, and delivers the complete frames.
   [[nodiscard]] Result read_frames(FrameHandler& handler, MutableByteView scratch);
 
+  /// The wire version in the last header.
+  uint16_t get_version() const { return header_.version; }
+
  private:
   Result parse_frames(FrameHandler& handler, ByteView& input);
   Result read_payload(FrameHandler& handler, MutableByteView scratch);

@@ -15,9 +15,18 @@ constexpr size_t kMaxIdleCapacity = 4096;
 // Below this size per part, copying costs less than the additional system calls.
 constexpr size_t kMinSpliceSize = 16 << 10;
 
+bool can_splice(std::span<const ByteView> payload, size_t payload_size, ByteView memory) {
+  return payload_size >= kMinSpliceSize * payload.size() &&
+         std::ranges::all_of(payload, [&](ByteView part) {
+           return std::greater_equal()(part.data(), memory.data()) &&
+                  std::less()(part.data(), memory.data() + memory.size());
+         });
+}
+
 }  // namespace
 
-bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const ByteView> payload) {
+bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const ByteView> payload,
+                              const SharedMemory* memory) {
   size_t payload_size = 0;
   for (const ByteView part : payload) payload_size += part.size();
   if (sent_size_ >= get_queued_size()) {
@@ -30,8 +39,9 @@ bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const B
 
   if (payload.empty()) return true;
 
-  const ssize_t result =
-      can_splice(payload, payload_size) ? splice_parts(payload) : copy_parts(payload);
+  const ssize_t result = memory != nullptr && can_splice(payload, payload_size, memory->get_bytes())
+                             ? splice_parts(payload, *memory)
+                             : copy_parts(payload);
   if (result < 0 && errno != EAGAIN) return false;
   size_t sent_size = std::max<ssize_t>(result, 0);
   const size_t sent_from_queue = std::min(sent_size, get_queued_size());
@@ -48,22 +58,12 @@ bool FrameWriter::write_frame(MessageType type, ByteView body, std::span<const B
   return true;
 }
 
-bool FrameWriter::can_splice(std::span<const ByteView> payload, size_t payload_size) const {
-  if (zero_copy_memory_ == nullptr || payload_size < kMinSpliceSize * payload.size()) return false;
-  const ByteView memory = zero_copy_memory_->get_bytes();
-  return std::ranges::all_of(payload, [&](ByteView part) {
-    return std::greater_equal()(part.data(), memory.data()) &&
-           std::less()(part.data(), memory.data() + memory.size());
-  });
-}
-
-ssize_t FrameWriter::splice_parts(std::span<const ByteView> payload) {
+ssize_t FrameWriter::splice_parts(std::span<const ByteView> payload, const SharedMemory& memory) {
   ssize_t total = send(socket_, &queue_[sent_size_], get_queued_size(), MSG_NOSIGNAL | MSG_MORE);
   if (std::cmp_not_equal(total, get_queued_size())) return total;
   for (const ByteView part : payload) {
-    off_t offset = part.data() - zero_copy_memory_->get_bytes().data();
-    const ssize_t size =
-        sendfile(socket_, zero_copy_memory_->get_descriptor(), &offset, part.size());
+    off_t offset = part.data() - memory.get_bytes().data();
+    const ssize_t size = sendfile(socket_, memory.get_descriptor(), &offset, part.size());
     total += std::max<ssize_t>(size, 0);
     if (std::cmp_not_equal(size, part.size())) break;  // The next flush reports any failure.
   }

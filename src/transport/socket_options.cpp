@@ -21,10 +21,8 @@ constexpr int kStorageUserTimeoutMs = 10'000;
 // Below 2 s, one lost keepalive probe closes an idle connection. Between managers, which send each
 // other nothing, a standby would take that for the exit of the active one.
 constexpr int kManagerPairUserTimeoutMs = 10'000;
-
-bool set_option(int socket, int level, int name, int value) {
-  return setsockopt(socket, level, name, &value, sizeof value) == 0;
-}
+// Lets the first large responses of a run arrive without waiting for TCP's autotuning.
+constexpr int kMinPullReceiveBufferSize = 2'000'000;
 
 int get_user_timeout_ms(Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
@@ -35,6 +33,10 @@ int get_user_timeout_ms(Role local, Role remote) {
 }
 
 }  // namespace
+
+bool set_option(int socket, int level, int name, int value) {
+  return setsockopt(socket, level, name, &value, sizeof value) == 0;
+}
 
 void set_common_options(int socket, const TcpConfig& config) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
@@ -51,13 +53,13 @@ void set_common_options(int socket, const TcpConfig& config) {
   }
 }
 
-void set_peer_options(int socket, const TcpConfig& config, Role local, Role remote) {
+void set_peer_options(int socket, Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));
-  if (local == Role::kFilter && remote == Role::kReadout && config.min_receive_buffer > 0) {
+  if (local == Role::kFilter && remote == Role::kReadout) {
     // Linux grows the buffer to fit the low-water mark. SO_RCVBUF would disable autotuning, and is
     // capped by net.core.rmem_max, which may be only 208 KiB.
-    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(config.min_receive_buffer));
+    set_option(socket, SOL_SOCKET, SO_RCVLOWAT, kMinPullReceiveBufferSize);
     set_option(socket, SOL_SOCKET, SO_RCVLOWAT, 1);
   }
   // The filter times out its own requests; probes on readouts x filters connections would be
@@ -66,18 +68,6 @@ void set_peer_options(int socket, const TcpConfig& config, Role local, Role remo
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
-}
-
-// A receiver cannot see the peer's retransmissions. But if a part of a response is lost, the rest
-// arrives out of order; and if all of it is lost, so is the acknowledgement of the request.
-LossCounts read_loss_counts(int socket) {
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
-  return {.suspected = info.tcpi_rcv_ooopack + info.tcpi_total_retrans,
-          .confirmed =
-              info.tcpi_total_retrans - std::min(info.tcpi_dsack_dups, info.tcpi_total_retrans),
-          .received_per_sent = 1 + info.tcpi_data_segs_in / std::max(info.tcpi_data_segs_out, 1U)};
 }
 
 }  // namespace talvik

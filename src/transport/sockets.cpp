@@ -1,5 +1,6 @@
 #include "transport/sockets.h"
 
+#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <netdb.h>
 
@@ -78,6 +79,16 @@ FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
     return FileDescriptor();
   }
   return connection;
+}
+
+std::string format_peer_address(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  // Unlike getpeername, this also works after the peer has reset the connection.
+  getsockopt(socket, SOL_SOCKET, SO_PEERNAME, &address, &size);
+  std::array<char, INET_ADDRSTRLEN> text{};
+  inet_ntop(AF_INET, &address.sin_addr, text.data(), text.size());
+  return fmt::format("{}:{}", text.data(), ntohs(address.sin_port));
 }
 
 }  // namespace talvik

@@ -19,4 +19,7 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config);
 FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
                                 const TcpConfig& config);
 
+/// Returns "ADDRESS:PORT" of the other end of a connected socket.
+std::string format_peer_address(int socket);
+
 }  // namespace talvik

@@ -44,7 +44,7 @@ class TcpTransport::Connection final : public FrameHandler {
       : owner_(owner),
         socket_(std::move(socket)),
         reader_(socket_.get()),
-        writer_(socket_.get(), owner.zero_copy_memory_),
+        writer_(socket_.get()),
         handshake_(std::make_unique<Handshake>(
             owner.admission_, dialed_peer,
             [&owner](NodeId peer) { return owner.find_connection(peer) != nullptr; })),
@@ -68,7 +68,7 @@ class TcpTransport::Connection final : public FrameHandler {
     if (connecting_) {
       connecting_ = false;
       // A partition that begins during the handshake must not be prolonged by TCP's backoff.
-      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
+      set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
       send(MessageType::kHello, handshake_->create_greeting(), {});
     } else if ((events & EPOLLOUT) != 0) {
       schedule_flush();
@@ -81,9 +81,11 @@ class TcpTransport::Connection final : public FrameHandler {
     owner_.flush_connections();
   }
 
-  void send(MessageType type, ByteView body, std::span<const ByteView> payload) {
+  void send(MessageType type, ByteView body, std::span<const ByteView> payload,
+            const SharedMemory* memory = nullptr) {
     const size_t limit = peer_.role == Role::kStorage ? kMaxQueuedBatchSize : kMaxQueuedSize;
-    if (writer_.get_queued_size() > limit || !writer_.write_frame(type, body, payload)) close();
+    if (writer_.get_queued_size() > limit || !writer_.write_frame(type, body, payload, memory))
+      close();
     schedule_flush();
   }
 
@@ -104,7 +106,23 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
   void close() {
-    if (!std::exchange(closing_, true)) owner_.closing_.push_back(this);
+    if (std::exchange(closing_, true)) return;
+    owner_.closing_.push_back(this);
+    if (!handshake_ && owner_.has_datagrams(peer_)) owner_.datagrams_->close_session(peer_.index);
+  }
+
+  void reject(std::string_view cause) {
+    if (std::has_single_bit(++owner_.malformed_frame_count_)) {
+      spdlog::warn("closed the connection to {} at {} after {} (count={})",
+                   handshake_ && !dialed_ ? "an unauthenticated peer" : format_node_id(peer_),
+                   format_peer_address(socket_.get()), cause, owner_.malformed_frame_count_);
+    }
+    // An empty greeting tells a dialer of another version which one this node has.
+    if (handshake_ && !dialed_ && reader_.get_version() != kWireVersion) {
+      send(MessageType::kHello, {}, {});
+      flush();
+    }
+    close();
   }
 
   void expire_handshake(Time now) {
@@ -127,7 +145,6 @@ class TcpTransport::Connection final : public FrameHandler {
     return socket_.get();
   }
 
-  int get_socket() const { return socket_.get(); }
   size_t get_max_body_size() const override { return handshake_ ? kMaxHelloSize : kMaxBodySize; }
   bool is_closing() const override { return closing_; }
 
@@ -138,6 +155,7 @@ class TcpTransport::Connection final : public FrameHandler {
 
   bool handle_frame(const FrameHeader& header, ByteView body) override {
     if (!handshake_) {
+      if (header.type == MessageType::kDatagramOffer) return accept_datagram_offer(body);
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
     Bytes reply;
@@ -166,15 +184,29 @@ class TcpTransport::Connection final : public FrameHandler {
         schedule_flush();
         break;
       case FrameReader::kMalformed:
-        if (std::has_single_bit(++owner_.malformed_frame_count_)) {
-          spdlog::warn("closed the connection to {} after a malformed frame (count={})",
-                       handshake_ ? "an unauthenticated peer" : format_node_id(peer_),
-                       owner_.malformed_frame_count_);
-        }
-        [[fallthrough]];
+        reject(reader_.get_version() == kWireVersion
+                   ? "a malformed frame"
+                   : fmt::format("a frame of wire version={}, but this node has version={}: the "
+                                 "peer is another build of Talvik, or another program",
+                                 reader_.get_version(), kWireVersion));
+        break;
       case FrameReader::kClosed:
         close();
     }
+  }
+
+  void offer_datagrams() {
+    const DatagramOffer offer{draw_system_random()};
+    owner_.datagrams_->open_session(peer_.index, socket_.get(), offer.token, now_);
+    send(MessageType::kDatagramOffer, encode(offer), {});
+  }
+
+  bool accept_datagram_offer(ByteView body) {
+    const std::optional<DatagramOffer> offer = decode<DatagramOffer>(body);
+    if (offer && dialed_ && owner_.has_datagrams(peer_)) {
+      owner_.datagrams_->open_session(peer_.index, socket_.get(), offer->token, now_);
+    }
+    return offer && dialed_;
   }
 
   void finish_handshake() {
@@ -186,8 +218,7 @@ class TcpTransport::Connection final : public FrameHandler {
   void establish() {
     peer_ = handshake_->get_peer();
     finish_handshake();
-    if (!dialed_)
-      set_peer_options(socket_.get(), owner_.config_.tcp, owner_.self_.role, peer_.role);
+    if (!dialed_) set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
     Peer& peer = owner_.add_peer(peer_);
     if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
       replaced->close();
@@ -196,6 +227,7 @@ class TcpTransport::Connection final : public FrameHandler {
     peer.connection = this;
     peer.redial_delay = {};
     peer.quick_dial_count = owner_.self_.role == Role::kReadout ? kQuickDialCount : 0;
+    if (!dialed_ && owner_.has_datagrams(peer_)) offer_datagrams();
     owner_.node_->handle_connect(peer_, now_);
   }
 
@@ -229,6 +261,10 @@ TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
   }
   if (local_address_.sin_port != 0) {
     listener_ = open_listener(config.nodes.at(self).endpoint, config.tcp);
+  }
+  if ((self.role == Role::kFilter || self.role == Role::kReadout) &&
+      config.pull.max_datagram_response > 0) {
+    open_datagram_socket();
   }
   set_members(config);
 }
@@ -265,9 +301,52 @@ void TcpTransport::resume_receive(NodeId peer) {
   if (Connection* connection = find_connection(peer)) resumed_.push_back(connection);
 }
 
-LossCounts TcpTransport::count_lost_packets(NodeId peer) {
-  const Connection* connection = find_connection(peer);
-  return connection != nullptr ? read_loss_counts(connection->get_socket()) : LossCounts{};
+void TcpTransport::send_frame_by_reference(NodeId peer, MessageType type, ByteView body,
+                                           std::span<const ByteView> payload) {
+  if (Connection* connection = find_connection(peer))
+    connection->send(type, body, payload, zero_copy_memory_);
+}
+
+bool TcpTransport::check_datagram_path(NodeId peer, Time now) {
+  return has_datagrams(peer) && datagrams_->check_path(peer.index, now);
+}
+
+void TcpTransport::reset_datagram_path(NodeId peer) {
+  if (has_datagrams(peer)) datagrams_->reset_path(peer.index);
+}
+
+void TcpTransport::send_datagrams(NodeId peer, MessageType type, ByteView body,
+                                  std::span<const ByteView> payload) {
+  if (has_datagrams(peer)) datagrams_->send_message(peer.index, type, body, payload);
+}
+
+uint64_t TcpTransport::get_malformed_frame_count() const {
+  return malformed_frame_count_ + (datagrams_ ? datagrams_->get_malformed_count() : 0);
+}
+
+void TcpTransport::open_datagram_socket() {
+  try {
+    datagrams_.emplace(self_, local_address_, loop_,
+                       std::bind_front(&TcpTransport::handle_datagram, this));
+  } catch (const std::system_error& error) {
+    // Another program may have drawn the port for an outgoing socket.
+    spdlog::warn("all fragments use TCP, because UDP port={} is unavailable: {}",
+                 ntohs(local_address_.sin_port), error.what());
+  }
+}
+
+bool TcpTransport::has_datagrams(NodeId peer) const {
+  return datagrams_ && peer.role == datagrams_->get_peer_role();
+}
+
+void TcpTransport::handle_datagram(const Frame& frame, ByteView payload, Time now) {
+  const PayloadTarget target = payload.empty() ? PayloadTarget{PayloadTarget::kDiscard}
+                                               : node_->get_payload_target(frame, now);
+  if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload, target.buffer);
+  if (target.action == PayloadTarget::kReject || !node_->handle_message(frame, now)) {
+    if (Connection* connection = find_connection(frame.peer))
+      connection->reject("a malformed datagram");
+  }
 }
 
 TcpTransport::Peer& TcpTransport::add_peer(NodeId peer) {
@@ -301,6 +380,7 @@ Time TcpTransport::poll(Time now) {
 
   Time deadline = std::min(node_->advance(now), accept_retry_time_);
   flush_connections();
+  if (datagrams_) datagrams_->flush();
   if (!closing_.empty() || !resumed_.empty()) return now;
   if (!dial_times_.empty()) deadline = std::min(deadline, dial_times_.begin()->first);
   return handshake_count_ > 0 ? std::min(deadline, handshake_check_time_) : deadline;

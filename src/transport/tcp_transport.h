@@ -6,13 +6,14 @@
 #include "base/shared_memory.h"
 #include "runtime/event_loop.h"
 #include "transport/admission.h"
+#include "transport/datagram_sessions.h"
 #include "transport/host_resolver.h"
 #include "transport/sockets.h"
 #include "wire/node.h"
 
 namespace talvik {
 
-/// Runs one Node on TCP sockets.
+/// Runs one Node on TCP sockets, and a filter or readout on a UDP socket as well.
 class TcpTransport final : public Transport {
  public:
   /// Opens the node's listener, if it has a port. `config` and `loop` must outlive the transport.
@@ -26,16 +27,20 @@ class TcpTransport final : public Transport {
   /// valid until the next call. A retired node keeps its connection, but is not dialed again.
   void set_members(const Config& members);
 
-  /// Sends large payloads that lie in `memory` by reference. The peer then reads whatever `memory`
-  /// holds when the bytes leave the kernel, so it must be able to detect a change.
+  /// Lets send_frame_by_reference avoid the copy of large payloads that lie in `memory`.
   void enable_zero_copy(const SharedMemory& memory) { zero_copy_memory_ = &memory; }
 
   void send_frame(NodeId peer, MessageType type, ByteView body,
                   std::span<const ByteView> payload) override;
   void disconnect(NodeId peer) override;
   void resume_receive(NodeId peer) override;
-  uint64_t get_malformed_frame_count() const override { return malformed_frame_count_; }
-  LossCounts count_lost_packets(NodeId peer) override;
+  uint64_t get_malformed_frame_count() const override;
+  void send_frame_by_reference(NodeId peer, MessageType type, ByteView body,
+                               std::span<const ByteView> payload) override;
+  bool check_datagram_path(NodeId peer, Time now) override;
+  void reset_datagram_path(NodeId peer) override;
+  void send_datagrams(NodeId peer, MessageType type, ByteView body,
+                      std::span<const ByteView> payload) override;
   std::vector<RefusedPeer> list_refused_peers(Time now) const override {
     return admission_.list_refusals(now);
   }
@@ -51,6 +56,9 @@ class TcpTransport final : public Transport {
   Peer& add_peer(NodeId peer);
   Peer* find_peer(NodeId peer);
   Connection* find_connection(NodeId peer);
+  void open_datagram_socket();
+  bool has_datagrams(NodeId peer) const;
+  void handle_datagram(const Frame& frame, ByteView payload, Time now);
   Time poll(Time now);
   void accept_connections(Time now);
   void dial(NodeId peer, Time now);
@@ -69,6 +77,7 @@ class TcpTransport final : public Transport {
   sockaddr_in local_address_;
   HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
+  std::optional<DatagramSessions> datagrams_;
   std::array<std::vector<Peer>, kRoleCount> peers_;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
   std::multimap<Time, NodeId> dial_times_;

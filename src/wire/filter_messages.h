@@ -48,8 +48,10 @@ struct Assignment {
   EventNumber decided_below = 0;
   uint64_t trigger_incarnation = 0;  ///< Of the last TriggerReservation.
   AttemptId attempt = 0;
+  /// The stamp of each event's trigger. It is negative, or absent, if the trigger's record is lost.
+  std::vector<Duration> trigger_times;
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation, attempt)
+                trigger_incarnation, attempt, trigger_times)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.

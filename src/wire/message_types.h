@@ -28,6 +28,10 @@ enum class MessageType : uint16_t {
   kRelocationRequest,
   kProgressReport = 40,
   kHeldBlock,
+  kPullProbe = 80,
+  kPullEcho,
+  kDatagramOffer,  // This and the next are the transport's.
+  kPathTest,
   kFirstStoragePeerMessage = 100,
 };
 

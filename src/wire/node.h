@@ -11,14 +11,16 @@ enum class MessageType : uint16_t;
 inline constexpr size_t kMaxBodySize = 4 << 20;
 inline constexpr size_t kMaxPayloadSize = size_t{1} << 30;
 
-/// The packet losses of one connection since it was established.
-struct LossCounts {
-  /// Rises at once with most losses in either direction, but also with jitter and reordering.
-  uint32_t suspected = 0;
-  /// Retransmissions of this side that the peer has not reported as duplicates. It is too high
-  /// until the last one has been acknowledged.
-  uint32_t confirmed = 0;
-  uint32_t received_per_sent = 1;  ///< The ratio of the data packets of the two directions.
+/// The limits of a message that is sent as datagrams.
+inline constexpr size_t kMaxDatagramBodySize = 128;
+inline constexpr size_t kMaxDatagramPayloadSize = 47 << 10;
+/// Each datagram of a message but the last has at least this much of its payload.
+inline constexpr size_t kMinPayloadPartSize = 256;
+
+enum class Delivery : uint8_t {
+  kCopy,       ///< Transport::send_frame.
+  kReference,  ///< Transport::send_frame_by_reference.
+  kDatagram,   ///< Transport::send_datagrams.
 };
 
 /// A node with which no connection is kept, because the two disagree.
@@ -53,20 +55,49 @@ class Transport {
   /// The number of connections closed because of a malformed, oversized or unauthenticated frame.
   virtual uint64_t get_malformed_frame_count() const = 0;
 
-  /// The counts of the connection to `peer`. It costs a system call.
-  virtual LossCounts count_lost_packets(NodeId /*peer*/) { return {}; }
+  /// Like send_frame, but the peer may receive what the payload's memory holds at any later time,
+  /// so it must be able to detect a change.
+  virtual void send_frame_by_reference(NodeId peer, MessageType type, ByteView body,
+                                       std::span<const ByteView> payload) {
+    send_frame(peer, type, body, payload);
+  }
+
+  /// True if this filter can exchange datagrams with the readout `peer`. If not, it may start a
+  /// test.
+  virtual bool check_datagram_path(NodeId /*peer*/, Time /*now*/) { return false; }
+  /// Makes check_datagram_path false until the path passes a new test.
+  virtual void reset_datagram_path(NodeId /*peer*/) {}
+  /// Sends a message beside the connection, after check_datagram_path or in answer to a datagram.
+  /// Each datagram arrives as a Frame of its own, with the whole body and a part of the payload. It
+  /// may be lost, duplicated or reordered, but does not outlive the connection.
+  virtual void send_datagrams(NodeId /*peer*/, MessageType /*type*/, ByteView /*body*/,
+                              std::span<const ByteView> /*payload*/) {}
 
   virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
 
   template <class Message>
-  void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {}) {
+  void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {},
+            Delivery delivery = Delivery::kCopy) {
     body_.clear();
     Encoder(body_).write(message);
-    send_frame(peer, Message::kType, body_, payload);
+    switch (delivery) {
+      case Delivery::kCopy:
+        return send_frame(peer, Message::kType, body_, payload);
+      case Delivery::kReference:
+        return send_frame_by_reference(peer, Message::kType, body_, payload);
+      case Delivery::kDatagram:
+        return send_datagrams(peer, Message::kType, body_, payload);
+    }
   }
 
  private:
   Bytes body_;
+};
+
+/// The position of a datagram's bytes in the payload of its message.
+struct DatagramPart {
+  uint32_t offset = 0;
+  uint32_t total_size = 0;
 };
 
 struct Frame {
@@ -74,6 +105,8 @@ struct Frame {
   MessageType type;
   ByteView body;  ///< Valid only during the call that receives the frame.
   size_t payload_size = 0;
+  /// Set for a datagram, for which handle_message follows get_payload_target at once.
+  std::optional<DatagramPart> datagram;
 };
 
 /// Tells the transport what to do with the payload of an incoming message.

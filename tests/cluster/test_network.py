@@ -50,6 +50,27 @@ def test_name_readout_that_lags_beyond_buffers(cluster, action, lag_key):
     assert lags["readout:2"] > 500
 
 
+def test_decide_events_while_readout_answers_seconds_late(cluster):
+    cluster.up({"trigger.duration": "10min"},
+               [create_fault("delay_responses", "readout:2", at="0s", delay="1700ms")])
+    cluster.control("start")
+    assert cluster.wait_for_events(1000)["incomplete"] == 0
+
+
+def test_build_elsewhere_while_filter_is_cut_off_from_some_readouts(cluster):
+    cluster.up({"trigger.duration": "10min", "network.enabled": True},
+               [create_fault("partition", "readout:0", peers="filter:1", one_way=True)])
+    cluster.control("start")
+    cluster.wait_for_status(lambda status: status["filters"][1]["blocked_on"] == "readout:0")
+    assert cluster.wait_for_events(2000)["incomplete"] == 0
+
+
+def test_pull_over_tcp_alone(cluster):
+    report = cluster.run({**INCAST, "pull.max_datagram_response": "0B"})
+    assert report["accepted"] > 0
+    assert report["incomplete"] == 0
+
+
 def test_give_slow_filter_less_work(cluster):
     cluster.up({"trigger.duration": "10min", "trigger.rate": "2kHz",
                 "selection.extra_time": "500us", "selection.extra_time_mode": "spin",

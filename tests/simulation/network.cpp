@@ -11,6 +11,7 @@ namespace {
 constexpr Duration kMaxRedialDelay = 100ms;
 constexpr Duration kMaxRetransmissionDelay = 60ms;
 constexpr Duration kMaxKeepaliveDelay = 1500ms;
+constexpr Duration kMaxReorderingDelay = 20ms;
 constexpr int kCongestionWindow = 10;  // In packets.
 
 }  // namespace
@@ -23,14 +24,42 @@ class Network::Port final : public Transport {
 
   void send_frame(NodeId peer, MessageType type, ByteView body,
                   std::span<const ByteView> payload) override {
-    const SocketPointer& socket = get_socket(peer);
-    if (!network_.is_probing_ && (!socket || socket->is_closed)) return;
-    Message message{process_.get_id(), peer, type, {body.begin(), body.end()}};
-    for (const ByteView part : payload) Encoder(message.payload).write_bytes(part);
-    network_.on_send(message);
-    if (network_.is_probing_) return;
-    network_.simulator_.extend_digest(compute_crc32c(body) + message.payload.size());
-    network_.send_packet(*socket, {Packet::kData, std::move(message)});
+    if (std::optional<Message> message = create_message(peer, type, body, payload)) {
+      network_.send_packet(*get_socket(peer), {Packet::kData, std::move(*message)});
+    }
+  }
+
+  void send_frame_by_reference(NodeId peer, MessageType type, ByteView body,
+                               std::span<const ByteView> payload) override {
+    std::optional<Message> message = create_message(peer, type, body, payload);
+    if (!message) return;
+    Simulator& simulator = network_.simulator_;
+    const MutableByteView bytes = message->payload;
+    if (!bytes.empty() && simulator.draw_chance(network_.pull_fault_probability)) {
+      std::ranges::fill(bytes.subspan(simulator.get_random().draw_below(bytes.size())), 0xee);
+    }
+    network_.send_packet(*get_socket(peer), {Packet::kData, std::move(*message)});
+  }
+
+  // The test of the path passes once the readout has accepted the connection.
+  bool check_datagram_path(NodeId peer, Time /*now*/) override {
+    const SocketPointer& remote = network_.get_link(peer, process_.get_id()).socket;
+    return remote && remote->remote.lock() == get_socket(peer);
+  }
+
+  void send_datagrams(NodeId peer, MessageType type, ByteView body,
+                      std::span<const ByteView> payload) override {
+    std::optional<Message> message = create_message(peer, type, body, payload);
+    if (!message) return;
+    const Bytes bytes = std::exchange(message->payload, {});
+    DatagramPart part{0, static_cast<uint32_t>(bytes.size())};
+    do {
+      const ByteView view = ByteView(bytes).subspan(
+          part.offset, std::min(network_.datagram_part_size, bytes.size() - part.offset));
+      message->payload.assign(view.begin(), view.end());
+      network_.send_datagram(get_socket(peer), *message, part);
+      part.offset += view.size();
+    } while (part.offset < part.total_size);
   }
 
   void disconnect(NodeId peer) override {
@@ -45,6 +74,19 @@ class Network::Port final : public Transport {
   uint64_t get_malformed_frame_count() const override { return 0; }
 
  private:
+  // Returns nothing if the message goes nowhere.
+  std::optional<Message> create_message(NodeId peer, MessageType type, ByteView body,
+                                        std::span<const ByteView> payload) {
+    const SocketPointer& socket = get_socket(peer);
+    if (!network_.is_probing_ && (!socket || socket->is_closed)) return std::nullopt;
+    Message message{process_.get_id(), peer, type, {body.begin(), body.end()}};
+    for (const ByteView part : payload) Encoder(message.payload).write_bytes(part);
+    network_.on_send(message);
+    if (network_.is_probing_) return std::nullopt;
+    network_.simulator_.extend_digest(compute_crc32c(body) + message.payload.size());
+    return message;
+  }
+
   const SocketPointer& get_socket(NodeId peer) {
     return network_.get_link(process_.get_id(), peer).socket;
   }
@@ -157,6 +199,45 @@ void Network::send_packet(Socket& socket, Packet packet) {
   }
   remote->inbox.push_back(std::move(packet));
   schedule_receive(remote, 0ns);
+}
+
+void Network::send_datagram(const SocketPointer& socket, const Message& message,
+                            DatagramPart part) {
+  const SocketPointer remote = socket->remote.lock();
+  if (!remote || remote->generation != remote->process.get_generation() || socket->is_broken ||
+      simulator_.draw_chance(pull_fault_probability)) {
+    return;
+  }
+  do {
+    Duration delay = simulator_.draw_duration(10us, max_delay_) +
+                     get_link(message.sender, message.receiver).extra_delay;
+    if (simulator_.draw_chance(pull_fault_probability)) {
+      delay += simulator_.draw_duration(0ns, kMaxReorderingDelay);
+    } else {
+      remote->datagram_time = std::max(remote->datagram_time + 1ns, simulator_.get_time() + delay);
+      delay = remote->datagram_time - simulator_.get_time();
+    }
+    remote->process.post(delay,
+                         [=, this](Time now) { receive_datagram(remote, message, part, now); });
+  } while (simulator_.draw_chance(pull_fault_probability));
+}
+
+void Network::receive_datagram(const SocketPointer& socket, const Message& message,
+                               DatagramPart part, Time now) {
+  if (socket != get_link(message.receiver, message.sender).socket || socket->is_closed ||
+      socket->is_broken || get_link(message.sender, message.receiver).block_count > 0 ||
+      (should_delay && should_delay(message))) {
+    return;
+  }
+  const Frame frame{message.sender, message.type, message.body, message.payload.size(), part};
+  Node& node = socket->process.get_node();
+  const PayloadTarget target = frame.payload_size > 0 ? node.get_payload_target(frame, now)
+                                                      : PayloadTarget{PayloadTarget::kDiscard};
+  if (target.action == PayloadTarget::kReceive) std::ranges::copy(message.payload, target.buffer);
+  simulator_.require(target.action <= PayloadTarget::kDiscard && node.handle_message(frame, now),
+                     "malformed: a node refused a datagram of type={}",
+                     static_cast<int>(message.type));
+  on_receive(message);
 }
 
 void Network::schedule_receive(const SocketPointer& socket, Duration min_delay) {

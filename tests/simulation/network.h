@@ -1,4 +1,4 @@
-// Connections with the guarantees of Transport and no more.
+// Connections and datagrams with the guarantees of Transport and no more.
 #pragma once
 
 #include <deque>
@@ -33,10 +33,16 @@ class Network {
   /// Called after a node has handled a message.
   std::function<void(const Message&)> on_receive;
   /// If set: a message for which it returns true waits, with all later ones of its connection.
+  /// A datagram is lost instead.
   std::function<bool(const Message&)> should_delay;
 
   /// Of a payload to a storage node: one of its bytes is inverted.
   double corruption_probability = 0;
+  /// Of a datagram: it is lost; and separately, it is duplicated, and it is overtaken. Of a payload
+  /// that is sent by reference: its end is overwritten, as if the sender had reused the memory.
+  double pull_fault_probability = 0;
+  /// The payload bytes of one datagram.
+  size_t datagram_part_size = 1400;
 
   /// Returns the transport of `process`, which must outlive the network.
   Transport& add_process(Process& process);
@@ -79,6 +85,7 @@ class Network {
     std::deque<Packet> inbox;
     std::optional<PayloadTarget> target;  // Set while the payload of the first packet arrives.
     int unacknowledged_count = 0;         // Received while the opposite direction is blocked.
+    Duration datagram_time{};             // The arrival of the last datagram that keeps its order.
     bool is_scheduled = false;
     bool is_deferred = false;
     bool has_header = false;  // Of a deferred message, so no fault can delay its repeated call.
@@ -105,6 +112,9 @@ class Network {
   void schedule_dial(Process& dialer, NodeId listener, Duration max_delay);
   void establish_connection(const SocketPointer& socket, Time now);
   void send_packet(Socket& socket, Packet packet);
+  void send_datagram(const SocketPointer& socket, const Message& message, DatagramPart part);
+  void receive_datagram(const SocketPointer& socket, const Message& message, DatagramPart part,
+                        Time now);
   void schedule_receive(const SocketPointer& socket, Duration min_delay);
   bool is_stalled(Socket& socket);
   void receive_packet(const SocketPointer& socket, Time now);

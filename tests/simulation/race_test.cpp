@@ -292,9 +292,8 @@ TEST_P(Race, RefuseLogThatGrewAfterRollback) {
 }
 
 TEST_P(Race, SplitBlocksWhenFragmentsGrowToMaximum) {
-  start_cluster(
-      {"filter.memory=20kB", "filter.blocks=4", "trigger.rate=2kHz", "readout.buffer_size=100kB"},
-      {.max_payload_size = 2048, .large_fraction = 0.1});
+  start_cluster({"filter.memory=20kB", "trigger.rate=2kHz", "readout.buffer_size=100kB"},
+                {.max_payload_size = 2048, .large_fraction = 0.1});
   uint64_t oversized_count = 0;
   cluster->on_send = [&](const Message& message) {
     const auto block_return = message.decode_as<BlockReturn>();
@@ -306,8 +305,8 @@ TEST_P(Race, SplitBlocksWhenFragmentsGrowToMaximum) {
 }
 
 TEST_P(Race, HedgeOldestBlockPastStalledFilters) {
-  start_cluster({"cluster.filters=7", "manager.block_events=2", "filter.blocks=4",
-                 "trigger.rate=2kHz", "readout.buffer_size=6kB"},
+  start_cluster({"cluster.filters=7", "manager.block_events=2", "trigger.rate=2kHz",
+                 "readout.buffer_size=6kB"},
                 {.max_selection_time = 20ms});
   wait_for_events(200);
   for (uint16_t index = 1; index < 7; ++index) cluster->get_process({Role::kFilter, index}).pause();

@@ -71,8 +71,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   set_value("filter.memory",
             draw_size(source_count * fragment_size, {2, 8, 100}, 4096 + 256 * source_count));
   draw_value("manager.flush_timeout", {"0ms", "20ms"});
-  draw_value("filter.blocks", {"1", "2", "4"});
-  draw_value("filter.straggler_mitigation", {"true", "true", "false"});
+  draw_value("pull.max_datagram_response", {"0B", "500B", "32kB", "32kB"});
   draw_value("selection.slots", {"1", "1", "2", "5", "16"});
   draw_value("storage.timeout", {"400ms", "400ms", "10s"});
   draw_value("storage.memory", {"4096B", "1MB"});
@@ -124,6 +123,9 @@ SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
 
 SeedStatistics run_scenario(Simulator& simulator) {
   Cluster cluster(simulator, draw_settings(simulator));
+  cluster.get_network().pull_fault_probability =
+      std::array{0.0, 0.01, 0.1}[simulator.get_random().draw_below(3)];
+  if (simulator.draw_chance(0.5)) cluster.get_network().datagram_part_size = kMinPayloadPartSize;
   FaultInjector injector(cluster);
   if (simulator.draw_chance(0.9)) {
     start_run(cluster);

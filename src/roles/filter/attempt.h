@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <memory>
 
 #include "roles/filter/block_builder.h"
+#include "roles/filter/pull_progress.h"
 #include "wire/filter_messages.h"
 
 namespace talvik {
@@ -23,11 +23,8 @@ struct Attempt {
   Phase phase = kQueued;
   std::optional<BlockReturn::Reason> failure;  ///< Set if the block has to be returned.
   std::optional<BlockBuilder> builder;
-  std::deque<SourceId> unrequested_sources;  ///< In the order of their requests.
-  std::vector<SourceId> probed_sources;      ///< The slow sources that have not answered.
-  std::vector<SourceId> parked_sources;      ///< Disconnected, or not ready yet.
+  PullProgress pull;
   Time phase_time;
-  Time transfer_time;  ///< Of its last request or response.
   Time start_time;
   std::vector<SourceChange> gaps;  ///< See OutcomeReport.
 

@@ -34,7 +34,9 @@ BlockBuilder::BlockBuilder(const Assignment& assignment, uint16_t source_count, 
       next_indices_(source_count),
       has_missing_(source_count),
       unresolved_source_count_(source_count),
-      trigger_times_(events_.count, -1) {
+      trigger_times_(assignment.trigger_times),
+      first_stamps_(events_.count) {
+  trigger_times_.resize(events_.count, -1ns);
   const size_t location_count = size_t{source_count} * events_.count;
   table_ = reinterpret_cast<FragmentLocation*>(
       allocate_response(location_count * sizeof(FragmentLocation)));
@@ -54,6 +56,13 @@ EventRange BlockBuilder::get_unresolved_events(SourceId source) const {
 }
 
 uint8_t* BlockBuilder::allocate_response(size_t size) {
+  const auto recycled =
+      std::ranges::find_if(recycled_responses_, [&](auto room) { return room.size() >= size; });
+  if (recycled != recycled_responses_.end()) {
+    uint8_t* buffer = recycled->data();
+    recycled_responses_.erase(recycled);
+    return buffer;
+  }
   size = round_up(size, kResponseAlignment);
   if (size > slab_.size()) {
     MutableByteView extent =
@@ -68,7 +77,12 @@ uint8_t* BlockBuilder::allocate_response(size_t size) {
   return std::exchange(slab_, slab_.subspan(size)).data();
 }
 
-size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByteView response) {
+void BlockBuilder::recycle_response(MutableByteView response) {
+  if (!response.empty()) recycled_responses_.push_back(response);
+}
+
+size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByteView response,
+                                  bool is_copy) {
   FragmentLocation* row = get_row(source);
   size_t bad_count = 0;
   bool follows_bad_fragment = false;
@@ -86,7 +100,7 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
       // It came in an earlier response.
     } else if (follows_bad_fragment) {
       ++bad_count;
-      if (location.payload_size++ == kBadOnce)
+      if (is_copy && location.payload_size++ == kBadOnce)
         mark_missing(source, location, MissingReason::kCorrupt);
     } else if (header->flags != 0) {
       if (header->flags == kFragmentReleased) {
@@ -94,6 +108,10 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
         is_released_[index] = true;
       }
       mark_missing(source, location, MissingReason::kLost);
+    } else if (trigger_times_[index] >= 0ns &&
+               trigger_times_[index].count() != header->trigger_time_ns) {
+      ++bad_count;
+      if (is_copy) mark_missing(source, location, MissingReason::kDesynchronized);
     } else {
       accept_fragment(location, *header, index);
     }
@@ -152,9 +170,9 @@ void BlockBuilder::accept_fragment(FragmentLocation& location, const FragmentHea
   const ptrdiff_t offset = reinterpret_cast<const uint8_t*>(&header) - memory_.get_base();
   location = {static_cast<uint32_t>(offset / 8), header.payload_size};
   payload_bytes_ += header.payload_size;
-  int64_t& trigger_time = trigger_times_[index];
-  if (trigger_time < 0) trigger_time = header.trigger_time_ns;
-  if (trigger_time != header.trigger_time_ns &&
+  std::optional<int64_t>& first_stamp = first_stamps_[index];
+  if (!first_stamp) first_stamp = header.trigger_time_ns;
+  if (first_stamp != header.trigger_time_ns &&
       std::ranges::count(conflicting_indices_, index) == 0) {
     conflicting_indices_.push_back(index);
   }
@@ -182,8 +200,7 @@ void BlockBuilder::skip_resolved_events(SourceId source) {
   if (index == events_.count) --unresolved_source_count_;
 }
 
-// Two triggers share an event number only if the trigger lost its record while the one readout that
-// had the first of them was down. The fragments of the majority make the event.
+// Without the record of a trigger, the stamp of more than half of its fragments is taken as true.
 void BlockBuilder::resolve_time_conflict(uint32_t index) {
   std::map<int64_t, std::vector<SourceId>> sources_by_time;
   for (SourceId source = 0; source < get_source_count(); ++source) {
@@ -191,13 +208,13 @@ void BlockBuilder::resolve_time_conflict(uint32_t index) {
     if (is_present(location))
       sources_by_time[get_header(location)->trigger_time_ns].push_back(source);
   }
-  sources_by_time.erase(std::ranges::max_element(sources_by_time, {}, [](const auto& entry) {
-    return std::pair(entry.second.size(), entry.first);
-  }));
+  size_t present_count = 0;
+  for (const auto& [time, sources] : sources_by_time) present_count += sources.size();
   for (const auto& [time, sources] : sources_by_time) {
+    if (2 * sources.size() > present_count) continue;
     for (const SourceId source : sources) {
       payload_bytes_ -= get_row(source)[index].payload_size;
-      mark_missing(source, get_row(source)[index], MissingReason::kCorrupt);
+      mark_missing(source, get_row(source)[index], MissingReason::kDesynchronized);
     }
   }
 }

@@ -22,6 +22,10 @@ class BlockBuilder {
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
+  /// The stamps of the triggers of `events`; negative where the trigger's record is lost.
+  std::span<const Duration> get_trigger_times(EventRange events) const {
+    return std::span(trigger_times_).subspan(events.first - events_.first, events.count);
+  }
   /// True if a readout has said that the outcome of the event is committed. Such an event is in no
   /// missing range, kept list or selection job, and not in `payload_bytes`.
   bool is_released(uint32_t index) const { return has_released_events() && is_released_[index]; }
@@ -30,10 +34,13 @@ class BlockBuilder {
 
   /// Returns room for a response, or null if event memory is exhausted.
   uint8_t* allocate_response(size_t size);
-  /// Verifies the fragments of `events`, which start at or before the first unresolved one. A bad
-  /// fragment stays unresolved the first time, and is missing the second. Returns the number of bad
-  /// ones.
-  size_t add_response(SourceId source, EventRange events, MutableByteView response);
+  /// Offers the room of a response that did not arrive to the next one.
+  void recycle_response(MutableByteView response);
+  /// Verifies the fragments of `events`, which start at or before the first unresolved one, and
+  /// returns the number of bad ones. A bad fragment proves nothing unless `is_copy`, because the
+  /// readout may have reused its memory during the transfer. It is missing after two copies with a
+  /// wrong checksum, or one with a wrong stamp.
+  size_t add_response(SourceId source, EventRange events, MutableByteView response, bool is_copy);
   /// Resolves the remaining events of `source` as missing.
   void abandon_source(SourceId source, MissingReason reason);
 
@@ -60,6 +67,7 @@ class BlockBuilder {
   size_t slab_size_;
   std::vector<MutableByteView> extents_;
   MutableByteView slab_;  // The unused end of the last slab.
+  std::vector<MutableByteView> recycled_responses_;
   size_t allocated_bytes_ = 0;
 
   // Until `finish`, the payload_size of an absent location is a FragmentState.
@@ -68,7 +76,8 @@ class BlockBuilder {
   std::vector<bool> has_missing_;       // By source.
   std::vector<bool> is_released_;       // By event; empty if none is.
   size_t unresolved_source_count_;
-  std::vector<int64_t> trigger_times_;  // By event: the stamp of its first fragment, or -1.
+  std::vector<Duration> trigger_times_;
+  std::vector<std::optional<int64_t>> first_stamps_;  // By event: that of its first fragment.
   std::vector<uint32_t> conflicting_indices_;
   uint64_t payload_bytes_ = 0;
 };

@@ -12,7 +12,8 @@ Filter::Filter(const Config& config, uint64_t seed, Transport& transport, Select
       manager_(transport),
       heartbeat_(config),
       memory_(selection.get_event_memory()),
-      puller_(config, transport, memory_, attempts_, counters_, combine_seeds(seed, 0)),
+      puller_(config.pull, config.cluster.readouts, transport, memory_, attempts_, counters_,
+              combine_seeds(seed, 0)),
       writer_(config, transport, combine_seeds(seed, 1)),
       sender_(manager_),
       selector_(config.manager.hedge_timeout, selection, writer_, sender_) {}

@@ -2,241 +2,182 @@
 
 #include <algorithm>
 #include <utility>
-#include "wire/filter_messages.h"
 
 namespace talvik {
 namespace {
 
-constexpr Duration kCheckInterval = 10ms;
-constexpr int kOverdueFactor = 8;
-// Across a network, one path can stall while another filter would get an answer at once. The last
-// responses of a block take about twice the typical time.
-constexpr int kNetworkOverdueFactor = 4;
-constexpr unsigned kOverlapDivisor = 4;
-constexpr uint32_t kMaxWaitingAttempts = 16;
-// An unanswered request stops counting against the window after this time.
-constexpr Duration kShareTimeout = 15ms;
-// The readout may have closed the connection during a partition, without the filter's knowledge.
-constexpr Duration kReconnectTimeout = 1500ms;
+// Bounds the responses that an attempt requests outside the window.
+constexpr size_t kMaxAwaitedCount = 16;
+// After this many lost datagram requests in a row, the next one uses the connection.
+constexpr uint8_t kMaxLossCount = 4;
+// For an awaited source that is disconnected, or could not hold the request.
+constexpr Duration kRetryInterval = 10ms;
+// Of the requests for one window, at least this many are datagrams, whose losses show.
+constexpr size_t kSamplesPerWindow = 4;
+constexpr float kMeanSizeWindow = 16;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
 }
 
-// True if at most one in `divisor` of the sources is unresolved, or only one.
-bool is_nearly_complete(const Attempt& attempt, unsigned divisor) {
-  const BlockBuilder& builder = *attempt.builder;
-  return builder.get_unresolved_source_count() <=
-         std::max(builder.get_source_count() / divisor, 1U);
+bool is_awaited(const PullProgress& progress, SourceId source) {
+  return std::ranges::count(progress.awaited_sources, source) > 0;
 }
 
-bool is_prefix(EventRange prefix, EventRange events) {
-  return prefix.is_valid() && prefix.first == events.first && prefix.count <= events.count;
+void add_unsent_pull(PullProgress& progress, SourcePull pull) {
+  progress.unsent_pulls.push_back(pull);
+  if (is_awaited(progress, pull.source)) progress.retry_time = {};
+}
+
+// Returns null if the attempt no longer needs an answer to `request`.
+std::shared_ptr<Attempt> find_attempt(const PullRequest& request) {
+  std::shared_ptr<Attempt> attempt = request.attempt.lock();
+  if (attempt && attempt->is_building() && is_unresolved(*attempt, request.pull.source))
+    return attempt;
+  return nullptr;
 }
 
 }  // namespace
 
-FragmentPuller::FragmentPuller(const Config& config, Transport& transport, EventMemory& memory,
+FragmentPuller::FragmentPuller(const PullConfig& settings, uint16_t source_count,
+                               Transport& transport, EventMemory& memory,
                                const AttemptList& attempts, NodeCounters& counters, uint64_t seed)
-    : config_(config),
+    : max_datagram_response_(settings.max_datagram_response),
       transport_(transport),
       memory_(memory),
       attempts_(attempts),
       counters_(counters),
       random_(seed),
-      window_(config),
-      latency_(config),
-      links_(config.cluster.readouts) {}
-
-void FragmentPuller::handle_connect(SourceId source) {
-  Link& link = links_[source];
-  link.connected = true;
-  // Packets that were lost in the burst of handshakes say nothing about the window.
-  if (window_.is_adaptive()) {
-    const LossCounts losses = transport_.count_lost_packets({Role::kReadout, source});
-    link.suspected_losses = losses.suspected;
-    link.request_losses = {losses.confirmed, losses.confirmed};
-    link.response_losses = {};
-  }
-}
-
-void FragmentPuller::handle_disconnect(SourceId source) {
-  Link& link = links_[source];
-  link.connected = link.overdue = false;
-  link.receiver.reset();
-  for (Request& request : std::exchange(link.requests, {})) {
-    --request_count_;
-    window_.release_share(request.share);
-    const std::shared_ptr<Attempt> attempt = request.attempt.lock();
-    if (attempt && attempt->is_building()) attempt->parked_sources.push_back(source);
-  }
-}
+      window_(settings.window),
+      latency_(source_count),
+      tracker_(source_count, transport, window_, latency_, *this, random_.draw_bits()),
+      sources_(source_count) {}
 
 void FragmentPuller::handle_status(const ManagerStatus& status) {
   source_count_ = status.source_count;
-  links_.resize(std::max<size_t>(links_.size(), source_count_));
-  for (size_t source = 0; source < links_.size(); ++source) {
-    links_[source].down = std::ranges::binary_search(status.down_sources, source);
-    links_[source].masked = std::ranges::binary_search(status.masked_sources, source);
+  for (size_t source = 0; source < sources_.size(); ++source) {
+    sources_[source].is_down = std::ranges::binary_search(status.down_sources, source);
+    sources_[source].is_masked = std::ranges::binary_search(status.masked_sources, source);
   }
+  down_sources_ = status.down_sources;
+  handle_reachability_change();
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
-    for (const SourceId source : status.down_sources) {
-      if (!attempt->is_building() || source >= attempt->builder->get_source_count()) continue;
-      attempt->builder->abandon_source(source, MissingReason::kDown);
+    if (attempt->is_building()) abandon_down_sources(*attempt->builder);
+  }
+}
+
+void FragmentPuller::abandon_down_sources(BlockBuilder& builder) const {
+  for (const SourceId source : down_sources_) {
+    if (source < builder.get_source_count()) builder.abandon_source(source, MissingReason::kDown);
+  }
+}
+
+// A run may have more sources than this filter's cluster file.
+bool FragmentPuller::is_connected(SourceId source) const {
+  return source < sources_.size() && tracker_.is_connected(source);
+}
+
+void FragmentPuller::handle_reachability_change() {
+  blocking_source_.reset();
+  for (size_t source = 0; source < sources_.size() && !blocking_source_; ++source) {
+    if (!sources_[source].is_down && !sources_[source].is_masked &&
+        !tracker_.is_reachable(source)) {
+      blocking_source_ = source;
     }
   }
 }
 
-// Returns the response if it answers the oldest request to its sender.
-std::optional<FragmentResponse> FragmentPuller::decode_response(const Frame& frame) const {
-  const std::vector<Request>& requests = links_[frame.peer.index].requests;
-  std::optional<FragmentResponse> response = decode<FragmentResponse>(frame.body);
-  if (frame.type != FragmentResponse::kType || !response || requests.empty() ||
-      !is_prefix(response->events, requests.front().events) ||
-      (response->status == FragmentResponse::kData) != (frame.payload_size > 0)) {
-    return std::nullopt;
+void FragmentPuller::handle_answer(const PullRequest& request, const FragmentResponse& response,
+                                   Time now) {
+  const std::shared_ptr<Attempt> attempt = find_attempt(request);
+  if (!attempt) return;
+  PullProgress& progress = attempt->pull;
+  SourcePull pull{.source = request.pull.source,
+                  .needs_connection = response.status == FragmentResponse::kTruncated,
+                  .needs_copy = request.pull.needs_copy};
+  if (response.status == FragmentResponse::kData) {
+    pull.needs_copy |= !add_fragments(*attempt, request, response);
+    if (!is_unresolved(*attempt, pull.source)) return;
   }
-  return response;
+  // Sources are mostly pending together, so one of them waits for all.
+  const bool is_pending = response.status == FragmentResponse::kNotYet;
+  if (is_pending && progress.awaited_sources.empty()) progress.awaited_sources = {pull.source};
+  add_unsent_pull(progress, pull);
+  if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
 }
 
-PayloadTarget FragmentPuller::get_payload_target(const Frame& frame) {
-  if (!decode_response(frame)) return {};
-  Link& link = links_[frame.peer.index];
-  std::shared_ptr<Attempt> attempt = link.requests.front().attempt.lock();
-  if (!attempt || !attempt->is_building()) return {PayloadTarget::kDiscard};
-  link.buffer = attempt->builder->allocate_response(frame.payload_size);
-  if (link.buffer == nullptr) {
-    attempt->failure = BlockReturn::kOversized;
-    return {PayloadTarget::kDiscard};
-  }
-  link.receiver = std::move(attempt);
-  return {PayloadTarget::kReceive, link.buffer};
-}
-
-bool FragmentPuller::handle_response(const Frame& frame, Time now) {
-  const std::optional<FragmentResponse> response = decode_response(frame);
-  if (!response) return false;
-  const SourceId source = frame.peer.index;
-  Link& link = links_[source];
-  Request request = link.requests.front();
-  link.requests.erase(link.requests.begin());
-  link.overdue = false;
-  link.receiver.reset();
-  --request_count_;
-  adapt_window(source, request, *response, now);
-  window_.release_share(request.share);
-  latency_.add_sample(source, now - request.time);
-
-  const std::shared_ptr<Attempt> attempt = request.attempt.lock();
-  if (!attempt || !attempt->is_building() || !is_unresolved(*attempt, source)) return true;
-  attempt->transfer_time = now;
-  if (response->status == FragmentResponse::kNotYet) {
-    attempt->parked_sources.push_back(source);
-  } else {
-    add_response(*attempt, source, *response, {link.buffer, frame.payload_size});
-    if (is_unresolved(*attempt, source)) continue_source(*attempt, source);
-  }
-  return true;
-}
-
-void FragmentPuller::add_response(Attempt& attempt, SourceId source,
-                                  const FragmentResponse& response, MutableByteView payload) {
-  links_[source].mean_fragment_bytes = static_cast<double>(payload.size()) / response.events.count;
+// Returns false if a fragment was bad.
+bool FragmentPuller::add_fragments(Attempt& attempt, const PullRequest& request,
+                                   const FragmentResponse& response) {
+  const SourceId source = request.pull.source;
+  float& mean = sources_[source].mean_fragment_bytes;
+  const auto count = static_cast<float>(response.events.count);
+  mean += (static_cast<float>(request.payload.size()) - count * mean) /
+          (count + (mean > 0 ? kMeanSizeWindow : 0));
   if (response.gap_end > response.events.first) {
     attempt.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
   }
-  counters_.discarded_fragments += attempt.builder->add_response(source, response.events, payload);
+  const size_t bad_count = attempt.builder->add_response(source, response.events, request.payload,
+                                                         request.pull.needs_copy);
+  counters_.discarded_fragments += bad_count;
+  return bad_count == 0;
 }
 
-// A retransmission that proves to be a duplicate is in one report, but not in the next.
-bool FragmentPuller::LossCounter::add_report(uint32_t count) {
-  const uint32_t stable_count = std::min(std::exchange(reported_count, count), count);
-  return stable_count > std::exchange(confirmed_count, stable_count);
+void FragmentPuller::handle_lost_request(const PullRequest& request) {
+  const std::shared_ptr<Attempt> attempt = find_attempt(request);
+  if (!attempt) return;
+  attempt->builder->recycle_response(request.payload);
+  SourcePull pull = request.pull;
+  if (request.is_datagram) pull.needs_connection = ++pull.loss_count == kMaxLossCount;
+  add_unsent_pull(attempt->pull, pull);
 }
 
-void FragmentPuller::adapt_window(SourceId source, const Request& request,
-                                  const FragmentResponse& response, Time now) {
-  if (window_.is_adaptive()) {
-    Link& link = links_[source];
-    const LossCounts losses = transport_.count_lost_packets({Role::kReadout, source});
-    if (link.response_losses.add_report(response.lost_packet_count)) window_.confirm_loss();
-    if (link.request_losses.add_report(losses.confirmed)) {
-      window_.confirm_request_loss(losses.received_per_sent);
-    }
-    if (losses.suspected > std::exchange(link.suspected_losses, losses.suspected)) {
-      window_.handle_loss(request.time, now);
-    }
-  }
-  window_.handle_response(request.share, now - request.time, now);
-}
-
-void FragmentPuller::continue_source(Attempt& attempt, SourceId source) {
-  std::erase(attempt.probed_sources, source);
-  attempt.unrequested_sources.push_front(source);
-}
-
-void FragmentPuller::send_requests(Time now) {
-  bool is_window_open = true;
+Time FragmentPuller::advance(Time now) {
+  tracker_.check_timeouts(now);
+  Time retry_time = kNever;
+  bool has_room = true;
   bool has_memory = true;
+  waiting_count_ = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
-    if (attempt->phase == Attempt::kQueued) start_attempt(attempt, now);
-    if (!attempt->is_building() || !is_window_open) continue;
-    if (attempt->phase == Attempt::kProbing) {
-      std::erase_if(attempt->probed_sources,
-                    [&](SourceId source) { return !is_unresolved(*attempt, source); });
-      if (!attempt->probed_sources.empty()) continue;
-      // A younger block must not take the memory, but one that has it must finish to release it.
-      has_memory = has_memory && has_credit(*attempt) && reserve_memory(*attempt);
-      if (!has_memory) continue;
-      attempt->phase = Attempt::kPulling;
-      attempt->phase_time = now;
+    if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
+    if (!attempt->is_building()) continue;
+    if (!request_awaited_sources(attempt, now) && has_room) {
+      if (attempt->phase == Attempt::kProbing) {
+        // A younger block must not take the memory, but one that has it must finish to release it.
+        has_memory = has_memory && reserve_memory(*attempt);
+        if (!has_memory) continue;
+        attempt->phase = Attempt::kPulling;
+        attempt->phase_time = now;
+      }
+      has_room = request_other_sources(attempt, now);
     }
-    std::deque<SourceId>& sources = attempt->unrequested_sources;
-    while (!sources.empty() && request_source(attempt, sources.front(), false, now)) {
-      sources.pop_front();
-    }
-    is_window_open = sources.empty();
+    if (attempt->pull.awaited_sources.empty()) continue;
+    ++waiting_count_;
+    retry_time = std::min(retry_time, std::max(attempt->pull.retry_time, now));
   }
+  return std::min(
+      {retry_time, tracker_.get_deadline(), has_room ? kNever : window_.get_pacing_time(now)});
 }
 
-// Asks the slow sources at once. The other fragments wait in the readouts until those have
-// answered.
-void FragmentPuller::start_attempt(const std::shared_ptr<Attempt>& attempt, Time now) {
-  BlockBuilder& builder = attempt->builder.emplace(attempt->assignment, source_count_, memory_);
-  attempt->phase = Attempt::kProbing;
+void FragmentPuller::start_attempt(Attempt& attempt) {
+  BlockBuilder& builder = attempt.builder.emplace(attempt.assignment, source_count_, memory_);
+  attempt.phase = Attempt::kProbing;
   if (!builder.has_table()) {
-    attempt->failure = BlockReturn::kOversized;
+    attempt.failure = BlockReturn::kOversized;
     return;
   }
-  const uint64_t rotation = config_.pull.rotation ? random_.draw_below(source_count_) : 0;
-  for (size_t index = 0; index < source_count_; ++index) {
-    const auto source = static_cast<SourceId>((rotation + index) % source_count_);
-    const Link& link = links_[source];
-    if (link.down) {
-      builder.abandon_source(source, MissingReason::kDown);
-    } else if (config_.filter.straggler_mitigation &&
-               (!link.connected || link.overdue || latency_.is_slow(source))) {
-      attempt->probed_sources.push_back(source);
-      request_source(attempt, source, true, now);
-    } else {
-      attempt->unrequested_sources.push_back(source);
-    }
+  abandon_down_sources(builder);
+  PullProgress& progress = attempt.pull;
+  progress.next_source = static_cast<SourceId>(random_.draw_below(source_count_));
+  progress.unrequested_count = source_count_;
+  for (SourceId source = 0; source < source_count_; ++source) {
+    const bool is_slow =
+        !is_connected(source) || !tracker_.is_reachable(source) || latency_.is_slow(source);
+    if (!is_slow || !is_unresolved(attempt, source)) continue;
+    progress.awaited_sources.push_back(source);
+    progress.unsent_pulls.push_back({source});
+    if (progress.awaited_sources.size() == kMaxAwaitedCount) break;
   }
-}
-
-// Waiting attempts let the manager assign more blocks than `filter.blocks`, but no more than that
-// many may hold their fragments. Across a network, the responses of a younger block would delay
-// those of an older one, so it starts only when that is nearly complete.
-bool FragmentPuller::has_credit(const Attempt& attempt) const {
-  uint32_t older_count = 0;
-  for (const std::shared_ptr<Attempt>& other : attempts_) {
-    if (other.get() == &attempt) break;
-    if (window_.is_adaptive() && other->phase == Attempt::kPulling &&
-        !is_nearly_complete(*other, kOverlapDivisor))
-      return false;
-    older_count += other->phase >= Attempt::kPulling && other->phase != Attempt::kEnded ? 1 : 0;
-  }
-  return older_count < config_.filter.blocks;
 }
 
 // True if the estimated remainder of `attempt` fits beside those of the attempts being pulled, or
@@ -249,96 +190,102 @@ bool FragmentPuller::reserve_memory(const Attempt& attempt) const {
       const size_t estimate = other->assignment.estimated_bytes;
       needed_bytes += estimate - std::min(estimate, other->builder->get_allocated_bytes());
     }
-    is_alone &= other->phase < Attempt::kPulling;
+    // A younger attempt may wait for fragments that need the room of this one's in a readout.
+    is_alone &= other->phase < Attempt::kPulling ||
+                (other->phase == Attempt::kPulling && !other->pull.awaited_sources.empty() &&
+                 other->assignment.events.first > attempt.assignment.events.first);
   }
   return is_alone || needed_bytes <= memory_.get_capacity();
 }
 
-// Returns false if the window has no room.
-bool FragmentPuller::request_source(const std::shared_ptr<Attempt>& attempt, SourceId source,
-                                    bool is_probe, Time now) {
-  const EventRange events = attempt->builder->get_unresolved_events(source);
-  Link& link = links_[source];
-  if (events.count == 0) return true;
-  if (!link.connected) {
-    attempt->parked_sources.push_back(source);
-    return true;
-  }
-  const size_t expected_bytes = estimate_response_bytes(*attempt, source, events);
-  const uint32_t max_bytes = is_probe ? UINT32_MAX : window_.get_max_response_bytes();
-  // A response holds at least one fragment, whatever its size.
-  const size_t window_bytes =
-      std::min(expected_bytes, std::max<size_t>(max_bytes, expected_bytes / events.count));
-  const std::optional<PullWindow::Share> share =
-      is_probe ? PullWindow::Share{} : window_.acquire_share(window_bytes, now);
-  if (!share) return false;
-  ++request_count_;
-  attempt->transfer_time = now;
-  link.requests.push_back({attempt, events, *share, now});
-  transport_.send({Role::kReadout, source}, FragmentRequest{attempt->assignment.run, events,
-                                                            max_bytes, window_.is_adaptive()});
+// Returns false if the attempt awaits no source.
+bool FragmentPuller::request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now) {
+  PullProgress& progress = attempt->pull;
+  std::erase_if(progress.awaited_sources,
+                [&](SourceId source) { return !is_unresolved(*attempt, source); });
+  if (progress.awaited_sources.empty()) return false;
+  if (now < progress.retry_time) return true;
+  progress.retry_time = kNever;
+  std::erase_if(progress.unsent_pulls, [&](SourcePull pull) {
+    if (!is_awaited(progress, pull.source)) return false;
+    if (is_connected(pull.source)) return send_request(attempt, pull, true, now);
+    progress.retry_time = now + kRetryInterval;
+    return false;
+  });
   return true;
 }
 
-size_t FragmentPuller::estimate_response_bytes(const Attempt& attempt, SourceId source,
-                                               EventRange events) const {
-  const double fragment_bytes = links_[source].mean_fragment_bytes;
-  return fragment_bytes > 0 ? static_cast<size_t>(fragment_bytes * events.count)
-                            : attempt.assignment.estimated_bytes / source_count_;
-}
-
-Time FragmentPuller::advance(Time now) {
-  const Time check_time = check_timeouts(now);
-  send_requests(now);
-  return std::min(check_time, window_.get_pacing_time(now));
-}
-
-Time FragmentPuller::check_timeouts(Time now) {
-  if (request_count_ == 0 && attempts_.empty()) return kNever;
-  if (now < check_time_) return check_time_;
-  // After a late check, the answers may be waiting in this process's own sockets.
-  const bool is_on_time = now < check_time_ + 2 * kCheckInterval;
-  check_time_ = now + kCheckInterval;
-  for (size_t source = 0; is_on_time && source < links_.size(); ++source) check_link(source, now);
-  for (const std::shared_ptr<Attempt>& attempt : attempts_) {
-    if (!attempt->is_building()) continue;
-    for (const SourceId source : std::exchange(attempt->parked_sources, {})) {
-      if (!request_source(attempt, source, attempt->phase == Attempt::kProbing, now)) {
-        attempt->unrequested_sources.push_front(source);
-      }
+// Returns false if the window is full.
+bool FragmentPuller::request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now) {
+  PullProgress& progress = attempt->pull;
+  while (!progress.unsent_pulls.empty() || progress.unrequested_count > 0) {
+    if (progress.unsent_pulls.empty()) {
+      progress.unsent_pulls.push_back({progress.next_source});
+      --progress.unrequested_count;
+      if (++progress.next_source == attempt->builder->get_source_count()) progress.next_source = 0;
     }
+    const SourcePull pull = progress.unsent_pulls.back();
+    if (is_unresolved(*attempt, pull.source)) {
+      if (!is_connected(pull.source)) {
+        progress.awaited_sources = {pull.source};
+        progress.retry_time = now + kRetryInterval;
+        return true;
+      }
+      if (!send_request(attempt, pull, false, now)) return false;
+    }
+    progress.unsent_pulls.pop_back();
   }
-  return check_time_;
+  return true;
 }
 
-void FragmentPuller::check_link(SourceId source, Time now) {
-  Link& link = links_[source];
-  if (link.requests.empty()) return;
-  const Duration wait_time = now - link.requests.front().time;
-  const Duration typical_time = kOverdueFactor * latency_.get_typical_time();
-  const Duration overdue_time =
-      window_.is_adaptive() ? kNetworkOverdueFactor * latency_.get_typical_time() : typical_time;
-  link.overdue |= wait_time >= std::max(config_.manager.hedge_timeout, overdue_time);
-  if (wait_time < std::max(kShareTimeout, typical_time)) return;
-  for (Request& request : link.requests) window_.release_share(request.share);
-  if (wait_time > std::max(kReconnectTimeout, typical_time)) {
-    transport_.disconnect({Role::kReadout, source});
+// Returns false if the window has no room.
+bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, SourcePull pull,
+                                  bool is_awaited, Time now) {
+  const Assignment& assignment = attempt->assignment;
+  const EventRange events = attempt->builder->get_unresolved_events(pull.source);
+  auto fragment_bytes = static_cast<size_t>(sources_[pull.source].mean_fragment_bytes);
+  if (fragment_bytes == 0) {
+    fragment_bytes = std::clamp<size_t>(
+        assignment.estimated_bytes / assignment.events.count / attempt->builder->get_source_count(),
+        sizeof(FragmentHeader), kMaxPayloadSize);
   }
+  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes();
+  const auto estimate_response_bytes = [&] {
+    return std::clamp<size_t>(max_bytes / fragment_bytes, 1, events.count) * fragment_bytes;
+  };
+  const bool is_datagram =
+      !pull.needs_connection && !pull.needs_copy &&
+      (is_awaited ? estimate_response_bytes() <= max_datagram_response_
+                  : prefers_datagram(estimate_response_bytes(), fragment_bytes, now)) &&
+      transport_.check_datagram_path({Role::kReadout, pull.source}, now);
+  if (is_datagram) max_bytes = std::min<uint32_t>(max_bytes, kMaxDatagramPayloadSize);
+  const size_t response_bytes = estimate_response_bytes();
+
+  PullRequest request{attempt, pull, assignment.run, events, is_datagram, is_awaited};
+  if (!is_awaited) {
+    const std::optional<PullWindow::Share> share = window_.acquire_share(response_bytes, now);
+    if (!share) return false;
+    request.share = *share;
+    request.sampled_bytes = unsampled_bytes_;
+    unsampled_bytes_ = is_datagram ? 0 : unsampled_bytes_ + response_bytes;
+  }
+  tracker_.send_request(
+      std::move(request), max_bytes,
+      pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>(),
+      now);
+  return true;
 }
 
-uint32_t FragmentPuller::count_waiting_attempts() const {
-  const auto count = std::ranges::count_if(attempts_, [](const std::shared_ptr<Attempt>& attempt) {
-    return attempt->phase == Attempt::kProbing && !attempt->probed_sources.empty();
-  });
-  return std::min<uint32_t>(count, kMaxWaitingAttempts);
-}
-
-std::optional<SourceId> FragmentPuller::find_blocking_source() const {
-  const auto link = std::ranges::find_if(links_, [](const Link& candidate) {
-    return !candidate.down && !candidate.masked && (!candidate.connected || candidate.overdue);
-  });
-  if (link - links_.begin() >= config_.cluster.readouts) return std::nullopt;
-  return link - links_.begin();
+// Datagrams cost less for a small response, and their losses show at once and are repaired in a
+// round trip. The connection costs less for a large one, which it does not copy.
+bool FragmentPuller::prefers_datagram(size_t response_bytes, size_t fragment_bytes,
+                                      Time now) const {
+  if (max_datagram_response_ == 0) return false;
+  const bool can_fill_window = fragment_bytes <= max_datagram_response_ &&
+                               window_.get_size() <= source_count_ * kMaxDatagramPayloadSize;
+  return response_bytes <= max_datagram_response_ ||
+         (can_fill_window && window_.is_congested(now)) ||
+         unsampled_bytes_ >= window_.get_size() / kSamplesPerWindow;
 }
 
 }  // namespace talvik

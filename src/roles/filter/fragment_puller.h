@@ -1,84 +1,71 @@
 #pragma once
 
 #include "base/random.h"
-#include "roles/filter/attempt.h"
-#include "roles/filter/pull_window.h"
-#include "roles/filter/source_latency.h"
+#include "config/network_config.h"
+#include "roles/filter/request_tracker.h"
 #include "wire/manager_messages.h"
-#include "wire/pull_messages.h"
 
 namespace talvik {
 
-/// Requests the fragments of the filter's attempts from the readouts and receives them.
-class FragmentPuller {
+/// Decides which fragments the filter's attempts request next, and hands the responses to their
+/// builders. Older attempts come first. An attempt asks its slow sources at once, outside the
+/// window, and the others only when those have answered: until then their fragments stay in the
+/// readouts.
+class FragmentPuller final : private RequestTracker::Listener {
  public:
   /// `attempts` is ordered by first event. All references must outlive the puller.
-  FragmentPuller(const Config& config, Transport& transport, EventMemory& memory,
-                 const AttemptList& attempts, NodeCounters& counters, uint64_t seed);
+  FragmentPuller(const PullConfig& settings, uint16_t source_count, Transport& transport,
+                 EventMemory& memory, const AttemptList& attempts, NodeCounters& counters,
+                 uint64_t seed);
 
-  void handle_connect(SourceId source);
-  void handle_disconnect(SourceId source);
+  void handle_connect(SourceId source) { tracker_.handle_connect(source); }
+  void handle_disconnect(SourceId source) { tracker_.handle_disconnect(source); }
   /// Applies the committed source state: no attempt waits for a source that is down.
   void handle_status(const ManagerStatus& status);
-  PayloadTarget get_payload_target(const Frame& frame);
-  [[nodiscard]] bool handle_response(const Frame& frame, Time now);
+  PayloadTarget get_payload_target(const Frame& frame) {
+    return tracker_.get_payload_target(frame);
+  }
+  /// Takes any message of a readout. Returns false if it is malformed.
+  [[nodiscard]] bool handle_response(const Frame& frame, Time now) {
+    return tracker_.handle_message(frame, now);
+  }
 
   /// Starts the attempts for which there is memory, sends the requests that the window allows, and
   /// checks the timeouts. Returns the time by which it must be called again.
   Time advance(Time now);
 
-  /// A required readout that is disconnected or whose answer is overdue.
-  std::optional<SourceId> find_blocking_source() const;
-  /// The attempts that wait for a slow source, up to a limit.
-  uint32_t count_waiting_attempts() const;
-  bool has_requests() const { return request_count_ > 0; }
+  /// A required readout that is disconnected or silent. A slow one does not block.
+  std::optional<SourceId> find_blocking_source() const { return blocking_source_; }
+  /// The attempts that wait for a slow source.
+  uint32_t count_waiting_attempts() const { return waiting_count_; }
   const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
 
  private:
-  struct Request {
-    std::weak_ptr<Attempt> attempt;
-    EventRange events;
-    PullWindow::Share share;
-    Time time;
-  };
-  struct LossCounter {
-    uint32_t reported_count = 0;
-    uint32_t confirmed_count = 0;
-    /// Takes a LossCounts::confirmed. Returns true if it proves a new loss.
-    bool add_report(uint32_t count);
-  };
-  struct Link {
-    bool connected = false;
-    bool down = false;
-    bool masked = false;
-    bool overdue = false;
-    double mean_fragment_bytes = 0;
-    uint32_t suspected_losses = 0;
-    LossCounter request_losses;
-    LossCounter response_losses;
-    std::vector<Request> requests;
-    std::shared_ptr<Attempt> receiver;  // Owns `buffer` while a payload arrives.
-    uint8_t* buffer = nullptr;
+  struct Source {
+    bool is_down = false;
+    bool is_masked = false;
+    float mean_fragment_bytes = 0;
   };
 
-  void send_requests(Time now);
-  Time check_timeouts(Time now);
-  std::optional<FragmentResponse> decode_response(const Frame& frame) const;
-  void start_attempt(const std::shared_ptr<Attempt>& attempt, Time now);
-  bool has_credit(const Attempt& attempt) const;
+  void handle_answer(const PullRequest& request, const FragmentResponse& response,
+                     Time now) override;
+  void handle_lost_request(const PullRequest& request) override;
+  void handle_reachability_change() override;
+  bool add_fragments(Attempt& attempt, const PullRequest& request,
+                     const FragmentResponse& response);
+
+  void abandon_down_sources(BlockBuilder& builder) const;
+  bool is_connected(SourceId source) const;
+  void start_attempt(Attempt& attempt);
   bool reserve_memory(const Attempt& attempt) const;
-  bool request_source(const std::shared_ptr<Attempt>& attempt, SourceId source, bool is_probe,
-                      Time now);
-  size_t estimate_response_bytes(const Attempt& attempt, SourceId source, EventRange events) const;
-  void add_response(Attempt& attempt, SourceId source, const FragmentResponse& response,
-                    MutableByteView payload);
-  void continue_source(Attempt& attempt, SourceId source);
-  void adapt_window(SourceId source, const Request& request, const FragmentResponse& response,
+  bool request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now);
+  bool request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now);
+  bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull pull, bool is_awaited,
                     Time now);
-  void check_link(SourceId source, Time now);
+  bool prefers_datagram(size_t response_bytes, size_t fragment_bytes, Time now) const;
 
-  const Config& config_;
+  size_t max_datagram_response_;
   Transport& transport_;
   EventMemory& memory_;
   const AttemptList& attempts_;
@@ -86,10 +73,13 @@ class FragmentPuller {
   Random random_;
   PullWindow window_;
   SourceLatency latency_;
-  std::vector<Link> links_;
+  RequestTracker tracker_;
+  std::vector<Source> sources_;
+  std::vector<SourceId> down_sources_;
   uint16_t source_count_ = 0;  // Of the current run.
-  size_t request_count_ = 0;
-  Time check_time_;
+  std::optional<SourceId> blocking_source_ = 0;
+  uint32_t waiting_count_ = 0;
+  size_t unsampled_bytes_ = 0;  // See PullRequest::sampled_bytes.
 };
 
 }  // namespace talvik

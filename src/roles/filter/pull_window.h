@@ -1,66 +1,59 @@
 #pragma once
 
-#include "config/config.h"
+#include <optional>
+
+#include "base/types.h"
 
 namespace talvik {
 
-/// Limits the response bytes that a filter has requested and not yet received, so that the
-/// responses fit in the path and in the queue of its switch port (docs/network.md).
+/// Limits the response bytes that a filter has requested and not yet received, so that they fit in
+/// the path and in the queue of its narrowest port.
 ///
-/// The window grows until TCP reports a lost packet, which shrinks it. For a second after
-/// that, only responses that met no queue make it grow. Response times alone never shrink it,
-/// because busy processors delay responses far more than a port's queue does.
+/// The window grows only while more than half of it is in use. Until the first loss, it grows by
+/// each byte received. Lost bytes are the bytes that did not fit, so it shrinks by as many, but to
+/// no less than half its size at the time of the request. After a loss it grows by a twentieth of
+/// the bytes received: for one second only of the responses that met no queue, and then of all.
+/// Response times never shrink it, because busy processors delay responses more than a port does.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
   struct Share {
     size_t bytes = 0;
+    size_t window_size = 0;
+    bool is_held = false;
     bool fills_window = false;
   };
 
-  explicit PullWindow(const Config& config);
+  /// With `fixed_size`, the window never changes.
+  explicit PullWindow(std::optional<size_t> fixed_size);
 
   size_t get_size() const { return size_; }
-  /// False if the size is fixed, and handle_loss has no effect.
-  bool is_adaptive() const { return is_adaptive_; }
-  /// True if a loss has shrunk the window in the last few seconds.
-  bool is_port_limited(Time now) const;
   /// The largest response to ask for.
   uint32_t get_max_response_bytes() const;
+  /// True if there was a loss in the last few seconds.
+  bool is_congested(Time now) const;
 
-  /// Returns nothing if a request for about `expected_bytes` has to wait, for a response or for
-  /// get_pacing_time.
-  std::optional<Share> acquire_share(size_t expected_bytes, Time now);
-  /// The request was answered, abandoned, or has been outstanding for too long to count.
+  /// Returns nothing if a request for about `bytes` has to wait, for a response or for
+  /// get_pacing_time. An empty window has room for any response.
+  std::optional<Share> acquire_share(size_t bytes, Time now);
+  /// On a long path, a window of requests is spread over a round trip. Returns the time at
+  /// which that allows the next request, or kNever if it does now.
+  Time get_pacing_time(Time now) const { return pacing_time_ > now ? pacing_time_ : kNever; }
+  /// The request was answered or abandoned, or is too late to count. A second call has no effect.
   void release_share(Share& share);
-  /// The time at which pacing lets the last refused request pass, or kNever if that has passed.
-  Time get_pacing_time(Time now) const;
 
-  /// Adapts to the answer to a request. Call it before release_share.
+  /// Call it before `release_share`.
   void handle_response(const Share& share, Duration response_time, Time now);
-  /// The answer to the request of `request_time` seems to have needed a retransmission.
-  void handle_loss(Time request_time, Time now);
-  /// A readout has found that it really lost a packet. That is known too late to steer the window,
-  /// but it tells whether the calls of handle_loss come from losses or from jitter.
-  void confirm_loss();
-  /// A request was really lost. Responses cannot congest that direction, so the path also drops
-  /// packets at random, and more often those of a response of `packets_per_response` packets.
-  void confirm_request_loss(uint32_t packets_per_response);
+  void handle_loss(const Share& share, size_t lost_bytes, Time now);
 
  private:
-  bool consume_pacing_budget(size_t bytes, Time now);
-
-  const PullConfig& config_;
-  bool is_adaptive_;
+  bool is_fixed_;
   size_t size_;
-  size_t outstanding_bytes_ = 0;
-  std::optional<Duration> base_time_;  // The shortest response time since `base_expiry_` was set.
+  size_t held_bytes_ = 0;
+  Duration base_time_{};  // The shortest response time since `base_expiry_` was set.
   Time base_expiry_;
-  Duration mean_time_{};
-  std::optional<Time> reduction_time_;
-  int loss_credibility_;  // Suspected losses are ignored while it is negative.
   Time pacing_time_;
-  bool is_paced_ = false;  // Pacing refused the last request.
+  std::optional<Time> loss_time_;
 };
 
 }  // namespace talvik

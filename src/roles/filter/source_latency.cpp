@@ -7,28 +7,34 @@ namespace {
 
 constexpr int kSlowFactor = 4;
 constexpr Duration kMinLag = 15ms;
-constexpr int kMeanWindow = 64;
+constexpr int kMedianStepDivisor = 16;
 
 }  // namespace
 
-SourceLatency::SourceLatency(const Config& config)
-    : last_times_(config.cluster.readouts), recent_times_(config.cluster.readouts) {}
+void SourceLatency::add_sample(SourceId source, Duration response_time, bool has_waited) {
+  Source& state = sources_[source];
+  state.recent_time = std::min(state.last_time, response_time);
+  state.last_time = response_time;
+  state.wait_history = static_cast<uint8_t>(state.wait_history << 1 | (has_waited ? 1 : 0));
+  if (has_waited) return;
+  state.path_time = response_time;
+  // Equal steps in both directions settle at the median, however late a minority is.
+  const Duration step = typical_time_ / kMedianStepDivisor + 1us;
+  typical_time_ += std::clamp(response_time - typical_time_, -step, step);
+}
 
-void SourceLatency::add_sample(SourceId source, Duration response_time) {
-  recent_times_[source] = std::min(last_times_[source], response_time);
-  last_times_[source] = response_time;
-  // The cap keeps a few stragglers from raising the typical time.
-  typical_time_ += (std::min(response_time, 2 * typical_time_ + 1ms) - typical_time_) / kMeanWindow;
+bool SourceLatency::is_late(const Source& source) const {
+  return source.recent_time > kSlowFactor * typical_time_ + kMinLag;
 }
 
 bool SourceLatency::is_slow(SourceId source) const {
-  return recent_times_[source] > kSlowFactor * typical_time_ + kMinLag;
+  return sources_[source].wait_history != 0 || is_late(sources_[source]);
 }
 
 std::optional<SourceId> SourceLatency::find_slowest() const {
-  const auto source =
-      static_cast<SourceId>(std::ranges::max_element(recent_times_) - recent_times_.begin());
-  return is_slow(source) ? std::optional(source) : std::nullopt;
+  const auto slowest = std::ranges::max_element(sources_, {}, &Source::recent_time);
+  if (!is_late(*slowest)) return std::nullopt;
+  return slowest - sources_.begin();
 }
 
 }  // namespace talvik

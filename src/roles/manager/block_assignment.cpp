@@ -142,7 +142,8 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedg
                               .masked_sources = ledger_.get_masked_sources(events.first),
                               .decided_below = ledger_.decided_below,
                               .trigger_incarnation = ledger_.reservation.incarnation,
-                              .attempt = ++last_attempt_};
+                              .attempt = ++last_attempt_,
+                              .trigger_times = clock_.get_triggers().get_times(events)};
   transport_.send({Role::kFilter, filter}, assignment);
   attempts_.add_attempt(
       filter, {{ledger_.run, assignment.attempt, events, assignment.estimated_bytes, false,

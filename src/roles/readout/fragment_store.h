@@ -20,14 +20,14 @@ struct FragmentLookup {
 class FragmentStore {
  public:
   /// `run` and `event` come from a peer and may have any value. The bytes have to stay unchanged
-  /// only until the method of RequestServer that asked for them returns.
-  virtual FragmentLookup find_fragment(RunNumber run, EventNumber event) const = 0;
+  /// only until the method of RequestServer that asked for them returns. Of several fragments of
+  /// the event, the one with `stamp` is preferred.
+  virtual FragmentLookup find_fragment(RunNumber run, EventNumber event,
+                                       std::optional<Duration> stamp) const = 0;
   /// See ReadoutStatus::gap_end. 0 unless `run` is the current one.
   virtual EventNumber get_gap_end(RunNumber run) const = 0;
-  /// Called once for a request that has to wait. It proves that `events` were triggered.
+  /// Called for a request with a pending event. It proves that `events` were triggered.
   virtual void handle_waiting_request(RunNumber /*run*/, EventRange /*events*/, Time /*now*/) {}
-  /// Called when a request has waited in vain.
-  virtual void handle_request_timeout(Time now) = 0;
 
  protected:
   ~FragmentStore() = default;

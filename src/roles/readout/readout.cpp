@@ -73,8 +73,8 @@ Time Readout::advance(Time now) {
   const Time transition_time = controller_.advance(now);
   fire_triggers(now);
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
-  const Time request_time = server_.advance(now);
-  return std::min({transition_time, request_time, send_credit_if_due(now), send_status_if_due(now),
+  server_.answer_waiting_requests();
+  return std::min({transition_time, send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever});
 }
 
@@ -89,8 +89,9 @@ bool Readout::is_needed_by_run() const {
          !std::ranges::binary_search(status.masked_sources, settings_.source);
 }
 
-FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event) const {
-  if (run == run_ && has_position()) return buffer_->find_fragment(event);
+FragmentLookup Readout::find_fragment(RunNumber run, EventNumber event,
+                                      std::optional<Duration> stamp) const {
+  if (run == run_ && has_position()) return buffer_->find_fragment(event, stamp);
   const bool is_released = run < run_ || (run == run_ && released_.contains(event));
   return {is_released ? FragmentLookup::kReleased : FragmentLookup::kPending};
 }

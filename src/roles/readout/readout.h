@@ -32,10 +32,10 @@ class Readout final : public Node, private FragmentStore {
   bool is_needed_by_run() const;
 
  private:
-  FragmentLookup find_fragment(RunNumber run, EventNumber event) const override;
+  FragmentLookup find_fragment(RunNumber run, EventNumber event,
+                               std::optional<Duration> stamp) const override;
   EventNumber get_gap_end(RunNumber run) const override;
   void handle_waiting_request(RunNumber run, EventRange events, Time now) override;
-  void handle_request_timeout(Time /*now*/) override {}
 
   bool has_position() const { return buffer_->get_run() != 0; }
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }

@@ -3,86 +3,113 @@
 namespace talvik {
 namespace {
 
-// A request waits this long for its events, and is then answered with kNotYet.
-constexpr Duration kWaitTimeout = 80ms;
-constexpr uint32_t kMaxResponseSize = 16 << 20;
+constexpr size_t kMaxWaitingCount = 65536;
+constexpr size_t kMaxResponseSize = 16 << 20;
+// Enough for the filter to see whether its port drops packets.
+constexpr size_t kTruncatedSize = 16'000;
 
 }  // namespace
 
 bool RequestServer::handle_message(const Frame& frame, Time now) {
-  return dispatch_message<FragmentRequest>(frame, [&](const FragmentRequest& request) {
-    if (!request.events.is_valid()) return false;
-    if (waiting_requests_.is_full()) answer_waiting_requests(kNever, now);
-    const bool must_wait = is_pending(request);
-    if (must_wait) store_.handle_waiting_request(request.run, request.events, now);
-    if (must_wait || waiting_requests_.contains_filter(frame.peer)) {
-      waiting_requests_.add_entry({frame.peer, request, now + kWaitTimeout});
-    } else {
-      send_response(frame.peer, request, true);
+  const auto handle_request = [&](const FragmentRequest& request) {
+    if (!request.events.is_valid() ||
+        (!request.trigger_times.empty() && request.trigger_times.size() != request.events.count)) {
+      return false;
+    }
+    if (!serve_request({frame.peer, frame.datagram.has_value(), request}, false)) {
+      store_.handle_waiting_request(request.run, request.events, now);
     }
     return true;
-  });
+  };
+  return dispatch_message<FragmentRequest>(frame, handle_request) ||
+         dispatch_message<PullProbe>(frame,
+                                     [&](const auto& probe) { handle_probe(frame, probe, now); });
 }
 
-Time RequestServer::advance(Time now) {
-  answer_waiting_requests(now, now);
-  return waiting_requests_.get_deadline();
+void RequestServer::handle_disconnect(NodeId peer) {
+  std::erase_if(waiting_requests_, [&](const auto& entry) { return entry.second.filter == peer; });
 }
 
-bool RequestServer::is_pending(const FragmentRequest& request) const {
-  for (EventNumber event = request.events.get_end(); event-- > request.events.first;) {
-    if (store_.find_fragment(request.run, event).state == FragmentLookup::kPending) return true;
+// Fragments arrive nearly in order, so the lowest awaited event decides for all.
+void RequestServer::answer_waiting_requests() {
+  while (!waiting_requests_.empty()) {
+    const auto [run, event] = waiting_requests_.begin()->first;
+    if (store_.find_fragment(run, event, std::nullopt).state == FragmentLookup::kPending) return;
+    serve_request(waiting_requests_.extract(waiting_requests_.begin()).mapped(), true);
   }
-  return false;
 }
 
-// Answers the requests whose events have arrived, and those with a deadline up to `expiry_time`.
-void RequestServer::answer_waiting_requests(Time expiry_time, Time now) {
-  waiting_requests_.answer_entries([&](const RequestQueue::Entry& entry) {
-    const bool has_data = !is_pending(entry.request);
-    if (!has_data) {
-      if (entry.deadline > expiry_time) return false;
-      store_.handle_request_timeout(now);
+void RequestServer::handle_probe(const Frame& frame, const PullProbe& probe, Time now) {
+  PullEcho echo{probe.id};
+  for (auto entry = waiting_requests_.rbegin(); entry != waiting_requests_.rend(); ++entry) {
+    const auto& [key, request] = *entry;
+    if (request.filter != frame.peer) continue;
+    std::tie(echo.awaited_run, echo.awaited_event) = key;
+    // The store may not have known the run when the request arrived.
+    store_.handle_waiting_request(request.message.run, request.message.events, now);
+  }
+  transport_.send(frame.peer, echo, {}, frame.datagram ? Delivery::kDatagram : Delivery::kCopy);
+}
+
+FragmentLookup RequestServer::find_fragment(const FragmentRequest& request, uint32_t index) const {
+  const bool has_stamp = !request.trigger_times.empty() && request.trigger_times[index] >= 0ns;
+  return store_.find_fragment(
+      request.run, request.events.first + index,
+      has_stamp ? std::optional(request.trigger_times[index]) : std::nullopt);
+}
+
+// Returns false if an event is pending.
+bool RequestServer::serve_request(const Request& request, bool has_waited) {
+  const FragmentRequest& message = request.message;
+  FragmentResponse response{.run = message.run,
+                            .events = message.events,
+                            .gap_end = store_.get_gap_end(message.run),
+                            .id = message.id,
+                            .has_waited = has_waited};
+  const std::optional<EventNumber> pending_event = collect_fragments(request, response);
+  if (pending_event) {
+    if (message.may_wait && message.trigger_times.empty() &&
+        waiting_requests_.size() < kMaxWaitingCount) {
+      waiting_requests_.emplace(std::pair(message.run, *pending_event), request);
+      return false;
     }
-    send_response(entry.filter, entry.request, has_data);
-    return true;
-  });
+    response.status = FragmentResponse::kNotYet;
+    response_parts_.clear();
+  }
+  const Delivery frame_delivery = message.needs_copy ? Delivery::kCopy : Delivery::kReference;
+  transport_.send(request.filter, response, response_parts_,
+                  request.is_datagram ? Delivery::kDatagram : frame_delivery);
+  return !pending_event;
 }
 
-void RequestServer::send_response(NodeId filter, const FragmentRequest& request, bool has_data) {
-  FragmentResponse response{request.run, request.events, FragmentResponse::kNotYet};
+// Fills response_parts_ and sets the status and events of `response`, or returns a pending event.
+std::optional<EventNumber> RequestServer::collect_fragments(const Request& request,
+                                                            FragmentResponse& response) {
+  const FragmentRequest& message = request.message;
+  const size_t limit = request.is_datagram ? kMaxDatagramPayloadSize : kMaxResponseSize;
   response_parts_.clear();
-  if (has_data) {
-    response.status = FragmentResponse::kData;
-    response.events.count = collect_fragments(request);
-    response.gap_end = store_.get_gap_end(request.run);
-  }
-  if (request.needs_loss_count) {
-    response.lost_packet_count = transport_.count_lost_packets(filter).confirmed;
-  }
-  transport_.send(filter, response, response_parts_);
-}
-
-// Fills response_parts_ and returns the number of events that they cover.
-uint32_t RequestServer::collect_fragments(const FragmentRequest& request) {
-  const size_t max_size = std::min(request.max_bytes, kMaxResponseSize);
   placeholders_.clear();
+  if (find_fragment(message, message.events.count - 1).state == FragmentLookup::kPending) {
+    return message.events.get_end() - 1;
+  }
   size_t size = 0;
-  for (uint32_t index = 0; index < request.events.count; ++index) {
-    const EventNumber event = request.events.first + index;
-    auto [state, fragment] = store_.find_fragment(request.run, event);
+  for (uint32_t index = 0; index < message.events.count; ++index) {
+    auto [state, fragment] = find_fragment(message, index);
+    if (state == FragmentLookup::kPending) return message.events.first + index;
     if (state != FragmentLookup::kHeld) {
-      placeholders_.reserve(request.events.count);  // Keeps the views of earlier ones valid.
-      FragmentHeader& placeholder = placeholders_.emplace_back(FragmentHeader{
-          .event = event,
-          .run = request.run,
-          .source = source_,
-          .flags = state == FragmentLookup::kReleased ? kFragmentReleased : kFragmentLost});
-      placeholder.checksum = compute_fragment_checksum(placeholder);
-      fragment = view_object(placeholder);
+      fragment = add_placeholder(
+          message, index, state == FragmentLookup::kReleased ? kFragmentReleased : kFragmentLost);
     }
     size += fragment.size();
-    if (size > max_size && index > 0) return index;
+    if (index > 0 && size > std::min<size_t>(message.max_bytes, limit)) {
+      response.events.count = index;
+      break;
+    }
+    if (request.is_datagram && size > limit) {
+      response.status = FragmentResponse::kTruncated;
+      response_parts_.push_back(fragment.first(kTruncatedSize));
+      break;
+    }
     ByteView* last = response_parts_.empty() ? nullptr : &response_parts_.back();
     if (last != nullptr && last->data() + last->size() == fragment.data()) {
       *last = {last->data(), last->size() + fragment.size()};
@@ -90,7 +117,19 @@ uint32_t RequestServer::collect_fragments(const FragmentRequest& request) {
       response_parts_.push_back(fragment);
     }
   }
-  return request.events.count;
+  return std::nullopt;
+}
+
+ByteView RequestServer::add_placeholder(const FragmentRequest& request, uint32_t index,
+                                        uint16_t flags) {
+  placeholders_.reserve(request.events.count);  // Keeps the views of earlier ones valid.
+  FragmentHeader& placeholder =
+      placeholders_.emplace_back(FragmentHeader{.event = request.events.first + index,
+                                                .run = request.run,
+                                                .source = source_,
+                                                .flags = flags});
+  placeholder.checksum = compute_fragment_checksum(placeholder);
+  return view_object(placeholder);
 }
 
 }  // namespace talvik

@@ -1,12 +1,15 @@
 #pragma once
 
+#include <map>
+
 #include "format/fragment.h"
 #include "roles/readout/fragment_store.h"
-#include "roles/readout/request_queue.h"
+#include "wire/pull_messages.h"
 
 namespace talvik {
 
-/// Answers the filters' requests for fragments. A request for a pending event waits for a while.
+/// Answers the filters' requests for fragments. Its only state is the requests that wait for a
+/// pending event: the filter finds and repairs every loss.
 class RequestServer {
  public:
   /// The references must outlive the server.
@@ -15,21 +18,27 @@ class RequestServer {
 
   /// Takes any message of a filter. Returns false if it is malformed.
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
-  void handle_disconnect(NodeId peer) { waiting_requests_.remove_filter(peer); }
-  /// Answers the waiting requests that are ready or have timed out; call it after the store has
-  /// changed. Returns the time of the next timeout.
-  Time advance(Time now);
+  void handle_disconnect(NodeId peer);
+  /// Answers the waiting requests that are ready. Call it after the store has changed.
+  void answer_waiting_requests();
 
  private:
-  bool is_pending(const FragmentRequest& request) const;
-  void answer_waiting_requests(Time expiry_time, Time now);
-  void send_response(NodeId filter, const FragmentRequest& request, bool has_data);
-  uint32_t collect_fragments(const FragmentRequest& request);
+  struct Request {
+    NodeId filter;
+    bool is_datagram = false;
+    FragmentRequest message;
+  };
+
+  void handle_probe(const Frame& frame, const PullProbe& probe, Time now);
+  FragmentLookup find_fragment(const FragmentRequest& request, uint32_t index) const;
+  bool serve_request(const Request& request, bool has_waited);
+  std::optional<EventNumber> collect_fragments(const Request& request, FragmentResponse& response);
+  ByteView add_placeholder(const FragmentRequest& request, uint32_t index, uint16_t flags);
 
   SourceId source_;
   Transport& transport_;
   FragmentStore& store_;
-  RequestQueue waiting_requests_;
+  std::multimap<std::pair<RunNumber, EventNumber>, Request> waiting_requests_;  // By pending event.
   std::vector<ByteView> response_parts_;
   std::vector<FragmentHeader> placeholders_;
 };

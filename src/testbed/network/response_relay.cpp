@@ -38,6 +38,8 @@ ResponseRelay::ResponseRelay(const Endpoint& endpoint)
       "reserve a port for delay_responses");
   thread_.get_loop().watch(listener_.get(), EPOLLIN | EPOLLET,
                            [this](uint32_t, Time) { accept_connections(); });
+  datagrams_.emplace(make_socket_address(endpoint.host, endpoint.port), node_address_,
+                     thread_.get_loop());
   thread_.start([this](Time now) { return forward_all_chunks(now); });
 }
 
@@ -95,7 +97,7 @@ bool ResponseRelay::forward_chunks(Stream& source, const Stream& destination, Ti
 
 Time ResponseRelay::forward_all_chunks(Time now) {
   const Duration delay = delay_;
-  Time deadline = kNever;
+  Time deadline = datagrams_->forward_datagrams(delay, now);
   connections_.remove_if([&](Connection& connection) {
     auto& [client, node] = connection;
     if (!forward_chunks(client, node, kNever) || !forward_chunks(node, client, now - delay)) {

@@ -6,11 +6,12 @@
 #include <list>
 
 #include "config/cluster_config.h"
+#include "testbed/network/datagram_relay.h"
 #include "testbed/network/loop_thread.h"
 
 namespace talvik {
 
-/// A TCP relay that listens on a node's endpoint and delays what the node sends to its clients.
+/// A relay that listens on a node's endpoint and delays what the node sends to its clients.
 /// It buffers without limit, so the delay costs no throughput; the clients' windows bound that.
 class ResponseRelay {
  public:
@@ -53,6 +54,7 @@ class ResponseRelay {
   std::list<Connection> connections_;
   Bytes buffer_ = Bytes(1 << 18);
   std::atomic<Duration> delay_{};
+  std::optional<DatagramRelay> datagrams_;
   LoopThread thread_;
 };
 

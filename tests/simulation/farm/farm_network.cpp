@@ -8,6 +8,8 @@ namespace talvik::simulation {
 namespace {
 
 constexpr size_t kFrameHeaderSize = 16;
+constexpr size_t kDatagramHeaderSize = 24;
+constexpr size_t kDatagramOverhead = kDatagramHeaderSize + 52;  // The fabric assumes TCP's headers.
 constexpr Duration kLinuxRetransmissionTimeout = 200ms;
 constexpr Duration kRedialDelay = 20ms;
 
@@ -25,6 +27,8 @@ class FarmNetwork::Channel final : public TcpStream {
         process_(receiver) {}
 
   Channel* opposite = nullptr;
+
+  Process& get_receiver() const { return process_; }
 
   /// `bytes` holds the body and then the payload. They enter the stream `delay` after `time`.
   void send_message(MessageType type, size_t body_size, Bytes bytes, Duration time,
@@ -98,6 +102,62 @@ class FarmNetwork::Channel final : public TcpStream {
   bool is_deferred_ = false;
 };
 
+/// A packet that travels beside a channel. The first of a message bears the fixed CPU cost.
+class FarmNetwork::Datagram final : private Packet {
+ public:
+  explicit Datagram(FarmNetwork& network) : network_(network) {}
+
+  /// It enters the fabric `delay` after `time`.
+  void send(const Channel& channel, const Frame& frame, ByteView payload, Duration time,
+            Duration delay) {
+    channel_ = &channel;
+    body_.assign(frame.body.begin(), frame.body.end());
+    payload_.assign(payload.begin(), payload.end());
+    frame_ = frame;
+    frame_.body = body_;
+    Fabric& fabric = network_.fabric_;
+    sender = &fabric.get_attachment(frame.peer);
+    receiver = &fabric.get_attachment(channel.get_receiver().get_id());
+    size = kDatagramHeaderSize + body_.size() + payload_.size();
+    if (delay == 0ns) return fabric.send_packet(*this, time);
+    network_.simulator_.schedule(time + delay - network_.simulator_.get_time(), [this] {
+      network_.fabric_.send_packet(*this, network_.simulator_.get_time());
+    });
+  }
+
+ private:
+  void handle_drop() override { network_.free_datagrams_.push_back(this); }
+
+  void handle_arrival() override {
+    if (channel_->is_closed()) return handle_drop();
+    channel_->get_receiver().submit([this](Time) {
+      if (!channel_->is_closed()) deliver(channel_->get_receiver());
+      handle_drop();
+    });
+  }
+
+  void deliver(Process& process) {
+    Node& node = process.get_node();
+    const PayloadTarget target = payload_.empty()
+                                     ? PayloadTarget{PayloadTarget::kDiscard}
+                                     : node.get_payload_target(frame_, process.get_local_time());
+    if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload_, target.buffer);
+    const CostModel& costs = network_.costs_;
+    process.consume_cpu((frame_.datagram->offset == 0 ? costs.receive_time : 0ns) +
+                        get_byte_time(payload_.size(), costs.receive_ns_per_byte));
+    network_.simulator_.require(target.action != PayloadTarget::kReject &&
+                                    node.handle_message(frame_, process.get_local_time()),
+                                "malformed: a node refused a datagram of type={}",
+                                static_cast<int>(frame_.type));
+  }
+
+  FarmNetwork& network_;
+  const Channel* channel_ = nullptr;
+  Frame frame_{};
+  Bytes body_;
+  Bytes payload_;
+};
+
 class FarmNetwork::Port final : public Transport {
  public:
   Port(FarmNetwork& network, Process& process) : process(process), network_(network) {}
@@ -158,11 +218,30 @@ class FarmNetwork::Port final : public Transport {
 
   uint64_t get_malformed_frame_count() const override { return 0; }
 
-  LossCounts count_lost_packets(NodeId peer) override {
-    const Channel* channel = get_peer(peer).channel;
-    if (channel == nullptr) return {};
-    const uint32_t count = channel->get_retransmission_count();
-    return {count + channel->opposite->get_retransmission_count(), count};
+  bool check_datagram_path(NodeId peer, Time /*now*/) override {
+    return network_.ports_.at(peer)->get_peer(process.get_id()).is_announced;
+  }
+
+  void send_datagrams(NodeId peer, MessageType type, ByteView body,
+                      std::span<const ByteView> payload) override {
+    const auto [channel, is_announced] = get_peer(peer);
+    if (channel == nullptr || !is_announced) return;
+    Bytes bytes = network_.acquire_buffer();
+    bytes.clear();
+    for (const ByteView part : payload) bytes.insert(bytes.end(), part.begin(), part.end());
+    const CostModel& costs = network_.costs_;
+    process.consume_cpu(costs.send_time + get_byte_time(bytes.size(), costs.send_ns_per_byte));
+    network_.on_send(process, peer, type, body);
+    DatagramPart part{0, static_cast<uint32_t>(bytes.size())};
+    do {
+      const size_t size =
+          std::min(network_.mtu_ - kDatagramOverhead - body.size(), bytes.size() - part.offset);
+      network_.acquire_datagram().send(*channel, {process.get_id(), type, body, size, part},
+                                       ByteView(bytes).subspan(part.offset, size),
+                                       process.get_work_end_time(), response_delay);
+      part.offset += size;
+    } while (part.offset < part.total_size);
+    network_.free_buffers_.push_back(std::move(bytes));
   }
 
  private:
@@ -176,6 +255,7 @@ FarmNetwork::FarmNetwork(Simulator& simulator, const Config& config, const CostM
       min_retransmission_timeout_(config.tcp.min_retransmission_timeout > 0ns
                                       ? config.tcp.min_retransmission_timeout
                                       : kLinuxRetransmissionTimeout),
+      mtu_(config.network.mtu),
       fabric_(simulator, config, costs.network_delay) {}
 
 FarmNetwork::~FarmNetwork() = default;
@@ -218,6 +298,13 @@ void FarmNetwork::connect_ports(Port& first, Port& second) {
   Channel* forward = open_channel(first, second);
   forward->opposite = open_channel(second, first);
   forward->opposite->opposite = forward;
+}
+
+FarmNetwork::Datagram& FarmNetwork::acquire_datagram() {
+  if (free_datagrams_.empty()) return *datagrams_.emplace_back(std::make_unique<Datagram>(*this));
+  Datagram& datagram = *free_datagrams_.back();
+  free_datagrams_.pop_back();
+  return datagram;
 }
 
 Bytes FarmNetwork::acquire_buffer() {

@@ -29,17 +29,22 @@ class FarmNetwork {
  private:
   class Port;
   class Channel;
+  class Datagram;
 
   void connect_ports(Port& first, Port& second);
   Bytes acquire_buffer();
+  Datagram& acquire_datagram();
 
   Simulator& simulator_;
   CostModel costs_;
   Duration min_retransmission_timeout_;
+  uint32_t mtu_;
   Fabric fabric_;
   std::map<NodeId, std::unique_ptr<Port>> ports_;
   std::vector<std::unique_ptr<Channel>> channels_;  // Closed ones too: packets refer to them.
   std::vector<Bytes> free_buffers_;
+  std::vector<std::unique_ptr<Datagram>> datagrams_;
+  std::vector<Datagram*> free_datagrams_;
 };
 
 }  // namespace talvik::simulation

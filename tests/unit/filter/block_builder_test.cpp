@@ -12,9 +12,13 @@ constexpr uint32_t kPayloadSize = 13;
 constexpr size_t kFragmentSize = get_fragment_size(kPayloadSize);
 
 struct BuilderFixture {
-  explicit BuilderFixture(const std::vector<SourceId>& masked_sources = {})
-      : builder({.run = kRun, .events = kEvents, .masked_sources = masked_sources}, kSourceCount,
-                memory) {}
+  explicit BuilderFixture(const std::vector<SourceId>& masked_sources = {},
+                          const std::vector<Duration>& trigger_times = {})
+      : builder({.run = kRun,
+                 .events = kEvents,
+                 .masked_sources = masked_sources,
+                 .trigger_times = trigger_times},
+                kSourceCount, memory) {}
 
   /// Answers for the unresolved events of `source`. `edit` changes a header before its checksum is
   /// computed; the byte at `corrupt_offset` of the response changes after that.
@@ -30,7 +34,7 @@ struct BuilderFixture {
       header.checksum = compute_fragment_checksum(header);
     }
     if (corrupt_offset < size) response[corrupt_offset] ^= 0x10;
-    return builder.add_response(source, events, response);
+    return builder.add_response(source, events, response, is_copy);
   }
 
   /// Completes the block with intact responses.
@@ -42,6 +46,7 @@ struct BuilderFixture {
     return builder.finish(job);
   }
 
+  bool is_copy = true;
   Bytes bytes = Bytes(64 << 10);
   EventMemory memory{bytes};
   BlockBuilder builder;
@@ -77,6 +82,52 @@ TEST(BlockBuilderTest, mark_fragment_corrupt_on_second_failure) {
   EXPECT_EQ(fixture.job.event_indices, (std::vector<uint32_t>{0, 1, 3}));
 }
 
+TEST(BlockBuilderTest, take_no_response_by_reference_as_evidence) {
+  BuilderFixture fixture({}, std::vector(kEvents.count, 0ns));
+  fixture.is_copy = false;
+  for (int repetition = 0; repetition < 3; ++repetition) {
+    EXPECT_EQ(fixture.add_response(1, {}, 0), 1);
+    EXPECT_EQ(fixture.add_response(2, [](auto& header) { header.trigger_time_ns = 7; }), 4);
+  }
+  fixture.is_copy = true;
+  fixture.add_response(1, {}, 0);
+  EXPECT_TRUE(fixture.finish_block().missing.empty());
+}
+
+TEST(BlockBuilderTest, prefer_stamp_of_trigger_to_that_of_majority) {
+  BuilderFixture fixture({}, {0ns, 5ns, 0ns, 0ns});
+  fixture.add_response(0,
+                       [](auto& header) { header.trigger_time_ns = header.event == 101 ? 5 : 0; });
+  const BlockOutcome outcome = fixture.finish_block();
+  EXPECT_EQ(encode(outcome.missing),
+            encode(std::vector<MissingRange>{{1, MissingReason::kDesynchronized, 1, 1},
+                                             {2, MissingReason::kDesynchronized, 1, 1}}));
+}
+
+TEST(BlockBuilderTest, keep_no_fragment_without_trigger_record_or_majority) {
+  BuilderFixture fixture;
+  for (const SourceId source : {1, 2}) {
+    fixture.add_response(
+        source, [&](auto& header) { header.trigger_time_ns = header.event == 100 ? source : 0; });
+  }
+  EXPECT_EQ(fixture.finish_block().missing.size(), kSourceCount);
+  EXPECT_EQ(fixture.job.event_indices, (std::vector<uint32_t>{1, 2, 3}));
+}
+
+TEST(BlockBuilderTest, drop_released_event_although_another_source_has_lost_it) {
+  BuilderFixture fixture;
+  fixture.add_response(
+      0, [](auto& header) { header.flags = header.event == 102 ? kFragmentLost : 0; });
+  fixture.add_response(
+      1, [](auto& header) { header.flags = header.event == 102 ? kFragmentReleased : 0; });
+  const BlockOutcome outcome = fixture.finish_block();
+  EXPECT_TRUE(fixture.builder.is_released(2));
+  EXPECT_TRUE(outcome.missing.empty());
+  EXPECT_TRUE(outcome.kept.empty());
+  EXPECT_EQ(outcome.payload_bytes, 3 * kSourceCount * kPayloadSize);
+  EXPECT_EQ(fixture.job.event_indices, (std::vector<uint32_t>{0, 1, 3}));
+}
+
 TEST(BlockBuilderTest, merge_lost_fragments_into_one_range) {
   BuilderFixture fixture;
   fixture.add_response(2,
@@ -89,7 +140,7 @@ TEST(BlockBuilderTest, merge_lost_fragments_into_one_range) {
 TEST(BlockBuilderTest, drop_fragment_with_minority_trigger_time) {
   BuilderFixture fixture;
   fixture.add_response(0, [](auto& header) { header.trigger_time_ns = header.event == 101; });
-  expect_missing(fixture.finish_block(), {0, MissingReason::kCorrupt, 1, 1});
+  expect_missing(fixture.finish_block(), {0, MissingReason::kDesynchronized, 1, 1});
 }
 
 TEST(BlockBuilderTest, select_events_without_masked_source) {

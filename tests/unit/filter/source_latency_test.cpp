@@ -2,8 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "config/load.h"
-
 namespace talvik {
 namespace {
 
@@ -14,11 +12,11 @@ class SourceLatencyTest : public testing::Test {
   /// Adds the samples of one block, in which the sources from `first_slow` on take 50 ms longer.
   void add_block(Duration response_time, SourceId first_slow = kSourceCount) {
     for (SourceId source = 0; source < kSourceCount; ++source) {
-      latency.add_sample(source, response_time + (source >= first_slow ? 50ms : 0ms));
+      latency.add_sample(source, response_time + (source >= first_slow ? 50ms : 0ms), false);
     }
   }
 
-  SourceLatency latency{parse_config("cluster.readouts = 100")};
+  SourceLatency latency{kSourceCount};
 };
 
 TEST_F(SourceLatencyTest, ignore_one_late_response) {
@@ -36,6 +34,14 @@ TEST_F(SourceLatencyTest, find_several_stragglers_until_they_recover) {
   EXPECT_NEAR(to_seconds(latency.get_lag(95)), 0.05, 0.002);
   add_block(1ms);
   EXPECT_EQ(latency.find_slowest(), std::nullopt);
+}
+
+TEST_F(SourceLatencyTest, treat_source_as_slow_for_a_while_after_it_waited) {
+  latency.add_sample(3, 2ms, true);
+  add_block(1ms);
+  EXPECT_TRUE(latency.is_slow(3));
+  for (int block = 0; block < 7; ++block) add_block(1ms);
+  EXPECT_FALSE(latency.is_slow(3));
 }
 
 TEST_F(SourceLatencyTest, name_nobody_when_all_sources_are_slow) {

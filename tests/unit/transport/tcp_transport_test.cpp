@@ -181,7 +181,7 @@ class TcpTransportTest : public testing::Test {
     Bytes expected;
     for (const ByteView part : parts) Encoder(expected).write_bytes(part);
     dialer->payloads.clear();
-    listener->transport.send_frame(kDialerId, kType, {}, parts);
+    listener->transport.send_frame_by_reference(kDialerId, kType, {}, parts);
     listener->transport.send_frame(kDialerId, kType, Bytes{7}, {});
     wait_until([&] { return dialer->payloads.size() == 2; });
     EXPECT_TRUE(dialer->payloads[0] == expected);
@@ -324,7 +324,7 @@ TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive
   const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
   const FileDescriptor standby = open_socket();
   const FileDescriptor active = accept_connection(server);
-  set_peer_options(standby.get(), {}, Role::kManager, Role::kManager);
+  set_peer_options(standby.get(), Role::kManager, Role::kManager);
   pollfd events{standby.get(), POLLIN};
   {
     const PacketLoss loss(active);
@@ -335,8 +335,7 @@ TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive
 
 TEST(SocketOptions, grow_receive_buffer_without_delaying_small_frames) {
   const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
-  set_peer_options(connection.get(), {.min_receive_buffer = 1'000'000}, Role::kFilter,
-                   Role::kReadout);
+  set_peer_options(connection.get(), Role::kFilter, Role::kReadout);
   const auto get_option = [&](int name) {
     int value = 0;
     socklen_t size = sizeof value;
@@ -489,10 +488,13 @@ TEST_F(TcpTransportTest, send_shared_memory_by_reference) {
   wait_for_calls(1);
 
   // Only a send by reference lets the peer see a later change.
-  listener->transport.send_frame(kDialerId, kType, {}, std::array{ByteView(bytes.first(16 << 10))});
+  const std::array payload{ByteView(bytes.first(16 << 10))};
+  listener->transport.send_frame_by_reference(kDialerId, kType, {}, payload);
+  listener->transport.send_frame(kDialerId, kType, {}, payload);
   bytes[100] ^= 0xff;
-  wait_until([&] { return dialer->payloads.size() == 1; });
+  wait_until([&] { return dialer->payloads.size() == 2; });
   EXPECT_EQ(dialer->payloads[0][100], bytes[100]);
+  EXPECT_NE(dialer->payloads[1][100], bytes[100]);
 
   expect_delivery({bytes.subspan(70'008), bytes.first(70'008)});
   const Bytes outside = create_bytes(64 << 10);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include "base/types.h"
+
+namespace talvik {
+
+/// What earlier requests of an attempt to a source mean for its next one.
+struct SourcePull {
+  SourceId source = 0;
+  uint8_t loss_count = 0;  ///< Of consecutive datagram requests.
+  bool needs_connection = false;
+  bool needs_copy = false;  ///< See FragmentRequest.
+};
+
+/// FragmentPuller's state of one attempt. An unresolved source has one outstanding request, or is
+/// in `unsent_pulls`, or the rotation has not reached it.
+struct PullProgress {
+  /// The slow, pending or disconnected sources. No other is asked until these are resolved.
+  std::vector<SourceId> awaited_sources;
+  std::vector<SourcePull> unsent_pulls;
+  SourceId next_source = 0;        ///< Of the rotation.
+  uint16_t unrequested_count = 0;  ///< The sources that the rotation has not reached.
+  Time retry_time;                 ///< Of the unsent pulls of awaited sources.
+};
+
+}  // namespace talvik

@@ -1,0 +1,137 @@
+#include <gtest/gtest.h>
+
+#include "unit/filter/pull_model.h"
+
+namespace talvik {
+namespace {
+
+constexpr SourceId kStraggler = 5;
+
+TEST(FragmentPullerTest, fill_link_with_few_drops_on_any_path) {
+  for (const double queue_bytes : {64e3, 128e3, 1e6}) {
+    for (const Duration round_trip : {Duration(50us), Duration(2ms), Duration(10ms)}) {
+      SCOPED_TRACE(testing::Message() << queue_bytes << " B, " << round_trip.count() << " ns");
+      PullModel model({.queue_bytes = queue_bytes, .round_trip = round_trip});
+      model.run_for(1s, 8);
+      EXPECT_GT(model.run_for(2s, 8), 0.9);
+      EXPECT_LT(model.drop_count * 100, model.packet_count);
+    }
+  }
+}
+
+TEST(FragmentPullerTest, follow_shrinking_queue) {
+  PullModel model({.queue_bytes = 8e6});
+  model.run_for(1s, 3);
+  EXPECT_GT(model.get_puller().get_window().get_size(), 2'000'000);
+  model.settings.queue_bytes = 64e3;
+  model.run_for(1s, 3);
+  EXPECT_GT(model.run_for(2s, 3), 0.9);
+  EXPECT_LT(model.drop_count * 100, model.packet_count);
+}
+
+TEST(FragmentPullerTest, fill_long_path_within_50_ms_of_cold_start) {
+  PullModel model({.link_bytes_per_second = 1.25e9, .queue_bytes = 16e6, .round_trip = 3ms});
+  model.run_for(50ms, 8);
+  EXPECT_GT(model.run_for(50ms, 8), 0.9);
+}
+
+TEST(FragmentPullerTest, fill_link_despite_random_loss) {
+  PullModel model({.round_trip = 2ms, .part_size = 1400, .loss_probability = 0.01});
+  model.run_for(1s, 3);
+  EXPECT_GT(model.run_for(1s, 3), 0.75);
+}
+
+TEST(FragmentPullerTest, build_despite_loss_duplication_and_reordering) {
+  PullModel model({.source_count = 10,
+                   .part_size = 1400,
+                   .loss_probability = 0.2,
+                   .duplication_probability = 0.3,
+                   .max_jitter = 5ms});
+  for (int block = 0; block < 50; ++block) EXPECT_LT(model.build_block(), 1s);
+  EXPECT_EQ(model.get_memory().get_used_bytes(), 0);
+}
+
+TEST(FragmentPullerTest, pull_fragments_larger_than_any_datagram_message) {
+  PullModel model(
+      {.source_count = 10, .payload_size = 200'000, .block_events = 1, .queue_bytes = 64e6});
+  EXPECT_GT(model.run_for(1s, 2), 0.9);
+}
+
+TEST(FragmentPullerTest, lose_no_fragment_to_memory_that_is_reused_during_a_send) {
+  PullModel model({.source_count = 4, .payload_size = 50'000});
+  for (SourceId source = 0; source < 4; ++source)
+    model.get_source(source).overwrites_references = true;
+  for (int block = 0; block < 5; ++block) model.build_block();
+  EXPECT_GT(model.get_source(0).sent_bytes, 5 * model.get_block_bytes() / 4 + 100'000);
+}
+
+TEST(FragmentPullerTest, receive_each_fragment_once_at_any_delay) {
+  for (const Duration delay : {Duration(50ms), Duration(1700ms)}) {
+    PullModel model({.source_count = 8});
+    model.get_source(kStraggler).response_delay = delay;
+    for (int block = 0; block < 4; ++block) EXPECT_LT(model.build_block(), delay + 5ms);
+    EXPECT_EQ(model.get_source(kStraggler).sent_bytes, model.get_source(0).sent_bytes);
+    model.assign_block();
+    model.run_for(delay - 1ms);
+    EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
+    EXPECT_EQ(model.get_puller().get_latency().find_slowest(), kStraggler);
+  }
+}
+
+TEST(FragmentPullerTest, leave_fragments_in_readouts_while_straggler_is_awaited) {
+  PullModel model({});
+  model.get_source(kStraggler).response_delay = 50ms;
+  for (int block = 0; block < 2; ++block) model.build_block();
+  const size_t sent_bytes = model.get_source(0).sent_bytes;
+  model.run_for(49ms, 20);
+  EXPECT_EQ(model.get_source(0).sent_bytes, sent_bytes);
+  EXPECT_EQ(model.get_puller().count_waiting_attempts(), 20);
+  EXPECT_LT(model.get_memory().get_used_bytes(), 2 * model.get_block_bytes());
+  model.run_for(5ms);
+  EXPECT_EQ(model.get_puller().count_waiting_attempts(), 0);
+}
+
+TEST(FragmentPullerTest, wait_at_one_readout_while_all_fragments_are_pending) {
+  PullModel model({.queue_bytes = 128e3});
+  model.run_for(100ms, 1);
+  model.build_block();
+  const auto set_pending_from = [&](EventNumber event) {
+    for (SourceId source = 0; source < model.settings.source_count; ++source) {
+      model.get_source(source).pending_from = event;
+      model.get_source(source).server.answer_waiting_requests();
+    }
+  };
+  set_pending_from(0);
+  model.run_for(1s, 1);
+  EXPECT_LT(model.packet_count, 50);
+  EXPECT_EQ(model.get_puller().count_waiting_attempts(), 1);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
+  set_pending_from(UINT64_MAX);
+  model.run_for(25ms);
+  EXPECT_EQ(model.built_count, 1);
+}
+
+TEST(FragmentPullerTest, name_silent_source_promptly_and_recover_with_it) {
+  PullModel model({.source_count = 8});
+  for (int block = 0; block < 10; ++block) model.build_block();
+  PullModel::Source& source = model.get_source(kStraggler);
+  source.drops_datagrams = source.drops_frames = true;
+  model.run_for(75ms, 1);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), kStraggler);
+  model.run_for(4s);
+  source.drops_datagrams = false;
+  model.run_for(105ms);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
+  EXPECT_EQ(model.built_count, 1);
+}
+
+TEST(FragmentPullerTest, use_connection_when_datagrams_are_blocked) {
+  PullModel model({.source_count = 8});
+  model.get_source(kStraggler).drops_datagrams = true;
+  EXPECT_LT(model.build_block(), 100ms);
+  EXPECT_LT(model.build_block(), 2ms);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
+}
+
+}  // namespace
+}  // namespace talvik

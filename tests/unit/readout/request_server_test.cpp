@@ -1,0 +1,104 @@
+#include "roles/readout/request_server.h"
+
+#include <gmock/gmock.h>
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr NodeId kFilter{Role::kFilter, 0};
+constexpr NodeId kOtherFilter{Role::kFilter, 1};
+
+class RequestServerTest : public testing::Test, public Transport, public FragmentStore {
+ protected:
+  FragmentLookup find_fragment(RunNumber /*run*/, EventNumber event,
+                               std::optional<Duration> stamp) const override {
+    last_stamp = stamp;
+    return {event < states.size() ? states[event] : FragmentLookup::kPending, fragment};
+  }
+  EventNumber get_gap_end(RunNumber /*run*/) const override { return 0; }
+  void handle_waiting_request(RunNumber /*run*/, EventRange events, Time /*now*/) override {
+    fired_end = events.get_end();
+  }
+
+  void send_frame(NodeId /*peer*/, MessageType type, ByteView body,
+                  std::span<const ByteView> payload) override {
+    if (type == PullEcho::kType) return echoes.push_back(decode<PullEcho>(body).value());
+    responses.push_back(decode<FragmentResponse>(body).value());
+    for (const ByteView part : payload) {
+      for (size_t offset = 0; offset < part.size(); offset += sizeof(FragmentHeader)) {
+        flags.push_back(reinterpret_cast<const FragmentHeader&>(part[offset]).flags);
+      }
+    }
+  }
+  void disconnect(NodeId /*peer*/) override {}
+  void resume_receive(NodeId /*peer*/) override {}
+  uint64_t get_malformed_frame_count() const override { return 0; }
+
+  template <class Message>
+  bool deliver_message(const Message& message, NodeId filter = kFilter) {
+    return server.handle_message({filter, Message::kType, encode(message)}, {});
+  }
+
+  std::vector<FragmentLookup::State> states;
+  Bytes fragment = Bytes(sizeof(FragmentHeader));
+  mutable std::optional<Duration> last_stamp;
+  EventNumber fired_end = 0;
+  std::vector<FragmentResponse> responses;
+  std::vector<uint16_t> flags;
+  std::vector<PullEcho> echoes;
+  RequestServer server{0, *this, *this};
+};
+
+TEST_F(RequestServerTest, answer_each_event_by_its_own_state) {
+  states = {FragmentLookup::kReleased, FragmentLookup::kHeld, FragmentLookup::kLost};
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 3}, 1000}));
+  EXPECT_THAT(flags, ElementsAre(kFragmentReleased, 0, kFragmentLost));
+}
+
+TEST_F(RequestServerTest, send_one_fragment_even_beyond_max_bytes) {
+  states.assign(3, FragmentLookup::kHeld);
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 3}, 1}));
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 3}, 2 * sizeof(FragmentHeader)}));
+  EXPECT_EQ(responses.at(0).events.count, 1);
+  EXPECT_EQ(responses.at(1).events.count, 2);
+}
+
+TEST_F(RequestServerTest, hold_only_requests_that_may_wait) {
+  states = {FragmentLookup::kPending};
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 2}, 1000, 7, true}));
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 2}, 1000, 8, false}));
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_EQ(responses[0].status, FragmentResponse::kNotYet);
+  EXPECT_EQ(fired_end, 2);
+  states.push_back(FragmentLookup::kHeld);
+  server.answer_waiting_requests();
+  EXPECT_EQ(responses.size(), 1);
+  states[0] = FragmentLookup::kHeld;
+  server.answer_waiting_requests();
+  ASSERT_EQ(responses.size(), 2);
+  EXPECT_EQ(responses[1].id, 7);
+  EXPECT_TRUE(responses[1].has_waited);
+}
+
+TEST_F(RequestServerTest, echo_lowest_awaited_event_of_that_filter) {
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 2}, 1000, 1, true}, kOtherFilter));
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {8, 2}, 1000, 1, true}));
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {4, 2}, 1000, 2, true}));
+  ASSERT_TRUE(deliver_message(PullProbe{3}));
+  server.handle_disconnect(kFilter);
+  ASSERT_TRUE(deliver_message(PullProbe{4}));
+  EXPECT_EQ(encode(echoes), encode(std::vector<PullEcho>{{3, 1, 5}, {4}}));
+}
+
+TEST_F(RequestServerTest, pass_stamps_to_store_and_reject_a_wrong_count) {
+  states = {FragmentLookup::kHeld};
+  ASSERT_TRUE(deliver_message(FragmentRequest{.events = {0, 1}, .trigger_times = {5ns}}));
+  EXPECT_EQ(last_stamp, 5ns);
+  EXPECT_FALSE(deliver_message(FragmentRequest{.events = {0, 2}, .trigger_times = {5ns}}));
+  EXPECT_FALSE(deliver_message(FragmentRequest{.events = {0, 0}}));
+}
+
+}  // namespace
+}  // namespace talvik
