@@ -19,3 +19,7 @@ add_executable(pull_variants pull_variants.cpp pull_variants_udp.cpp)
 target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing talvik_base)
 # -O3 vectorizes generate_unit. liburing 2.3 indexes a zero-length array.
 target_compile_options(pull_variants PRIVATE -O3 -Wno-array-bounds)
+
+add_library(silent_source MODULE silent_source.cpp)
+target_include_directories(silent_source PRIVATE ${PROJECT_SOURCE_DIR}/include)
+set_target_properties(silent_source PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

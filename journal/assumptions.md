@@ -52,7 +52,7 @@ the launcher and of `talvik credentials` have no test of their own.
 | The user timeout counts from the first retransmission | `retransmits_timed_out` in `net/ipv4/tcp_timer.c`; `TCP_RTO_MIN` in `include/net/tcp.h` | On 6.1 a readout's control connection closes after at least 350 ms, not 150 ms, and after one timed retransmission |
 | A lost SYN is repeated after 1 s | `TCP_TIMEOUT_INIT` in `include/net/tcp.h` | Hence a readout's 15 short dials. Each lasts up to 50 ms, so over a longer round trip they all fail, and delay the connection by about 0.9 s |
 | etcd refuses writes at its quota | `applierV3Capped` in `etcdserver/apply.go` | Also the write that would trim the log, because it puts `head`. The alarm stays until the next cold start. Not run |
-| A failed recovery of the trigger record can be repeated | `src/trigger/record_recovery.cpp` | The repetition finds the run's directory, and so forgets that the disk was new. The ledger's count still reveals a lost record; with `trigger.reservation_time`, the rest of the reservation may be declared unconfirmed instead of lost |
+| A failed recovery of the trigger record can be repeated | `src/trigger/record_recovery.cpp` | The repetition finds the run's directory, and so forgets that the disk was new. The ledger's count still reveals a lost record |
 | The lineage needs no directory sync after each luminosity block | The same file | A power loss can bring back a lower `confirmed_block_count`, which only hides more of a superseded record |
 
 ## True

@@ -1,0 +1,86 @@
+#!/usr/bin/python3
+"""Compares a stored run with the emulator's own log. Exits with 1 if they differ."""
+
+import argparse
+import json
+import sys
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import talvik
+
+ROW_TYPE = [("kind", "S7"), ("run", "u4"), ("time_ns", "i8"), ("value", "u8"), ("type", "u2")]
+CROSSING_NS = 25
+TRIGGER_RECORD_LOST = 4
+
+
+def compute_cells(time_ns: int, source: int, size: int) -> np.ndarray:
+    """Returns the payload that the front end `source` digitizes at `time_ns`."""
+    words = np.arange(1, (size + 7) // 8 + 1, dtype=np.uint64) * np.uint64(0x9e3779b97f4a7c15)
+    words += np.uint64((time_ns // CROSSING_NS << 16) + source)
+    words = (words ^ (words >> np.uint64(30))) * np.uint64(0xbf58476d1ce4e5b9)
+    words = (words ^ (words >> np.uint64(27))) * np.uint64(0x94d049bb133111eb)
+    return (words ^ (words >> np.uint64(31))).view(np.uint8)[:size] & 0x3f
+
+
+def count_fragments(run: Any, trigger_times_ns: np.ndarray) -> tuple[int, int]:
+    """Returns the numbers of stored fragments, and of those that differ from what was sent."""
+    fragment_count = wrong_count = 0
+    for event in run:
+        time_ns = int(trigger_times_ns[event.number - run.first_event])
+        for source, fragment in enumerate(event.fragments):
+            if fragment is not None:
+                fragment_count += 1
+                wrong_count += not (
+                    event.trigger_time_ns == time_ns and fragment.size > 0
+                    and np.array_equal(fragment, compute_cells(time_ns, source, fragment.size)))
+    return fragment_count, wrong_count
+
+
+def compare_run(log_path: Path, data_directory: Path, summary: dict[str, Any]) -> dict[str, Any]:
+    """`summary` is an element of a report's `runs`. Returns figures and a list of `errors`."""
+    rows = np.loadtxt(log_path, dtype=ROW_TYPE, delimiter=",", skiprows=1)
+    rows = rows[rows["run"] == summary["run"]]
+    rows = rows[np.flatnonzero(rows["kind"] == b"start")[-1]:]
+    triggers, vetoes, busy, paused, resets, stops = (
+        rows[rows["kind"] == kind]
+        for kind in (b"trigger", b"veto", b"busy", b"paused", b"reset", b"stop"))
+    run = talvik.Run(str(data_directory), summary["run"])
+    outcomes = run.load_outcomes()
+    if not np.array_equal(outcomes["event"], triggers["value"]) or len(stops) != 1:
+        return {"errors": [f"{len(triggers)} triggers have {len(outcomes['event'])} outcomes; "
+                           f"the log has {len(stops)} stops"]}
+
+    has_record = outcomes["flags"] & TRIGGER_RECORD_LOST == 0
+    fragment_count, wrong_count = count_fragments(run, triggers["time_ns"])
+    dead_fraction = float(busy["value"].sum() / (stops["time_ns"][0] - paused["value"].sum()))
+    checks = {
+        "trigger times": (outcomes["trigger_time_ns"] == triggers["time_ns"])[has_record].all(),
+        "trigger types": (outcomes["trigger_type"] == triggers["type"])[has_record].all(),
+        "stored bytes": wrong_count == 0,
+        "veto counts": summary["vetoed"] == len(vetoes),
+        "dead times": (abs(summary["dead_time_fraction"] - dead_fraction)
+                       <= max(1e-4, 0.02 * dead_fraction)),
+    }
+    return {"errors": [f"the {name} differ" for name, is_equal in checks.items() if not is_equal],
+            "triggers": len(triggers), "vetoes": len(vetoes), "resets": resets["value"].tolist(),
+            "lost_records": int((~has_record).sum()), "compared_fragments": fragment_count,
+            "incomplete": summary["incomplete"], "detector_dead_time_fraction": dead_fraction,
+            "dead_time_fraction": summary["dead_time_fraction"]}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("log", type=Path, help="the emulator's CSV file")
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("report", type=Path, help="the JSON report of `talvik run`")
+    arguments = parser.parse_args()
+    results = [compare_run(arguments.log, arguments.data_directory, summary)
+               for summary in json.loads(arguments.report.read_text())["runs"]]
+    print("\n".join(map(json.dumps, results)))
+    return int(any(result["errors"] for result in results))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,130 @@
+// Emulates a trigger unit and its front ends. It runs until a signal ends it.
+#include <poll.h>
+
+#include <CLI/CLI.hpp>
+#include <cstring>
+#include <fstream>
+#include <iostream>
+#include <thread>
+
+#include "emulator/front_end.h"
+#include "emulator/trigger_unit.h"
+
+namespace udp_detector {
+namespace {
+
+constexpr timespec kTriggerPollInterval{0, 400'000};
+constexpr int64_t kLogFlushIntervalNs = 100'000'000;
+
+struct Options {
+  std::string address = "127.0.0.1";
+  uint16_t port = 47000;
+  uint32_t source_count = 4;
+  double rate_hz = 1000;
+  uint64_t seed = 1;
+  std::string log_path = "detector.csv";
+  uint32_t thread_count = 1;
+  uint32_t send_interval_us = 1000;
+  double drop_fraction = 0;
+  std::vector<uint64_t> missed_trigger;  // A source and an event, or empty.
+};
+
+int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
+
+[[noreturn]] void run_front_ends(const Options& options, std::deque<FrontEnd>& front_ends,
+                                 uint32_t thread_index) {
+  while (true) {
+    const auto start_time = std::chrono::steady_clock::now();
+    for (size_t source = thread_index; source < front_ends.size(); source += options.thread_count) {
+      front_ends[source].send_fragments(get_time_ns());
+    }
+    std::this_thread::sleep_until(start_time + std::chrono::microseconds(options.send_interval_us));
+  }
+}
+
+[[noreturn]] void run_trigger_unit(TriggerUnit& unit, const UdpSocket& socket,
+                                   std::deque<FrontEnd>& front_ends, std::ostream& log) {
+  const auto send_status = [&](const sockaddr_in& peer) -> const Status& {
+    size_t size = 0;
+    const Status& status = unit.get_status(size);
+    socket.send_datagram(peer, &status, size);
+    return status;
+  };
+  sockaddr_in controller{};
+  for (int64_t flush_time_ns = 0;;) {
+    pollfd descriptor{socket.get_descriptor(), POLLIN};
+    ppoll(&descriptor, 1, &kTriggerPollInterval, nullptr);
+    const int64_t now_ns = get_time_ns();
+    if (unit.advance_time(now_ns)) send_status(controller);
+    sockaddr_in peer{};
+    Command command;
+    while (const size_t size = socket.receive_datagram(peer, &command, sizeof command)) {
+      LinkRequest request;
+      if (size == sizeof command) {
+        unit.execute_command(command);
+        if (send_status(peer).fencing_token == command.fencing_token) controller = peer;
+      } else if (size == sizeof request) {
+        std::memcpy(static_cast<void*>(&request), &command, size);
+        if (request.source < front_ends.size())
+          front_ends[request.source].connect_peer(peer, request);
+      }
+    }
+    if (now_ns >= flush_time_ns) {
+      flush_time_ns = now_ns + kLogFlushIntervalNs;
+      log.flush();
+    }
+  }
+}
+
+[[noreturn]] void run_emulator(const Options& options) {
+  std::ofstream log(options.log_path);
+  if (!log) throw std::system_error(errno, std::generic_category(), options.log_path);
+  const sockaddr_in address = parse_address(options.address, options.port);
+  const UdpSocket socket;
+  const uint16_t port = socket.bind_address(address);
+  socket.resize_receive_buffer(1 << 20);
+  TriggerLine line;
+  TriggerUnit unit(options.rate_hz, options.seed, line, log);
+  std::deque<FrontEnd> front_ends;
+  for (uint32_t source = 0; source < options.source_count; ++source) {
+    FrontEnd::Faults faults{options.drop_fraction};
+    if (!options.missed_trigger.empty() && options.missed_trigger[0] == source) {
+      faults.missed_event = options.missed_trigger[1];
+    }
+    front_ends.emplace_back(source, address, faults, line);
+  }
+  for (uint32_t index = 0; index < options.thread_count; ++index) {
+    std::thread([&, index] { run_front_ends(options, front_ends, index); }).detach();
+  }
+  std::cout << "listening on " << options.address << ':' << port << std::endl;
+  run_trigger_unit(unit, socket, front_ends, log);
+}
+
+}  // namespace
+}  // namespace udp_detector
+
+int main(int argc, char** argv) try {
+  udp_detector::Options options;
+  CLI::App app("Emulates a trigger unit and its front ends over UDP");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--address", options.address, "The IPv4 address to listen on");
+  app.add_option("--port", options.port, "The main port; 0 takes a free one");
+  app.add_option("--sources", options.source_count, "The number of front ends");
+  app.add_option("--rate", options.rate_hz, "The offered trigger rate in Hz")
+      ->check(CLI::Range(0.001, 1e7));
+  app.add_option("--seed", options.seed, "The seed of the trigger times");
+  app.add_option("--log", options.log_path, "The CSV file for every trigger and veto");
+  app.add_option("--threads", options.thread_count, "The threads that send fragments")
+      ->check(CLI::Range(1, 256));
+  app.add_option("--send-interval-us", options.send_interval_us, "How often a front end sends");
+  app.add_option("--drop-fraction", options.drop_fraction, "The share of fragment datagrams lost")
+      ->check(CLI::Range(0.0, 1.0));
+  app.add_option("--miss-trigger", options.missed_trigger,
+                 "SOURCE EVENT: that front end misses that trigger, and loses synchronization")
+      ->expected(2);
+  CLI11_PARSE(app, argc, argv);
+  udp_detector::run_emulator(options);
+} catch (const std::exception& error) {
+  std::cerr << "error: " << error.what() << '\n';
+  return 1;
+}

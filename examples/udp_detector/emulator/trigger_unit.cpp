@@ -1,0 +1,141 @@
+#include "emulator/trigger_unit.h"
+
+#include <algorithm>
+
+namespace udp_detector {
+namespace {
+
+// An orbit has 39 trains of 72 bunches, 8 empty crossings after each, and a long gap at its end.
+constexpr int64_t kTrainBunchCount = 72;
+constexpr int64_t kTrainCrossingCount = 80;
+constexpr int64_t kOrbitBunchCount = 39 * kTrainBunchCount;
+constexpr double kBunchRateHz = 1e9 * kOrbitBunchCount / (kOrbitCrossingCount * kCrossingNs);
+constexpr int kTypeCount = 3;
+
+}  // namespace
+
+TriggerUnit::TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, std::ostream& log)
+    : random_(seed), bunch_gaps_(rate_hz / kBunchRateHz), line_(line), log_(log) {
+  log_ << "kind,run,time_ns,value,type\n";
+}
+
+bool TriggerUnit::advance_time(int64_t now_ns) {
+  now_ns_ = now_ns;
+  status_.clock_ns = now_ns - clock_origin_ns_;
+  if (mode_ == Operation::kStop) return false;
+  const uint64_t first_event = status_.next_event;
+  for (; next_crossing_ * kCrossingNs < status_.clock_ns; next_crossing_ = draw_next_crossing()) {
+    offer_trigger();
+  }
+  count_time(status_.clock_ns);
+  return status_.next_event > first_event;
+}
+
+void TriggerUnit::execute_command(const Command& command) {
+  if (command.operation == Operation::kPing || command.operation > Operation::kStop ||
+      std::pair(command.fencing_token, command.serial) <=
+          std::pair(status_.fencing_token, status_.serial)) {
+    return;
+  }
+  status_.fencing_token = command.fencing_token;
+  status_.serial = command.serial;
+  if (command.run_id != status_.run_id) {
+    if (command.operation != Operation::kStart || command.luminosity_block_ns <= 0) return;
+    start_run(command);
+  }
+  credit_limit_ = command.credit_limit;
+  for (; status_.first_record < command.next_record && !records_.empty(); ++status_.first_record) {
+    records_.pop_front();
+  }
+  if (command.operation == Operation::kReset) {
+    if (static_cast<uint16_t>(command.reset_count) == next_pulse_.reset_count) return;
+    next_pulse_.reset_count = command.reset_count;
+    reset_front_ends(0);
+    write_row("reset", status_.time_ns, status_.next_event);
+  } else if (command.operation > Operation::kJoin && mode_ != Operation::kStop) {
+    set_mode(command.operation);
+  }
+}
+
+const Status& TriggerUnit::get_status(size_t& size) {
+  status_.record_count = std::min(records_.size(), status_.records.size());
+  std::copy_n(records_.begin(), status_.record_count, status_.records.begin());
+  size = offsetof(Status, records) + status_.record_count * sizeof(Record);
+  return status_;
+}
+
+void TriggerUnit::start_run(const Command& command) {
+  status_.run_id = command.run_id;
+  status_.luminosity_block_ns = command.luminosity_block_ns;
+  status_.time_ns = status_.dead_time_ns = 0;
+  status_.clock_ns = command.start_time_ns;
+  status_.next_event = status_.first_record = command.next_record;
+  status_.vetoed_count = 0;
+  clock_origin_ns_ = now_ns_ - command.start_time_ns;
+  records_.clear();
+  next_pulse_ = {.run = command.run};
+  reset_front_ends(status_.next_event);
+  write_row("start", 0, status_.next_event);
+  mode_ = Operation::kHold;
+  count_time(command.start_time_ns);
+  mode_ = Operation::kResume;
+  bunch_count_ =
+      (command.start_time_ns / (kOrbitCrossingCount * kCrossingNs) + 1) * kOrbitBunchCount;
+  next_crossing_ = draw_next_crossing();
+}
+
+void TriggerUnit::set_mode(Operation mode) {
+  mode_ = mode;
+  if (mode != Operation::kStop) return;
+  write_row("stop", status_.time_ns, status_.next_event);
+  log_.flush();
+}
+
+void TriggerUnit::reset_front_ends(uint64_t counter) {
+  next_pulse_.reset_event = status_.next_event;
+  next_pulse_.counter = counter;
+  line_.reset_sequence = line_.pulse_count.load();
+}
+
+int64_t TriggerUnit::draw_next_crossing() {
+  bunch_count_ += 1 + bunch_gaps_(random_);
+  const int64_t bunch = bunch_count_ % kOrbitBunchCount;
+  return bunch_count_ / kOrbitBunchCount * kOrbitCrossingCount +
+         bunch / kTrainBunchCount * kTrainCrossingCount + bunch % kTrainBunchCount;
+}
+
+void TriggerUnit::offer_trigger() {
+  const int64_t time_ns = next_crossing_ * kCrossingNs;
+  if (is_live()) {
+    const int type = static_cast<int>(1 + random_() % kTypeCount);
+    write_row("trigger", time_ns, status_.next_event, type);
+    records_.push_back({static_cast<uint64_t>(next_crossing_), static_cast<uint64_t>(type)});
+    next_pulse_.event = status_.next_event++;
+    next_pulse_.crossing = next_crossing_;
+    line_.get_pulse(line_.pulse_count) = next_pulse_;
+    ++line_.pulse_count;
+    ++next_pulse_.counter;
+    status_.time_ns = time_ns;
+  } else if (mode_ != Operation::kPause) {
+    write_row("veto", time_ns, ++status_.vetoed_count);
+  }
+}
+
+void TriggerUnit::count_time(int64_t end_ns) {
+  const int64_t length_ns = end_ns - status_.time_ns;
+  if (!is_live() && length_ns > 0) {
+    status_.dead_time_ns += length_ns;
+    write_row(mode_ == Operation::kPause ? "paused" : "busy", status_.time_ns, length_ns);
+  }
+  status_.time_ns = end_ns;
+}
+
+bool TriggerUnit::is_live() const {
+  return mode_ == Operation::kResume && status_.next_event < credit_limit_;
+}
+
+void TriggerUnit::write_row(const char* kind, int64_t time_ns, uint64_t value, int type) {
+  log_ << kind << ',' << next_pulse_.run << ',' << time_ns << ',' << value << ',' << type << '\n';
+}
+
+}  // namespace udp_detector

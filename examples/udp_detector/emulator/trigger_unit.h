@@ -1,0 +1,49 @@
+#pragma once
+
+#include <deque>
+#include <ostream>
+#include <random>
+
+#include "emulator/trigger_line.h"
+
+namespace udp_detector {
+
+/// Offers triggers at random filled crossings, and fires those that the credit limit allows.
+class TriggerUnit {
+ public:
+  /// Writes a CSV row to `log` for each trigger, veto, command, and interval without credit.
+  TriggerUnit(double rate_hz, uint64_t seed, TriggerLine& line, std::ostream& log);
+
+  /// Offers the triggers up to the monotonic time `now_ns`. Returns true if it fired any.
+  bool advance_time(int64_t now_ns);
+  /// Executes `command` at the time of the last `advance_time`, unless it is outdated.
+  void execute_command(const Command& command);
+  /// Returns the status, of which the first `size` bytes are to be sent.
+  const Status& get_status(size_t& size);
+
+ private:
+  void start_run(const Command& command);
+  void set_mode(Operation mode);
+  void reset_front_ends(uint64_t counter);
+  int64_t draw_next_crossing();
+  void offer_trigger();
+  void count_time(int64_t end_ns);
+  bool is_live() const;
+  void write_row(const char* kind, int64_t time_ns, uint64_t value, int type = 0);
+
+  std::mt19937_64 random_;
+  std::geometric_distribution<int64_t> bunch_gaps_;
+  TriggerLine& line_;
+  std::ostream& log_;
+  Status status_{};
+  Operation mode_ = Operation::kStop;
+  uint64_t credit_limit_ = 0;
+  int64_t now_ns_ = 0;
+  int64_t clock_origin_ns_ = 0;
+  int64_t bunch_count_ = 0;  // The filled crossings before `next_crossing_`.
+  int64_t next_crossing_ = 0;
+  TriggerLine::Pulse next_pulse_;
+  std::deque<Record> records_;
+};
+
+}  // namespace udp_detector

@@ -1,0 +1,211 @@
+"""Builds examples/udp_detector outside the tree, and compares runs with the emulator's own log."""
+
+import fcntl
+import json
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+
+from harness import BINARY, REPOSITORY, create_fault, wait_until
+
+LONG_RUN = {"trigger.duration": "10min"}
+
+
+def run_command(*arguments, **options):
+    result = subprocess.run(list(map(str, arguments)), text=True, capture_output=True, **options)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout
+
+
+@pytest.fixture(scope="session")
+def build_directory(tmp_path_factory):
+    """All workers of a test session share one build."""
+    root = tmp_path_factory.getbasetemp()
+    root = (root.parent if "PYTEST_XDIST_WORKER" in os.environ else root) / "udp_detector"
+    root.mkdir(exist_ok=True)
+    with (root / "lock").open("w") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        if not (root / "source").exists():
+            run_command("cmake", "--install", BINARY.parents[1], "--prefix", root / "prefix",
+                        "--component", "plugin_headers")
+            shutil.copytree(REPOSITORY / "examples/udp_detector", root / "source")
+            run_command("cmake", "-S", root / "source", "-B", root / "build", "-G", "Ninja",
+                        "-DCMAKE_BUILD_TYPE=None", f"-DCMAKE_PREFIX_PATH={root / 'prefix'}")
+        run_command("cmake", "--build", root / "build", "--parallel", 2)
+    return root / "build"
+
+
+class Detector:
+    def __init__(self, build_directory, cluster):
+        self.build_directory = build_directory
+        self.cluster = cluster
+        self.log_path = cluster.directory / "detector.csv"
+        self.process = None
+        self.port = 0
+
+    def start(self, *options, rate_hz=500):
+        """Starts the emulator, and returns the settings that connect a cluster to it."""
+        self.process = subprocess.Popen(
+            list(map(str, [self.build_directory / "detector_emulator", "--port", self.port,
+                           "--rate", rate_hz, "--log", self.log_path, *options])),
+            stdout=subprocess.PIPE)
+        self.port = int(self.process.stdout.readline().split(b":")[-1])
+        return {"trigger.plugin": self.build_directory / "libudp_trigger.so",
+                "trigger.parameters": {"port": self.port},
+                "fragments.plugin": self.build_directory / "libudp_source.so",
+                "fragments.parameters": {"port": self.port},
+                "fragments.max_size": "500B"}
+
+    def stop(self):
+        if self.process:
+            self.process.kill()
+            self.process.communicate()
+
+    def count_rows(self, kind):
+        return self.log_path.read_text().count(f"\n{kind},")
+
+    def wait_for_rows(self, kind, row_count):
+        first_count = self.count_rows(kind)
+        wait_until(lambda: self.count_rows(kind) >= first_count + row_count)
+
+    def compare_log(self):
+        """Requires that all runs of the report agree with the log; returns the last's figures."""
+        output = run_command(
+            sys.executable, REPOSITORY / "examples/udp_detector/compare_log.py", self.log_path,
+            self.cluster.data_directory, self.cluster.report_path,
+            env={**os.environ, "PYTHONPATH": BINARY.parents[1] / "python"})
+        return json.loads(output.splitlines()[-1])
+
+
+@pytest.fixture
+def detector(build_directory, cluster):
+    instance = Detector(build_directory, cluster)
+    yield instance
+    instance.stop()
+
+
+def stop_run(cluster, launcher, crash_count=0):
+    cluster.control("stop", check=False)  # The launcher may end the cluster before the answer.
+    return cluster.finish_run(launcher, crash_count)
+
+
+def find_main_cause(report):
+    return max(report["dead_time_by_cause"], key=report["dead_time_by_cause"].get)
+
+
+def list_alarms(status, text):
+    return [alarm for alarm in map(json.dumps, status["alarms"]) if text in alarm]
+
+
+def test_build_every_trigger_through_counter_wrap_and_datagram_loss(cluster, detector):
+    report = cluster.run({**detector.start("--drop-fraction", 0.005), "trigger.runs": 2,
+                          "trigger.duration": "2s", "trigger.first_event": 2**24 - 100})
+    assert report["incomplete"] == 0
+    result = detector.compare_log()
+    assert result["triggers"] > 100 and result["compared_fragments"] > 0
+    assert result["lost_records"] == 0
+
+
+def test_announce_hardware_triggers_to_synthetic_sources(cluster, detector):
+    report = cluster.run({**detector.start(), "fragments.plugin": None,
+                          "fragments.parameters": None})
+    assert report["triggered"] == detector.count_rows("trigger") > 0
+    assert report["incomplete"] == 0
+
+
+def test_lose_no_fragment_at_five_times_capacity(cluster, detector):
+    # Two slots of 5 ms decide 400 events a second.
+    report = cluster.run({**detector.start(rate_hz=2000), "trigger.duration": "3s",
+                          "readout.buffer_time": "300ms", "selection.slots": 1,
+                          "selection.extra_time": "5ms", "selection.extra_time_mode": "sleep"})
+    assert report["incomplete"] == 0
+    assert detector.compare_log()["detector_dead_time_fraction"] > 0.6
+
+
+def test_lose_no_fragment_while_readout_is_paused(cluster, detector):
+    report = cluster.run(
+        {**detector.start(rate_hz=2000), "trigger.duration": "4s", "readout.buffer_time": "2s"},
+        [create_fault("pause", "readout:1", length="2s")])
+    assert report["incomplete"] == 0
+    assert detector.compare_log()["vetoes"] > 0
+    assert find_main_cause(report).endswith("readout:1")
+
+
+@pytest.mark.parametrize("nodes", [["trigger:0"], ["manager:0", "manager:1", "manager:2"],
+                                   ["etcd:0", "etcd:1"]], ids=lambda nodes: nodes[0][:-2])
+def test_stop_hardware_while_control_nodes_are_paused(cluster, detector, nodes):
+    launcher = cluster.start_run({**detector.start(), **LONG_RUN, "readout.buffer_time": "500ms"})
+    cluster.wait_for_events()
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGSTOP)
+    detector.wait_for_rows("veto", 200)
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGCONT)
+    cluster.wait_for_events(500)
+    assert stop_run(cluster, launcher)["incomplete"] == 0
+    assert detector.compare_log()["lost_records"] == 0
+
+
+@pytest.mark.parametrize("disk", ["intact", "old", "empty"])
+def test_decide_every_fired_trigger_after_restarts(cluster, detector, disk):
+    faults = [create_fault("restart", "trigger", "1s", "700ms", disk=disk),
+              create_fault("kill", "manager:leader", "1200ms", "300ms"),
+              create_fault("restart", "etcd:leader", "2s", "300ms", disk=disk),
+              create_fault("restart", "trigger", "3s", "100ms", disk=disk)]
+    report = cluster.run({**detector.start(), "trigger.duration": "4s",
+                          "trigger.luminosity_block": "10s", "readout.buffer_time": "300ms"},
+                         faults)
+    assert report["incomplete"] == 0
+    result = detector.compare_log()
+    assert result["vetoes"] > 0
+    assert disk == "intact" or result["lost_records"] > 0
+
+
+def test_recover_desynchronized_front_end_with_resync(cluster, detector):
+    launcher = cluster.start_run({**detector.start("--miss-trigger", 2, 100), **LONG_RUN,
+                                  "manager.source_timeout": "3s"})
+    status = cluster.wait_for_status(lambda status: list_alarms(status, "resync"))
+    assert "readout:2" in list_alarms(status, "resync")[0]
+    cluster.control("resync")
+    detector.wait_for_rows("reset", 1 - detector.count_rows("reset"))
+    cluster.wait_for_events(200)
+    cluster.wait_for_status(lambda status: not list_alarms(status, "resync"))
+    report = stop_run(cluster, launcher)
+    [reset_event] = detector.compare_log()["resets"]
+    assert report["dead_time_fraction"] > 0 and report["triggered"] > reset_event
+    assert [(int(row["event"]), row["missing_sources"]) for row in cluster.read_outcomes()
+            if row["outcome"] == "incomplete"] == [
+                (event, "2") for event in range(100, reset_event)]
+
+
+def test_fire_nothing_while_run_is_paused(cluster, detector):
+    launcher = cluster.start_run({**detector.start(), **LONG_RUN})
+    cluster.wait_for_events()
+    cluster.control("pause")
+    detector.wait_for_rows("paused", 100)
+    trigger_count = detector.count_rows("trigger")
+    detector.wait_for_rows("paused", 1000)
+    assert detector.count_rows("trigger") == trigger_count
+    cluster.control("resume")
+    cluster.wait_for_events()
+    report = stop_run(cluster, launcher)
+    assert (report["triggered"], report["vetoed"], report["incomplete"]) == (
+        detector.count_rows("trigger"), detector.count_rows("veto"), 0)
+
+
+def test_raise_alarm_and_end_run_if_hardware_loses_power(cluster, detector):
+    cluster.up({**detector.start(), "manager.source_timeout": "3s"})
+    cluster.control("start")
+    cluster.wait_for_events()
+    detector.stop()
+    cluster.wait_for_status(lambda status: list_alarms(status, "does not answer"))
+    detector.start()
+    cluster.wait_for_status(lambda status: status["state"] == "stopped")
+    wait_until(lambda: cluster.control("start", check=False).returncode == 0)
+    assert cluster.wait_for_events()["incomplete"] == 0
+    cluster.down()
+    cluster.audit()
