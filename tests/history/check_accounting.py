@@ -142,6 +142,8 @@ def check_dead_time(history, run):
     """At a constant Poisson rate, live and dead time predict the triggers and the vetoes."""
     trigger = run.configuration.get("trigger", {})
     blocks = run.luminosity_blocks
+    if run.has_hardware:
+        return  # check_hardware has the exact counters.
     if not blocks or trigger.keys() & {"step", "burst", "modulation_depth", "max_count"}:
         history.statistics["runs_without_dead_time_check"] += 1
         return
@@ -186,15 +188,23 @@ def check_run_length(history, run):
 
     is_interrupted = any(map(is_clock_lost, list_outages(history, run, "trigger:0")))
     intervals = run.luminosity_blocks if run.has_lost_record else run.chunks
-    if intervals and run.start["duration"] and not is_stopped_early and not is_interrupted:
-        history.expect_equal("run_length", f"run={run.number} end_time",
-                             intervals[-1]["end_time"], run.start["duration"])
+    if not intervals or not run.start["duration"] or is_stopped_early:
+        return
+    end_time = intervals[-1]["end_time"]
+    if run.has_hardware and run.trigger_times:  # It keeps its clock, and stops when it is told to.
+        end_time = min(end_time, run.start["duration"])
+    elif is_interrupted:
+        return
+    history.expect_equal("run_length", f"run={run.number} end_time", end_time,
+                         run.start["duration"])
 
 
 def check_trigger_restarts(history, run):
     """The ledger declares each loss of events from the open record, and only a real one."""
     losses = run.record_losses
-    if losses and not run.recovery_sequence:
+    # The records that the hardware has handed over die with the process.
+    was_killed = list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS)
+    if losses and not run.recovery_sequence and not (run.has_hardware and was_killed):
         history.report("trigger_restarts", f"run={run.number} kept its disk, but has {losses}")
     for chunk in run.chunks:
         is_recovered = not chunk["time_offsets"] and chunk["end_event"] > chunk["first_event"]
@@ -204,7 +214,7 @@ def check_trigger_restarts(history, run):
 
 
 def check_committed_count(history, run):
-    """The ledger has the exact count before any source gets the trigger."""
+    """The ledger counts an event before the generator fires it, or else by its outcome."""
     subject = f"run={run.number}"
     for restart in history.records["trigger_restart"]:
         if restart["run"] == run.number and restart["possible_end"] != restart["known_end"]:
@@ -220,7 +230,8 @@ def check_committed_count(history, run):
                          len(run.trigger_times))
     for event, outcome in run.outcomes.items():
         has_fragment = len(outcome.missing) < run.start["source_count"]
-        if has_fragment and event >= run.get_issued_end(outcome.block["sequence"] - 1):
+        sequence = outcome.block["sequence"] - (has_fragment and not run.has_hardware)
+        if event >= run.get_issued_end(sequence):
             history.report("committed_count", f"{subject} event={event} was built before the "
                                               "ledger counted it")
 

@@ -106,7 +106,7 @@ def check_final_answer(history, run, answer):
                          {name: actual[name] for name in expected}, expected)
     pairs = history.holders[get_batch_key(outcome.block)] if outcome.kept else [set()]
     if body.get("pruned"):
-        pairs = [set()] if run.number in history.pruned_runs else []
+        pairs = [set()] if history.is_pruned(outcome.block) else []
     if set(body["storage_nodes"]) not in pairs:
         history.report("told_outcomes", f"{subject} has none of holders={pairs}")
     time = run.trigger_times.get(event, -1) / 1e9
@@ -162,6 +162,8 @@ def check_commands(history, sent, answers):
             history.report("commands", f"command={command} took effect twice")
     requested_runs = {record["command"]["run"] for record in sent
                       if record["command"]["command"] == "prune"}
+    if history.transferred_events is not None:  # check_transfer requires their events.
+        requested_runs = history.pruned_runs
     for run_number in history.pruned_runs - requested_runs:
         history.report("commands", f"run={run_number} was pruned without a command")
     first_results = {}

@@ -124,7 +124,7 @@ def check_event(history, produced, event, verdicts, copies):
     check_verdict(history, run, event, attempts)
     for node, copy in copies:
         history.expect_equal(
-            "stored_events", f"{subject} on storage:{node} (digest, missing, flags, paths)",
+            "stored_events", f"{subject} on holder={node} (digest, missing, flags, paths)",
             (copy["digest"], copy["missing"], copy["flags"], copy["paths"]),
             (produced.compute_digest(event, fragments, outcome.missing, copy["damaged"]),
              sorted(outcome.missing), *map((outcome.kept or {}).get, ("flags", "paths"))))
@@ -175,8 +175,11 @@ def check_blocks(history, block_slice, verdicts, copies):
                 if event not in run.trigger_times or run.outcomes[event].block is not block:
                     continue  # Reported as `one_outcome`.
                 event_copies = copies.get((run.number, event), [])
-                if run.number not in history.pruned_runs:
+                if not history.is_pruned(block):
                     check_copy_count(history, run, event, event_copies)
+                event_copies = event_copies + [
+                    (copy["stream"], copy)
+                    for copy in (history.transferred_events or {}).get((run.number, event), [])]
                 payload_bytes += check_event(history, produced, event,
                                              verdicts.get((run.number, event), []), event_copies)
             history.expect_equal("payload_bytes", f"run={run.number} first_event="

@@ -8,9 +8,11 @@ from pathlib import Path
 from check_accounting import check_accounting
 from check_answers import check_answers
 from check_events import check_events
+from check_hardware import check_hardware
 from check_losses import check_losses
 from check_reports import check_report
 from check_timing import check_timing
+from check_transfer import check_transfer
 from history_model import History
 from summarize_host import read_summary
 
@@ -19,7 +21,8 @@ EXAMPLE_COUNT = 3
 
 def check_history(summaries, client_records, faults, job_count=1):
     history = History(summaries, client_records, faults)
-    for check in (check_accounting, check_losses, check_timing, check_answers):
+    for check in (check_accounting, check_losses, check_timing, check_answers, check_hardware,
+                  check_transfer):
         check(history)
     check_events(history, job_count)
     return history

@@ -4,7 +4,8 @@ import math
 
 import plugin_records
 from fault_schedule import parse_quantity
-from history_model import CORRUPT, DOWN, MASKED, REASON_NAMES, SOURCE_DOWN, SOURCE_UP
+from history_model import CORRUPT, DESYNCHRONIZED, DOWN, MASKED, REASON_NAMES
+from history_model import SOURCE_DOWN, SOURCE_UP
 
 # Bounds the error of fault times, and the time for a connection to recover after a fault.
 SLACK_S = 1.0
@@ -118,13 +119,13 @@ class SourceLosses:
             return "mask" if is_masked else None
         if has_fragment_fault(self.history, self.run, self.source, trigger_time):
             return "fragment_fault"
-        if reason == CORRUPT:
+        if reason in (CORRUPT, DESYNCHRONIZED):
             return None
         index = self.triggers.find_incarnation(self.run.number, event)
         if index is None:
             if self.was_absent(event):
                 return "absent_process"
-            if self.run.is_declared_lost(event):
+            if self.run.is_declared_lost(event) and not self.run.has_hardware:
                 return "lost_trigger"
         else:
             incarnation = self.incarnations[index]

@@ -51,10 +51,11 @@ def check_outcome_table(history, run, lines):
     if [int(row["event"]) for row in rows] != sorted(run.outcomes):
         history.report("reports", f"`talvik outcomes` lists other events for run={run.number}")
         return
-    pair_index = 0 if run.number in history.pruned_runs else -1
     for row in rows:
         outcome = run.outcomes[int(row["event"])]
-        holders = history.holders[get_batch_key(outcome.block)][pair_index] if outcome.kept else ()
+        pairs = history.holders[get_batch_key(outcome.block)] if outcome.kept else [set()]
+        listed = set(map(int, row["storage_nodes"].split()))
+        holders = listed if history.is_pruned(outcome.block) and listed in pairs else pairs[-1]
         history.expect_equal(
             "reports", f"`talvik outcomes` for run={run.number} event={row['event']}",
             (row["outcome"], *(sorted(map(int, row[name].split()))

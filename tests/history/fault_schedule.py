@@ -185,4 +185,8 @@ def draw_scenario(seed, run_count=2, duration=10):
     for run in range(1, run_count + 1):
         incident_count = round(duration * generator.choice(incident_rates))
         scenario["fault"] += drawer.draw_run_faults(run, duration, incident_count)
+    slot_count = generator.choice([1, 4, 8])
+    scenario["selection"]["slots"] = slot_count
+    selection.update(sleep_us=selection["sleep_us"] * slot_count,
+                     slow_modulus=generator.choice([0, 1000]))
     return scenario

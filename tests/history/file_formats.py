@@ -3,6 +3,7 @@
 import ctypes
 import hashlib
 import itertools
+import json
 import struct
 
 from plugin_records import DAMAGED_DIGEST, MISSING_DIGEST
@@ -16,7 +17,8 @@ ISAL.crc64_ecma_refl.restype = ctypes.c_uint64
 
 ENTRIES_PER_FILE = 1024
 
-# A schema is a struct format character, "string", a list of one schema, or a dict of fields.
+# A schema is a struct format character, "string", "digest", a list of one schema, a tuple of one
+# optional schema, or a dict of fields.
 INTERVAL = {"block": "I", "start_time": "q", "end_time": "q", "first_event": "Q", "end_event": "Q",
             "vetoed": "Q", "paused_time": "q",
             "dead_times": [{"role": "B", "index": "H", "duration": "q"}]}
@@ -61,6 +63,10 @@ LEDGER_RECORDS = [
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
+STREAM_EVENT = {"event": "Q", "trigger_time": ("q",), "selected": "?", "selection_error": "?",
+                "paths": ["H"], "missing": ["H"], "fragment_count": "H",
+                "products": [{"name": "string", "size": "I"}]}
+STREAM_INDEX = {"entries": [{"event": "Q", "end_offset": "Q", "checksum": "I"}], "lost": ["Q"]}
 SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q"}]
 
 
@@ -202,13 +208,8 @@ def read_lineage(run_directory):
                **Decoder(bodies[0]).read_last_value(LINEAGE)}
 
 
-def read_event(data, offset, run, source_count):
-    """Returns the summary of the event at `offset`, and its end offset."""
-    checksum, flags, fragment_count, event, size, paths = struct.unpack_from(
-        "<IHHQQQ", data, offset)
-    require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
-    end = offset + size
-    offset += 32
+def read_fragments(data, offset, run, event, fragment_count, source_count):
+    """Returns the summary of the fragments of one event, and their end offset."""
     digests = {}
     times = set()
     for _ in range(fragment_count):
@@ -223,14 +224,23 @@ def read_event(data, offset, run, source_count):
         times.add(time)
         offset = payload_end + -payload_size % 8
         require(not any(data[payload_end:offset]), f"{where}: nonzero padding")
-    require(offset == end and len(times) <= 1, f"event={event}: bad size, or times={times}")
+    require(len(times) <= 1, f"event={event} has times={times}")
     sources = range(source_count)
-    return {"event": event, "flags": flags, "paths": paths,
-            "missing": [source for source in sources if source not in digests],
+    return {"event": event, "missing": [source for source in sources if source not in digests],
             "damaged": [source for source in digests if digests[source] == DAMAGED_DIGEST],
             "digest": compute_event_digest(
                 (digests.get(source, MISSING_DIGEST) for source in sources), max(times, default=0))
-            }, end
+            }, offset
+
+
+def read_event(data, offset, run, source_count):
+    """Returns the summary of the event at `offset`, and its end offset."""
+    checksum, flags, fragment_count, event, size, paths = struct.unpack_from(
+        "<IHHQQQ", data, offset)
+    require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
+    summary, end = read_fragments(data, offset + 32, run, event, fragment_count, source_count)
+    require(end == offset + size, f"event={event} has a wrong size={size}")
+    return {**summary, "flags": flags, "paths": paths}, end
 
 
 def read_batch(data):
@@ -271,3 +281,38 @@ def read_segment(path):
                 and lowest <= row["first_event"] <= highest, f"index row={row} is wrong")
         yield batch
     require(data.count(0, end, index_offset) == index_offset - end, "nonzero gap before the index")
+
+
+def read_stream_file(data):
+    """Yields the events of one file of `talvik transfer`."""
+    header = read_record(data, 0, b"TLVX")
+    trailer = read_record(data, len(data) - 22, b"TLVZ")
+    require(header and trailer, "invalid header or trailer")
+    index_offset = int.from_bytes(trailer[0], "little")
+    index = read_record(data, index_offset, b"TLVY")
+    require(index, "invalid index")
+    start = Decoder(header[0]).read_value({"stream": "string", **dict(LEDGER_RECORDS)["run_start"]})
+    decoder = Decoder(data)
+    decoder.offset = header[1] + -header[1] % 8
+    for entry in Decoder(index[0]).read_last_value(STREAM_INDEX)["entries"]:
+        event = decoder.read_value(STREAM_EVENT)
+        summary, decoder.offset = read_fragments(
+            data, decoder.offset + -decoder.offset % 8, start["run"], event["event"],
+            event["fragment_count"], start["source_count"])
+        require((event["event"], decoder.offset, event["missing"])
+                == (entry["event"], entry["end_offset"], summary["missing"]), f"wrong {entry}")
+        yield {**summary, "run": start["run"], "stream": start["stream"],
+               "flags": bool(event["missing"]) | event["selection_error"] << 1,
+               "paths": sum(1 << path for path in event["paths"])}
+    require(decoder.offset == index_offset, "bytes follow the last event")
+
+
+def read_transferred_block(manifest_path):
+    """Yields the events of the files that the manifest of one luminosity block lists."""
+    manifest = json.loads(manifest_path.read_text())
+    for file in manifest["files"]:
+        data = (manifest_path.parents[1] / file["path"]).read_bytes()
+        events = list(read_stream_file(data))
+        require((len(data), compute_crc32c(data), len(events))
+                == (file["size"], file["crc32c"], file["event_count"]), f"wrong file={file}")
+        yield from ({**event, "block": manifest["luminosity_block"]} for event in events)

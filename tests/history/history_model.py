@@ -8,8 +8,8 @@ import tomllib
 
 from file_formats import unpack_rejected_ranges
 
-LOST, CORRUPT, DOWN, MASKED = range(4)
-REASON_NAMES = ("lost", "corrupt", "down", "masked")
+LOST, CORRUPT, DOWN, MASKED, DESYNCHRONIZED = range(5)
+REASON_NAMES = ("lost", "corrupt", "down", "masked", "desynchronized")
 PATH_NAMES = ("first", "second")
 SOURCE_DOWN, SOURCE_UP, SOURCE_GAP, SOURCE_MASK, SOURCE_UNMASK = range(5)
 STATE_PAUSED, STATE_STOPPED = 2, 4
@@ -37,6 +37,7 @@ class Run:
     number: int
     start: dict  # The RunStart record.
     configuration: dict
+    has_hardware: bool = False
     stop_sequence: int | None = None
     origin_unix_ns: int | None = None  # When the run clock was 0, as the sources saw it.
     blocks: list = dataclasses.field(default_factory=list)
@@ -60,6 +61,13 @@ class Run:
         """Returns the event after those that the ledger has counted up to `sequence`."""
         index = bisect.bisect(self.reservations, sequence, key=lambda record: record["sequence"])
         return self.reservations[index - 1]["issued_end"] if index else self.start["first_event"]
+
+    def complete_trigger_times(self, times):
+        closed_count = sum(chunk["ends_block"] for chunk in self.chunks)
+        self.has_lost_record = (len(times) > len(self.trigger_times)
+                                or closed_count < len(self.luminosity_blocks))
+        self.unrecorded_events = times.keys() - self.trigger_times.keys()
+        self.trigger_times = dict(sorted(times.items()))
 
     def get_origin_unix_s(self):
         return (self.origin_unix_ns or self.start["unix_time_ns"]) / 1e9
@@ -126,7 +134,19 @@ class History:
                 self.add_chunk(chunk)
             else:
                 self.statistics["superseded_chunks"] += 1
+        self.hardware_counters = {row["run"]: row for summary in summaries
+                                  for row in summary["hardware_runs"]}
+        self.apply_hardware_log(summaries)
         self.apply_trigger_disk_faults(summaries)
+        self.pruned_ends = collections.defaultdict(int)  # By run.
+        for prune in self.records["block_prune"]:
+            self.pruned_ends[prune["run"]] = max(self.pruned_ends[prune["run"]], prune["end_event"])
+        self.transferred_events = None  # By run and event, if there was a transfer.
+        for summary in summaries:
+            if "transferred_events" in summary:
+                self.transferred_events = {}
+                for row in summary["transferred_events"]:
+                    self.transferred_events.setdefault((row["run"], row["event"]), []).append(row)
         self.incarnations = collections.defaultdict(list)  # By source, oldest first.
         for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
             self.add_incarnation(incarnation)
@@ -225,6 +245,26 @@ class History:
         return [number for number, start, end in zip(self.runs, starts, [*starts[1:], math.inf])
                 if start <= fault.get("end_unix_s", math.inf) and fault["start_unix_s"] <= end]
 
+    def is_pruned(self, batch):
+        return (batch["run"] in self.pruned_runs
+                or batch["first_event"] < self.pruned_ends[batch["run"]])
+
+    def apply_hardware_log(self, summaries):
+        """The hardware's triggers replace those of the trigger record, which must be among them."""
+        fired_times = collections.defaultdict(dict)
+        for summary in summaries:
+            for run_number, event, time in summary["hardware_triggers"]:
+                fired_times[run_number][event] = time
+        for run in self.runs.values():
+            run.has_hardware = "plugin" in run.configuration.get("trigger", {})
+            if run.has_hardware:
+                times = fired_times.pop(run.number, {})
+                for event, time in sorted(run.trigger_times.items() - times.items()):
+                    self.report("hardware", f"run={run.number} event={event} never fired at {time}")
+                run.complete_trigger_times(times)
+        for run_number in fired_times:
+            self.report("hardware", f"the ledger lacks run={run_number}")
+
     def list_trigger_disk_faults(self):
         return [fault for fault in self.faults
                 if fault["action"] == "replace_disk" and "trigger:0" in fault["nodes"]]
@@ -240,7 +280,7 @@ class History:
         for run in self.runs.values():
             if run.number in fault_runs:
                 run.recovery_sequence = self.find_last_claim(run)
-            if run.number <= max(fault_runs, default=0):
+            if run.number <= max(fault_runs, default=0) and not run.has_hardware:
                 self.restore_trigger_times(run, seen_times[run.number])
 
     def find_last_claim(self, run):
@@ -258,11 +298,7 @@ class History:
                 if event not in times:
                     times[event] = block["start_time"]
                     run.latest_trigger_times[event] = block["end_time"]
-        closed_count = sum(chunk["ends_block"] for chunk in run.chunks)
-        run.has_lost_record = (len(times) > len(run.trigger_times)
-                               or closed_count < len(run.luminosity_blocks))
-        run.unrecorded_events = times.keys() - run.trigger_times.keys()
-        run.trigger_times = dict(sorted(times.items()))
+        run.complete_trigger_times(times)
 
     def add_incarnation(self, incarnation):
         self.incarnations[incarnation["source"]].append(incarnation)

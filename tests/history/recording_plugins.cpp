@@ -13,11 +13,14 @@
 #include <cstring>
 #include <deque>
 #include <filesystem>
+#include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <string>
 #include <system_error>
+#include <talvik/source.hpp>
 #include <thread>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -109,7 +112,9 @@ class RecordFile {
 class Source {
  public:
   Source(const talvik_plugin_context& context, const nlohmann::json& parameters)
-      : source_(static_cast<uint16_t>(context.node_index)),
+      : Source(context.node_index, context, parameters) {}
+  Source(uint32_t source, const auto& context, const nlohmann::json& parameters)
+      : source_(static_cast<uint16_t>(source)),
         mean_size_(parameters.value("mean_size", 500U)),
         drop_modulus_(parameters.value("drop_modulus", 0U)),
         set_checksum_(context.set_checksum),
@@ -174,6 +179,44 @@ class Source {
   std::deque<talvik_trigger> pending_;
 };
 
+// A Source that takes its triggers from the log of trigger_hardware.py. It misses those that fire
+// before the readout has started or joined the run.
+class FrontEnd {
+ public:
+  FrontEnd(const talvik_source_context& context, const nlohmann::json& parameters)
+      : source_(context.source, context, parameters),
+        log_(parameters.at("record_directory").get<std::string>() + "/hardware.triggers") {
+    if (!log_) throw std::runtime_error("record_directory has no file hardware.triggers");
+  }
+
+  int apply_transition(const talvik_transition& transition) {
+    if (std::exchange(run_, transition.run) != transition.run) {
+      position_ = log_.seekg(0, std::ios::end).tellg() / kRecordSize * kRecordSize;
+    }
+    return TALVIK_OK;
+  }
+
+  size_t read_fragments(const talvik_fragment_batch& batch) {
+    log_.seekg(position_);
+    for (Record record{}; log_.read(reinterpret_cast<char*>(&record), kRecordSize);
+         position_ += kRecordSize) {
+      const talvik_trigger trigger{record.event, record.trigger_time_ns, record.run};
+      if (record.run == run_) source_.add_triggers(&trigger, 1);
+    }
+    log_.clear();
+    return talvik::fill_batch(batch,
+                              [this](auto* header) { return source_.read_fragment(header); });
+  }
+
+ private:
+  static constexpr std::streamoff kRecordSize = sizeof(Record);
+
+  Source source_;
+  std::ifstream log_;
+  std::streamoff position_ = 0;
+  uint32_t run_ = 0;
+};
+
 uint64_t compute_fragment_digest(const talvik_fragment& fragment) {
   if (fragment.payload == nullptr) return 0;
   if (fragment.payload_size == 0) return kEmptyDigest;
@@ -195,6 +238,7 @@ class Selection {
         error_modulus_(parameters.value("error_modulus", 0U)),
         crash_modulus_(parameters.value("crash_modulus", 0U)),
         hang_modulus_(parameters.value("hang_modulus", 0U)),
+        slow_modulus_(parameters.value("slow_modulus", 0U)),
         sleep_time_(parameters.value("sleep_us", 0U)),
         file_(parameters, "selection") {
     file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0, 0, 0, 0,
@@ -215,6 +259,9 @@ class Selection {
     file_.append_record({Kind::kVerdict, result, damaged_source, event.run, event.event,
                          event.trigger_time_ns, digest, read_unix_time_ns()});
     std::this_thread::sleep_for(sleep_time_);
+    if (is_multiple(mix_bits(digest + 4), slow_modulus_)) {
+      std::this_thread::sleep_for(std::chrono::milliseconds(mix_bits(digest + 5) % 1000));
+    }
     if (result == kResultCrash) std::_Exit(3);
     if (result == kResultHang) std::this_thread::sleep_for(std::chrono::hours(1));
     if (result >= kResultError) return 1;
@@ -234,12 +281,13 @@ class Selection {
   uint32_t error_modulus_;
   uint32_t crash_modulus_;
   uint32_t hang_modulus_;
+  uint32_t slow_modulus_;
   std::chrono::microseconds sleep_time_;
   RecordFile file_;
 };
 
-template <typename Plugin>
-void* create_instance(const talvik_plugin_context* context, char* error, size_t error_capacity) {
+template <typename Plugin, typename Context>
+void* create_instance(const Context* context, char* error, size_t error_capacity) {
   try {
     return new Plugin(*context, nlohmann::json::parse(context->parameters));
   } catch (const std::exception& exception) {
@@ -286,3 +334,24 @@ const talvik_selection_plugin* talvik_get_selection_plugin() {
       }};
   return &plugin;
 }
+
+#ifdef HISTORY_HARDWARE
+const talvik_source_plugin_v2* talvik_get_source_plugin_v2() {
+  static const talvik_source_plugin_v2 plugin = {
+      .abi_version = TALVIK_ABI_VERSION_2,
+      .struct_size = sizeof plugin,
+      .name = "history",
+      .version = "1",
+      .create = create_instance<FrontEnd>,
+      .destroy = destroy_instance<FrontEnd>,
+      .read_fragments =
+          [](void* instance, const talvik_fragment_batch* batch, int64_t) {
+            return static_cast<FrontEnd*>(instance)->read_fragments(*batch);
+          },
+      .apply_transition =
+          [](void* instance, const talvik_transition* transition, int64_t, char*, size_t) {
+            return static_cast<FrontEnd*>(instance)->apply_transition(*transition);
+          }};
+  return &plugin;
+}
+#endif

@@ -3,6 +3,7 @@
 
 import argparse
 import collections
+import contextlib
 import functools
 import json
 import os
@@ -19,27 +20,43 @@ from pathlib import Path
 from check_history import check_history, format_result, read_client_records
 from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario, format_scenario, parse_quantity
-from node_cluster import NodeCluster, create_host_table, list_nodes
+from node_cluster import SUPERVISED_COMMAND, NodeCluster, create_host_table, list_nodes
 from schedule_profiles import PROFILES, apply_profile
 from step_runner import StepRunner, audit_cluster
-from summarize_host import summarize_host, summarize_storage, write_summary
+from summarize_host import add_destination, summarize_host, summarize_storage, write_summary
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 BUILD_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "build"
 TALVIK = os.environ.get("TALVIK_BINARY", str(BUILD_DIRECTORY / "bin/talvik"))
 PLUGINS = os.environ.get("HISTORY_PLUGINS",
                          str(BUILD_DIRECTORY / "tests/history/libhistory_plugins.so"))
+HARDWARE_PLUGINS = str(Path(PLUGINS).with_name("libhistory_hardware_plugins.so"))
+# These tables of a schedule are not for Talvik.
+CAMPAIGN_TABLES = ("step", "hardware", "transfer")
 COMMAND_INTERVAL_S = 3
 RUN_TIMEOUT_S = 120  # For each run, beyond the launcher's own stall detection.
 
 
 def write_scenario(scenario, directory):
-    for section in (scenario["fragments"], scenario["selection"]):
-        section["plugin"] = PLUGINS
-        section["parameters"]["record_directory"] = str(directory / "records")
+    has_hardware = "hardware" in scenario
+    for name in ("fragments", "selection", *["trigger"] * has_hardware):
+        scenario[name]["plugin"] = HARDWARE_PLUGINS if has_hardware else PLUGINS
+        scenario[name].setdefault("parameters", {})["record_directory"] = str(directory / "records")
     path = directory / "scenario.toml"
-    path.write_text(format_scenario(scenario))
+    path.write_text(format_scenario(
+        {name: table for name, table in scenario.items() if name not in CAMPAIGN_TABLES}))
     return path
+
+
+@contextlib.contextmanager
+def run_script(name, *arguments, prefix=(), **options):
+    """Runs a script of this directory until the context ends."""
+    with subprocess.Popen([*prefix, *SUPERVISED_COMMAND, sys.executable, "-B",
+                           SOURCE_DIRECTORY / name, *arguments], **options) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
 
 
 def create_client_command(config_path, directory, seed):
@@ -48,20 +65,34 @@ def create_client_command(config_path, directory, seed):
             "--command-interval", str(COMMAND_INTERVAL_S)]
 
 
-def start_client(launcher, directory, seed):
-    """Starts the client in the launcher's network namespace. Returns None if `launcher` exits."""
+def wait_for_nodes(launcher, directory):
+    """Returns the prefix of a command in the launcher's network, or None if `launcher` exits."""
     while "nodes ready" not in (directory / "launcher.log").read_text():
         if launcher.poll() is not None:
             return None
         time.sleep(0.02)
-    command = create_client_command(directory / "data/cluster.toml", directory, seed)
     namespaces = [option for name, option in (("user", "--user"), ("net", "--net"))
                   if not os.path.samefile(f"/proc/{launcher.pid}/ns/{name}",
                                           f"/proc/self/ns/{name}")]
-    if namespaces:
-        command = ["nsenter", "-t", str(launcher.pid), "--preserve-credentials", *namespaces,
-                   *command]
-    return subprocess.Popen(command)
+    return namespaces and ["nsenter", "-t", str(launcher.pid), "--preserve-credentials",
+                           *namespaces]
+
+
+def start_transfers(stack, prefix, scenario, directory):
+    for _ in range(scenario.get("transfer", {}).get("process_count", 0)):
+        log = stack.enter_context((directory / "transfer.log").open("a"))
+        stack.enter_context(run_script(
+            "transfer_loop.py", TALVIK, "transfer", directory / "destination", "--config",
+            directory / "data/cluster.toml", "--follow", "--prune", "--redundant", prefix=prefix,
+            stdout=log, stderr=log))
+
+
+def complete_transfer(directory):
+    """Transfers what is left from the stopped cluster, and returns the failures."""
+    result = subprocess.run([TALVIK, "transfer", directory / "destination", "--data",
+                             directory / "data", "--allow-lost-trigger-record"], text=True,
+                            capture_output=True)
+    return [f"talvik transfer failed: {result.stderr}"] if result.returncode else []
 
 
 def record_history(scenario, directory, crash_time=None):
@@ -75,8 +106,12 @@ def record_history(scenario, directory, crash_time=None):
              "--report", directory / "report.json"], stdout=log, stderr=log)
     client = None
     try:
-        client = start_client(launcher, directory, scenario["seed"])
-        launcher.wait(crash_time or RUN_TIMEOUT_S * scenario["trigger"]["runs"])
+        with contextlib.ExitStack() as stack:
+            if (prefix := wait_for_nodes(launcher, directory)) is not None:
+                client = subprocess.Popen(prefix + create_client_command(
+                    directory / "data/cluster.toml", directory, scenario["seed"]))
+                start_transfers(stack, prefix, scenario, directory)
+            launcher.wait(crash_time or RUN_TIMEOUT_S * scenario["trigger"]["runs"])
     except subprocess.TimeoutExpired:
         pass
     finally:
@@ -92,9 +127,7 @@ def record_history(scenario, directory, crash_time=None):
 
 def record_steps(scenario, directory):
     """Executes the steps of `scenario` without the launcher, and returns the failures."""
-    configuration = {name: table for name, table in scenario.items() if name != "step"}
-    config_path = write_scenario({**configuration, "host": [create_host_table(directory)]},
-                                 directory)
+    config_path = write_scenario({**scenario, "host": [create_host_table(directory)]}, directory)
     with (NodeCluster(TALVIK, config_path, list_nodes(scenario["cluster"])) as cluster,
           (directory / "client.jsonl").open("a") as output):
         client = subprocess.Popen(create_client_command(config_path, directory, scenario["seed"]))
@@ -168,20 +201,32 @@ def load_history(directory):
     faults += [{"action": "replace_disk", "nodes": [fault["target"]], "run": fault.get("run"),
                 "start_s": parse_quantity(fault.get("at", 0))}
                for fault in scenario.get("fault", []) if fault.get("disk", "intact") != "intact"]
-    return ([summarize_host(directory / "data", directory / "records", with_trigger_times=True)],
-            read_client_records(directory / "client.jsonl"), faults)
+    summary = summarize_host(directory / "data", directory / "records", with_trigger_times=True)
+    if (directory / "destination").exists():
+        add_destination(summary, directory / "destination")
+    return [summary], read_client_records(directory / "client.jsonl"), faults
+
+
+def execute_schedule(scenario, directory, crash_time, loses_log):
+    """Returns the failures."""
+    with contextlib.ExitStack() as stack:
+        if "hardware" in scenario:
+            stack.enter_context(run_script(
+                "trigger_hardware.py", "--records", directory / "records", "--rate",
+                str(scenario["trigger"]["rate"]), stdout=subprocess.PIPE)).stdout.readline()
+        if "step" in scenario:
+            return record_steps(scenario, directory)
+        failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
+        failures += restore_log(directory) if loses_log else []
+        failures += record_history(scenario, directory)
+    return failures + (complete_transfer(directory) if "transfer" in scenario else [])
 
 
 def check_scenario(scenario, directory, crash_time=None, loses_log=False):
     directory.mkdir(parents=True)
     (directory / "client.jsonl").touch()
     (directory / "schedule.toml").write_text(format_scenario(scenario))
-    if "step" in scenario:
-        failures = record_steps(scenario, directory)
-    else:
-        failures = crash_cluster(scenario, directory, crash_time) if crash_time else []
-        failures += restore_log(directory) if loses_log else []
-        failures += record_history(scenario, directory)
+    failures = execute_schedule(scenario, directory, crash_time, loses_log)
     summaries, client_records, faults = load_history(directory)
     write_summary(summaries[0], directory / "host.summary")
     history = check_history(summaries, client_records, faults)
@@ -203,6 +248,8 @@ def check_seed(arguments, seed):
                 else draw_scenario(seed, arguments.runs, arguments.duration))
     if arguments.profile:
         apply_profile(scenario, arguments.profile)
+    if arguments.hardware:
+        scenario["hardware"] = {}
     directory = arguments.output.resolve() / f"seed-{seed}"
     crash_time = random.Random(seed).uniform(0.1, 1) * arguments.duration
     has_crash = arguments.crash or arguments.lose_log
@@ -229,6 +276,8 @@ def main():
                         help="as --crash, but deletes the etcd disks and runs `talvik restore-log`")
     parser.add_argument("--profile", choices=[*PROFILES, "mixed"],
                         help="concentrates the schedule on one mechanism")
+    parser.add_argument("--hardware", action="store_true",
+                        help="takes the triggers from trigger_hardware.py, not from the generator")
     arguments = parser.parse_args()
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.jobs) as executor:

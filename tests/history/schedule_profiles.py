@@ -171,6 +171,17 @@ class ProfileDrawer(FaultDrawer):
             for name, prescales in (("first", [1, 2]), ("second", [0, 3]))]
         self.add_incidents(self.draw_readout_outage, 1)
 
+    def apply_transfer(self):
+        """Transfers prune each luminosity block during the faults, and are killed at random."""
+        self.keep_faults(0.7)
+        self.choose_address_count()
+        self.scenario["transfer"] = {"process_count": self.random.choice([1, 2])}
+        self.scenario["trigger"]["luminosity_block"] = "500ms"
+        self.scenario["storage"]["segment_max_age"] = "500ms"
+        self.scenario["selection"]["path"] = [
+            {"name": "first", "streams": ["physics", "express"]},
+            {"name": "second", "streams": self.random.choice([[], ["physics"]])}]
+
     def apply_trigger_swaps(self):
         apply_steps(self.scenario, self.random, ["trigger"])
 

@@ -55,7 +55,19 @@ def summarize_host(data_directory, record_directory, with_trigger_times=False, m
                                                                               selection_paths)
     for path in selection_paths:
         summary["verdicts"] += plugin_records.summarize_selection(path)
+    summary["hardware_triggers"] = plugin_records.collect_trigger_times(
+        record_directory.glob("hardware.triggers"))
+    summary["hardware_runs"] = [json.loads(line) for path in record_directory.glob("hardware.runs")
+                                for line in path.read_text().splitlines()]
     return summary
+
+
+def add_destination(summary, directory):
+    """Adds the events in the destination `directory` of `talvik transfer` to `summary`."""
+    summary["transferred_events"] = [
+        event for path in sorted(directory.glob("run-*/blocks/block-*.json"))
+        for event in collect_items(file_formats.read_transferred_block(path), path,
+                                   summary["errors"])]
 
 
 def write_summary(summary, path):
@@ -73,12 +85,15 @@ def main():
     parser.add_argument("--output", type=Path, required=True)
     parser.add_argument("--trigger-times", action="store_true",
                         help="needed if the trigger's disk was replaced; about 5 bytes an event")
+    parser.add_argument("--destination", type=Path, help="of a complete `talvik transfer`")
     arguments = parser.parse_args()
     if not arguments.data.is_dir():
         parser.error(f"--data={arguments.data} is not a directory")
     with ProcessPoolExecutor() as executor:
         summary = summarize_host(arguments.data, arguments.records, arguments.trigger_times,
                                  executor.map)
+    if arguments.destination:
+        add_destination(summary, arguments.destination)
     write_summary(summary, arguments.output)
 
 

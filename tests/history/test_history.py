@@ -49,6 +49,38 @@ def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 
 
+@pytest.fixture(scope="module")
+def hardware_run(tmp_path_factory):
+    """The directory and history of a run with trigger hardware, a transfer, and restarts."""
+    scenario = {**apply_profile(draw_scenario(5, 1, 4), "transfer"), "hardware": {}}
+    scenario.pop("network", None)
+    scenario["cluster"].update(readouts=4, filters=2)
+    scenario["fault"] = [
+        {"action": "restart", "target": target, "at": f"{700 * number}ms", "for": "200ms"}
+        for number, target in enumerate(["trigger:0", "storage:0", "manager:leader"], 1)]
+    directory = tmp_path_factory.mktemp("hardware") / "history"
+    return directory, check_scenario(scenario, directory)
+
+
+def test_hardware_and_transfer_keep_every_promise(hardware_run):
+    history = hardware_run[1]
+    assert_no_violation(history)
+    assert history.statistics["hardware_triggers"] and history.statistics["transferred_copies"]
+
+
+@pytest.mark.parametrize("check, member, plant_defect", [
+    ("one_outcome", "hardware_triggers", lambda rows: rows.append((1, rows[-1][1] + 1, 10**10))),
+    ("hardware", "hardware_triggers", lambda rows: rows.clear()),
+    ("hardware", "hardware_runs", lambda rows: rows[0].update(dead_time=10**10)),
+    ("transfer", "transferred_events", lambda rows: rows.pop(0)),
+    ("transfer", "transferred_events", lambda rows: rows.append(rows[0])),
+    ("stored_events", "transferred_events", lambda rows: rows[0].update(digest=0))])
+def test_checker_rejects_tampered_log_or_destination(hardware_run, check, member, plant_defect):
+    summaries, client_records, faults = load_history(hardware_run[0])
+    plant_defect(summaries[0][member])
+    assert check in check_history(summaries, client_records, faults).violations
+
+
 def test_restored_log_keeps_every_promise(tmp_path):
     scenario = {**draw_scenario(4, 2, 3), "fault": []}
     assert_no_violation(check_scenario(scenario, tmp_path / "history", 2, loses_log=True))
@@ -67,7 +99,7 @@ def overloaded_run(tmp_path_factory):
     scenario["fault"] = []
     scenario["fragments"]["parameters"]["drop_modulus"] = 0
     scenario["readout"]["buffer_size"] = "256kB"
-    scenario["selection"]["parameters"] = {"accept_modulus": 3, "sleep_us": 3500}
+    scenario["selection"].update(slots=1, parameters={"accept_modulus": 3, "sleep_us": 3500})
     directory = tmp_path_factory.mktemp("overload") / "history"
     return directory, check_scenario(scenario, directory)
 

@@ -1,0 +1,42 @@
+"""Checks the files of `talvik transfer`. check_events.py verifies the fragments of their events."""
+
+from history_model import FLAG_SELECTION_ERROR, PATH_NAMES
+
+
+def list_expected_streams(run, outcome):
+    if not outcome.kept:
+        return set()
+    if outcome.kept["flags"] & FLAG_SELECTION_ERROR:
+        return {"errors"}
+    if not outcome.is_selected():
+        return {"incomplete"}
+    streams = {path["name"]: path.get("streams")
+               for path in run.configuration.get("selection", {}).get("path", [])}
+    return {stream for index, name in enumerate(PATH_NAMES) if outcome.kept["paths"] >> index & 1
+            for stream in streams.get(name) or ["untagged"]}
+
+
+def check_event_files(history, run, block, event):
+    outcome = run.outcomes[event]
+    copies = history.transferred_events.get((run.number, event), [])
+    history.expect_equal(
+        "transfer", f"run={run.number} event={event} (stream, luminosity block)",
+        sorted((copy["stream"], copy["block"]) for copy in copies),
+        sorted((stream, block) for stream in list_expected_streams(run, outcome)))
+    history.statistics.update(transferred_copies=len(copies), pruned_events=int(
+        bool(outcome.kept) and history.is_pruned(outcome.block)))
+
+
+def check_transfer(history):
+    """The last transfer ran after every prune, so an event that was pruned early has no file."""
+    if history.transferred_events is None:
+        for prune in history.records["block_prune"]:
+            history.report("transfer", f"no transfer has requested prune={prune}")
+        return
+    for run in history.runs.values():
+        for block in run.luminosity_blocks:
+            for event in run.outcomes.keys() & range(block["first_event"], block["end_event"]):
+                check_event_files(history, run, block["block"], event)
+    for run_number, event in history.transferred_events:
+        if run_number not in history.runs or event not in history.runs[run_number].outcomes:
+            history.report("transfer", f"run={run_number} event={event} has a file and no outcome")
