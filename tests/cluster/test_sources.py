@@ -42,10 +42,11 @@ def test_take_data_beyond_the_buffer_time_while_one_event_is_undecided(cluster):
 
 
 def test_run_a_plugin_per_group_and_mask_the_group_by_name(cluster):
-    launcher = cluster.start_run({"trigger.duration": "1h", "selection.accept_fraction": 1,
-                                  "fragments.group": [
+    groups = [
         {"name": "ecal", "sources": "0-1", "plugin": ECHO_SOURCE, "parameters": {"gain": 2}},
-        {"name": "muon", "sources": "2", "plugin": ECHO_SOURCE, "parameters": {"faulty": True}}]})
+        {"name": "muon", "sources": "2", "plugin": ECHO_SOURCE, "parameters": {"faulty": True}}]
+    launcher = cluster.start_run({"trigger.duration": "1h", "selection.accept_fraction": 1,
+                                  "fragments.group": groups})
     alarm = find_alarm(cluster.wait_for_events(), "source_health")
     assert re.search("readout:2 .*the fan has stopped", alarm["message"])
     cluster.control("mask", "ecal")

@@ -147,14 +147,16 @@ void BatchReplicator::update_batch(Batch& batch, Time now) {
   };
   NodeList candidates = copies.size() < kCopyCount ? list_candidates(batch) : NodeList{};
   for (const uint16_t node : candidates) {
+    if (is_useless(node)) continue;
+    // To go on to another node with standing credit would keep the filter on one pair of nodes.
     const StorageNode& state = connected_nodes_.at(node);
-    if (batch.kind == WriteCreditRequest::kAccepted &&
-        now < state.answer_time + kStandingCreditLifetime &&
-        state.unacknowledged_bytes + batch.size_bytes <= state.standing_credit_bytes &&
-        !is_useless(node)) {
-      send_batch(batch, node, now);
-      copies.push_back(node);
+    if (batch.kind != WriteCreditRequest::kAccepted ||
+        now >= state.answer_time + kStandingCreditLifetime ||
+        state.unacknowledged_bytes + batch.size_bytes > state.standing_credit_bytes) {
+      break;
     }
+    send_batch(batch, node, now);
+    copies.push_back(node);
   }
   std::erase_if(batch.writes, [&](const Write& write) {
     if (write.state == Write::kFailed) return now - write.time > kRetryDelay;

@@ -1,26 +1,30 @@
 #pragma once
 
-#include <list>
+#include <map>
 
 #include "base/random.h"
 #include "config/config.h"
-#include "roles/common/failure_domains.h"
 #include "roles/filter/attempt.h"
+#include "roles/filter/batch_replicator.h"
 #include "wire/manager_messages.h"
-#include "wire/storage_messages.h"
 
 namespace talvik {
 
-/// Writes batches of kept events to storage nodes until two failure domains have synced them.
+/// Lays out kept events as batches, and completes their reports once they have two copies.
 class BatchWriter {
  public:
   /// `seed` must differ at each start of each filter: it makes the batch ids.
   BatchWriter(const Config& config, Transport& transport, uint64_t seed);
 
-  void handle_connect(uint16_t node) { nodes_[node].connected = true; }
-  void handle_disconnect(uint16_t node);
-  void handle_status(const ManagerStatus& status);
-  void handle_result(uint16_t node, const BatchWriteResult& result, Time now);
+  void handle_connect(uint16_t node) { replicator_.handle_connect(node); }
+  void handle_disconnect(uint16_t node) { replicator_.handle_disconnect(node); }
+  void handle_status(const ManagerStatus& status) {
+    replicator_.set_writable_nodes(status.writable_storage);
+  }
+  /// Takes any message of a storage node. Returns false if it is malformed.
+  [[nodiscard]] bool handle_message(const Frame& frame, Time now) {
+    return replicator_.handle_message(frame, now);
+  }
 
   /// Starts to write `report.outcome.kept`, which are events of `attempt`.
   void add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report, Time now);
@@ -30,16 +34,9 @@ class BatchWriter {
   Time advance(std::vector<OutcomeReport>& stored, Time now);
 
   /// An unusable storage node, if fewer than two are usable; or a silent one that a batch needs.
-  std::optional<uint16_t> find_blocking_node() const;
+  std::optional<uint16_t> find_blocking_node() const { return replicator_.find_blocking_node(); }
 
  private:
-  struct Write {
-    enum State : uint8_t { kSent, kSynced, kFailed };
-    uint16_t node;
-    Time time;
-    State state = kSent;
-    uint64_t incarnation = 0;
-  };
   struct Batch {
     std::shared_ptr<Attempt> attempt;
     OutcomeReport report;
@@ -47,30 +44,11 @@ class BatchWriter {
     BatchHeader header;
     std::vector<StoredEventHeader> event_headers;
     std::vector<ByteView> parts;  // Views of the headers above, and of event memory.
-    std::vector<Write> writes;
-  };
-  struct StorageNode {
-    bool connected = false;
-    bool writable = false;
-    size_t unanswered_count = 0;
-    Time wait_start;  // Of the present wait for an answer.
   };
 
-  bool is_in_new_domain(uint16_t node, std::span<const uint16_t> other_nodes) const;
-  bool finish_batch(Batch& batch);
-  std::optional<uint16_t> find_silent_node(Time now) const;
-  void send_writes(Batch& batch, Time now);
-  std::optional<uint16_t> choose_node(const Batch& batch, std::span<const uint16_t> timely_nodes,
-                                      bool is_hedge, Time now);
-  Duration get_write_timeout(const Batch& batch) const;
-
-  Transport& transport_;
   Random random_;
-  std::vector<StorageNode> nodes_;
-  FailureDomains domains_;
-  std::list<Batch> batches_;
-  std::optional<uint16_t> silent_node_;
-  Duration mean_write_time_{};
+  BatchReplicator replicator_;
+  std::map<uint64_t, Batch> batches_;  // By batch id.
 };
 
 }  // namespace talvik

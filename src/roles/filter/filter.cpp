@@ -36,10 +36,7 @@ PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
 
 bool Filter::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kReadout) return puller_.handle_response(frame, now);
-  if (frame.peer.role == Role::kStorage) {
-    return dispatch_message<BatchWriteResult>(
-        frame, [&](const auto& result) { writer_.handle_result(frame.peer.index, result, now); });
-  }
+  if (frame.peer.role == Role::kStorage) return writer_.handle_message(frame, now);
   return dispatch_message<Assignment>(frame,
                                       [&](const Assignment& assignment) {
                                         if (!assignment.events.is_valid()) return false;

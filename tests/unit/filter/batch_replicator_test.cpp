@@ -100,6 +100,7 @@ TEST_F(BatchReplicatorTest, replace_copy_of_disconnected_node_at_once) {
 
 TEST_F(BatchReplicatorTest, use_standing_credit_only_within_its_size) {
   grant_credits({0, 2});
+  replicator.set_writable_nodes({0, 2});
   for (const uint16_t node : {0, 2}) acknowledge_batch(node, 1500);
   take_receivers<WriteCreditRequest>();
   take_receivers<BatchWrite>();
@@ -108,6 +109,14 @@ TEST_F(BatchReplicatorTest, use_standing_credit_only_within_its_size) {
   EXPECT_THAT(take_receivers<WriteCreditRequest>(), IsEmpty());
   add_batch();
   EXPECT_THAT(take_receivers<BatchWrite>(), IsEmpty());
+}
+
+TEST_F(BatchReplicatorTest, keep_asking_nodes_without_standing_credit) {
+  grant_credits({0, 2});
+  for (const uint16_t node : {0, 2}) acknowledge_batch(node, 1 << 20);
+  take_receivers<WriteCreditRequest>();
+  for (int count = 0; count < 20; ++count) add_batch();
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), testing::IsSupersetOf({1, 3}));
 }
 
 }  // namespace
