@@ -72,9 +72,10 @@ std::string describe_message(const Message& message) {
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
                     ReadoutStatus, FragmentRequest, FragmentResponse, PullProbe, PullEcho,
                     FilterStatus, Assignment, Cancellation, OutcomeReport, ProgressReport,
-                    HeldBlock, BlockReturn, BatchWrite, BatchWriteResult, StorageStatus,
-                    LedgerEntries, RelocationRequest, LedgerFileRequest, LedgerFileResponse,
-                    FetchRequest, FetchResponse, CopyRequest, CopyResponse>(message));
+                    HeldBlock, BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit,
+                    WriteCreditReturn, BatchWriteResult, StorageStatus, LedgerEntries,
+                    RelocationRequest, LedgerFileRequest, LedgerFileResponse, FetchRequest,
+                    FetchResponse, CopyRequest, CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

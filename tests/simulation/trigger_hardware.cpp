@@ -128,12 +128,19 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
   }
 
   TransitionResult apply_transition(const talvik_transition& transition, Time /*now*/) override {
-    if (hardware_.simulator_.draw_chance(0.5)) return {TransitionResult::kPending};
+    if (is_stalled() || hardware_.simulator_.draw_chance(0.5)) return {TransitionResult::kPending};
     run_ = transition.run;
     return {};
   }
 
   bool read_fragment(FragmentHeader* fragment, Time now) override {
+    std::deque<Bytes>& injected = hardware_.injected_fragments;
+    if (!injected.empty()) std::memcpy(fragment, injected.front().data(), injected.front().size());
+    if (!injected.empty() && fragment->source == process_.get_id().index) {
+      injected.pop_front();
+      return true;
+    }
+    if (is_stalled()) return false;
     const bool has_fragment = source_->read_fragment(fragment, now);
     unread_count_ = has_fragment && unread_count_ > 0 ? unread_count_ - 1 : 0;
     return has_fragment;
@@ -149,6 +156,11 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
   }
 
  private:
+  bool is_stalled() const {
+    return hardware_.is_front_end_stalled &&
+           hardware_.is_front_end_stalled(process_.get_id().index);
+  }
+
   TriggerHardware& hardware_;
   Process& process_;
   std::unique_ptr<FragmentSource> source_;

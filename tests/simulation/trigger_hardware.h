@@ -43,6 +43,11 @@ class TriggerHardware {
   double loss_probability = 0;
   /// Of each write: it arrives up to 600 ms late, also if its process has stopped by then.
   double late_probability = 0;
+  /// If set: a front end delivers only injected fragments, and completes no transition, while this
+  /// returns true.
+  std::function<bool(SourceId)> is_front_end_stalled;
+  /// Fragments that the front end of their `source` delivers next.
+  std::deque<Bytes> injected_fragments;
 
   /// The plug-in of a trigger process.
   std::unique_ptr<TriggerDevice> create_device(Process& trigger);

@@ -24,10 +24,15 @@ constexpr Duration kSilenceTimeout = 1s;
 }  // namespace
 
 BatchReplicator::BatchReplicator(FailureDomains domains, Transport& transport, uint64_t seed)
-    : domains_(domains),
+    : domains_(std::move(domains)),
       transport_(transport),
       random_(seed),
       write_seconds_(kWriteTimeWindow, to_seconds(kInitialWriteTime)) {}
+
+void BatchReplicator::set_domains(FailureDomains domains) {
+  domains_ = std::move(domains);
+  update_usable_nodes();
+}
 
 void BatchReplicator::handle_connect(uint16_t node) {
   connected_nodes_[node] = {};

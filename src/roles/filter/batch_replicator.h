@@ -22,6 +22,7 @@ class BatchReplicator {
 
   BatchReplicator(FailureDomains domains, Transport& transport, uint64_t seed);
 
+  void set_domains(FailureDomains domains);
   void handle_connect(uint16_t node);
   void handle_disconnect(uint16_t node);
   /// `nodes` is ManagerStatus::writable_storage.

@@ -16,6 +16,9 @@ class BatchWriter {
   /// `seed` must differ at each start of each filter: it makes the batch ids.
   BatchWriter(const Config& config, Transport& transport, uint64_t seed);
 
+  void handle_membership(const Membership& members) {
+    replicator_.set_domains(FailureDomains(members));
+  }
   void handle_connect(uint16_t node) { replicator_.handle_connect(node); }
   void handle_disconnect(uint16_t node) { replicator_.handle_disconnect(node); }
   void handle_status(const ManagerStatus& status) {

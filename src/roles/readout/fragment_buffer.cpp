@@ -93,14 +93,28 @@ void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
   if (!properties_.needs_triggers) start_timeouts(end_event, now);
 }
 
+void FragmentBuffer::expect_gaps(Time now) {
+  if (!properties_.needs_triggers) expected_gap_time_ = now + 2 * settings_.source_timeout;
+}
+
+void FragmentBuffer::set_excluded(bool is_excluded, Time now) {
+  if (is_excluded) expect_gaps(now);
+  if (is_excluded_ && !is_excluded && !is_source_silent_) timeouts_.mark_delivery(0);
+  is_excluded_ = is_excluded;
+}
+
 FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration> run_time,
                                                           Time now) {
   timeouts_.advance_clock(!is_full_, now);
+  if (now < expected_gap_time_)
+    expected_gap_end_ = std::max(accepted_below_, timeouts_.get_triggered_end());
   ReadResult result;
   std::array<FragmentHeader*, kBatchSize> fragments;  // NOLINT(*-member-init): an output.
   for (size_t count = 1; count > 0;) {
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
+    if (is_full_) expire_blocked_events(now);
     if (is_full_ || result.has_more_input) return result;
+    blocked_time_.reset();
     const std::span<const talvik_buffer> buffers = pool_.lend_buffers(properties_.buffer_count);
     const talvik_fragment_batch batch{.struct_size = sizeof batch,
                                       .buffer_count = static_cast<uint32_t>(buffers.size()),
@@ -117,7 +131,7 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   find_overtaken_events();
   timeouts_.expire_events();
   is_source_silent_ = timeouts_.is_source_silent();
-  resolve_below(timeouts_.get_expired_end());
+  expire_below(timeouts_.get_expired_end());
   return result;
 }
 
@@ -142,8 +156,8 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
     is_source_silent_ = false;
     // A gap before the latest fragment is no sign of silence.
     const EventNumber latest_event = std::max(timeouts_.get_overtaken_end(), recent_events_.back());
-    timeouts_.mark_delivery(
-        count_events(std::max(resolved_below_, latest_event + 1), timeouts_.get_triggered_end()));
+    timeouts_.mark_delivery(count_owed_fragments(std::max(index_.get_end_event(), latest_event + 1),
+                                                 timeouts_.get_triggered_end()));
   }
   return discarded_count;
 }
@@ -218,10 +232,17 @@ void FragmentBuffer::remove_fragments(EventInterval events) {
   }
 }
 
+// An expected gap must not make a required source count as silent.
+uint64_t FragmentBuffer::count_owed_fragments(EventNumber first, EventNumber end) const {
+  return count_events(is_excluded_ ? first : std::max(first, expected_gap_end_), end);
+}
+
 void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
   const EventNumber first = std::max(timeouts_.get_triggered_end(), resolved_below_ + early_count_);
   timeouts_.advance_clock(!is_full_, now);
-  timeouts_.mark_triggered(end_event, count_events(first, end_event));
+  if (end_event > credit_limit_) expect_gaps(now);
+  if (now < expected_gap_time_) expected_gap_end_ = std::max(expected_gap_end_, end_event);
+  timeouts_.mark_triggered(end_event, count_owed_fragments(first, end_event));
 }
 
 // A fragment whose stamp is unknown may be wild or stale. It shows a gap before it only if its
@@ -231,9 +252,30 @@ void FragmentBuffer::find_overtaken_events() {
   const EventNumber lowest = std::max(timeouts_.get_overtaken_end(), highest_released_fragment_);
   const EventNumber source_position = std::ranges::min(recent_events_);
   if (source_position <= timeouts_.get_overtaken_end()) return;
+  // An expected gap may be longer than all requests, which then show no trigger beyond it.
+  timeouts_.mark_overtaken(
+      std::min({timeouts_.get_triggered_end(), source_position, expected_gap_end_}));
   EventNumber end = std::min(timeouts_.get_triggered_end(), source_position + 1);
   while (end > lowest && index_.find_fragment(end - 1).empty()) --end;
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
+}
+
+// Later fragments have taken the room of a missing one. Their release may depend on a request that
+// waits for it, so it cannot wait for ever.
+void FragmentBuffer::expire_blocked_events(Time now) {
+  if (early_count_ == 0) return;
+  if (!blocked_time_) blocked_time_ = now;
+  if (now - *blocked_time_ < settings_.source_timeout) return;
+  EventNumber end = index_.get_end_event();
+  while (index_.find_fragment(end - 1).empty()) --end;
+  expire_below(std::min(end, timeouts_.get_triggered_end()));
+}
+
+void FragmentBuffer::expire_below(EventNumber event) {
+  EventNumber end = std::min(event, expected_gap_end_);
+  while (end > resolved_below_ && !index_.find_fragment(end - 1).empty()) --end;
+  if (end > resolved_below_) gap_end_ = end;
+  resolve_below(event);
 }
 
 // Marks the pending events below `event` as lost, and advances to the next pending event.

@@ -41,6 +41,8 @@ class FragmentBuffer {
   RunNumber get_run() const { return run_; }
   /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
+  /// After the highest lost event to which expect_gaps applies, or 0.
+  EventNumber get_gap_end() const { return gap_end_; }
   /// There is room for each lower event, whatever its size. It never decreases.
   EventNumber get_room_below() const { return room_below_; }
   /// The lower events may be triggered: their fragments survive even if the readout is paused now.
@@ -65,6 +67,11 @@ class FragmentBuffer {
   /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
   /// that needs triggers, only add_triggers does so.
   void mark_triggered(EventNumber end_event, Time now);
+  /// Records that a hardware trigger has fired, or may soon fire, events for which this buffer
+  /// granted no credit. Their loss is a gap, like that of a missed announcement.
+  void expect_gaps(Time now);
+  /// Records whether the source is down or masked, so that the trigger ignores its credit.
+  void set_excluded(bool is_excluded, Time now);
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
   /// Frees `events`, which ReleasedEvents::add_state has returned.
@@ -78,8 +85,11 @@ class FragmentBuffer {
   ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
   void record_delivery(EventNumber event, bool is_verified);
   void remove_fragments(EventInterval events);
+  uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
+  void expire_blocked_events(Time now);
+  void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
   void update_limits();
 
@@ -98,7 +108,12 @@ class FragmentBuffer {
   EventNumber room_below_;
   EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
   EventNumber credit_limit_;
+  EventNumber gap_end_ = 0;
+  EventNumber expected_gap_end_ = 0;  // It follows the credit until `expected_gap_time_`.
+  Time expected_gap_time_;
+  bool is_excluded_ = false;
   bool is_full_ = false;
+  std::optional<Time> blocked_time_;  // Since then it is full, with a gap before held fragments.
   bool is_source_silent_ = false;
   bool has_delivery_ = false;  // In the current batch.
 

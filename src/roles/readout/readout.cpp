@@ -141,6 +141,9 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
   if (!has_position()) return;
   if (buffer_->is_full() || properties_.descriptor < 0) read_time_ = Time{};
+  buffer_->set_excluded(std::ranges::binary_search(status.down_sources, settings_.source) ||
+                            std::ranges::binary_search(status.masked_sources, settings_.source),
+                        now);
   buffer_->mark_triggered(fired_end_, now);
   buffer_->release_events(new_events, now);
   if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
@@ -159,6 +162,7 @@ void Readout::handle_query(const TriggerBatch& query, Time now) {
   create_buffer(0, 0);
   read_source(now);
   create_buffer(run_, first_event);
+  if (first_event > query.counter_origin) buffer_->expect_gaps(now);
   controller_.request_start(run_, query.resync_count, query.counter_origin, first_event);
 }
 
@@ -198,6 +202,7 @@ void Readout::read_source(Time now) {
   const FragmentBuffer::ReadResult result =
       buffer_->read_fragments(run_clock_.get_run_time(now), now);
   counters_.discarded_fragments += result.discarded_count;
+  gap_end_ = std::max(gap_end_, buffer_->get_gap_end());
   last_read_time_ = now;
   const bool has_descriptor = properties_.descriptor >= 0;
   is_polling_ = has_descriptor && result.fragment_count >= kMinBusyPollFragments &&

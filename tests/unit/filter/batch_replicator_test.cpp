@@ -16,10 +16,7 @@ using testing::UnorderedElementsAre;
 class BatchReplicatorTest : public testing::Test {
  protected:
   BatchReplicatorTest() {
-    for (uint16_t node = 0; node < 4; ++node) {
-      nodes[{Role::kStorage, node}].failure_domain = 1 + node / 2;
-      replicator.handle_connect(node);
-    }
+    for (uint16_t node = 0; node < 4; ++node) replicator.handle_connect(node);
     replicator.set_writable_nodes({0, 1, 2, 3});
     add_batch();
   }
@@ -52,9 +49,9 @@ class BatchReplicatorTest : public testing::Test {
   Bytes payload = Bytes(1000);
   std::array<ByteView, 1> parts{payload};
   BatchKey key;
-  std::map<NodeId, NodeConfig> nodes;
   RecordingTransport transport;
-  BatchReplicator replicator{FailureDomains(nodes), transport, 1};
+  BatchReplicator replicator{FailureDomains(Membership{.storage_domains = {1, 1, 2, 2}}), transport,
+                             1};
   std::vector<BatchReplicator::StoredBatch> stored;
 };
 
