@@ -25,6 +25,7 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::corrupt_payloads, 1},
       {&FaultInjector::impair_log, 3},
       {&FaultInjector::impair_hardware_link, cluster.get_hardware() != nullptr ? 3 : 0},
+      {&FaultInjector::prune_blocks, 3},
       {&FaultInjector::issue_command, 8}};
   while (faults_.empty()) {
     for (const auto& [fault, weight] : weights) {
@@ -212,6 +213,21 @@ void FaultInjector::impair_hardware_link(Duration duration) {
                    hardware.loss_probability, to_seconds(duration));
   schedule_end(duration,
                [&hardware] { hardware.loss_probability = hardware.late_probability = 0; });
+}
+
+void FaultInjector::prune_blocks(Duration duration) {
+  const auto submit_prune = [this] {
+    const std::vector<BlockPrune>& prunes =
+        cluster_.get_checker().get_storage().get_possible_prunes();
+    if (prunes.empty()) return;
+    const BlockPrune& prune = simulator_.draw_chance(0.7)
+                                  ? prunes.back()
+                                  : prunes[simulator_.get_random().draw_below(prunes.size())];
+    cluster_.submit_command(
+        {.kind = Command::kPruneBlocks, .run = prune.run, .pruned_blocks = prune});
+  };
+  submit_prune();
+  schedule_end(duration, submit_prune);
 }
 
 void FaultInjector::issue_command(Duration duration) {

@@ -33,6 +33,8 @@ class FaultInjector {
   void corrupt_disk(Duration duration);
   void impair_log(Duration duration);
   void impair_hardware_link(Duration duration);
+  /// Acts as `talvik transfer --prune`, which needs the events only until it commits their pruning.
+  void prune_blocks(Duration duration);
   void issue_command(Duration duration);
 
   NodeId draw_node();

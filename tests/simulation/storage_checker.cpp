@@ -79,7 +79,7 @@ void StorageChecker::check_record(const LedgerRecord& record) {
   } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
     ++relocation_count_;
     for (const BatchKey& key : relocation->batches) {
-      if (pruned_runs_.contains(key.run)) continue;
+      if (is_pruned(key.run, key.first_event)) continue;
       simulator_.require(is_placed(key, relocation->kept_node) &&
                              is_placed(key, relocation->old_node) &&
                              !is_placed(key, relocation->new_node),
@@ -92,8 +92,22 @@ void StorageChecker::check_record(const LedgerRecord& record) {
     nodes_[change->node].incarnation =
         change->up ? std::optional(change->incarnation) : std::nullopt;
   } else if (const auto* prune = std::get_if<RunPrune>(&record)) {
-    pruned_runs_.insert(prune->run);
+    pruned_ends_[prune->run] = UINT64_MAX;
+  } else if (const auto* blocks = std::get_if<BlockPrune>(&record)) {
+    pruned_ends_[blocks->run] = std::max(pruned_ends_[blocks->run], blocks->end_event);
+  } else if (const auto* block = std::get_if<LuminosityBlock>(&record)) {
+    add_possible_prune(*block);
   }
+}
+
+void StorageChecker::add_possible_prune(const LuminosityBlock& block) {
+  BlockPrune prune{block.run, block.interval.luminosity_block + 1, block.interval.end_event};
+  if (auto batch = batches_.lower_bound({block.run, prune.end_event}); batch != batches_.begin()) {
+    const BlockOutcome& last = std::prev(batch)->second.outcome;
+    if (last.run == block.run && last.get_events().end > prune.end_event)
+      prune.end_event = last.first_event;
+  }
+  possible_prunes_.push_back(prune);
 }
 
 void StorageChecker::check_copy(const BatchKey& key, uint16_t node) {
@@ -109,7 +123,7 @@ void StorageChecker::check_copy(const BatchKey& key, uint16_t node) {
 
 bool StorageChecker::is_placed(const BatchKey& key, uint16_t node) const {
   const auto batch = batches_.find(key);
-  return batch != batches_.end() && !pruned_runs_.contains(key.run) &&
+  return batch != batches_.end() && !is_pruned(key.run, key.first_event) &&
          std::ranges::count(batch->second.outcome.storage_nodes, node) > 0;
 }
 
@@ -183,8 +197,11 @@ std::optional<std::string> StorageChecker::find_segment_defect(uint16_t node) {
     const auto parsed = parse_segment(inode->durable);
     const auto* index = std::get_if<SegmentIndex>(&parsed);
     if (index == nullptr) return fmt::format("damaged file: storage:{} {}", node, path);
+    const SegmentName name = parse_segment_name(path.substr(path.rfind('/') + 1)).value();
     for (const SegmentEntry& entry : index->entries) {
       const BatchKey key{index->header.run, entry.first_event, entry.batch_id};
+      // A pruned batch stays until its whole file can be deleted.
+      if (is_pruned(key.run, key.first_event) && !is_pruned(key.run, name.highest_event)) continue;
       if (!is_placed(key, node) || !keys.insert(key).second) {
         return "surplus copy: " + describe_copy(key, node);
       }

@@ -23,6 +23,8 @@ class StorageChecker {
   /// Returns the first difference between the disks and the ledger at `position`, if any.
   std::optional<std::string> find_defect(LedgerPosition position);
 
+  /// Returns the records that a transfer may commit: one for each closed luminosity block.
+  const std::vector<BlockPrune>& get_possible_prunes() const { return possible_prunes_; }
   bool has_corruption() const { return std::ranges::any_of(nodes_, &StorageNode::is_corrupted); }
   uint64_t get_batch_count() const { return batches_.size(); }
   uint64_t get_relocation_count() const { return relocation_count_; }
@@ -40,6 +42,10 @@ class StorageChecker {
     std::set<BatchKey> durable;  // Acknowledged or published since the last damage.
   };
 
+  void add_possible_prune(const LuminosityBlock& block);
+  bool is_pruned(RunNumber run, EventNumber first_event) const {
+    return pruned_ends_.contains(run) && first_event < pruned_ends_.at(run);
+  }
   bool is_placed(const BatchKey& key, uint16_t node) const;
   void check_copy(const BatchKey& key, uint16_t node);
   std::optional<std::string> compare_batch(const BatchView& batch);
@@ -49,7 +55,8 @@ class StorageChecker {
   EventChecker& events_;
   std::vector<StorageNode> nodes_;
   std::map<BatchKey, Batch> batches_;
-  std::set<RunNumber> pruned_runs_;
+  std::map<RunNumber, EventNumber> pruned_ends_;
+  std::vector<BlockPrune> possible_prunes_;
   uint64_t relocation_count_ = 0;
 };
 

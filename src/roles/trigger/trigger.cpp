@@ -24,13 +24,15 @@ Trigger::Trigger(const TriggerSettings& settings, uint64_t incarnation, Transpor
       device_(device),
       manager_(transport),
       broadcaster_(transport, triggers_, settings.source_count),
-      recorder_(disk, [this](const TriggerChunk& chunk, Time now) {
-        const bool is_contiguous = run_.record.add_chunk(chunk);
-        TALVIK_ASSERT(is_contiguous, "the record of run={} has a gap before event={}", chunk.run,
-                      chunk.interval.first_event);
-        run_.has_record_ended = chunk.ends_run;
-        send_status(now);
-      }) {}
+      recorder_(disk,
+                [this](const TriggerChunk& chunk, Time now) {
+                  const bool is_contiguous = run_.record.add_chunk(chunk);
+                  TALVIK_ASSERT(is_contiguous, "the record of run={} has a gap before event={}",
+                                chunk.run, chunk.interval.first_event);
+                  run_.has_record_ended = chunk.ends_run;
+                  send_status(now);
+                }),
+      remover_(disk) {}
 
 void Trigger::handle_connect(NodeId peer, Time now) {
   manager_.handle_connect(peer);
@@ -84,6 +86,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   const RunState previous_state = manager_.get_status().state;
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale) return;
+  remover_.remove_records(status.last_retired_run, now);
   if (status.run > run_.number) open_run(status);
   reopen_run_if_outdated(status);
   const TriggerControl& control = get_control();

@@ -5,6 +5,7 @@
 #include "roles/common/manager_follower.h"
 #include "roles/trigger/broadcaster.h"
 #include "roles/trigger/device_driver.h"
+#include "roles/trigger/record_remover.h"
 #include "roles/trigger/recorder.h"
 #include "roles/trigger/synced_record.h"
 
@@ -71,6 +72,7 @@ class Trigger final : public Node {
   TriggerWindow triggers_;
   Broadcaster broadcaster_;
   Recorder recorder_;
+  RecordRemover remover_;
   NodeCounters counters_;
   Run run_;
   Time poll_time_;

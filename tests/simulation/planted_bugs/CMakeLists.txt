@@ -90,3 +90,12 @@ talvik_plant_race_bug(forgotten_holes roles/manager/event_table.cpp
 talvik_plant_race_bug(pinned_exception roles/readout/released_events.cpp
   "rest.first < kept.first" "rest.first < kept.first && state.undecided.empty()"
   ReleaseHolesAfterLostStatus "no progress")
+# A storage node deletes a segment as soon as its first batch is pruned.
+talvik_plant_bug(early_deletion roles/storage/space_manager.cpp
+  "segment->highest_event < pruned_end" "segment->lowest_event < pruned_end"
+  "dropped copy")
+# A storage node publishes a batch, from a filter or a repair, after the ledger has pruned it.
+talvik_plant_bug(publication_after_pruning roles/storage/staging_area.cpp
+  "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key)"
+  "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key.run)"
+  "surplus copy")

@@ -1,0 +1,227 @@
+"""`talvik transfer` on running clusters, and the cost of a long history."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+
+import h5py
+import pytest
+
+from control_api import OPENER, get_active_origin, read_token
+from harness import BINARY, TIMEOUT_SECONDS, create_fault, wait_until
+
+sys.path.insert(0, str(BINARY.parents[1] / "python"))
+import talvik  # noqa: E402
+
+SETTINGS = {"cluster.storage_nodes": 3, "storage.segment_max_age": "500ms",
+            "selection.path": [{"name": "jet", "streams": ["express", "physics"]}]}
+LOSSY_SOURCE = create_fault("drop_fragments", "readout:2", at="0s", fraction=0.02)
+
+
+@pytest.fixture
+def start_transfer(cluster, tmp_path):
+    """Returns a function that starts `talvik transfer --follow ARGUMENTS`."""
+    processes = []
+
+    def start_process(*arguments):
+        with (tmp_path / f"transfer-{len(processes)}.txt").open("w") as output:
+            processes.append(subprocess.Popen(
+                [BINARY, "transfer", "--follow", "--config", cluster.config_path,
+                 *map(str, arguments)], stdout=output, stderr=output))
+        return processes[-1]
+
+    yield start_process
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def stop_run(cluster):
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
+
+
+def take_run(cluster, event_count=300):
+    cluster.control("start", "--comment", "a test run")
+    cluster.wait_for_events(event_count)
+    stop_run(cluster)
+
+
+def read_report(cluster, *arguments):
+    return json.loads(cluster.call(*arguments, "--json").stdout)
+
+
+def sum_transferred_bytes(destination):
+    return sum(path.stat().st_size for path in destination.glob("*/streams/*/*.tvx"))
+
+
+def check_each_event_once_in_each_stream(cluster, destination):
+    """Compares the files of run 1, each read alone, with the outcomes on the cluster."""
+    export = destination.parent / f"{destination.name}.h5"
+    cluster.call("export", "--config", cluster.config_path, "--run", 1, "--outcomes-only",
+                 "--output", export)
+    with h5py.File(export) as file:
+        event, outcome, flags, paths = (
+            file["outcomes"][name][:] for name in ("event", "outcome", "flags", "paths"))
+        assert file.attrs["path_names"][0] == "jet"
+    expected = {"express": paths % 2 == 1, "physics": paths % 2 == 1, "untagged": paths > 1,
+                "incomplete": outcome == talvik.Outcome.INCOMPLETE, "errors": flags % 2 == 1}
+    for stream, is_member in expected.items():
+        files = sorted(destination.glob(f"run-000001/streams/{stream}/*.tvx"))
+        assert is_member.any(), stream
+        assert [stored.number for path in files for stored in talvik.Run(path, 1)] == (
+            event[is_member].tolist()), stream
+
+
+def start_with_small_disks(cluster, settings, faults, capacity):
+    """Starts the cluster in a mount namespace in which each storage node has `capacity` bytes."""
+    mounts = []
+    for index in range(settings["cluster.storage_nodes"]):
+        (cluster.data_directory / f"storage-{index}").mkdir(exist_ok=True)
+        mounts.append(f"mount -t tmpfs -o size={capacity} tmpfs storage-{index}")
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c",
+               " && ".join([*mounts, 'exec "$@"']), "sh"]
+    if subprocess.run([*command, "true"], cwd=cluster.data_directory).returncode != 0:
+        pytest.skip("this user cannot create a mount namespace")
+    result = subprocess.run(
+        [*command, BINARY, "up", cluster.write_scenario(settings, faults), "--data", "."],
+        cwd=cluster.data_directory, env=cluster.environment, capture_output=True, text=True)
+    assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
+        cluster, start_transfer, tmp_path):
+    capacity = 16_000_000
+    settings = {**SETTINGS, "storage.reserved_space": "2MB", "storage.segment_size": "1MB",
+                "storage.timeout": "2s", "restart.delay": "4s", "fragments.mean_size": "10kB",
+                "selection.accept_fraction": 0.4, "selection.throw_events": [5],
+                "trigger.luminosity_block": "300ms"}
+    cluster.up(settings)  # The launcher refuses node directories without its cluster file.
+    cluster.down()
+    start_with_small_disks(cluster, settings, [LOSSY_SOURCE], capacity)
+    destination = tmp_path / "tier-0"
+    arguments = [destination, "--run", 1, "--prune", "--redundant"]
+    transfer = start_transfer(*arguments)
+    cluster.control("start")
+    for multiple in (1, 2, 3, 4, 5):
+        # The nodes store each event twice, and no event is in more than three streams.
+        wait_until(lambda: sum_transferred_bytes(destination) * 2 / 3 >= multiple * 3 * capacity)
+        if multiple == 2:
+            cluster.signal_node("storage:1", signal.SIGKILL)
+        else:
+            transfer.kill()
+            transfer = start_transfer(*arguments)
+    stop_run(cluster)
+    assert transfer.wait(TIMEOUT_SECONDS) == 0
+    check_each_event_once_in_each_stream(cluster, destination)
+    report = read_report(cluster, "audit", "--config", cluster.config_path,
+                         "--transferred", destination)
+    assert report["audit"]["transferred_events"] == report["accepted"] + report["incomplete"]
+    cluster.wait_for_status(
+        lambda status: all(node["stored_bytes"] == 0 for node in status["storage_nodes"]))
+
+
+def test_share_blocks_between_instances_and_read_the_files(cluster, start_transfer, tmp_path):
+    cluster.up({**SETTINGS, "selection.throw_events": [5]}, [LOSSY_SOURCE])
+    destinations = [tmp_path / "first", tmp_path / "second"]
+    transfers = [start_transfer(*destinations, "--run", 1, "--prune", "--redundant", "--jobs", 1)
+                 for _ in range(2)]
+    cluster.control("start")
+    outputs = sorted(tmp_path.glob("transfer-*.txt"))
+    wait_until(lambda: all("is pruned below" in output.read_text() for output in outputs))
+    cluster.wait_for_events(1000)
+    stop_run(cluster)
+    assert [transfer.wait(TIMEOUT_SECONDS) for transfer in transfers] == [0, 0]
+    for destination in destinations:
+        check_each_event_once_in_each_stream(cluster, destination)
+    cluster.down()
+
+    report = read_report(cluster, "audit", destinations[1])
+    blocks = report["runs"][0]["luminosity_blocks"]
+    assert sum(output.read_text().count("is written") for output in outputs) == len(blocks)
+    assert (cluster.call("outcomes", destinations[1]).stdout
+            == cluster.call("outcomes", cluster.data_directory, "--run", 1).stdout)
+    assert (f"{report['accepted'] - report['selection_errors']} events replayed, 0 with a"
+            in cluster.call("replay", destinations[1]).stderr)
+    stream_directory = destinations[1] / "run-000001/streams/physics"
+    run = talvik.Run(stream_directory, 1)
+    assert run.load_luminosity_blocks()["rejected"].tolist() == [row["rejected"] for row in blocks]
+    assert len(cluster.call("dump", stream_directory).stdout.splitlines()) == len(list(run))
+    cluster.call("export", stream_directory, "--output", tmp_path / "physics.h5")
+    with h5py.File(tmp_path / "physics.h5") as file:
+        assert file["events/event"][:].tolist() == [event.number for event in run]
+
+
+def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):
+    cluster.up({**SETTINGS, "cluster.managers": 1})
+    fill_ledger_files(cluster, 2)
+    for _ in range(2):
+        take_run(cluster)
+    remote = ["--config", cluster.config_path]
+    expected = read_report(cluster, "summary", *remote)
+    destination = tmp_path / "tier-0"
+    cluster.call("transfer", destination, *remote, "--prune", "--redundant", "--retire")
+    wait_until(lambda: not list(cluster.data_directory.glob("storage-*/ledger/*/000000000.tvl"))
+               and not list(cluster.data_directory.glob("trigger-0/run-00000[12]")))
+    assert read_report(cluster, "summary", destination)["latency_ms"] == expected["latency_ms"]
+    refused = cluster.call("outcomes", *remote, "--run", 1, check=False)
+    assert refused.returncode == 2 and "retired" in refused.stderr
+    cluster.down()
+
+    # A new outcome log and an empty storage disk need none of the deleted files.
+    members = sorted(cluster.data_directory.glob("etcd-*"))
+    subprocess.run(["rm", "-r", *members, cluster.data_directory / "storage-0"], check=True)
+    cluster.call("restore-log", cluster.data_directory, "--to", *members)
+    cluster.run(SETTINGS)
+    cluster.audit()
+    runs = read_report(cluster, "summary", cluster.data_directory)["runs"]
+    assert [run["retired"] for run in runs] == [True, True, False, False]
+    assert runs[0]["latency_ms"]["p50"] is None
+    for name in ("triggered", "accepted", "dead_time_fraction", "operator_actions"):
+        assert [run[name] for run in runs[:2]] == [run[name] for run in expected["runs"][:2]]
+
+
+def fill_ledger_files(cluster, file_count):
+    """Takes a run, with commands that fill `file_count` ledger files."""
+    cluster.control("start")
+    request = urllib.request.Request(
+        get_active_origin(cluster.wait_for_status(bool)) + "/v1/commands",
+        json.dumps({"command": "undrain", "target": "filter:0"}).encode(),
+        {"Content-Type": "application/json", "Authorization": f"Bearer {read_token(cluster)}"})
+    while not list(cluster.data_directory.glob(f"storage-*/ledger/*/{file_count:09}.tvl")):
+        OPENER.open(request, timeout=TIMEOUT_SECONDS).close()
+    stop_run(cluster)
+
+
+def test_need_no_ledger_file_of_an_earlier_run(cluster, tmp_path):
+    cluster.up({"cluster.managers": 1})
+    cluster.control("mask", "readout:3")
+    fill_ledger_files(cluster, 2)
+    take_run(cluster)
+    cluster.down()
+    cluster.call("copy", cluster.data_directory, "--run", 2, "--to", tmp_path / "first")
+    assert min(int(path.stem) for path in (tmp_path / "first").rglob("*.tvl")) >= 2
+
+    for path in cluster.data_directory.glob("storage-*/ledger/*/000000001.tvl"):
+        path.unlink()
+    for command in (["summary"], ["audit"], ["outcomes"], ["copy", "--to", tmp_path / "second"]):
+        cluster.call(*command, cluster.data_directory, "--run", 2)
+    assert cluster.run()["runs"][-1]["run"] == 3
+    result = cluster.call("audit", cluster.data_directory, "--run", 1, check=False)
+    assert result.returncode == 1 and "000000001.tvl" in result.stdout
+
+
+def count_read_bytes():
+    return int(Path(f"/proc/{os.getpid()}/io").read_text().split()[1])
+
+
+def test_read_little_for_the_first_event(cluster):
+    report = cluster.run({"selection.accept_fraction": 1, "fragments.mean_size": "5kB",
+                          "trigger.duration": "2s"})
+    initial_count = count_read_bytes()
+    next(iter(talvik.Run(cluster.data_directory, 1)))
+    assert count_read_bytes() - initial_count < 300_000 + report["audit"]["verified_bytes"] / 50
