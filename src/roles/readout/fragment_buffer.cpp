@@ -45,7 +45,12 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
   resolve_below(first_event);
 }
 
-FragmentBuffer::~FragmentBuffer() { remove_fragments({0, UINT64_MAX}); }
+FragmentBuffer::~FragmentBuffer() { close(); }
+
+void FragmentBuffer::close() {
+  is_closed_ = true;
+  remove_fragments({0, UINT64_MAX});
+}
 
 FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
                                              std::optional<Duration> stamp) const {
@@ -169,7 +174,7 @@ bool FragmentBuffer::store_fragment(FragmentHeader* header) {
   if (header->payload_size > settings_.max_payload_size) return false;
   const MutableByteView fragment(start, get_fragment_size(header->payload_size));
   if (!pool_.take_back(fragment.subspan(sizeof *header))) return false;
-  if (run_ == 0 || header->run != run_) return false;
+  if (is_closed_ || header->run != run_) return false;
   if (header->source != settings_.source || header->flags != 0) return false;
   const EventNumber event = header->event;
   if (event >= accepted_below_ || event < first_stamp_event_) return false;
@@ -214,7 +219,7 @@ void FragmentBuffer::record_delivery(EventNumber event, bool is_verified) {
   has_delivery_ = true;
   if (is_verified) {
     timeouts_.mark_overtaken(event);
-  } else {
+  } else if (event >= timeouts_.get_overtaken_end()) {
     recent_events_ = {recent_events_[1], recent_events_[2], event};
   }
 }
@@ -238,7 +243,7 @@ uint64_t FragmentBuffer::count_owed_fragments(EventNumber first, EventNumber end
 }
 
 void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
-  const EventNumber first = std::max(timeouts_.get_triggered_end(), resolved_below_ + early_count_);
+  const EventNumber first = std::max(timeouts_.get_triggered_end(), index_.get_end_event());
   timeouts_.advance_clock(!is_full_, now);
   if (end_event > credit_limit_) expect_gaps(now);
   if (now < expected_gap_time_) expected_gap_end_ = std::max(expected_gap_end_, end_event);

@@ -76,6 +76,8 @@ class FragmentBuffer {
   ReadResult read_fragments(std::optional<Duration> run_time, Time now);
   /// Frees `events`, which ReleasedEvents::add_state has returned.
   void release_events(std::span<const EventInterval> events, Time now);
+  /// Frees the fragments beyond the end of a stopped run, and discards all further ones.
+  void close();
 
  private:
   EventNumber get_announced_end() const { return first_stamp_event_ + stamps_.size(); }
@@ -112,6 +114,7 @@ class FragmentBuffer {
   EventNumber expected_gap_end_ = 0;  // It follows the credit until `expected_gap_time_`.
   Time expected_gap_time_;
   bool is_excluded_ = false;
+  bool is_closed_ = run_ == 0;
   bool is_full_ = false;
   std::optional<Time> blocked_time_;  // Since then it is full, with a gap before held fragments.
   bool is_source_silent_ = false;

@@ -145,6 +145,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
                             std::ranges::binary_search(status.masked_sources, settings_.source),
                         now);
   buffer_->mark_triggered(fired_end_, now);
+  if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
   if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
   const bool is_paused =
@@ -158,12 +159,15 @@ void Readout::handle_query(const TriggerBatch& query, Time now) {
   if (has_position() && query.resync_count <= controller_.get_target().resync_count) return;
   // The events before a resync are decided, so it opens no gap, and what the buffer holds is stale.
   const EventNumber first_event = std::max(query.first_event, query.counter_origin);
-  if (!has_position() || first_event > query.counter_origin) gap_end_ = first_event;
+  const bool is_new = !has_position();
+  if (is_new || first_event > query.counter_origin) gap_end_ = first_event;
   create_buffer(0, 0);
   read_source(now);
   create_buffer(run_, first_event);
-  if (first_event > query.counter_origin) buffer_->expect_gaps(now);
-  controller_.request_start(run_, query.resync_count, query.counter_origin, first_event);
+  // A restarted trigger may not yet know how many events have fired.
+  const EventNumber next_event = std::max(first_event, fired_end_);
+  if (next_event > query.counter_origin || (is_new && query.run_time)) buffer_->expect_gaps(now);
+  controller_.request_start(run_, query.resync_count, query.counter_origin, next_event);
 }
 
 void Readout::handle_triggers(const TriggerBatch& batch, Time now) {

@@ -102,6 +102,18 @@ TEST(ReadoutTest, discard_fragments_that_arrived_between_runs) {
   EXPECT_EQ(status.counters.discarded_fragments, 5);
 }
 
+TEST(ReadoutTest, hold_no_fragment_beyond_the_end_of_a_stopped_run) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.send_query();
+  for (const RunState state : {RunState::kRunning, RunState::kStopped, RunState::kStopped}) {
+    fixture.source.add_fragment(7);
+    fixture.run_for(100ms);
+    fixture.send_state(state);
+    EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().held_bytes > 0,
+              state == RunState::kRunning);
+  }
+}
+
 TEST(ReadoutTest, pass_announced_triggers_to_the_source_only_when_they_fire) {
   ReadoutFixture fixture({});
   fixture.send_query();
