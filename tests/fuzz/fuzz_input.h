@@ -16,7 +16,9 @@ struct Step {
   MessageType type{};  ///< 0 closes and reopens the connection.
   Bytes body;
   Bytes payload;
-  TALVIK_FIELDS(delay_ms, peer, type, body, payload)
+  /// Set for a datagram: the bytes of its message before and after `payload`.
+  std::optional<std::array<uint16_t, 2>> datagram_margins;
+  TALVIK_FIELDS(delay_ms, peer, type, body, payload, datagram_margins)
 };
 
 inline simulation::ClusterSettings get_settings() {

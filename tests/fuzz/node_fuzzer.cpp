@@ -17,7 +17,17 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
     log_.on_request = log_.on_commit = [](const LogWrite&) {};
     log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
     host_.transport = this;
-    host_.start_node({simulator_, get_config(), workload_, *this, log_});
+    const auto create_pool = [this] {
+      return create_selection(workload_, get_config().filter.memory, 2, simulator_, host_.process,
+                              *this);
+    };
+    host_.start_node(
+        {.simulator = simulator_,
+         .config = get_config(),
+         .log = log_,
+         .create_source = [this] { return create_source(workload_, id_.index, *this); },
+         .create_selection = create_pool,
+         .create_disk_queue = [this] { return host_.disk.create_queue(); }});
     for (const auto& [peer, node] : get_config().nodes) {
       if (is_peer(peer))
         host_.process.get_node().handle_connect(peer, host_.process.get_local_time());
@@ -42,7 +52,11 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
 
   void deliver_message(const Step& step, Time now) {
     Node& node = host_.process.get_node();
-    const Frame frame{step.peer, step.type, step.body, step.payload.size()};
+    Frame frame{step.peer, step.type, step.body, step.payload.size()};
+    if (step.datagram_margins && (id_.role == Role::kFilter || id_.role == Role::kReadout)) {
+      const auto [before, after] = *step.datagram_margins;
+      frame.datagram = {before, static_cast<uint32_t>(before + frame.payload_size + after)};
+    }
     const PayloadTarget target = frame.payload_size > 0 ? node.get_payload_target(frame, now)
                                                         : PayloadTarget{PayloadTarget::kDiscard};
     if (target.action == PayloadTarget::kReceive) std::ranges::copy(step.payload, target.buffer);
@@ -62,6 +76,7 @@ class IsolatedNode final : private Transport, private WorkloadObserver {
   void send_frame(NodeId, MessageType, ByteView, std::span<const ByteView> payload) override {
     for (const ByteView part : payload) compute_crc32c(part);
   }
+  bool check_datagram_path(NodeId, Time) override { return true; }
   void disconnect(NodeId) override {}
   void resume_receive(NodeId) override {}
   uint64_t get_malformed_frame_count() const override { return 0; }

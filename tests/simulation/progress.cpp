@@ -133,6 +133,8 @@ void check_progress(Cluster& cluster, bool with_lasting_fault) {
   restore_all_nodes(cluster);
   stop_run(cluster);
   restore_all_nodes(cluster);
+  wait_until(cluster, "the buffers of the stopped run are empty",
+             [&] { return are_buffers_empty(cluster.get_status(cluster.get_leader())); });
 
   cluster.get_workload().fault_fraction = 0;
   start_run(cluster);

@@ -70,12 +70,13 @@ std::string describe_message(const Message& message) {
   return fmt::format(
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
-                    ReadoutStatus, FragmentRequest, FragmentResponse, PullProbe, PullEcho,
-                    FilterStatus, Assignment, Cancellation, OutcomeReport, ProgressReport,
-                    HeldBlock, BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit,
-                    WriteCreditReturn, BatchWriteResult, StorageStatus, LedgerEntries,
-                    RelocationRequest, LedgerFileRequest, LedgerFileResponse, FetchRequest,
-                    FetchResponse, CopyRequest, CopyResponse>(message));
+                    TriggerRecords, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
+                    FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
+                    Assignment, Cancellation, OutcomeReport, ProgressReport, HeldBlock, BlockReturn,
+                    BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
+                    BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
+                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
+                    CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

@@ -63,7 +63,6 @@ void TcpStream::acknowledge_bytes(uint32_t size) {
 void TcpStream::repair_segment(Segment& segment) {
   if (is_closed_) return;
   const auto retransmit = [this, &segment] {
-    ++retransmission_count_;
     segment.send_time = simulator_.get_time();
     fabric_.send_packet(segment, segment.send_time);
   };

@@ -26,7 +26,6 @@ class TcpStream {
   void close() { is_closed_ = true; }
   bool is_closed() const { return is_closed_; }
   uint64_t get_delivered_offset() const { return delivered_offset_; }
-  uint32_t get_retransmission_count() const { return retransmission_count_; }
 
  protected:
   /// Called when get_delivered_offset has grown.
@@ -66,7 +65,6 @@ class TcpStream {
   uint64_t window_size_ = uint64_t{10} * kSegmentSize;
   uint64_t slow_start_threshold_ = UINT64_MAX;
   Duration round_trip_time_ = 100us;
-  uint32_t retransmission_count_ = 0;
   bool is_closed_ = false;
 };
 
