@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/load.h"
-#include "unit/audit/recorded_run.h"
+#include "unit/audit/single_outcomes.h"
 
 int main(int argc, char** argv) {
   using namespace talvik;
@@ -18,6 +18,8 @@ int main(int argc, char** argv) {
                        .block_size = 64,
                        .chunk_size = 1000,
                        .luminosity_block_size = 1'000'000};
-  RecordedRun(shape).write_files(argv[1]);
+  RecordedRun run(shape);
+  decide_events_singly(run);
+  run.write_files(argv[1]);
   return 0;
 }

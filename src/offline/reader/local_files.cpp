@@ -12,11 +12,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-/// Returns the number of bytes read, which is less than `buffer.size()` only at the end of file.
+/// Returns the number of bytes read, which is less than `min_size` only at the end of file.
 size_t read_range(const FileDescriptor& file, const fs::path& path, uint64_t offset,
-                  MutableByteView buffer) {
+                  MutableByteView buffer, size_t min_size) {
   size_t total = 0;
-  while (total < buffer.size()) {
+  while (total < min_size) {
     const ssize_t count = pread(file.get(), buffer.data() + total, buffer.size() - total,
                                 static_cast<off_t>(offset + total));
     if (count == 0) break;
@@ -53,7 +53,7 @@ std::optional<Bytes> read_local_file(const fs::path& path, uint64_t max_size) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno == ENOENT) return std::nullopt;
   Bytes content(std::min(get_file_size(file, path), max_size));
-  content.resize(read_range(file, path, 0, content));
+  content.resize(read_range(file, path, 0, content, content.size()));
   return content;
 }
 
@@ -64,10 +64,12 @@ InputFile::InputFile(fs::path path)
 
 uint64_t InputFile::get_size() const { return get_file_size(file_, path_); }
 
-void InputFile::read_exactly(uint64_t offset, MutableByteView buffer) const {
-  if (read_range(file_, path_, offset, buffer) == buffer.size()) return;
+void InputFile::bypass_cache() const { fcntl(file_.get(), F_SETFL, O_DIRECT); }
+
+void InputFile::read_at_least(uint64_t offset, MutableByteView buffer, size_t min_size) const {
+  if (read_range(file_, path_, offset, buffer, min_size) >= min_size) return;
   throw std::runtime_error(
-      fmt::format("{} ends before offset={}", path_.string(), offset + buffer.size()));
+      fmt::format("{} ends before offset={}", path_.string(), offset + min_size));
 }
 
 }  // namespace talvik

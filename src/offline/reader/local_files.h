@@ -23,7 +23,13 @@ class InputFile {
   const std::filesystem::path& get_path() const { return path_; }
   uint64_t get_size() const;
   /// Fills `buffer`. Throws std::runtime_error if the file ends first.
-  void read_exactly(uint64_t offset, MutableByteView buffer) const;
+  void read_exactly(uint64_t offset, MutableByteView buffer) const {
+    read_at_least(offset, buffer, buffer.size());
+  }
+  void read_at_least(uint64_t offset, MutableByteView buffer, size_t min_size) const;
+  /// Asks for direct I/O, which a file system may decline. Later reads must be aligned to
+  /// kDirectIoAlignment.
+  void bypass_cache() const;
 
  private:
   std::filesystem::path path_;

@@ -48,6 +48,7 @@ std::vector<DecidedBlock> CommitStream::read_blocks() {
     if (std::ranges::any_of(entry.records, starts_later_run)) end_sequence_ = 0;
     if (entry.previous_commit_time) {
       blocks = std::exchange(untimed_blocks_, {});
+      untimed_blocks_.reserve(blocks.size());
       closed_below_ = pending_closed_below_;
     }
     for (DecidedBlock& block : blocks) {
@@ -76,12 +77,13 @@ OutcomeStream::OutcomeStream(const Ledger& ledger, const RunIndex& run, ErrorLis
       stopped_(run.state == RunState::kStopped),
       errors_(errors),
       start_event_(start_event),
-      next_event_(std::max(start_event, run.start.first_event)) {}
+      next_event_(std::max(start_event, run.start.first_event)),
+      buffer_(next_event_) {}
 
 void OutcomeStream::fill_buffer() {
   const auto is_ready = [this] {
     return !buffer_.empty() &&
-           buffer_.begin()->first <= std::max(next_event_, commits_.get_closed_below());
+           buffer_.get_lowest_key() <= std::max(next_event_, commits_.get_closed_below());
   };
   while (!exhausted_ && !is_ready()) {
     std::vector<DecidedBlock> blocks = commits_.read_blocks();
@@ -89,7 +91,7 @@ void OutcomeStream::fill_buffer() {
     for (DecidedBlock& block : blocks) {
       const EventNumber first_event = block.outcome.first_event;
       if (has_valid_indices(block.outcome)) {
-        if (block.get_end_event() > start_event_) buffer_.emplace(first_event, std::move(block));
+        if (block.get_end_event() > start_event_) buffer_.add_value(first_event, std::move(block));
       } else {
         errors_.add_error("run={}: the outcome at first_event={} is malformed", run_, first_event);
       }
@@ -99,7 +101,7 @@ void OutcomeStream::fill_buffer() {
 
 std::optional<DecidedBlock> OutcomeStream::read_block() {
   for (fill_buffer(); !buffer_.empty(); fill_buffer()) {
-    DecidedBlock block = std::move(buffer_.extract(buffer_.begin()).mapped());
+    DecidedBlock block = buffer_.remove_lowest();
     const EventNumber first_event = block.outcome.first_event;
     if (std::max(first_event, start_event_) < next_event_) {
       errors_.add_error("run={}: events {} to {} have a duplicate outcome at sequence={}", run_,

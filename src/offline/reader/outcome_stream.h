@@ -3,6 +3,7 @@
 #include <map>
 
 #include "offline/reader/ledger.h"
+#include "offline/reader/reorder_buffer.h"
 #include "offline/reader/trigger_stream.h"
 #include "talvik/reader.h"
 
@@ -83,7 +84,7 @@ class OutcomeStream {
   EventNumber start_event_;
   EventNumber next_event_;
   bool exhausted_ = false;
-  std::multimap<EventNumber, DecidedBlock> buffer_;
+  ReorderBuffer<DecidedBlock> buffer_;
 };
 
 /// Returns the outcome that contains `event`, if there is one. It reads O(log n) ledger files.

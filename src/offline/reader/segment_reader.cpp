@@ -11,6 +11,8 @@ namespace {
 
 /// Far above the index of any segment that a storage node writes.
 constexpr uint64_t kMaxIndexSize = 64 << 20;
+constexpr size_t kLargeReadSize = 256 << 10;
+constexpr size_t kMaxPooledCapacity = 8 << 20;
 
 [[noreturn]] void throw_defect(RunNumber run, const SegmentName& name, std::string_view defect) {
   throw std::runtime_error(fmt::format("{}: {}", get_segment_path(run, name), defect));
@@ -42,7 +44,8 @@ SegmentIndex read_segment_index(const NodeFiles& node, RunNumber run, const Segm
 MutableByteView ReadBuffer::allocate_bytes(size_t size) {
   if (size > capacity_) {
     memory_.reset();
-    capacity_ = round_up(size, kSegmentAlignment);
+    // Untouched pages cost nothing, and let a buffer be reused for a somewhat larger read.
+    capacity_ = round_up(size, size < kLargeReadSize ? kSegmentAlignment : kMaxPooledCapacity);
     memory_.reset(static_cast<uint8_t*>(std::aligned_alloc(kSegmentAlignment, capacity_)));
     if (!memory_) {
       capacity_ = 0;
@@ -53,8 +56,7 @@ MutableByteView ReadBuffer::allocate_bytes(size_t size) {
 }
 
 std::shared_ptr<ReadBuffer> acquire_read_buffer() {
-  constexpr size_t kMaxFreeCount = 16;
-  constexpr size_t kMaxFreeCapacity = 16 << 20;
+  constexpr size_t kMaxFreeCount = 64;
   struct Pool {
     std::mutex mutex;
     std::vector<std::unique_ptr<ReadBuffer>> buffers;
@@ -66,13 +68,14 @@ std::shared_ptr<ReadBuffer> acquire_read_buffer() {
     kPool->buffers.pop_back();
   }
   if (!buffer) buffer = std::make_unique<ReadBuffer>();
-  return {buffer.release(), [pool = kPool](ReadBuffer* released) {
-            std::unique_ptr<ReadBuffer> owned(released);
-            const std::lock_guard lock(pool->mutex);
-            if (pool->buffers.size() < kMaxFreeCount && owned->get_capacity() <= kMaxFreeCapacity) {
-              pool->buffers.push_back(std::move(owned));
-            }
-          }};
+  return {
+      buffer.release(), [pool = kPool](ReadBuffer* released) {
+        std::unique_ptr<ReadBuffer> owned(released);
+        const std::lock_guard lock(pool->mutex);
+        if (pool->buffers.size() < kMaxFreeCount && owned->get_capacity() <= kMaxPooledCapacity) {
+          pool->buffers.push_back(std::move(owned));
+        }
+      }};
 }
 
 BatchView verify_batch(ByteView bytes, RunNumber run, const BatchLocation& location) {

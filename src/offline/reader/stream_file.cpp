@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/disk.h"
 #include "offline/reader/prefetching_reader.h"
 #include "offline/reader/segment_reader.h"
 
@@ -70,9 +71,11 @@ std::optional<StoredEvent> decode_event(ByteView input, const RunStart& run) {
 
 }  // namespace
 
-StreamFile::StreamFile(const std::filesystem::path& path) : file_(path), size_(file_.get_size()) {
+StreamFile::StreamFile(const std::filesystem::path& path, bool bypass_cache)
+    : file_(path), size_(file_.get_size()) {
   read_header();
   read_index();
+  if (bypass_cache) file_.bypass_cache();
 }
 
 void StreamFile::throw_defect(std::string_view defect) const {
@@ -133,11 +136,12 @@ std::unique_ptr<EventReader> StreamFile::open_events(EventSpan span) const {
            index_.entries.begin();
   };
   const auto read_events = [this](size_t first, size_t end) {
-    const uint64_t start = get_previous_entry(first).end_offset;
+    const uint64_t start =
+        get_previous_entry(first).end_offset / kDirectIoAlignment * kDirectIoAlignment;
+    const uint64_t size = get_previous_entry(end).end_offset - start;
     const std::shared_ptr<ReadBuffer> buffer = acquire_read_buffer();
-    const MutableByteView bytes =
-        buffer->allocate_bytes(get_previous_entry(end).end_offset - start);
-    file_.read_exactly(start, bytes);
+    const MutableByteView bytes = buffer->allocate_bytes(round_up(size, kDirectIoAlignment));
+    file_.read_at_least(start, bytes, size);
     std::deque<ReadResult> results;
     for (size_t index = first; index < end; ++index) {
       const uint64_t offset = get_previous_entry(index).end_offset;

@@ -52,9 +52,9 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
       const std::string path =
           fmt::format("/v1/files/runs/{}/segments/{}?offset={}&size={}", run,
                       format_segment_name(name), fmt::join(offsets, "."), fmt::join(sizes, "."));
-      const httplib::Result result = send_request(path, kReadTimeout);
-      if (result->body.size() != request_size) throw_malformed(path);
-      std::memcpy(buffer.data(), result->body.data(), request_size);
+      MutableByteView unfilled = buffer.first(request_size);
+      check_result(download_http_body(*cluster_, node_, path, kReadTimeout, unfilled));
+      if (!unfilled.empty()) throw_malformed(path);
       buffer = buffer.subspan(std::exchange(request_size, 0));
       offsets.clear();
       sizes.clear();
@@ -88,7 +88,10 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
 
  private:
   httplib::Result send_request(const std::string& path, Duration timeout) const {
-    httplib::Result result = send_http_request(*cluster_, node_, path, timeout);
+    return check_result(send_http_request(*cluster_, node_, path, timeout));
+  }
+
+  httplib::Result check_result(httplib::Result result) const {
     if (result && (result->status == 200 || result->status == kNoContentStatus)) return result;
     const std::string message = describe_http_failure(*cluster_, node_, result);
     if (result && result->status == 401) throw InputError(message);

@@ -57,7 +57,7 @@ class BlockWriter {
       for (const auto& [stream, writer] : writers_) {
         const fs::path path = target.partial.get_path(get_file_path(target, stream));
         evict_file(path);
-        files.push_back(std::make_shared<const StreamFile>(path));
+        files.push_back(std::make_shared<const StreamFile>(path, /*bypass_cache=*/true));
       }
       verified = verify_stream_files(files, expected_);
       for (const auto& [stream, writer] : writers_)

@@ -132,7 +132,7 @@ class StorageNode final : public Node {
         .archived = archived,
         .writable = is_writable(),
         .published_sequence =
-            std::min({space_.is_pruning() ? 0 : archived.sequence,
+            std::min({archived.sequence - (space_.is_pruning() && archived.sequence > 0 ? 1 : 0),
                       staging_.get_published_sequence(), reconciler_.get_reconciled_sequence()}),
         .missing_batch_count = reconciler_.get_missing_count(),
         .single_copy_batch_count = reconciler_.get_single_copy_count(),

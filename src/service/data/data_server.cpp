@@ -141,14 +141,12 @@ class DataServer::Implementation {
     add_binary_route(R"(/v1/files/runs/(\d+)/summary)", [this](const Request& request) {
       return files_->read_run_summary(get_run(request));
     });
-    server_.Get(R"(/v1/files/runs/(\d+)/segments/([0-9a-f-]{1,64}\.tve))",
-                [this](const Request& request, Response& response) {
-                  response.body = read_segment(request);
-                  response.set_header("Content-Type", "application/octet-stream");
-                });
+    server_.Get(
+        R"(/v1/files/runs/(\d+)/segments/([0-9a-f-]{1,64}\.tve))",
+        [this](const Request& request, Response& response) { send_segment(request, response); });
   }
 
-  std::string read_segment(const Request& request) const {
+  void send_segment(const Request& request, Response& response) const {
     const std::optional<SegmentName> name = parse_segment_name(request.matches[2].str());
     if (!name) throw InputError("the segment name is malformed");
     const std::vector<uint64_t> offsets = get_list_parameter(request, "offset");
@@ -165,10 +163,17 @@ class DataServer::Implementation {
       ranges.push_back({offsets[index], sizes[index]});
       total_size += sizes[index];
     }
-    std::string bytes(total_size, 0);
-    files_->read_segment_ranges(get_run(request), *name, ranges,
-                                {reinterpret_cast<uint8_t*>(bytes.data()), bytes.size()});
-    return bytes;
+    if (total_size == 0) throw InputError("the sum of size must be positive");
+    const std::shared_ptr<ReadBuffer> buffer = acquire_read_buffer();
+    const MutableByteView bytes = buffer->allocate_bytes(total_size);
+    files_->read_segment_ranges(get_run(request), *name, ranges, bytes);
+    response.set_content_provider(
+        total_size, "application/octet-stream",
+        [buffer, bytes](size_t offset, size_t size, httplib::DataSink& sink) {
+          // The library passes on a Range header without checking it.
+          return offset <= bytes.size() && size <= bytes.size() - offset &&
+                 sink.write(reinterpret_cast<const char*>(bytes.data()) + offset, size);
+        });
   }
 
   void add_scan_routes() {

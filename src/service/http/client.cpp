@@ -8,9 +8,10 @@
 #include "service/http/tls.h"
 
 namespace talvik {
+namespace {
 
-httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,
-                                  Duration timeout, const std::string& json_body) {
+httplib::Client create_client(const Config& config, NodeId node, Duration timeout,
+                              bool is_command) {
   // The library sends without MSG_NOSIGNAL, and only its server ignores the signal.
   std::signal(SIGPIPE, SIG_IGN);
   httplib::Client client(get_http_origin(config, node));
@@ -27,9 +28,39 @@ httplib::Result send_http_request(const Config& config, NodeId node, const std::
   client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
   if (!config.security.api_token.empty()) {
     client.set_bearer_token_auth(config.security.api_token);
-  } else if (!json_body.empty()) {
+  } else if (is_command) {
     client.set_bearer_token_auth(read_local_token(get_local_token_path(config)));
   }
+  return client;
+}
+
+}  // namespace
+
+httplib::Result download_http_body(const Config& config, NodeId node, const std::string& path,
+                                   Duration timeout, MutableByteView& buffer) {
+  bool is_success = false;
+  std::string error_body;
+  httplib::Result result = create_client(config, node, timeout, false)
+                               .Get(
+                                   path,
+                                   [&](const httplib::Response& response) {
+                                     is_success = response.status == 200;
+                                     return true;
+                                   },
+                                   [&](const char* data, size_t size) {
+                                     if (!is_success) return !error_body.append(data, size).empty();
+                                     if (size > buffer.size()) return false;
+                                     std::memcpy(buffer.data(), data, size);
+                                     buffer = buffer.subspan(size);
+                                     return true;
+                                   });
+  if (result) result->body = std::move(error_body);
+  return result;
+}
+
+httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,
+                                  Duration timeout, const std::string& json_body) {
+  httplib::Client client = create_client(config, node, timeout, !json_body.empty());
   return json_body.empty() ? client.Get(path) : client.Post(path, json_body, "application/json");
 }
 

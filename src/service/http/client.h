@@ -12,6 +12,11 @@ namespace talvik {
 httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,
                                   Duration timeout, const std::string& json_body = {});
 
+/// Like a GET with send_http_request, but writes the body of a 200 response to `buffer`, and
+/// advances `buffer` past it. A longer body makes the request fail.
+httplib::Result download_http_body(const Config& config, NodeId node, const std::string& path,
+                                   Duration timeout, MutableByteView& buffer);
+
 /// Returns the "error" member of a JSON response body, or else a text with the status code.
 std::string get_error_message(int status, const std::string& body);
 

@@ -6,6 +6,7 @@
 #include "fixture.h"
 #include "offline/export/replay.h"
 #include "offline/transfer/destination_files.h"
+#include "single_outcomes.h"
 
 namespace talvik {
 namespace {
@@ -109,6 +110,26 @@ TEST_F(TransferTest, audit_and_replay_destination_after_cluster_is_gone) {
       [&](std::FILE* output) { counts = replay_run(RunReader(destination_, 1), {}, output); });
   EXPECT_EQ(counts.replayed, list_kept_events().size() - 5);
   EXPECT_EQ(counts.different, 0);
+}
+
+TEST_F(TransferTest, read_audit_and_transfer_single_outcomes_that_are_seconds_out_of_order) {
+  RunShape shape = create_shape();
+  shape.event_count = 25'000;
+  shape.luminosity_block_size = 2000;
+  run_ = RecordedRun(shape);
+  decide_events_singly(run_);
+  run_.write_files(directory_);
+  ASSERT_GT(list_files("storage-0/ledger").size(), 2);
+  ASSERT_TRUE(transfer_run());
+  for (const fs::path& path : {directory_, destination_}) {
+    const RunReader run(path, 1);
+    EXPECT_EQ(read_event_numbers(*run.open_events()), list_kept_events());
+    const OutcomeColumns rows = run.open_outcomes({kFirstEvent + 12'345})->read_rows(SIZE_MAX);
+    ASSERT_EQ(rows.event.size(), 25'000 - 12'345);
+    EXPECT_TRUE(std::ranges::is_sorted(rows.event));
+  }
+  const ReportOptions options{.rejected_sample_size = 100, .destinations = {destination_}};
+  EXPECT_THAT(create_report(directory_, options)["audit"]["errors"], IsEmpty());
 }
 
 TEST_F(TransferTest, read_renamed_file_alone) {
