@@ -101,7 +101,8 @@ void FragmentPuller::handle_answer(const PullRequest& request, const FragmentRes
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
-  if (is_pending && progress.awaited_sources.empty()) progress.awaited_sources = {pull.source};
+  if ((is_pending || latency_.is_slow(pull.source)) && progress.awaited_sources.empty())
+    progress.awaited_sources = {pull.source};
   add_unsent_pull(progress, pull);
   if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
 }
@@ -128,7 +129,10 @@ void FragmentPuller::handle_lost_request(const PullRequest& request) {
   if (!attempt) return;
   attempt->builder->recycle_response(request.payload);
   SourcePull pull = request.pull;
-  if (request.is_datagram) pull.needs_connection = ++pull.loss_count == kMaxLossCount;
+  if (request.is_datagram && ++pull.loss_count == kMaxLossCount) {
+    pull.needs_connection = true;
+    transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.
+  }
   add_unsent_pull(attempt->pull, pull);
 }
 
@@ -249,7 +253,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
         assignment.estimated_bytes / assignment.events.count / attempt->builder->get_source_count(),
         sizeof(FragmentHeader), kMaxPayloadSize);
   }
-  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes();
+  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes(sources_.size());
   const auto estimate_response_bytes = [&] {
     return std::clamp<size_t>(max_bytes / fragment_bytes, 1, events.count) * fragment_bytes;
   };

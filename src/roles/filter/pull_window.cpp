@@ -11,7 +11,8 @@ namespace {
 constexpr size_t kMinSize = 32'000;
 constexpr size_t kInitialSize = 64'000;
 constexpr size_t kMaxSize = 64 << 20;
-constexpr size_t kMinResponsesPerWindow = 4;
+constexpr size_t kResponsesPerSmallWindow = 4;
+constexpr size_t kResponsesPerLargeWindow = 32;
 constexpr size_t kGrowthDivisor = 20;
 // After a loss, only responses that met no queue enlarge the window for this long.
 constexpr Duration kHoldTime = 1s;
@@ -19,6 +20,8 @@ constexpr Duration kCongestionLifetime = 5s;
 constexpr Duration kBaseTimeLifetime = 10s;
 // A response met no queue if it exceeds the base time by at most a quarter, and at most this delay.
 constexpr Duration kMaxUnqueuedDelay = 250us;
+// A longer queue gains nothing. It delays the filter's other messages and the repair of a loss.
+constexpr Duration kMaxQueueDelay = 5ms;
 // The event loop has no finer timer.
 constexpr Duration kMinPacedBaseTime = 1ms;
 constexpr size_t kBurstsPerWindow = 8;
@@ -28,8 +31,10 @@ constexpr size_t kBurstsPerWindow = 8;
 PullWindow::PullWindow(std::optional<size_t> fixed_size)
     : is_fixed_(fixed_size.has_value()), size_(fixed_size.value_or(kInitialSize)) {}
 
-uint32_t PullWindow::get_max_response_bytes() const {
-  return static_cast<uint32_t>(std::min<size_t>(size_ / kMinResponsesPerWindow, UINT32_MAX));
+uint32_t PullWindow::get_max_response_bytes(size_t source_count) const {
+  const size_t bytes = std::max(size_ / std::min(source_count, kResponsesPerLargeWindow),
+                                std::min(size_ / kResponsesPerSmallWindow, kMinSize));
+  return static_cast<uint32_t>(std::min<size_t>(bytes, UINT32_MAX));
 }
 
 bool PullWindow::is_congested(Time now) const {
@@ -63,8 +68,10 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
     base_expiry_ = now + kBaseTimeLifetime;
   }
   base_time_ = std::min(base_time_, response_time);
-  const bool met_queue = response_time > base_time_ + std::min(base_time_ / 4, kMaxUnqueuedDelay);
-  if (!share.fills_window || (met_queue && loss_time_ && now - *loss_time_ < kHoldTime)) return;
+  const bool is_holding = loss_time_ && now - *loss_time_ < kHoldTime;
+  const Duration max_delay =
+      is_holding ? std::min(base_time_ / 4, kMaxUnqueuedDelay) : kMaxQueueDelay;
+  if (!share.fills_window || response_time > base_time_ + max_delay) return;
   size_ = std::min(size_ + share.bytes / (loss_time_ ? kGrowthDivisor : 1), kMaxSize);
 }
 

@@ -9,11 +9,12 @@ namespace talvik {
 /// Limits the response bytes that a filter has requested and not yet received, so that they fit in
 /// the path and in the queue of its narrowest port.
 ///
-/// The window grows only while more than half of it is in use. Until the first loss, it grows by
-/// each byte received. Lost bytes are the bytes that did not fit, so it shrinks by as many, but to
-/// no less than half its size at the time of the request. After a loss it grows by a twentieth of
-/// the bytes received: for one second only of the responses that met no queue, and then of all.
-/// Response times never shrink it, because busy processors delay responses more than a port does.
+/// The window grows only while more than half of it is in use, and only by responses that were
+/// queued for at most 5 ms. Until the first loss, it grows by each byte received. Lost bytes are
+/// the bytes that did not fit, so it shrinks by as many, but to no less than half its size at the
+/// time of the request. After a loss it grows by a twentieth of the bytes received: for one second
+/// only of the responses that met no queue, and then of all. Response times never shrink it,
+/// because busy processors delay responses more than a port does.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
@@ -28,8 +29,9 @@ class PullWindow {
   explicit PullWindow(std::optional<size_t> fixed_size);
 
   size_t get_size() const { return size_; }
-  /// The largest response to ask for.
-  uint32_t get_max_response_bytes() const;
+  /// The largest response to ask for. The window is spread over many sources, because the link of
+  /// one may be much slower than the filter's.
+  uint32_t get_max_response_bytes(size_t source_count) const;
   /// True if there was a loss in the last few seconds.
   bool is_congested(Time now) const;
 

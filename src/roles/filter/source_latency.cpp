@@ -16,6 +16,8 @@ void SourceLatency::add_sample(SourceId source, Duration response_time, bool has
   state.recent_time = std::min(state.last_time, response_time);
   state.last_time = response_time;
   state.wait_history = static_cast<uint8_t>(state.wait_history << 1 | (has_waited ? 1 : 0));
+  if (slowest_ && !is_late(sources_[*slowest_])) slowest_.reset();
+  if (is_late(state) && (!slowest_ || get_lag(source) > get_lag(*slowest_))) slowest_ = source;
   if (has_waited) return;
   state.path_time = response_time;
   // Equal steps in both directions settle at the median, however late a minority is.
@@ -29,12 +31,6 @@ bool SourceLatency::is_late(const Source& source) const {
 
 bool SourceLatency::is_slow(SourceId source) const {
   return sources_[source].wait_history != 0 || is_late(sources_[source]);
-}
-
-std::optional<SourceId> SourceLatency::find_slowest() const {
-  const auto slowest = std::ranges::max_element(sources_, {}, &Source::recent_time);
-  if (!is_late(*slowest)) return std::nullopt;
-  return slowest - sources_.begin();
 }
 
 }  // namespace talvik

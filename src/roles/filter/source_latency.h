@@ -21,8 +21,8 @@ class SourceLatency {
   Duration get_path_time(SourceId source) const { return sources_[source].path_time; }
   /// How much later than the typical source it answers.
   Duration get_lag(SourceId source) const { return sources_[source].recent_time - typical_time_; }
-  /// The source with the largest lag, if that is large enough to report.
-  std::optional<SourceId> find_slowest() const;
+  /// The source with the largest lag, if that is large enough to report. It takes constant time.
+  std::optional<SourceId> find_slowest() const { return slowest_; }
 
  private:
   struct Source {
@@ -35,6 +35,7 @@ class SourceLatency {
   bool is_late(const Source& source) const;
 
   std::vector<Source> sources_;
+  std::optional<SourceId> slowest_;
   Duration typical_time_ = 5ms;
 };
 

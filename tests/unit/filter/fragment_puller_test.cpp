@@ -22,11 +22,18 @@ TEST(FragmentPullerTest, fill_link_with_few_drops_on_any_path) {
 TEST(FragmentPullerTest, follow_shrinking_queue) {
   PullModel model({.queue_bytes = 8e6});
   model.run_for(1s, 3);
-  EXPECT_GT(model.get_puller().get_window().get_size(), 2'000'000);
+  EXPECT_GT(model.get_puller().get_window().get_size(), 1'000'000);
   model.settings.queue_bytes = 64e3;
   model.run_for(1s, 3);
   EXPECT_GT(model.run_for(2s, 3), 0.9);
   EXPECT_LT(model.drop_count * 100, model.packet_count);
+}
+
+TEST(FragmentPullerTest, keep_queue_of_slow_link_short) {
+  PullModel model({.source_count = 20, .link_bytes_per_second = 12.5e6});
+  EXPECT_GT(model.run_for(5s, 10), 0.9);
+  EXPECT_EQ(model.drop_count, 0);
+  EXPECT_LT(model.get_puller().get_latency().get_typical_time(), 15ms);
 }
 
 TEST(FragmentPullerTest, fill_long_path_within_50_ms_of_cold_start) {
