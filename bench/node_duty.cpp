@@ -42,8 +42,6 @@ int main(int argc, char** argv) {
       parser, argc, argv, [&](talvik::ClusterBenchmark& benchmark) {
         if (role == "readout") talvik::configure_readout(benchmark, block_events);
         if (role == "filter") talvik::configure_filter(benchmark);
-        // Coalescing is on by default only on one host.
-        benchmark.overrides = {fmt::format("manager.block_events={}", block_events),
-                               "readout.coalescing_interval=0s", "filter.coalescing_interval=0s"};
+        benchmark.overrides = {fmt::format("manager.block_events={}", block_events)};
       });
 }

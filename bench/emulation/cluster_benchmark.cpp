@@ -38,7 +38,8 @@ class EmulatedPeers {
       });
       for (uint16_t index = 0; index < get_node_count(config.cluster, role); ++index) {
         const NodeId id{role, index};
-        auto& transport = transports_.emplace_back(view, id, loops_[nodes_.size() % kThreadCount]);
+        auto& transport =
+            transports_.emplace_back(config, view, id, loops_[nodes_.size() % kThreadCount]);
         transport.attach(
             *nodes_.emplace_back(create_emulated_node(view, id, transport, benchmark.emulation)));
       }

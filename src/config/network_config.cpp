@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "config/sections.h"
 
 namespace talvik {
@@ -8,6 +10,8 @@ namespace {
 constexpr Duration kShapingRetransmissionTimeout = 10ms;
 constexpr uint64_t kMaxWindow = 1'000'000'000'000;
 constexpr uint64_t kWindowWithoutDatagrams = 500'000;
+constexpr int kPeersPerIoThread = 500;
+constexpr int kMaxDefaultIoThreads = 3;
 
 void read_cross_traffic(TableReader& table, Config& config) {
   CrossTraffic& traffic = config.network.cross_traffic.emplace_back();
@@ -50,6 +54,9 @@ void read_tcp(TableReader& table, Config& config) {
     tcp.congestion_control = "reno";
     tcp.min_retransmission_timeout = kShapingRetransmissionTimeout;
   }
+  tcp.manager_io_threads = std::min(
+      (config.cluster.readouts + config.cluster.filters) / kPeersPerIoThread, kMaxDefaultIoThreads);
+  table.read_integer("manager_io_threads", tcp.manager_io_threads, 0, 16);
   table.read_text("congestion_control", tcp.congestion_control);
   tcp.requires_retransmission_timeout = table.contains("min_retransmission_timeout");
   table.read_duration("min_retransmission_timeout", tcp.min_retransmission_timeout, 0s, 200ms);

@@ -33,6 +33,8 @@ struct TcpConfig {
   Duration min_retransmission_timeout{};  ///< 0 means the system default.
   /// Not a key: the file sets the timeout, so a kernel without the option is an error.
   bool requires_retransmission_timeout = false;
+  /// They make the system calls of a manager's connections to filters and readouts.
+  uint16_t manager_io_threads = 0;
 };
 
 /// How a filter pulls. `filter.shaping = false` means an unlimited window, and TCP.

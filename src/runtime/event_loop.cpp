@@ -25,7 +25,7 @@ int get_timeout_ms(Time deadline) {
 EventLoop::EventLoop()
     : epoll_(epoll_create1(EPOLL_CLOEXEC)), wakeup_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   check_system_call(epoll_ && wakeup_, "create the event loop");
-  watch(wakeup_.get(), EPOLLIN, [this](uint32_t, Time now) { run_tasks(now); });
+  watch(wakeup_.get(), EPOLLIN, [this](uint32_t, Time) { run_tasks(); });
 }
 
 void EventLoop::watch(int descriptor, uint32_t epoll_events, Handler handler) {
@@ -59,7 +59,7 @@ void EventLoop::stop() {
   eventfd_write(wakeup_.get(), 1);
 }
 
-void EventLoop::run_tasks(Time now) {
+void EventLoop::run_tasks() {
   std::vector<Task> tasks;
   {
     const std::lock_guard lock(task_mutex_);
@@ -68,7 +68,7 @@ void EventLoop::run_tasks(Time now) {
     tasks.swap(tasks_);
     has_tasks_ = false;
   }
-  for (const Task& task : tasks) task(now);
+  for (const Task& task : tasks) task(get_monotonic_time());
 }
 
 Time EventLoop::run_pollers() {
@@ -100,7 +100,7 @@ void EventLoop::run() {
       }
     }
     // epoll returns ready descriptors in turn. A commit must not wait behind thousands of sockets.
-    if (has_tasks_) run_tasks(get_monotonic_time());
+    if (has_tasks_) run_tasks();
     removed_handlers_.clear();
   }
 }

@@ -34,7 +34,7 @@ class EventLoop {
   void stop();
 
  private:
-  void run_tasks(Time now);
+  void run_tasks();
   Time run_pollers();
 
   FileDescriptor epoll_;

@@ -48,6 +48,7 @@ DatagramSocket::DatagramSocket(const sockaddr_in& address, bool receives_payload
                     "bind a UDP socket");
   set_buffer_size(socket_.get(), SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBufferSize);
   set_buffer_size(socket_.get(), SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferSize);
+  set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (receives_payloads) set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
   const size_t slot_size = receives_payloads ? kLargeSlotSize : kSmallSlotSize;
   // NOLINTNEXTLINE(*-c-arrays)
@@ -83,6 +84,7 @@ void DatagramSocket::send_segments(const sockaddr_in& address, std::span<iovec> 
     set_full(true);
   }
   queue_segments(address, parts, segment_size);
+  flush();
 }
 
 void DatagramSocket::queue_segments(const sockaddr_in& address, std::span<const iovec> parts,

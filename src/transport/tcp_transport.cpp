@@ -60,7 +60,10 @@ class TcpTransport::Connection final : public FrameHandler {
                        [this](uint32_t events, Time time) { handle_events(events, time); });
   }
 
-  ~Connection() override { owner_.loop_.unwatch(socket_.get()); }
+  ~Connection() override {
+    thread_ != nullptr ? thread_->remove_connection(std::move(socket_))
+                       : owner_.loop_.unwatch(socket_.get());
+  }
 
   void handle_events(uint32_t events, Time now) {
     now_ = now;
@@ -79,10 +82,24 @@ class TcpTransport::Connection final : public FrameHandler {
       receive();
     }
     owner_.flush_connections();
+    if (!handshake_ && !closing_ && !owner_.io_threads_.empty() &&
+        (peer_.role == Role::kFilter || peer_.role == Role::kReadout)) {
+      move_to_thread(*owner_.io_threads_[peer_.index % owner_.io_threads_.size()]);
+    }
+  }
+
+  void handle_thread_frame(IoThread::ConnectionId id, FrameReader::Result result, MessageType type,
+                           ByteView body, Time now) {
+    now_ = now;
+    if (closing_ || id != id_) return;
+    if (result == FrameReader::kClosed) return close();
+    if (result != FrameReader::kOpen || !handle_frame({.type = type}, body))
+      reject("a malformed frame");
   }
 
   void send(MessageType type, ByteView body, std::span<const ByteView> payload,
             const SharedMemory* memory = nullptr) {
+    if (thread_ != nullptr) return thread_->send_frame(id_, type, body);
     const size_t limit = peer_.role == Role::kStorage ? kMaxQueuedBatchSize : kMaxQueuedSize;
     if (writer_.get_queued_size() > limit || !writer_.write_frame(type, body, payload, memory))
       close();
@@ -195,6 +212,13 @@ class TcpTransport::Connection final : public FrameHandler {
     }
   }
 
+  void move_to_thread(IoThread& thread) {
+    owner_.loop_.unwatch(socket_.get());
+    thread_ = &thread;
+    id_ = {socket_.get(), ++owner_.last_serial_};
+    thread.add_connection(id_, reader_, writer_);
+  }
+
   void offer_datagrams() {
     const DatagramOffer offer{draw_system_random()};
     owner_.datagrams_->open_session(peer_.index, socket_.get(), offer.token, now_);
@@ -236,6 +260,8 @@ class TcpTransport::Connection final : public FrameHandler {
   FrameReader reader_;
   FrameWriter writer_;
   std::unique_ptr<Handshake> handshake_;  // Null once the connection is established.
+  IoThread* thread_ = nullptr;            // Once set, it alone uses the socket.
+  IoThread::ConnectionId id_;
   NodeId peer_;
   bool dialed_;
   bool connecting_;
@@ -247,7 +273,8 @@ class TcpTransport::Connection final : public FrameHandler {
   Time start_time_;
 };
 
-TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
+TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId self,
+                           EventLoop& loop)
     : config_(config),
       self_(self),
       loop_(loop),
@@ -266,7 +293,7 @@ TcpTransport::TcpTransport(const Config& config, NodeId self, EventLoop& loop)
       config.pull.max_datagram_response > 0) {
     open_datagram_socket();
   }
-  set_members(config);
+  set_members(members);
 }
 
 void TcpTransport::set_members(const Config& members) {
@@ -282,6 +309,8 @@ TcpTransport::~TcpTransport() = default;
 
 void TcpTransport::attach(Node& node) {
   node_ = &node;
+  while (self_.role == Role::kManager && io_threads_.size() < config_.tcp.manager_io_threads)
+    start_io_thread();
   if (listener_) {
     loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t, Time now) { accept_connections(now); });
   }
@@ -322,6 +351,14 @@ void TcpTransport::send_datagrams(NodeId peer, MessageType type, ByteView body,
 
 uint64_t TcpTransport::get_malformed_frame_count() const {
   return malformed_frame_count_ + (datagrams_ ? datagrams_->get_malformed_count() : 0);
+}
+
+void TcpTransport::start_io_thread() {
+  io_threads_.push_back(std::make_unique<IoThread>(
+      loop_, kMaxQueuedSize, [this](IoThread::ConnectionId id, auto... arguments) {
+        const auto entry = connections_.find(id.socket);
+        if (entry != connections_.end()) entry->second->handle_thread_frame(id, arguments...);
+      }));
 }
 
 void TcpTransport::open_datagram_socket() {
@@ -381,6 +418,7 @@ Time TcpTransport::poll(Time now) {
   Time deadline = std::min(node_->advance(now), accept_retry_time_);
   flush_connections();
   if (datagrams_) datagrams_->flush();
+  for (const auto& thread : io_threads_) thread->flush();
   if (!closing_.empty() || !resumed_.empty()) return now;
   if (!dial_times_.empty()) deadline = std::min(deadline, dial_times_.begin()->first);
   return handshake_count_ > 0 ? std::min(deadline, handshake_check_time_) : deadline;

@@ -8,6 +8,7 @@
 #include "transport/admission.h"
 #include "transport/datagram_sessions.h"
 #include "transport/host_resolver.h"
+#include "transport/io_thread.h"
 #include "transport/sockets.h"
 #include "wire/node.h"
 
@@ -17,7 +18,10 @@ namespace talvik {
 class TcpTransport final : public Transport {
  public:
   /// Opens the node's listener, if it has a port. `config` and `loop` must outlive the transport.
-  TcpTransport(const Config& config, NodeId self, EventLoop& loop);
+  TcpTransport(const Config& config, NodeId self, EventLoop& loop)
+      : TcpTransport(config, config, self, loop) {}
+  /// See set_members for `members`.
+  TcpTransport(const Config& config, const Config& members, NodeId self, EventLoop& loop);
   ~TcpTransport() override;
 
   /// Starts to drive `node` from the loop. Call it once.
@@ -56,6 +60,7 @@ class TcpTransport final : public Transport {
   Peer& add_peer(NodeId peer);
   Peer* find_peer(NodeId peer);
   Connection* find_connection(NodeId peer);
+  void start_io_thread();
   void open_datagram_socket();
   bool has_datagrams(NodeId peer) const;
   void handle_datagram(const Frame& frame, ByteView payload, Time now);
@@ -79,6 +84,8 @@ class TcpTransport final : public Transport {
   FileDescriptor listener_;
   std::optional<DatagramSessions> datagrams_;
   std::array<std::vector<Peer>, kRoleCount> peers_;
+  std::vector<std::unique_ptr<IoThread>> io_threads_;  // They outlive the connections.
+  uint32_t last_serial_ = 0;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
   std::multimap<Time, NodeId> dial_times_;
   size_t handshake_count_ = 0;

@@ -51,22 +51,31 @@ def test_name_readout_that_lags_beyond_buffers(cluster, action, lag_key):
 
 
 def test_decide_events_while_readout_answers_seconds_late(cluster):
-    cluster.up({"trigger.duration": "10min"},
-               [create_fault("delay_responses", "readout:2", at="0s", delay="1700ms")])
-    cluster.control("start")
-    assert cluster.wait_for_events(1000)["incomplete"] == 0
+    report = cluster.run({"trigger.duration": "11s", "trigger.rate": "100Hz"},
+                         [create_fault("delay_responses", "readout:2", length="10s",
+                                       delay="1700ms")])
+    assert report["incomplete"] == 0
+    assert 1700 < report["latency_ms"]["max"] < 9000  # No event waited for the end of the fault.
 
 
 def test_build_elsewhere_while_filter_is_cut_off_from_some_readouts(cluster):
-    cluster.up({"trigger.duration": "10min", "network.enabled": True},
-               [create_fault("partition", "readout:0", peers="filter:1", one_way=True)])
-    cluster.control("start")
-    cluster.wait_for_status(lambda status: status["filters"][1]["blocked_on"] == "readout:0")
-    assert cluster.wait_for_events(2000)["incomplete"] == 0
+    report = cluster.run({"trigger.duration": "9s"},
+                         [create_fault("partition", "readout:0", length="8s", peers="filter:1",
+                                       one_way=True)])
+    assert report["incomplete"] == 0
+    assert report["latency_ms"]["max"] < 6000  # No event waited for the end of the partition.
 
 
 def test_pull_over_tcp_alone(cluster):
     report = cluster.run({**INCAST, "pull.max_datagram_response": "0B"})
+    assert report["accepted"] > 0
+    assert report["incomplete"] == 0
+
+
+def test_replace_nodes_behind_io_threads_of_manager(cluster):
+    report = cluster.run({"trigger.duration": "3s", "tcp.manager_io_threads": 2},
+                         [create_fault("restart", "filter:0", length="200ms"),
+                          create_fault("kill", "manager:leader", at="1500ms")])
     assert report["accepted"] > 0
     assert report["incomplete"] == 0
 

@@ -1,10 +1,12 @@
 // The bytes that a listening node receives on one connection: the handshake, then any frames.
+// The same bytes are also taken as one datagram.
 #include <sys/socket.h>
 
 #include "base/system.h"
 #include "fuzz/fuzz_input.h"
 #include "transport/frame_reader.h"
 #include "transport/handshake.h"
+#include "wire/datagram_header.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -64,10 +66,19 @@ void receive_stream(ByteView input) {
   }
 }
 
+void receive_datagram(ByteView input) {
+  const std::optional<Datagram> datagram = parse_datagram(input);
+  if (!datagram) return;
+  check_invariant(datagram->header.total_payload_size <= kMaxDatagramPayloadSize);
+  Bytes payload(datagram->header.total_payload_size);
+  std::ranges::copy(datagram->payload, payload.begin() + datagram->header.payload_offset);
+}
+
 }  // namespace
 }  // namespace talvik::fuzz
 
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   talvik::fuzz::receive_stream({data, size});
+  talvik::fuzz::receive_datagram({data, size});
   return 0;
 }

@@ -4,9 +4,12 @@
 #include <linux/filter.h>
 #include <netinet/tcp.h>
 #include <poll.h>
+#include <spdlog/sinks/ringbuffer_sink.h>
 #include <sys/resource.h>
 
+#include "base/log.h"
 #include "base/random.h"
+#include "support/loop_runner.h"
 #include "support/reserved_port.h"
 #include "transport/handshake.h"
 #include "transport/socket_options.h"
@@ -97,29 +100,15 @@ struct RecordingNode final : Node {
   std::vector<Bytes> payloads;
 };
 
-class TcpTransportTest : public testing::Test {
+class TcpTransportTest : public testing::Test, protected LoopRunner {
  protected:
   TcpTransportTest() {
     config.nodes[kListenerId].endpoint = {"127.0.0.1", port_.get_port()};
     config.nodes[kDialerId].endpoint = {"127.0.0.1", 0};
-    loop_.add_poller([this](Time now) {
-      if (is_done_(now)) throw LoopExit();  // EventLoop::stop would be permanent.
-      return now + 1ms;
-    });
   }
 
-  /// Runs the loop for at least one iteration. Throws if `predicate` is false for 20 s.
-  void wait_until(const std::function<bool()>& predicate) {
-    is_done_ = [&, deadline = get_monotonic_time() + 20s, count = 0](Time now) mutable {
-      if (now > deadline) throw std::runtime_error("wait_until exceeded timeout=20s");
-      return count++ > 0 && predicate();
-    };
-    EXPECT_THROW(loop_.run(), LoopExit);
-  }
-
-  EventLoop& get_loop() { return loop_; }
-  void start_listener() { listener.emplace(config, kListenerId, loop_); }
-  void start_dialer(NodeId id = kDialerId) { dialer.emplace(config, id, loop_); }
+  void start_listener() { listener.emplace(config, kListenerId, get_loop()); }
+  void start_dialer(NodeId id = kDialerId) { dialer.emplace(config, id, get_loop()); }
   void wait_for_calls(size_t count) {
     wait_until([&] { return listener->calls.size() >= count && dialer->calls.size() >= count; });
   }
@@ -189,10 +178,7 @@ class TcpTransportTest : public testing::Test {
   }
 
  private:
-  struct LoopExit : std::exception {};
   ReservedPort port_;
-  EventLoop loop_;
-  std::function<bool(Time)> is_done_;
 
  protected:
   Config config;
@@ -344,6 +330,36 @@ TEST(SocketOptions, grow_receive_buffer_without_delaying_small_frames) {
   };
   EXPECT_GE(get_option(SO_RCVBUF), 1'000'000);
   EXPECT_EQ(get_option(SO_RCVLOWAT), 1);
+}
+
+TEST_F(TcpTransportTest, name_address_and_both_versions_of_other_build_and_answer_it) {
+  const auto log = std::make_shared<spdlog::sinks::ringbuffer_sink_mt>(1);
+  spdlog::default_logger()->sinks().push_back(log);
+  start_listener();
+  const FileDescriptor client = open_socket();
+  FrameHeader header{.version = 2, .type = MessageType::kHello};
+  write_bytes(client, view_object(header));
+  wait_until([&] { return recv(client.get(), &header, sizeof header, MSG_DONTWAIT) >= 0; });
+  spdlog::default_logger()->sinks().pop_back();
+  EXPECT_EQ(header.version, kWireVersion);
+  EXPECT_THAT(log->last_formatted(),
+              ElementsAre(testing::ContainsRegex(
+                  fmt::format("at 127.0.0.1:[0-9]+ .*version=2, .*version={}", kWireVersion))));
+}
+
+TEST_F(TcpTransportTest, offer_datagram_path_for_each_connection) {
+  connect_nodes();
+  const auto has_path = [&] {
+    return dialer->transport.check_datagram_path(kListenerId, get_monotonic_time());
+  };
+  wait_until(has_path);
+  dialer->transport.disconnect(kListenerId);
+  EXPECT_FALSE(has_path());
+  wait_until(has_path);
+  const Bytes payload = create_bytes(100);
+  listener->transport.send_datagrams(kDialerId, kType, {}, std::array{ByteView(payload)});
+  wait_until([&] { return !dialer->payloads.empty(); });
+  EXPECT_EQ(dialer->payloads[0], payload);
 }
 
 TEST_F(TcpTransportTest, disconnect_peer_that_leaves_64_mib_unread) {
