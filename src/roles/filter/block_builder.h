@@ -44,8 +44,13 @@ class BlockBuilder {
   /// Resolves the remaining events of `source` as missing.
   void abandon_source(SourceId source, MissingReason reason);
 
-  /// Once complete: returns the outcome with its missing ranges and its incomplete events, and
-  /// fills `job` with the events that the selection decides.
+  /// Once complete: for each event without a trigger record whose fragments disagree, takes the
+  /// stamp of more than half of them as the trigger's. Returns the other sources, which are
+  /// unresolved again.
+  std::vector<SourceId> adopt_majority_stamps();
+
+  /// Once complete after that: returns the outcome with its missing ranges and incomplete events,
+  /// and fills `job` with the events that the selection decides.
   BlockOutcome finish(SelectionJob& job);
   /// After `finish`: returns the fragment with its padding, or an empty view if it is missing.
   ByteView get_fragment(SourceId source, uint32_t index);
@@ -57,7 +62,7 @@ class BlockBuilder {
   void mark_missing(SourceId source, FragmentLocation& location, MissingReason reason);
   void drop_released_events();
   void skip_resolved_events(SourceId source);
-  void resolve_time_conflict(uint32_t index);
+  std::optional<int64_t> find_majority_stamp(uint32_t index);
   void collect_missing_ranges(SourceId source, BlockOutcome& outcome,
                               std::vector<bool>& incomplete);
 

@@ -145,6 +145,7 @@ Time FragmentPuller::advance(Time now) {
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
     if (!attempt->is_building()) continue;
+    if (attempt->builder->is_complete()) request_minority_sources(*attempt);
     if (!request_awaited_sources(attempt, now) && has_room) {
       if (attempt->phase == Attempt::kProbing) {
         // A younger block must not take the memory, but one that has it must finish to release it.
@@ -200,6 +201,13 @@ bool FragmentPuller::reserve_memory(const Attempt& attempt) const {
                  other->assignment.events.first > attempt.assignment.events.first);
   }
   return is_alone || needed_bytes <= memory_.get_capacity();
+}
+
+void FragmentPuller::request_minority_sources(Attempt& attempt) {
+  for (const SourceId source : attempt.builder->adopt_majority_stamps()) {
+    add_unsent_pull(attempt.pull, {.source = source, .needs_copy = true});
+  }
+  abandon_down_sources(*attempt.builder);
 }
 
 // Returns false if the attempt awaits no source.

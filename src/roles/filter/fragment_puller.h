@@ -59,6 +59,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   bool is_connected(SourceId source) const;
   void start_attempt(Attempt& attempt);
   bool reserve_memory(const Attempt& attempt) const;
+  void request_minority_sources(Attempt& attempt);
   bool request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now);
   bool request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now);
   bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull pull, bool is_awaited,

@@ -42,6 +42,7 @@ struct BuilderFixture {
     for (SourceId source = 0; source < kSourceCount; ++source) {
       if (builder.get_unresolved_events(source).count > 0) add_response(source);
     }
+    builder.adopt_majority_stamps();
     EXPECT_TRUE(builder.is_complete());
     return builder.finish(job);
   }
@@ -104,6 +105,18 @@ TEST(BlockBuilderTest, prefer_stamp_of_trigger_to_that_of_majority) {
                                              {2, MissingReason::kDesynchronized, 1, 1}}));
 }
 
+TEST(BlockBuilderTest, request_fragment_with_minority_stamp_again) {
+  BuilderFixture fixture;
+  for (SourceId source = 0; source < kSourceCount; ++source) {
+    fixture.add_response(source, [&](auto& header) {
+      header.trigger_time_ns = source == 0 && header.event == 101 ? 5 : 0;
+    });
+  }
+  EXPECT_EQ(fixture.builder.adopt_majority_stamps(), std::vector<SourceId>{0});
+  EXPECT_EQ(fixture.builder.get_unresolved_events(0).first, 101);
+  EXPECT_TRUE(fixture.finish_block().missing.empty());
+}
+
 TEST(BlockBuilderTest, keep_no_fragment_without_trigger_record_or_majority) {
   BuilderFixture fixture;
   for (const SourceId source : {1, 2}) {
@@ -139,7 +152,13 @@ TEST(BlockBuilderTest, merge_lost_fragments_into_one_range) {
 
 TEST(BlockBuilderTest, drop_fragment_with_minority_trigger_time) {
   BuilderFixture fixture;
-  fixture.add_response(0, [](auto& header) { header.trigger_time_ns = header.event == 101; });
+  const auto set_stamp = [](auto& header) {
+    header.trigger_time_ns = header.source == 0 && header.event == 101;
+  };
+  for (SourceId source = 0; source < kSourceCount; ++source)
+    fixture.add_response(source, set_stamp);
+  for (const SourceId source : fixture.builder.adopt_majority_stamps())
+    fixture.add_response(source, set_stamp);
   expect_missing(fixture.finish_block(), {0, MissingReason::kDesynchronized, 1, 1});
 }
 
