@@ -1,5 +1,8 @@
 # Counting triggers when the trigger loses its disk
 
+`trigger.reservation_time`, and the alignment of entries with ticks, were replaced by
+[scheduling ahead](trigger-lookahead.md). Their last commit is cbf6d5c.
+
 ## Problem
 
 The trigger's count was durable only on its own disk. After the loss of that disk it learned of its

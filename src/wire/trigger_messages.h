@@ -34,10 +34,9 @@ struct TriggerCredit {
   EventNumber limit = 0;
   /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
   std::optional<Duration> run_time;
-  EventNumber gap_end = 0;     ///< See ReadoutStatus.
   bool needs_triggers = true;  ///< Its source produces a fragment only for an announced trigger.
   uint32_t resync_count = 0;
-  TALVIK_FIELDS(run, next_event, limit, run_time, gap_end, needs_triggers, resync_count)
+  TALVIK_FIELDS(run, next_event, limit, run_time, needs_triggers, resync_count)
 };
 
 /// Consecutive triggers of one luminosity block.

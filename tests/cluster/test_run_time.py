@@ -1,7 +1,8 @@
-"""Every second of a run is live, dead or paused."""
+"""Every second of a run is live, dead or paused, and every loss of trigger times is declared."""
 
 import json
 import signal
+import struct
 import time
 
 import pytest
@@ -60,3 +61,36 @@ def test_charge_hang_of_trigger_to_trigger(cluster):
     report = cluster.run({"trigger.duration": "4s", "readout.buffer_time": "500ms"},
                          [create_fault("pause", "trigger", length="2500ms")])
     check_dead_time(report, 1.5, "trigger:0")
+
+
+def compute_crc32c(data):
+    checksum = 0xFFFFFFFF
+    for byte in data:
+        checksum ^= byte
+        for _ in range(8):
+            checksum = checksum >> 1 ^ 0x82F63B78 * (checksum & 1)
+    return checksum ^ 0xFFFFFFFF
+
+
+def remove_first_times(path):
+    """Leaves the record as a trigger does that repairs its first chunk, and dies before a claim."""
+    contents = path.read_bytes()
+    size, = struct.unpack_from("<I", contents, 10)
+    body = contents[14:14 + size]
+    first_event, end_event = struct.unpack_from("<QQ", body, 24)
+    body = body[:-2 - 4 * (end_event - first_event) - 4] + bytes(4) + body[-2:]
+    record = contents[4:10] + struct.pack("<I", len(body)) + body
+    path.write_bytes(struct.pack("<I", compute_crc32c(record)) + record + contents[14 + size:])
+    return end_event
+
+
+def test_declare_damage_that_an_earlier_process_repaired(cluster):
+    cluster.up({"trigger.luminosity_block": "1h"})
+    cluster.control("start")
+    cluster.wait_for_events(300)
+    assert not cluster.close()  # Kills every node.
+    end_event = remove_first_times(cluster.data_directory / "trigger-0/run-000001/block-000000.tvt")
+    cluster.run()
+    report = json.loads(cluster.call("audit", cluster.data_directory, "--run", 1, "--json").stdout)
+    assert [(loss["recorded_end"], loss["known_end"])
+            for loss in report["runs"][0]["trigger_restarts"]] == [(0, end_event)]

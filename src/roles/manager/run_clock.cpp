@@ -30,7 +30,7 @@ void RunClock::handle_records(TriggerRecords records, EventNumber decided_below,
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {
-  return offset_ ? std::optional(time.time_since_epoch() + *offset_) : std::nullopt;
+  return offset_ ? std::optional(std::max(time.time_since_epoch() + *offset_, 0ns)) : std::nullopt;
 }
 
 void RunClock::update_fired_end(Time now) {

@@ -240,7 +240,6 @@ Time Readout::send_credit_if_due(Time now) {
                                   .next_event = next_event,
                                   .limit = limit,
                                   .run_time = run_clock_.get_run_time(now),
-                                  .gap_end = gap_end_,
                                   .needs_triggers = properties_.needs_triggers,
                                   .resync_count = controller_.get_target().resync_count});
   }

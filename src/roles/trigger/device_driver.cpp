@@ -18,10 +18,6 @@ bool DeviceDriver::has_run_started(const Conditions& conditions) const {
          conditions.control.issued_end > conditions.control.next_block.first_event;
 }
 
-Duration DeviceDriver::get_start_time(const Conditions& conditions) {
-  return conditions.start_age < kRunStartTimeout ? 0ns : conditions.start_age;
-}
-
 std::vector<TimeInterval> DeviceDriver::find_pauses(const Conditions& conditions,
                                                     Duration run_time) const {
   // The status may have waited for any time, so its own reading of the run clock is preferred.

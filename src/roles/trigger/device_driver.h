@@ -10,10 +10,6 @@
 
 namespace talvik {
 
-/// A run's clock starts when every node is ready, if that takes less than this time from the
-/// commit of the start. Otherwise it counts from the commit, and the whole delay is dead time.
-inline constexpr Duration kRunStartTimeout = 1s;
-
 /// Takes a TriggerDevice through the rest of one run, for the process that holds the reservation.
 class DeviceDriver {
  public:
@@ -30,7 +26,7 @@ class DeviceDriver {
     std::optional<EventNumber> credit_limit;  ///< Unset until every required readout has answered.
     NodeId busy_cause;
     Duration status_age;
-    Duration start_age;                      ///< The time since the run's start was committed.
+    Duration start_time;  ///< Of a run clock that starts now. Above 0, the start is late.
     std::optional<Duration> previous_clock;  ///< The run clock as other nodes have kept it.
   };
 
@@ -59,8 +55,6 @@ class DeviceDriver {
 
   /// True if the record or the ledger shows that an earlier process started the run clock.
   bool has_run_started(const Conditions& conditions) const;
-  /// The time at which a new run clock starts.
-  static Duration get_start_time(const Conditions& conditions);
   /// Returns the committed pauses, as far as the status confirms them.
   std::vector<TimeInterval> find_pauses(const Conditions& conditions, Duration run_time) const;
   /// Begins or repeats the transition `kind`, and returns the device's result.

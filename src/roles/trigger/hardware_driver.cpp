@@ -52,14 +52,13 @@ class HardwareDriver final : public DeviceDriver {
 
   void start_run(const Conditions& conditions, Time now) {
     resync_count_ = conditions.control.state.resync_count;
-    if (!has_sent_start_ && !conditions.credit_limit && conditions.start_age < kRunStartTimeout) {
+    if (!has_sent_start_ && !conditions.credit_limit && conditions.start_time == 0ns) {
       reading_time_ = now;
       return;
     }
     has_sent_start_ = true;
     talvik_trigger_counters counters = builder_.get_counters();
-    counters.clock_ns = counters.time_ns = counters.dead_time_ns =
-        get_start_time(conditions).count();
+    counters.clock_ns = counters.time_ns = counters.dead_time_ns = conditions.start_time.count();
     if (apply_transition(TALVIK_TRANSITION_START, conditions, counters, now) == TALVIK_OK) {
       phase_ = Phase::kRunning;
     }

@@ -37,7 +37,7 @@ class SoftwareDriver final : public DeviceDriver {
   bool is_ready(const Conditions& conditions, Time now) const {
     if (conditions.credit_limit) return true;
     if (conditions.previous_clock) return now >= creation_time_ + kClockQueryTimeout;
-    return !has_run_started(conditions) && conditions.start_age >= kRunStartTimeout;
+    return !has_run_started(conditions) && conditions.start_time > 0ns;
   }
 
   bool set_mode(uint32_t kind, const Conditions& conditions, Time now) {
@@ -49,9 +49,8 @@ class SoftwareDriver final : public DeviceDriver {
 
   void start_clock(const Conditions& conditions, Time now) {
     const bool has_started = has_run_started(conditions);
-    const Duration run_time =
-        std::max(conditions.previous_clock.value_or(get_start_time(conditions)),
-                 get_horizon() - settings_.lookahead);
+    const Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
+                                       get_horizon() - settings_.lookahead);
     outage_end_ = run_time;
     outage_cause_ = conditions.previous_clock ? kTriggerId : conditions.busy_cause;
     if (conditions.control.issued_end > get_next_event()) {

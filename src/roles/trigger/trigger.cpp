@@ -9,6 +9,7 @@ namespace {
 
 // A manager, or the trigger's own polling, has stalled after this time.
 constexpr Duration kStallTimeout = 300ms;
+constexpr Duration kRunStartTimeout = 1s;
 constexpr Duration kSlowDiskTime = 100ms;
 constexpr Duration kStandbyInterval = 100ms;
 constexpr Duration kHealthInterval = 1s;
@@ -84,10 +85,14 @@ bool Trigger::is_driving() const {
 
 void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   const RunState previous_state = manager_.get_status().state;
+  const bool had_manager = manager_.get_status().trigger.has_value();
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale) return;
   remover_.remove_records(status.last_retired_run, now);
-  if (status.run > run_.number) open_run(status);
+  if (status.run > run_.number) {
+    open_run(status);
+    run_.has_seen_start = had_manager && run_.previous_incarnation == 0;
+  }
   reopen_run_if_outdated(status);
   const TriggerControl& control = get_control();
   run_.start_age.add_sample(control.start_age, now);
@@ -185,8 +190,7 @@ void Trigger::poll_device(Time now) {
   const bool had_clock = driver.get_run_time(now).has_value();
   poll_time_ = now + driver.poll_device(
                          {status, get_control(), limit, cause, now - manager_.get_status_time(),
-                          run_.start_age.get_run_time(now).value_or(0ns),
-                          run_.previous_clock.get_run_time(now)},
+                          get_start_time(now), run_.previous_clock.get_run_time(now)},
                          now);
   if (device_.is_software() || now >= flush_time_) {
     flush_time_ = now + settings_.tick;
@@ -199,10 +203,17 @@ void Trigger::poll_device(Time now) {
   update_progress(now);
   if (now >= standby_time_) send_clock_to_standbys(now);
   // A source needs the run clock to extend the stamps of a run that starts late.
-  const bool starts_late = !had_clock && driver.get_run_time(now) >= kRunStartTimeout;
+  const bool starts_late = !had_clock && driver.get_run_time(now) && get_start_time(now) > 0ns;
   if (driver.get_resync_count() == state.resync_count && (!has_queried || starts_late)) {
     broadcaster_.query_readouts(run_.number, state, now);
   }
+}
+
+// The clock starts when every node is ready, unless the start times out or the trigger restarts in
+// it. Then it counts from the commit of the start, and the whole delay is dead time.
+Duration Trigger::get_start_time(Time now) const {
+  const Duration start_age = run_.start_age.get_run_time(now).value_or(0ns);
+  return run_.has_seen_start && start_age < kRunStartTimeout ? 0ns : start_age;
 }
 
 EventNumber Trigger::delay_limit(EventNumber limit, Time now) {

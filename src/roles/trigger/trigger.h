@@ -34,6 +34,7 @@ class Trigger final : public Node {
     RunTimeBound start_age;
     RunTimeBound previous_clock;  // Of the previous process, from the managers and readouts.
     bool is_read = false;         // The record on disk has been read.
+    bool has_seen_start = false;  // This process was running before the run started.
     bool is_record_missing = false;
     bool has_record_ended = false;
     bool is_replaced = false;              // Another process has taken the reservation.
@@ -55,6 +56,7 @@ class Trigger final : public Node {
   void restore_run(const RecoveredRecord& record, Time now);
   void create_driver(Time now);
   void poll_device(Time now);
+  Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
   NodeId find_busy_cause(const Broadcaster::Limit& limit, Time now);
