@@ -9,6 +9,7 @@ from history_model import SOURCE_DOWN, SOURCE_MASK, SOURCE_UP, STATE_PAUSED
 from plugin_records import MASK, hash_trigger
 
 LATENCY_LIMIT_NS = 250_000_000
+CLOCK_READING_ERROR_NS = 1_000_000
 
 
 def sum_dead_time(intervals):
@@ -192,7 +193,7 @@ def check_run_length(history, run):
         return
     end_time = intervals[-1]["end_time"]
     if run.has_hardware and run.trigger_times:  # It keeps its clock, and stops when it is told to.
-        end_time = min(end_time, run.start["duration"])
+        end_time = min(end_time + CLOCK_READING_ERROR_NS, run.start["duration"])
     elif is_interrupted:
         return
     history.expect_equal("run_length", f"run={run.number} end_time", end_time,

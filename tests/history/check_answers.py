@@ -69,6 +69,9 @@ def check_status(history, status, progress):
 
 def may_lack_trigger_time(history, run, answer):
     """Returns whether the disk that the trigger had during `answer` can lack the event's time."""
+    if run.has_hardware and answer["event"] in run.unrecorded_events:
+        if run.is_declared_lost(answer["event"]):
+            return True
     intervals = []  # Of each replacement that can affect the run, in Unix time.
     for fault in history.list_trigger_disk_faults():
         fault_run = history.runs.get(max(history.list_fault_runs(fault), default=0))

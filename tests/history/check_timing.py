@@ -2,13 +2,14 @@
 
 import math
 
-from check_losses import SLACK_S, list_fault_intervals
+from check_losses import KILLING_ACTIONS, SLACK_S, list_fault_intervals
 from fault_schedule import parse_quantity
 from history_model import STATE_PAUSED
 
 # A restarted trigger gets its clock from a message, which a loaded host can delay.
 CLOCK_TRANSFER_ERROR_NS = 100_000_000
 WALL_CLOCK_TOLERANCE_S = 0.25
+MAX_START_TIME_S = 1  # A faster start precedes the run, unless the trigger restarts during it.
 
 
 def check_observed_latencies(history):
@@ -62,7 +63,9 @@ def check_run_origin(history, run):
         return
     delay = run.get_origin_unix_s() - get_commit_deadline(history, run.start["sequence"])
     history.statistics["runs_on_wall_clock"] += 1
-    if delay > WALL_CLOCK_TOLERANCE_S:
+    was_killed = any(start <= 0 <= end + delay for start, end
+                     in list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS))
+    if delay > WALL_CLOCK_TOLERANCE_S + (0 if was_killed else MAX_START_TIME_S):
         history.report("wall_clock", f"the clock of run={run.number} omits {delay:.3f} s")
 
 
