@@ -88,14 +88,17 @@ class BlockWriter {
   std::vector<EventNumber> written_events_;
 };
 
-void wait_for_publication(BatchFinder& finder, const ExpectedBlock& expected, Duration timeout) {
+/// Returns the first outcome whose batch is not published within `timeout`, or null.
+const BlockOutcome* wait_for_publication(BatchFinder& finder, const ExpectedBlock& expected,
+                                         Duration timeout) {
   const Time deadline = get_monotonic_time() + timeout;
   for (const DecidedBlock& block : expected.outcomes) {
     while (!finder.is_published(block.outcome)) {
-      if (get_monotonic_time() >= deadline) return;  // Reading the batch will name the cause.
+      if (get_monotonic_time() >= deadline) return &block.outcome;
       std::this_thread::sleep_for(kPublicationPollInterval);
     }
   }
+  return nullptr;
 }
 
 VerifiedBlock write_block(const Dataset& source, const ExpectedBlock& expected,
@@ -104,7 +107,11 @@ VerifiedBlock write_block(const Dataset& source, const ExpectedBlock& expected,
   const RunStart& start = expected.description.start;
   const EventSpan span = expected.get_span();
   BatchFinder finder(source, start.run, {span.first_event, span.end_event});
-  wait_for_publication(finder, expected, options.publication_timeout);
+  const BlockOutcome* absent = wait_for_publication(finder, expected, options.publication_timeout);
+  if (absent != nullptr && !options.allow_lost_events) {
+    const FetchedBatch batch = finder.fetch_batches({absent}).front();
+    if (!batch.memory) throw std::runtime_error(batch.failure);
+  }
   auto next = expected.outcomes.begin();
   const KeptOutcomeSource read_outcome = [&] {
     return next == expected.outcomes.end() ? std::nullopt : std::optional(*next++);

@@ -6,6 +6,7 @@ namespace talvik {
 namespace {
 
 constexpr uint32_t kRecordsLockIndex = UINT32_MAX;
+constexpr uint32_t kMaxRetryDoublings = 4;
 constexpr size_t kMaxCommentSize = 500;
 
 }  // namespace
@@ -109,7 +110,9 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
     job.result = job.future.get();
   } catch (const std::runtime_error& error) {
     options_.print_error(error.what());
-    job.retry_time = options_.follow ? get_monotonic_time() + kTransferRetryInterval : kNever;
+    const Duration delay =
+        kTransferRetryInterval * (1 << std::min(job.failure_count++, kMaxRetryDoublings));
+    job.retry_time = options_.follow ? get_monotonic_time() + delay : kNever;
   }
   if (!job.result || !is_pruning_ || lock_index == kRecordsLockIndex) locks_->unlock(lock_index);
   if (!job.result) return;
@@ -154,11 +157,14 @@ bool RunTransfer::advance_blocks() {
 }
 
 void RunTransfer::start_block_job(uint32_t block, Job& job) {
-  start_job(job, [this, ledger = context_.ledger, description = describe_block(*index_, block)] {
+  TransferOptions options = options_;
+  if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
+  start_job(job, [this, options, ledger = context_.ledger,
+                  description = describe_block(*index_, block)] {
     // BatchFinder also looks on other nodes, so most relocations need not be read.
     const RunIndex header = ledger->read_run_header(run_, description.block.interval.first_event);
     return transfer_block(context_.source, read_expected_block(*ledger, header, description),
-                          directories_, options_);
+                          directories_, options);
   });
 }
 
@@ -196,6 +202,11 @@ void RunTransfer::stop_pruning(const std::string& reason) {
 }
 
 RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
+  if (!is_pruning_ && std::ranges::all_of(directories_, [](const RunDirectory& directory) {
+        return directory.read_block_count().has_value();
+      })) {
+    return has_failed_ ? kFailed : kFinished;
+  }
   if (can_start(kRecordsLockIndex, records_job_)) {
     start_job(records_job_,
               [this, ledger = context_.ledger, count = index_->luminosity_blocks.size()] {

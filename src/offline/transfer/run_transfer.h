@@ -49,6 +49,7 @@ class RunTransfer {
     std::atomic<bool> has_ended = false;
     std::optional<TransferredBlock> result;
     Time retry_time;  ///< kNever after a failure that is not repeated.
+    uint32_t failure_count = 0;
     ~Job() {
       if (future.valid()) future.wait();
     }
