@@ -195,12 +195,13 @@ class DataServer::Implementation {
       if (run > 0 && ledger.is_retired(run)) {
         throw HttpError(410, fmt::format("run={} is retired: read its transferred files", run));
       }
-      return run_query([&] { return query_outcome(ledger, run, get_event(request)); });
+      const EventNumber event = get_event(request);
+      return run_query([&] { return query_outcome(ledger, run, event); });
     });
     add_ledger_query(R"(/v1/runs/(\d+)/summary)", [this](const Request& request, auto& ledger) {
+      const RunNumber run = get_run(request);
       const auto lock = lock_index_reader();
-      return run_query(
-          [&] { return format_run_index(index_reader_.read_index(ledger, get_run(request))); });
+      return run_query([&] { return format_run_index(index_reader_.read_index(ledger, run)); });
     });
     for (const char* path : kShiftQueryPaths) {
       add_ledger_query(path, [this, path](const Request& request, auto& ledger) {
