@@ -11,8 +11,8 @@
 #include "plugin/loader.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_source.h"
+#include "plugin/selection/menu_setup.h"
 #include "plugin/synthetic_oracle.h"
-#include "plugin/worker_pool.h"
 
 namespace talvik {
 namespace {
@@ -89,14 +89,17 @@ SelectionJob write_block(const Experiment& experiment, SyntheticOracle& oracle,
 }
 
 /// One filter that selects, in turn, the blocks that fill half of its memory.
-Totals measure_selection(const Experiment& experiment, uint16_t thread_index) {
+Totals measure_selection(const Experiment& experiment, uint16_t /*thread_index*/) {
   EventLoop loop;
-  const auto pool = create_selection_pool(experiment.config, thread_index, loop);
+  const auto pool = create_selection_pool(make_pool_settings(experiment.config, 0), loop);
+  const SelectionCode code = load_menu_request(experiment.config).code;
+  pool->set_selections({.selections = {{code}}});
   SyntheticOracle oracle(experiment.config);
   std::vector<SelectionJob> jobs;
   size_t used_size = 0;
   while (used_size < pool->get_event_memory().size() / 2) {
     jobs.push_back(write_block(experiment, oracle, pool->get_event_memory(), used_size));
+    jobs.back().selection_id = code.compute_id();
   }
   const double fragments_per_job = jobs[0].event_count * jobs[0].source_count;
   const double bytes_per_job =
@@ -120,7 +123,13 @@ Totals measure_selection(const Experiment& experiment, uint16_t thread_index) {
     if (totals.time >= kMeasurementTime) return loop.stop();
     pool->submit(jobs[finished_count % jobs.size()], submit_next);
   };
-  pool->submit(jobs[0], submit_next);
+  loop.add_poller([&, has_started = false](Time) mutable {
+    const SelectionState state = pool->get_status().selections.at(0);
+    if (state.phase == SelectionState::kFailed) throw InputError(state.error);
+    if (state.phase == SelectionState::kReady && !std::exchange(has_started, true))
+      pool->submit(jobs[0], submit_next);
+    return kNever;
+  });
   loop.run();
   return totals;
 }

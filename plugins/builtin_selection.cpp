@@ -1,4 +1,5 @@
 // The built-in selection: the calorimeter trigger, plus configurable extra time and failures.
+// Offline it takes no extra time, and reports an error where it would crash or hang.
 #include <unistd.h>
 
 #include <csignal>
@@ -6,7 +7,7 @@
 
 #include "calorimeter_trigger.h"
 #include "random_draws.h"
-#include "talvik/plugin.hpp"
+#include "talvik/selection.hpp"
 
 namespace talvik {
 namespace {
@@ -36,19 +37,25 @@ bool draw_failure(const FailureParameters& failure, const talvik_event& event, R
 
 class BuiltinSelection {
  public:
-  explicit BuiltinSelection(const talvik_plugin_context& context)
+  explicit BuiltinSelection(const talvik_selection_context& context)
       : parameters_(nlohmann::json::parse(context.parameters).get<SelectionParameters>()),
-        time_factors_(parameters_.extra_time.distribution, parameters_.extra_time.sigma) {}
+        time_factors_(parameters_.extra_time.distribution, parameters_.extra_time.sigma),
+        is_offline_(context.is_offline != 0) {
+    if (!is_offline_) std::this_thread::sleep_for(Duration(parameters_.create_time_ns));
+  }
 
-  uint64_t select_event(const talvik_event& event) {
+  void select_event(const talvik_event& event, SelectionOutput output) {
     const CalorimeterSummary summary =
         trigger_.summarize_event({event.fragments, event.source_count});
     Random trigger_random = make_trigger_random(parameters_.seed, event.run, event.trigger_time_ns);
     const double accept_fraction = draw_accept_fraction(event, trigger_random);
     Random random(combine_seeds(trigger_random.draw_bits(), parameters_.seed));
     inject_failure(event, random);
-    if (!parameters_.offline) spend_extra_time(summary.cell_count, random);
-    return apply_thresholds(summary, event.source_count, accept_fraction);
+    if (!is_offline_) spend_extra_time(summary.cell_count, random);
+    const uint64_t paths = apply_thresholds(summary, event.source_count, accept_fraction);
+    for (uint32_t path = 0; path < kCalorimeterPathNames.size(); ++path) {
+      if ((paths >> path & 1) != 0) output.fire_path(path);
+    }
   }
 
  private:
@@ -65,8 +72,8 @@ class BuiltinSelection {
     const bool crashes = draw_failure(parameters_.crashes, event, random);
     const bool hangs = draw_failure(parameters_.hangs, event, random);
     const bool throws = draw_failure(parameters_.throws, event, random);
-    if (crashes && !parameters_.offline) raise(SIGSEGV);
-    if (hangs && !parameters_.offline) {
+    if (crashes && !is_offline_) raise(SIGSEGV);
+    if (hangs && !is_offline_) {
       while (true) pause();
     }
     if (crashes || hangs || throws) throw std::runtime_error("the configuration fails this event");
@@ -88,13 +95,14 @@ class BuiltinSelection {
 
   SelectionParameters parameters_;
   FactorDistribution time_factors_;
+  bool is_offline_;
   CalorimeterTrigger trigger_;
 };
 
-constexpr talvik_selection_plugin kPlugin =
-    make_selection_plugin<BuiltinSelection>("calorimeter", "1", kCalorimeterPathNames);
+constexpr talvik_selection_plugin_v2 kPlugin =
+    make_selection_plugin_v2<BuiltinSelection>("calorimeter", "1", kCalorimeterPathNames);
 
 }  // namespace
 }  // namespace talvik
 
-const talvik_selection_plugin* talvik_get_selection_plugin() { return &talvik::kPlugin; }
+const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2() { return &talvik::kPlugin; }

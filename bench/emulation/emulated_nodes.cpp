@@ -13,6 +13,7 @@
 #include "roles/filter/report_sender.h"
 #include "wire/filter_messages.h"
 #include "wire/manager_messages.h"
+#include "wire/menu_messages.h"
 #include "wire/pull_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -156,7 +157,20 @@ class EmulatedFilter final : public EmulatedNode {
            dispatch_message<Cancellation>(
                frame, [&](const auto& message) { blocks_.erase(message.attempt); }) ||
            dispatch_message<FragmentResponse>(frame, handle_response) ||
-           EmulatedNode::handle_message(frame, now);
+           handle_menu_message(frame) || EmulatedNode::handle_message(frame, now);
+  }
+
+  bool handle_menu_message(const Frame& frame) {
+    static const SelectionDescription description{"emulated", "1", {"all"}};
+    const auto report_ready = [this](const SelectionRequest& request) {
+      const uint64_t id = request.selections.at(0).code.compute_id();
+      manager_.send(
+          SelectionStatus{.selections = {{id, SelectionState::kReady, description.compute_id()}}});
+    };
+    return frame.type == MenuAnnouncement::kType ||
+           dispatch_message<SelectionRequest>(frame, report_ready) ||
+           dispatch_message<DescriptionRequest>(
+               frame, [this](const auto&) { manager_.send(DescriptionResponse{description}); });
   }
 
   Time advance(Time now) override {
@@ -170,11 +184,13 @@ class EmulatedFilter final : public EmulatedNode {
     uint64_t trigger_incarnation = 0;
     Time start_time;
     uint32_t ended_count = 0;
+    uint64_t menu_id = 0;
   };
 
   void handle_status(bool is_new_manager, Time now) override {
     sender_.release_reports(manager_.get_status().released);
     if (!is_new_manager) return;
+    manager_.send(SelectionStatus{});
     send_status(now);
     for (const auto& [id, block] : blocks_) manager_.send<HeldBlock>(block);
     sender_.repeat_reports();
@@ -200,6 +216,7 @@ class EmulatedFilter final : public EmulatedNode {
          std::vector(events.count, EventStage::kUnselected)},
         assignment.trigger_incarnation,
         now};
+    block.menu_id = assignment.menu_id;
     credit_time_ = now + emulation_.block_interval;
     if (!emulation_.pulls_fragments) return start_selection(block, now);
     transport_.send({Role::kReadout, 0}, FragmentRequest{assignment.run, events, UINT32_MAX});
@@ -207,8 +224,11 @@ class EmulatedFilter final : public EmulatedNode {
 
   ProgressReport& get_progress(const Block& block) {
     return progress_
-        .try_emplace(block.attempt, ProgressReport{block.run, block.attempt, block.events,
-                                                   block.trigger_incarnation})
+        .try_emplace(block.attempt, ProgressReport{.run = block.run,
+                                                   .attempt = block.attempt,
+                                                   .events = block.events,
+                                                   .trigger_incarnation = block.trigger_incarnation,
+                                                   .menu_id = block.menu_id})
         .first->second;
   }
 
@@ -257,7 +277,9 @@ class EmulatedFilter final : public EmulatedNode {
                                                   .kept = {{0, 0, 1}}},
                                       .storage_incarnations = {kIncarnation, kIncarnation},
                                       .trigger_incarnation = block.trigger_incarnation,
-                                      .attempt = block.attempt},
+                                      .attempt = block.attempt,
+                                      .menu_id = block.menu_id,
+                                      .fired_paths = {PathList{0}}},
                         now);
   }
 

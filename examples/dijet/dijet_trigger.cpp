@@ -25,17 +25,26 @@ DijetTrigger::DijetTrigger(double min_jet_pt_gev) : min_jet_pt_gev_(min_jet_pt_g
   fastjet::ClusterSequence::print_banner();
 }
 
-uint64_t DijetTrigger::find_paths(std::vector<Hit> hits) const {
+std::vector<Jet> DijetTrigger::find_jets(std::vector<Hit> hits) const {
   // Distances on a grid are often equal, and FastJet breaks such ties by input order.
   std::ranges::sort(hits, {}, &Hit::cell);
   std::vector<fastjet::PseudoJet> cells(hits.size());
   std::ranges::transform(hits, cells.begin(), make_cell_momentum);
   const fastjet::ClusterSequence sequence(cells, {fastjet::antikt_algorithm, kJetRadius});
-  const std::vector<fastjet::PseudoJet> jets = fastjet::sorted_by_pt(
-      fastjet::SelectorAbsEtaMax(kMaxJetEta)(sequence.inclusive_jets(min_jet_pt_gev_)));
-  const bool passes_dijet = jets.size() >= 2;
-  const bool passes_single_jet = !jets.empty() && jets[0].pt() > 2 * min_jet_pt_gev_;
-  return (passes_dijet ? 1 : 0) | (passes_single_jet ? 2 : 0);
+  std::vector<Jet> jets;
+  for (const fastjet::PseudoJet& jet : fastjet::sorted_by_pt(
+           fastjet::SelectorAbsEtaMax(kMaxJetEta)(sequence.inclusive_jets(min_jet_pt_gev_)))) {
+    jets.push_back({static_cast<float>(jet.pt()), static_cast<float>(jet.eta()),
+                    static_cast<float>(jet.phi_std())});
+  }
+  return jets;
+}
+
+std::vector<uint32_t> DijetTrigger::find_paths(const std::vector<Jet>& jets) const {
+  std::vector<uint32_t> paths;
+  if (jets.size() >= 2) paths.push_back(0);
+  if (!jets.empty() && jets[0].pt_gev > 2 * min_jet_pt_gev_) paths.push_back(1);
+  return paths;
 }
 
 }  // namespace dijet

@@ -10,12 +10,21 @@ namespace dijet {
 /// "dijet": two central jets above the threshold. "single_jet": one above twice the threshold.
 inline constexpr std::array<const char*, 2> kPathNames{"dijet", "single_jet"};
 
+struct Jet {
+  float pt_gev;
+  float eta;
+  float phi;
+};
+
 class DijetTrigger {
  public:
   explicit DijetTrigger(double min_jet_pt_gev);
 
-  /// Clusters `hits`, in any order, into anti-kt jets. Sets bit i for each passed kPathNames[i].
-  uint64_t find_paths(std::vector<Hit> hits) const;
+  /// Clusters `hits`, in any order. Returns the central anti-kt jets above the threshold, hardest
+  /// first.
+  std::vector<Jet> find_jets(std::vector<Hit> hits) const;
+  /// Returns the indices of the kPathNames that `jets` pass.
+  std::vector<uint32_t> find_paths(const std::vector<Jet>& jets) const;
 
  private:
   double min_jet_pt_gev_;

@@ -17,7 +17,8 @@ int main(int argc, char** argv) {
     const uint32_t run = std::stoul(argv[3]);
     const uint64_t event_count = std::stoull(argv[4]);
     for (uint64_t event = 0; event < event_count; ++event) {
-      if (trigger.find_paths(digitizer.digitize_event(run, event)) != 0) std::cout << event << '\n';
+      const std::vector<dijet::Jet> jets = trigger.find_jets(digitizer.digitize_event(run, event));
+      if (!trigger.find_paths(jets).empty()) std::cout << event << '\n';
     }
   } catch (const std::exception& error) {
     std::cerr << "select_offline: " << error.what() << '\n';

@@ -3,6 +3,7 @@
 #include "cli/subcommand.h"
 #include "config/describe.h"
 #include "config/load.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
@@ -21,6 +22,7 @@ SubcommandAction define_check(CLI::App& parser) {
   parser.add_flag("--nodes", options->list_nodes, "List each node's address, ports and directory");
   return [options] {
     const Config config = load_config(options->file, options->overrides);
+    check_selection_library(config);
     fmt::print("{}", options->list_nodes ? describe_nodes(config) : describe_config(config));
     return 0;
   };

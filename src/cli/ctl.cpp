@@ -1,4 +1,4 @@
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <pwd.h>
 #include <unistd.h>
 
@@ -7,6 +7,8 @@
 #include "base/system.h"
 #include "cli/cluster_options.h"
 #include "cli/subcommand.h"
+#include "config/load.h"
+#include "config/menu_file.h"
 #include "config/units.h"
 #include "service/control/client.h"
 #include "service/control/command_json.h"
@@ -20,6 +22,7 @@ constexpr Duration kPollInterval = 50ms;
 struct ControlOptions {
   ClusterOptions cluster;
   Command command;
+  std::vector<std::string> arguments;
   std::string from_event;
   std::string duration = "0";
   bool no_wait = false;
@@ -37,9 +40,28 @@ bool is_mask_change(Command::Kind kind) {
   return kind == Command::kMask || kind == Command::kUnmask;
 }
 
+/// Returns the menu file at `path`, with absolute paths in it.
+std::string read_menu(const std::string& path, const Config& config) {
+  return parse_menu_file(config, read_text_file(path, "the menu"), path).text;
+}
+
+std::string describe_effect(const Command& command, const CommandResult& result) {
+  if (is_mask_change(command.kind))
+    return fmt::format("run {}, from event {}", result.run, result.event);
+  if (command.kind == Command::kPrescale && result.event > 0)
+    return fmt::format("run {}, from luminosity block {}", result.run, result.event);
+  const bool sets_next_menu =
+      command.kind == Command::kPrescale || command.kind == Command::kConfigure;
+  return sets_next_menu ? fmt::format("from run {}", result.run + 1)
+                        : fmt::format("run {}", result.run);
+}
+
 /// Throws InputError for a command that the API would reject as malformed.
 Command create_command(const ControlOptions& options, const Config& config) {
   Command command = options.command;
+  command.argument = fmt::to_string(fmt::join(options.arguments, " "));
+  if (command.kind == Command::kConfigure) command.argument = read_menu(command.argument, config);
+  if (command.kind == Command::kPrescale) parse_prescales(command.argument);
   command.duration = parse_duration(options.duration);
   if (!options.from_event.empty()) command.from_event = parse_integer(options.from_event);
   return decode_command(encode_command(command), config);
@@ -62,7 +84,10 @@ void wait_for_stop(ControlClient& client, RunNumber run, Time deadline) {
 int run_control(const ControlOptions& options) {
   const Config config = options.cluster.load_cluster();
   const Command command = create_command(options, config);
-  const Duration timeout = options.cluster.get_timeout();
+  const bool is_configure = command.kind == Command::kConfigure;
+  // Workers that cannot be forked start after the first one has shown that.
+  const Duration timeout =
+      options.cluster.get_timeout() + (is_configure ? 2 * config.selection.create_timeout : 0ns);
   const std::string label = describe_command(command);
   ControlClient client(config);
   const CommandResult result = client.submit_command(command, timeout);
@@ -72,8 +97,7 @@ int run_control(const ControlOptions& options) {
                     result.status == CommandResult::kRefused ? "was refused" : "was not confirmed",
                     result.message));
   }
-  fmt::print("{}: committed (run {}{})\n", label, result.run,
-             is_mask_change(command.kind) ? fmt::format(", from event {}", result.event) : "");
+  fmt::print("{}: committed ({})\n", label, describe_effect(command, result));
   if (command.kind == Command::kStop && !options.no_wait) {
     wait_for_stop(client, result.run, get_monotonic_time() + timeout);
   }
@@ -94,7 +118,7 @@ void add_command(CLI::App& parser, ControlOptions& options, const CommandSpec& s
         ->required();
   }
   if (!spec.argument_name.empty()) {
-    subparser.add_option(std::string(spec.argument_name), options.command.argument)->required();
+    subparser.add_option(std::string(spec.argument_name), options.arguments)->required();
   }
   if (is_mask_change(spec.kind)) {
     subparser.add_option("--from-event", options.from_event,

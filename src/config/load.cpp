@@ -39,25 +39,6 @@ void read_root(TableReader& root, Config& config) {
   root.read_tables("fault", bind_config(read_fault));
 }
 
-/// `description` names the file's purpose in errors.
-std::string read_text_file(const std::filesystem::path& path, std::string_view description) {
-  std::ifstream file(path, std::ios::binary);
-  std::string text;
-  std::array<char, 4096> chunk{};
-  while (file && text.size() <= kMaxFileSize) {
-    file.read(chunk.data(), chunk.size());
-    text.append(chunk.data(), file.gcount());
-  }
-  if (text.size() > kMaxFileSize) {
-    throw InputError(fmt::format("{} {} exceeds 1 MiB", description, path.string()));
-  }
-  if (!file.eof()) {
-    throw InputError(
-        fmt::format("cannot read {} {}: {}", description, path.string(), std::strerror(errno)));
-  }
-  return text;
-}
-
 /// Returns an empty string if `path` is empty.
 std::string read_secret(const std::filesystem::path& path, std::string_view key) {
   if (path.empty()) return {};
@@ -95,6 +76,24 @@ void check_runnable(const Config& config, const std::filesystem::path& path) {
 }
 
 }  // namespace
+
+std::string read_text_file(const std::filesystem::path& path, std::string_view description) {
+  std::ifstream file(path, std::ios::binary);
+  std::string text;
+  std::array<char, 4096> chunk{};
+  while (file && text.size() <= kMaxFileSize) {
+    file.read(chunk.data(), chunk.size());
+    text.append(chunk.data(), file.gcount());
+  }
+  if (text.size() > kMaxFileSize) {
+    throw InputError(fmt::format("{} {} exceeds 1 MiB", description, path.string()));
+  }
+  if (!file.eof()) {
+    throw InputError(
+        fmt::format("cannot read {} {}: {}", description, path.string(), std::strerror(errno)));
+  }
+  return text;
+}
 
 Config parse_config(std::string_view text, const std::string& name,
                     const std::vector<std::string>& overrides) {

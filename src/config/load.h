@@ -17,6 +17,9 @@ Config parse_config(std::string_view text, const std::string& name = "config",
 /// removed, also from Config::text.
 Config parse_recorded_config(std::string_view text, const std::string& name);
 
+/// Reads a file of at most 1 MiB. `description` names its purpose in errors.
+std::string read_text_file(const std::filesystem::path& path, std::string_view description);
+
 /// Parses the file at `path`, and reads the secret and the API token that it names.
 Config load_config(const std::filesystem::path& path,
                    const std::vector<std::string>& overrides = {});

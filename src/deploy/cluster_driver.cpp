@@ -67,10 +67,16 @@ void ClusterDriver::wait_for_cluster() {
       }
       return false;
     }
+    // Only a running cluster can replace a menu that `configure` has set.
+    if (!status.menu.next_run_error.empty() && !status.menu.is_configured &&
+        has_all_reports(status)) {
+      throw InputError(status.menu.next_run_error);
+    }
     // `ready` needs only one filter, while the others may still be dialing hundreds of readouts.
     is_ready = (status.ready && find_blocked_filters(status).empty() &&
                 status.trigger.status.silent_sources.empty()) ||
-               (started_count < deployment_.nodes.size() && status.settled);
+               (started_count < deployment_.nodes.size() && status.settled &&
+                std::ranges::none_of(status.filters, &FilterReport::preparing));
     const bool needs_operator =
         status.settled && std::ranges::all_of(status.filters, [](const FilterReport& filter) {
           return filter.draining || filter.retired;
@@ -174,7 +180,10 @@ void ClusterDriver::read_snapshot(Time now) {
   const auto previous = std::exchange(snapshot_, monitor_->get_snapshot());
   if (previous == snapshot_ || get_status() == nullptr) return;
   std::vector<uint64_t> marks = get_progress_marks(*get_status());
-  if (marks != progress_marks_ || get_status()->state == RunState::kPaused) progress_time_ = now;
+  // selection.create_timeout bounds the preparation.
+  const bool is_preparing = std::ranges::any_of(get_status()->filters, &FilterReport::preparing);
+  if (marks != progress_marks_ || is_preparing || get_status()->state == RunState::kPaused)
+    progress_time_ = now;
   progress_marks_ = std::move(marks);
 }
 

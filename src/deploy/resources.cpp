@@ -10,6 +10,7 @@
 #include "deploy/process_usage.h"
 #include "etcd/etcd_process.h"
 #include "plugin/loader.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
@@ -141,6 +142,8 @@ void check_node_requirements(const Config& config, const std::vector<NodeId>& no
   if (has_role(Role::kReadout) || has_role(Role::kFilter) || has_role(Role::kManager)) {
     describe_plugins(config);
   }
+  if (has_role(Role::kManager)) load_menu_request(config);
+  if (has_role(Role::kFilter)) check_selection_library(config);
   if (has_role(Role::kEtcd)) find_etcd_program(config.etcd.program);
 }
 

@@ -42,6 +42,9 @@ void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_posi
         std::holds_alternative<OperatorAction>(*(&record - 1))) {
       recent_requests.back().event = change->event;
     }
+    const auto* prescales = std::get_if<PrescaleChange>(&record);
+    if (prescales != nullptr && !recent_requests.empty())
+      recent_requests.back().event = prescales->luminosity_block;
   }
   std::erase_if(masks, [this](const SourceMask& mask) { return mask.events.end <= decided_below; });
   menus.merge_changes(decided_below);

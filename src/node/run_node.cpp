@@ -20,8 +20,8 @@
 #include "node/source_watcher.h"
 #include "plugin/loader.h"
 #include "plugin/plugin_source.h"
+#include "plugin/selection/menu_setup.h"
 #include "plugin/trigger/loader.h"
-#include "plugin/worker_pool.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
 #include "roles/readout/readout.h"
@@ -98,7 +98,9 @@ class NodeProcess {
 
   void run_manager() {
     const auto log = create_etcd_log(config_, loop_);
-    Manager manager(config_, id_.index, describe_plugins(config_), transport_, *log);
+    ManagerSettings settings(config_);
+    settings.menu = load_menu_request(config_);
+    Manager manager(std::move(settings), id_.index, describe_plugins(config_), transport_, *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
     });
@@ -109,7 +111,7 @@ class NodeProcess {
   }
 
   void run_filter() {
-    const auto selection = create_selection_pool(config_, id_.index, loop_);
+    const auto selection = create_selection_pool(make_pool_settings(config_, id_.index), loop_);
     Filter filter(config_, draw_system_random(), transport_, *selection);
     loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);

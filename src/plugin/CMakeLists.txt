@@ -1,10 +1,21 @@
-talvik_add_library(plugin talvik_transport nlohmann_json::nlohmann_json ${CMAKE_DL_LIBS})
+# What the selection worker shares with the other programs.
+set(shared_sources
+  plugin_library.cpp selection/selector.cpp selection/task_queue.cpp selection/worker_protocol.cpp)
+list(TRANSFORM shared_sources PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
+add_library(talvik_selector STATIC ${shared_sources})
+target_link_libraries(talvik_selector PUBLIC talvik_wire ${CMAKE_DL_LIBS})
+
+talvik_add_library(plugin talvik_selector talvik_transport nlohmann_json::nlohmann_json)
+file(GLOB plugin_sources CONFIGURE_DEPENDS *.cpp selection/*.cpp)
+list(REMOVE_ITEM plugin_sources ${shared_sources})
+set_property(TARGET talvik_plugin PROPERTY SOURCES ${plugin_sources})
+target_link_libraries(talvik_plugin PRIVATE OpenSSL::Crypto)
 add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_selection)
 
 # A program of its own, without the shared libraries of `talvik` (journal/selection-pool.md).
-add_executable(talvik-selection-worker
-  worker/main.cpp plugin_library.cpp selector.cpp task_ring.cpp)
-target_link_libraries(talvik-selection-worker PRIVATE talvik_ledger ${CMAKE_DL_LIBS})
+file(GLOB worker_sources CONFIGURE_DEPENDS worker/*.cpp)
+add_executable(talvik-selection-worker ${worker_sources})
+target_link_libraries(talvik-selection-worker PRIVATE talvik_selector)
 target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed)
 set_target_properties(talvik-selection-worker PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)

@@ -8,6 +8,10 @@
 
 namespace talvik {
 
+inline int64_t get_limit_ns(std::optional<Duration> limit) {
+  return limit.value_or(Duration::max()).count();
+}
+
 /// A value that applies for a period of trigger time.
 struct TimedValue {
   int64_t start_ns = 0;
@@ -64,7 +68,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FailureParameters, fraction, events)
 
 struct SelectionParameters {
   uint64_t seed = 0;
-  bool offline = false;  ///< See SelectionMode.
+  int64_t create_time_ns = 0;
   double accept_fraction = 0;
   std::vector<MixtureComponent> class_accept_fractions;
   std::vector<TimedValue> timed_accept_fractions;
@@ -73,7 +77,7 @@ struct SelectionParameters {
   FailureParameters crashes;
   FailureParameters hangs;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SelectionParameters, seed, offline, accept_fraction,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SelectionParameters, seed, create_time_ns, accept_fraction,
                                    class_accept_fractions, timed_accept_fractions, extra_time,
                                    throws, crashes, hangs)
 

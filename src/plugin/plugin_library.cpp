@@ -4,14 +4,8 @@
 #include <fmt/core.h>
 
 #include <array>
-#include <set>
 
 namespace talvik {
-namespace {
-
-constexpr uint32_t kMaxPathCount = 64;
-
-}  // namespace
 
 void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::string_view defect) {
   if (!is_valid) throw InputError(fmt::format("plug-in {}: {}", path.string(), defect));
@@ -60,30 +54,6 @@ void set_fragment_checksum(FragmentHeader* header) {
 std::filesystem::path get_private_file_path(std::string_view file_name) {
   const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
   return prefix / "lib" / "talvik" / file_name;
-}
-
-const talvik_selection_plugin& open_selection_plugin(const std::filesystem::path& path) {
-  const void* table = find_plugin_table(path, "talvik_get_selection_plugin", TALVIK_ABI_VERSION);
-  check_plugin_table(table != nullptr, path, "it does not export talvik_get_selection_plugin");
-  const auto& plugin = *static_cast<const talvik_selection_plugin*>(table);
-  check_common_fields(plugin, path);
-  check_plugin_table(plugin.select && plugin.path_names, path,
-                     "select and path_names must not be NULL");
-  check_plugin_table(
-      plugin.path_count >= 1 && plugin.path_count <= kMaxPathCount, path,
-      fmt::format("path_count={} is not in 1..{}", plugin.path_count, kMaxPathCount));
-  std::set<std::string_view> names;
-  for (const char* name : std::span(plugin.path_names, plugin.path_count)) {
-    check_plugin_table(name != nullptr && names.insert(name).second, path,
-                       "path_names must be distinct and not NULL");
-  }
-  return plugin;
-}
-
-PluginInstance create_instance(const talvik_selection_plugin& plugin,
-                               talvik_plugin_context context) {
-  context.set_checksum = set_fragment_checksum;
-  return call_plugin_create(plugin.name, std::bind_front(plugin.create, &context), plugin.destroy);
 }
 
 }  // namespace talvik

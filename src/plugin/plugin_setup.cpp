@@ -3,54 +3,10 @@
 #include <algorithm>
 
 #include "plugin/builtin_parameters.h"
-#include "plugin/selector.h"
+#include "plugin/plugin_library.h"
 #include "plugin/synthetic_oracle.h"
 
 namespace talvik {
-namespace {
-
-int64_t get_limit_ns(std::optional<Duration> limit) {
-  return limit.value_or(Duration::max()).count();
-}
-
-ExtraTimeParameters make_extra_time_parameters(const SelectionConfig& selection) {
-  constexpr double kBytesPerMegabyte = 1e6;
-  ExtraTimeParameters parameters{
-      .mean_ns = static_cast<double>(selection.extra_time.count()),
-      .distribution = selection.extra_time_distribution,
-      .sigma = selection.extra_time_sigma,
-      .ns_per_byte = static_cast<double>(selection.extra_time_per_mb.count()) / kBytesPerMegabyte,
-      .max_ns = get_limit_ns(selection.extra_time_max),
-      .sleep = selection.extra_time_mode == ExtraTimeMode::kSleep};
-  for (const SelectionTail& tail : selection.tails) {
-    parameters.tail_means_ns.push_back(
-        {tail.fraction, static_cast<double>(tail.extra_time.count())});
-  }
-  return parameters;
-}
-
-std::string make_builtin_selection_parameters(const Config& config, SelectionMode mode) {
-  const SelectionConfig& selection = config.selection;
-  SelectionParameters parameters{.seed = config.seed,
-                                 .offline = mode == SelectionMode::kOffline,
-                                 .accept_fraction = selection.accept_fraction,
-                                 .extra_time = make_extra_time_parameters(selection),
-                                 .throws = {selection.throw_fraction, selection.throw_events},
-                                 .crashes = {selection.crash_fraction, selection.crash_events},
-                                 .hangs = {selection.hang_fraction, selection.hang_events}};
-  for (const EventClass& event_class : config.fragments.classes) {
-    parameters.class_accept_fractions.push_back(
-        {event_class.fraction, event_class.accept_fraction.value_or(selection.accept_fraction)});
-  }
-  for (const SelectionOverride& entry : selection.overrides) {
-    parameters.timed_accept_fractions.push_back({entry.at.count(), get_limit_ns(entry.length),
-                                                 entry.every.value_or(Duration{}).count(),
-                                                 entry.accept_fraction});
-  }
-  return nlohmann::json(parameters).dump();
-}
-
-}  // namespace
 
 bool uses_synthetic_source(const Config& config) {
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
@@ -93,20 +49,6 @@ uint32_t get_payload_limit(const Config& config, SourceId source) {
   const auto node = config.nodes.find({Role::kReadout, source});
   return node != config.nodes.end() ? node->second.max_payload_size
                                     : get_max_payload_size(config.fragments, source);
-}
-
-SelectionSetup make_selection_setup(const Config& config, SelectionMode mode) {
-  SelectionSetup setup{.library_path = config.selection.plugin,
-                       .parameters = config.selection.parameters,
-                       .source_count = config.cluster.readouts};
-  if (uses_builtin_selection(config)) {
-    setup.library_path = get_private_file_path("libbuiltin_selection.so");
-    setup.parameters = make_builtin_selection_parameters(config, mode);
-  }
-  for (const MenuPath& path : config.selection.paths) {
-    setup.prescales.push_back({path.name, path.prescale});
-  }
-  return setup;
 }
 
 }  // namespace talvik

@@ -1,5 +1,4 @@
-// Derives the library path and parameters of each plug-in from the configuration. The selection's
-// counterpart, make_selection_setup, is declared in selector.h.
+// Derives the library path and parameters of each source plug-in from the configuration.
 #pragma once
 
 #include "config/config.h"

@@ -40,6 +40,10 @@ const std::vector<CommandSpec>& get_command_specs() {
       {Command::kRecordNotices, "record_notices", "", RunScope::kCluster},
       {Command::kResync, "resync", "Hold triggers, drain, reset the front ends' counters and resume",
        RunScope::kCurrent},
+      {Command::kConfigure, "configure", "Prepare the selection of a menu file for the next run",
+       RunScope::kCluster, {}, "menu", true},
+      {Command::kPrescale, "prescale", "Set prescales, as PATH=VALUE, from the next luminosity block",
+       RunScope::kCluster, {}, "prescales"},
   };
   // clang-format on
   return specs;
@@ -56,7 +60,8 @@ std::string describe_command(const Command& command) {
   std::string text(spec.name);
   if (spec.run_scope == RunScope::kStopped) text += fmt::format(" {}", command.run);
   if (!spec.target_roles.empty()) text += " " + command.get_target_name();
-  if (!command.argument.empty() && command.argument.size() <= kMaxDescribedArgumentSize) {
+  if (!command.argument.empty() && command.argument.find('\n') == std::string::npos &&
+      command.argument.size() <= kMaxDescribedArgumentSize) {
     text += " " + command.argument;
   }
   return command.force ? text + " --force" : text;

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/node_id.h"
+#include "ledger/menu_request.h"
 #include "ledger/notice.h"
 #include "ledger/retention.h"
 
@@ -24,6 +25,8 @@ struct Command {
     kRetireRun,
     kRecordNotices,
     kResync,
+    kConfigure,
+    kPrescale,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -42,6 +45,7 @@ struct Command {
   std::vector<uint16_t> further_indices;
   BlockPrune pruned_blocks;     ///< kPruneBlocks. Its own `run` is ignored.
   std::vector<Notice> notices;  ///< kRecordNotices, which gets no OperatorAction.
+  MenuRequest menu;             ///< kConfigure. The control server makes it from `argument`.
 
   std::string get_target_name() const;
   std::vector<uint16_t> get_target_indices() const;
@@ -81,7 +85,8 @@ struct CommandResult {
   Status status = kCommitted;
   std::string message;
   RunNumber run = 0;
-  EventNumber event = 0;  ///< kMask, kUnmask: the recorded event number.
+  /// kMask, kUnmask: the recorded event number. kPrescale in a run: the luminosity block.
+  EventNumber event = 0;
 };
 
 }  // namespace talvik

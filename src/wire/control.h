@@ -58,16 +58,32 @@ struct FilterReport : NodeReport<FilterStatus> {
   bool draining = false;
   uint64_t assigned_events = 0;
   uint64_t decided_events = 0;
-  uint64_t selection_errors = 0;  ///< Committed in this run and epoch.
-  bool failing = false;           ///< It gets no events because its selection fails.
+  uint64_t selection_errors = 0;    ///< Committed in this run and epoch.
+  bool failing = false;             ///< It gets no events because its selection fails.
+  bool preparing = false;           ///< It is starting the selection of the MenuReport.
+  std::string menu_error;           ///< Why it cannot run that selection, if it cannot.
+  bool has_other_settings = false;  ///< Its [selection] table differs from the manager's.
 };
 
 inline bool is_available(const FilterReport& filter) {
-  return is_reporting(filter) && !filter.draining;
+  return is_reporting(filter) && !filter.draining && filter.menu_error.empty();
 }
 
 struct StorageReport : NodeReport<StorageStatus> {
   bool up = false;
+};
+
+/// The menu of the open run, or else of the next one.
+struct MenuReport {
+  std::string name;  ///< Empty until a filter has loaded the plug-in.
+  std::string version;
+  std::string library;
+  std::string sha256;
+  bool is_configured = false;  ///< The next run's menu is from a `configure` command.
+  std::string next_run_error;  ///< Why the farm cannot run that menu, if it cannot.
+  bool is_next_run_prepared = true;
+  bool ignores_cluster_file =
+      false;  ///< The manager's has a newer selection, but most filters' not.
 };
 
 /// One trigger path, with its committed counts of this run before and after the prescale.
@@ -128,6 +144,7 @@ struct ClusterStatus {
   std::vector<Notice> open_alarms;  ///< According to the ledger.
   std::vector<RefusedPeer> refused_nodes;
   uint64_t storage_change_sequence = 0;  ///< The last entry that marked a storage node up or down.
+  MenuReport menu;
 };
 
 /// Implemented by the manager. Call it only on the manager's thread.

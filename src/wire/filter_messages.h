@@ -32,9 +32,11 @@ struct FilterStatus {
   uint64_t held_bytes = 0;
   uint64_t peak_bytes = 0;
   NodeCounters counters;
+  uint64_t worker_bytes = 0;  ///< This and the next field are the pool's WorkerUsage.
+  uint64_t lost_worker_count = 0;
   TALVIK_FIELDS(slot_count, byte_credits, is_selection_stalled, blocked_on, slowest_source,
                 slowest_source_lag, block_count, waiting_block_count, held_bytes, peak_bytes,
-                counters)
+                counters, worker_bytes, lost_worker_count)
 };
 
 /// Manager to filter.
@@ -50,8 +52,9 @@ struct Assignment {
   AttemptId attempt = 0;
   /// The stamp of each event's trigger. It is negative, or absent, if the trigger's record is lost.
   std::vector<Duration> trigger_times;
+  uint64_t menu_id = 0;  ///< Of the last MenuAnnouncement.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation, attempt, trigger_times)
+                trigger_incarnation, attempt, trigger_times, menu_id)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -107,7 +110,8 @@ inline constexpr Duration kLatencyLimit = 250ms;
 struct RejectedEvent {
   uint32_t index = 0;  ///< In the block.
   uint32_t payload_bytes = 0;
-  TALVIK_FIELDS(index, payload_bytes)
+  PathList fired_paths;  ///< Their prescales have removed them all.
+  TALVIK_FIELDS(index, payload_bytes, fired_paths)
 };
 
 /// Filter to manager: what has happened in an attempt since its previous report.
@@ -122,8 +126,9 @@ struct ProgressReport {
   SelectionTimes times;
   std::vector<RejectedEvent> rejected;
   std::vector<uint32_t> storing_indices;  ///< An OutcomeReport will cover these events.
+  uint64_t menu_id = 0;
   TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
-                storing_indices)
+                storing_indices, menu_id)
 };
 
 /// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.
@@ -136,7 +141,10 @@ struct OutcomeReport {
   std::vector<SourceChange> gaps;
   uint64_t trigger_incarnation = 0;  ///< Of the Assignment.
   AttemptId attempt = 0;
-  TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt)
+  uint64_t menu_id = 0;
+  std::vector<PathList> fired_paths;  ///< Of each kept event, before prescales.
+  TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt,
+                menu_id, fired_paths)
 };
 
 /// Filter to manager: it abandons those of `events` that it has not ended in this attempt.

@@ -28,6 +28,11 @@ enum class MessageType : uint16_t {
   kRelocationRequest,
   kProgressReport = 40,
   kHeldBlock,
+  kSelectionRequest,
+  kSelectionStatus,
+  kDescriptionRequest,
+  kDescriptionResponse,
+  kMenuAnnouncement,
   kPullProbe = 80,
   kPullEcho,
   kDatagramOffer,  // This and the next are the transport's.

@@ -11,8 +11,9 @@ MAX_ATTEMPT_COUNT = 3
 
 
 def create_settings(cluster, scripts):
-    # The long hedge_timeout keeps a loaded machine from looking like a silent filter.
-    return {"cluster.filters": 8, "trigger.rate": "200Hz", "manager.hedge_timeout": "30s",
+    # The long hedge_timeout keeps a loaded machine from looking like a silent filter. It is also
+    # the time after which a filter returns the events that wait behind a hang.
+    return {"cluster.filters": 8, "trigger.rate": "200Hz", "manager.hedge_timeout": "3s",
             "manager.block_events": 20, "manager.flush_timeout": "1s", "selection.slots": 1,
             "selection.accept_fraction": None, "selection.plugin": PLUGIN,
             "selection.timeout": "5s",
@@ -32,8 +33,8 @@ def check_attempts(cluster, failing_events):
     assert max(count_attempts(cluster).values()) <= MAX_ATTEMPT_COUNT
 
 
-def test_limit_attempts_on_hedged_block(cluster):
-    # The hang makes the block late, so both of its filters reach the crash that follows.
+def test_limit_attempts_on_block_behind_a_hang(cluster):
+    # The filter returns the events that wait behind the hang, and another one reaches the crash.
     report = cluster.run(create_settings(cluster, [[101, HANG], [102, ABORT], [103, THROW]]))
     assert report["reassigned"] > 0
     check_attempts(cluster, [101, 102, 103])
@@ -41,7 +42,7 @@ def test_limit_attempts_on_hedged_block(cluster):
 
 def test_limit_attempts_across_failover(cluster):
     launcher = cluster.start_run(create_settings(cluster, [[101, HANG], [102, ABORT]]))
-    wait_until(lambda: count_attempts(cluster)[101] >= 2 or launcher.poll() is not None)
+    wait_until(lambda: count_attempts(cluster)[102] >= 1 or launcher.poll() is not None)
     status = cluster.wait_for_status(lambda status: True)
     cluster.signal_node(f"manager:{status['active_manager']}", signal.SIGKILL)
     cluster.finish_run(launcher, crash_count=1)

@@ -12,7 +12,7 @@ target_link_libraries(talvik_fuzz_corpus PRIVATE talvik_fuzz_support)
 add_custom_target(talvik_fuzzers DEPENDS talvik_fuzz_corpus)
 
 foreach(name wire node event_file ledger trigger_record lineage dataset
-    etcd_files supervisor command config)
+    etcd_files supervisor command menu config)
   add_executable(talvik_fuzz_${name} ${name}_fuzzer.cpp)
   target_link_libraries(talvik_fuzz_${name} PRIVATE talvik_fuzz_support)
   add_dependencies(talvik_fuzzers talvik_fuzz_${name})

@@ -1,5 +1,6 @@
 #include "fuzz/corpus.h"
 
+#include <elf.h>
 #include <spdlog/spdlog.h>
 
 #include <fstream>
@@ -156,9 +157,30 @@ void add_files(const SimulatedRun& run, Corpus& corpus) {
 void add_checkpoints(Bytes checkpoint, Corpus& corpus) {
   corpus.emplace("ledger", checkpoint);
   checkpoint.at(0) = 1;
-  checkpoint.resize(checkpoint.size() - encode(TriggerReservation{}).size());
+  // Later versions only append fields.
+  while (!checkpoint.empty() && !decode_checkpoint(checkpoint)) checkpoint.pop_back();
   check_coverage(decode_checkpoint(checkpoint).has_value(), "checkpoint of version 1");
   corpus.emplace("ledger", checkpoint);
+}
+
+void add_menus(Corpus& corpus) {
+  for (const std::string_view text : {"[selection]\npath = [{name = 'a', prescale = 2.5, streams = "
+                                      "['b']}]\nstream = [{name = 'b', sources = '0-1'}]",
+                                      "jet=2.5, muon=0"}) {
+    corpus.emplace("menu", Bytes(text.begin(), text.end()));
+  }
+  append_product(corpus.emplace("menu", Bytes())->second, {"jets", view_text("12345")});
+  corpus.emplace("menu", pack_path_counts(std::vector<PathCount>{{300, 2}, {}, {1, 1}}));
+  const Elf64_Ehdr header{.e_phoff = sizeof header, .e_phnum = 2};
+  const std::array<Elf64_Phdr, 2> segments{
+      {{.p_type = PT_LOAD, .p_filesz = 4096},
+       {.p_type = PT_DYNAMIC, .p_offset = sizeof header + sizeof segments}}};
+  const std::array<Elf64_Dyn, 3> entries{
+      {{DT_STRTAB, {sizeof header + sizeof segments + sizeof entries}}, {DT_RUNPATH}}};
+  Encoder library(corpus.emplace("menu", Bytes())->second);
+  for (const ByteView part :
+       {view_object(header), view_object(segments), view_object(entries), view_text("$ORIGIN")})
+    library.write_bytes(part);
 }
 
 void add_texts(Corpus& corpus) {
@@ -188,6 +210,7 @@ Corpus create_corpus() {
   add_files(run, corpus);
   add_checkpoints(run.checkpoint, corpus);
   add_texts(corpus);
+  add_menus(corpus);
   return corpus;
 }
 

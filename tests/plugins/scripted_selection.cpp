@@ -1,8 +1,16 @@
-// A selection that does what each event's payload says. Its parameters are "directory", where it
-// appends "EVENT PID" to the file "attempts" at each call, "create" ("throw" or "abort"), and
-// "scripts", which replaces the payloads by pairs of event number and Script.
+// A selection of ABI 1 that does what each event's payload says. Its parameters are:
+//   directory        It appends "EVENT PID" to the file "attempts" there for each event, and "PID"
+//   to
+//                    "creations" for each instance. While the file "create_gate" exists, `create`
+//                    waits.
+//   create           What `create` does: see acquire_resource.
+//   first_select_ms  The duration of each instance's first call.
+//   scripts          Pairs of event number and Script, which replace the payloads.
 #include "scripted_selection.h"
 
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
@@ -12,6 +20,8 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <optional>
+#include <thread>
+#include <utility>
 
 #include "talvik/plugin.hpp"
 
@@ -24,12 +34,15 @@ class ScriptedSelection {
     const auto parameters = nlohmann::json::parse(context.parameters);
     directory_ = parameters.value("directory", "");
     if (parameters.contains("scripts")) scripts_ = parameters["scripts"].get<ScriptMap>();
-    if (parameters.value("create", "") == "throw") throw std::runtime_error("no calibration file");
-    if (parameters.value("create", "") == "abort") std::abort();
+    first_select_time_ = std::chrono::milliseconds(parameters.value("first_select_ms", 0));
+    std::ofstream(directory_ / "creations", std::ios::app) << getpid() << '\n';
+    for (std::error_code error; exists(directory_ / "create_gate", error);) usleep(1000);
+    acquire_resource(parameters.value("create", ""));
   }
 
-  uint64_t select_event(const talvik_event& event) const {
+  uint64_t select_event(const talvik_event& event) {
     std::ofstream(directory_ / "attempts", std::ios::app) << event.event << ' ' << getpid() << '\n';
+    std::this_thread::sleep_for(std::exchange(first_select_time_, {}));
     auto* payload = static_cast<volatile uint8_t*>(const_cast<void*>(event.fragments[0].payload));
     const auto script = scripts_ ? find_script(event.event) : static_cast<Script>(payload[0]);
     if (script == Script::kThrow) throw std::runtime_error("scripted exception");
@@ -39,11 +52,28 @@ class ScriptedSelection {
     if (script == Script::kKillWorker) raise(SIGKILL);
     while (script == Script::kHang) pause();
     while (script == Script::kWaitForGate && !exists(directory_ / "gate")) usleep(1000);
+    if (uint8_t byte = 0; script == Script::kReadInput && read(descriptor_, &byte, 1) == 1)
+      return byte;
     return scripts_ ? 0 : payload[1];
   }
 
  private:
   using ScriptMap = std::map<uint64_t, Script>;
+
+  void acquire_resource(const std::string& action) {
+    if (action == "throw") throw std::runtime_error("no calibration file");
+    if (action == "abort") std::abort();
+    if (action == "thread") std::thread(pause).detach();
+    if (action == "timer") alarm(3600);
+    if (action == "socket") descriptor_ = socket(AF_UNIX, SOCK_DGRAM, 0);
+    if (action == "input") descriptor_ = open((directory_ / "input").c_str(), O_RDONLY);
+    if (action == "output") descriptor_ = creat((directory_ / "output").c_str(), 0600);
+    if (action == "log")
+      descriptor_ = open((directory_ / "log").c_str(), O_WRONLY | O_APPEND | O_CREAT, 0600);
+    if (action == "mapping")
+      std::ignore = mmap(nullptr, 1, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+    if (action == "memory") memory_.assign(64 << 20, 1);
+  }
 
   Script find_script(uint64_t event) const {
     const auto script = scripts_->find(event);
@@ -52,6 +82,9 @@ class ScriptedSelection {
 
   std::filesystem::path directory_;
   std::optional<ScriptMap> scripts_;
+  std::chrono::milliseconds first_select_time_{};
+  int descriptor_ = -1;
+  std::vector<char> memory_;
 };
 
 constexpr std::array<const char*, 4> kPathNames{"bit0", "bit1", "bit2", "bit3"};

@@ -15,6 +15,7 @@ enum class Script : uint8_t {
   kKillWorker,  ///< As the kernel's out-of-memory killer would.
   kHang,
   kWaitForGate,  ///< Returns once the file "gate" exists.
+  kReadInput,  ///< Returns the next byte of the file that `create` opened, as the value of `paths`.
 };
 
 }  // namespace talvik

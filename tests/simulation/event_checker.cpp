@@ -173,6 +173,7 @@ void EventChecker::check_release(RunNumber run, const ReleaseState& released) {
 }
 
 void EventChecker::check_record(const LedgerRecord& record) {
+  menus_.check_record(record, !runs_.back().has_lost_record);
   for_each_outcome(record, [this](const BlockOutcome& outcome) { check_outcome(outcome); });
   std::visit(Overloaded{[this](const RunStart& start) { start_run(start); },
                         [this](const RunStateChange& change) { change_state(change); },
@@ -233,13 +234,14 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   const Verdict verdict =
       missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event, outcome.filter);
   const bool is_incomplete = (missing_sources | masked_sources) != 0;
-  const bool is_kept = missing_sources != 0 || verdict.paths != 0 || verdict.error;
+  const PathList paths = menus_.add_outcome(event, verdict.fired_paths);
+  const bool is_kept = missing_sources != 0 || !paths.empty() || verdict.error;
   const int flags =
       (is_incomplete ? kEventIncomplete : 0) | (verdict.error ? kEventSelectionError : 0);
   const auto kept = std::ranges::find(outcome.kept, index, &KeptEvent::index);
   simulator_.require(kept == outcome.kept.end()
                          ? !is_kept
-                         : is_kept && kept->flags == flags && kept->paths == verdict.paths,
+                         : is_kept && kept->flags == flags && kept->get_paths() == paths,
                      "wrong verdict: run={} event={}", outcome.run, event);
   RunHistory& run = runs_.back();
   ++(!is_kept ? run.rejected_count : is_incomplete ? run.incomplete_count : run.accepted_count);

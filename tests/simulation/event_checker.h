@@ -6,6 +6,7 @@
 
 #include "config/config.h"
 #include "ledger/ledger_file.h"
+#include "simulation/menu_checker.h"
 #include "simulation/network.h"
 #include "simulation/trigger_hardware.h"
 #include "simulation/workload.h"
@@ -111,6 +112,7 @@ class EventChecker final : public WorkloadObserver {
   const Config& config_;
   const Workload& workload_;
   TriggerHardware* hardware_ = nullptr;
+  MenuChecker menus_{simulator_};
   std::vector<RunHistory> runs_;
   std::vector<TriggerCredit> credits_;
   SourceSet down_sources_ = 0;

@@ -231,6 +231,12 @@ void FaultInjector::prune_blocks(Duration duration) {
 }
 
 void FaultInjector::issue_command(Duration duration) {
+  if (simulator_.draw_chance(0.5)) {
+    cluster_.submit_command(
+        {.kind = Command::kPrescale,
+         .argument = fmt::format("{}={}", simulator_.draw_choice({0, 1, 69}),
+                                 std::array{0.0, 1.0, 1.5, 3.0}[duration.count() % 4])});
+  }
   const auto submit_later = [&](const Command& command) {
     schedule_end(duration, [=, this] { cluster_.submit_command(command); });
   };

@@ -4,6 +4,8 @@
 #include <map>
 #include <utility>
 
+#include "simulation/selection_model.h"
+
 namespace talvik::simulation {
 namespace {
 
@@ -59,7 +61,7 @@ class Source final : public FragmentSource {
   std::multimap<Time, std::pair<talvik_trigger, FragmentFault>> pending_;
 };
 
-class Selection final : public SelectionPool {
+class Selection final : public SelectionModel {
  public:
   Selection(const Workload& workload, size_t memory_size, uint32_t slot_count, Simulator& simulator,
             Process& process, WorkloadObserver& observer)
@@ -87,8 +89,7 @@ class Selection final : public SelectionPool {
       const bool is_long = workload_.is_long(job->request.run, job->request.first_event + index);
       queue_.push_back({job,
                         {.event_index = index,
-                         .is_abandoned = job->request.is_speculative &&
-                                         simulator_.draw_chance(0.3 * event_share),
+
                          .selection_time = simulator_.draw_duration(1us, is_long   ? 1500ms
                                                                          : is_slow ? 400ms
                                                                                    : max_time)}});
@@ -189,7 +190,11 @@ Verdict Workload::get_verdict(RunNumber run, EventNumber event, uint16_t filter)
   Random random = create_random(*this, kVerdictStream, run,
                                 has_filter_verdicts ? combine_seeds(event, filter) : event);
   if (random.draw_uniform() < error_fraction) return {.error = true};
-  return {.paths = random.draw_uniform() < accept_fraction ? 1 + random.draw_below(7) : 0};
+  if (random.draw_uniform() >= accept_fraction) return {};
+  Verdict verdict{join_paths(1 + random.draw_below(7))};
+  if (random.draw_below(4) == 0) verdict.fired_paths.push_back(kPathCount - 1);
+  if (random.draw_below(4) == 0) append_product(verdict.products, {"event", view_object(event)});
+  return verdict;
 }
 
 void Workload::write_fragment(SourceId source, const talvik_trigger& trigger,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "offline/reader/trigger_paths.h"
 #include "offline/scan/parallel.h"
 
 namespace talvik {
@@ -32,16 +33,17 @@ Bytes encode_canonical(TriggerInterval interval) {
 
 OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected_sample_size,
                            Findings& findings)
-    : run_(run), findings_(findings), config_(parse_run_config(run.start)) {
+    : run_(run),
+      findings_(findings),
+      config_(parse_run_config(run.start)),
+      scope_(find_recomputation_scope(config_, run)) {
   for (const SourceOutage& outage : run.outages) outages_.emplace(outage.source, outage);
-  const RecomputationScope scope = find_recomputation_scope(config_, run.start);
-  if (scope.source != uses_synthetic_source(config_) ||
-      scope.selection != uses_builtin_selection(config_)) {
+  if (scope_.has_other_version) {
     findings.warnings.add_error(
         "run={} used another version of a built-in plug-in, whose output is not recomputed",
         run.start.run);
   }
-  if (!scope.source) return;
+  if (!scope_.source) return;
   oracle_.emplace(config_);
   long_delays_ = expand_faults(config_, run.start.run);
   std::erase_if(long_delays_, [&](const FaultConfig& fault) {
@@ -49,7 +51,7 @@ OutcomeAudit::OutcomeAudit(const RunIndex& run, std::optional<uint64_t> rejected
            fault.delay < config_.manager.source_timeout;
   });
   const uint64_t sample_size = rejected_sample_size.value_or(choose_sample_size(run));
-  if (sample_size > 0 && scope.selection) {
+  if (sample_size > 0 && scope_.selection) {
     sample_stride_ = (std::max<uint64_t>(run.counts.rejected, 1) - 1) / sample_size + 1;
   }
 }
@@ -132,18 +134,20 @@ void OutcomeAudit::check_rejections() {
   const size_t thread_count =
       std::min(count_usable_cpus(), rejections_.size() / kRejectionsPerThread + 1);
   run_in_parallel(rejections_.size(), thread_count, [&] {
-    return [&, recomputer = Recomputer(config_, {})](size_t index) mutable {
+    return [&, recomputer = Recomputer(config_, scope_)](size_t index) mutable {
       const Rejection& rejection = rejections_[index];
       verdicts[index] =
           recomputer.select_generated_event(rejection.trigger, rejection.masked_sources);
     };
   });
+  const RunMenu menus = get_run_menu(run_);
   for (size_t index = 0; index < verdicts.size(); ++index) {
-    if (verdicts[index].paths == 0 && !verdicts[index].error) continue;
+    const uint64_t paths = apply_run_prescales(get_path_mask(verdicts[index].fired_paths), menus,
+                                               run_.start.run, rejections_[index].trigger.event);
+    if (paths == 0 && !verdicts[index].error) continue;
     findings_.errors.add_error(
         "run={} event={}: rejected, but the recomputed verdict is paths={} error={}",
-        run_.start.run, rejections_[index].trigger.event, verdicts[index].paths,
-        verdicts[index].error);
+        run_.start.run, rejections_[index].trigger.event, paths, verdicts[index].error);
   }
   findings_.recomputed_rejected_count += rejections_.size();
   rejections_.clear();

@@ -35,6 +35,7 @@ class OutcomeAudit {
   const RunIndex& run_;
   Findings& findings_;
   Config config_;
+  RecomputationScope scope_;
   std::optional<SyntheticOracle> oracle_;
   std::vector<FaultConfig> long_delays_;  ///< Those after which a readout gives up on a fragment.
   std::multimap<SourceId, SourceOutage> outages_;

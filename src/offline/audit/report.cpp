@@ -204,7 +204,7 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   } else if (options_.audit) {
     catch_defects([&] { outcome_audit.emplace(run, options_.rejected_sample_size, findings_); });
     if (!run.pruned && source_.holds_events)
-      storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run.start, findings_);
+      storage_audit.emplace(source_, *archives_, ledger_.get_summary(), run, findings_);
   }
   TriggerStream triggers(source_.trigger, ledger_, number, findings_.errors,
                          run.luminosity_blocks.size());

@@ -5,6 +5,9 @@
 #include <algorithm>
 #include <future>
 
+#include "offline/reader/trigger_paths.h"
+#include "offline/scan/recomputer.h"
+
 namespace talvik {
 namespace {
 
@@ -15,14 +18,15 @@ constexpr uint64_t kMaxWindowBytes = 8'000'000'000;
 }  // namespace
 
 StorageAudit::StorageAudit(const DataSource& source, const ArchiveAudit& archives,
-                           const LedgerSummary& ledger, const RunStart& run, Findings& findings)
+                           const LedgerSummary& ledger, const RunIndex& run, Findings& findings)
     : source_(source),
       archives_(archives),
       ledger_(ledger),
-      run_(run.run),
-      source_count_(run.source_count),
+      run_(run.start.run),
+      source_count_(run.start.source_count),
+      menus_(get_run_menu(run)),
       findings_(findings),
-      window_first_event_(ledger.get_pruned_end(run.run)) {}
+      window_first_event_(ledger.get_pruned_end(run.start.run)) {}
 
 void StorageAudit::add_block(const DecidedBlock& block, std::span<const TriggerTime> times) {
   const BlockOutcome& outcome = block.outcome;
@@ -127,9 +131,10 @@ void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
   const auto add_error = [&](const std::string& text) {
     findings_.errors.add_error("run={} event={}: {}", run_, event, text);
   };
-  if (stored.event != event || stored.flags != kept.flags || stored.paths != kept.paths) {
+  if (stored.event != event || stored.flags != kept.flags || stored.paths != kept.get_paths()) {
     add_error(fmt::format("the ledger has flags={} paths={}; stored are event={} flags={} paths={}",
-                          kept.flags, kept.paths, stored.event, stored.flags, stored.paths));
+                          kept.flags, fmt::join(kept.get_paths(), ","), stored.event, stored.flags,
+                          fmt::join(stored.paths, ",")));
     return;
   }
   const TriggerTime& trigger = batch.kept_times[kept_index];
@@ -146,14 +151,15 @@ void StorageAudit::check_event(const ExpectedBatch& batch, size_t kept_index,
   }
   if (!stored.verdict || !was_selection_run(missing)) return;
   ++findings_.recomputed_kept_count;
+  const uint64_t paths = apply_run_prescales(stored.verdict->paths, menus_, run_, event);
   if ((kept.flags & kEventSelectionError) != 0) {
     // A timeout or a killed worker cannot be reproduced, and the event is stored whole.
     if (!stored.verdict->error) {
       findings_.warnings.add_error("run={} event={}: selection_error does not recur", run_, event);
     }
-  } else if (stored.verdict->error || stored.verdict->paths != kept.paths || kept.paths == 0) {
+  } else if (stored.verdict->error || paths != kept.paths || kept.paths == 0) {
     add_error(fmt::format("kept with paths={}, but the recomputed verdict is paths={} error={}",
-                          kept.paths, stored.verdict->paths, stored.verdict->error));
+                          kept.paths, paths, stored.verdict->error));
   }
 }
 

@@ -11,7 +11,7 @@ class StorageAudit {
  public:
   /// It skips the batches that `ledger` has pruned. The arguments must outlive it.
   StorageAudit(const DataSource& source, const ArchiveAudit& archives, const LedgerSummary& ledger,
-               const RunStart& run, Findings& findings);
+               const RunIndex& run, Findings& findings);
 
   /// Blocks must be added in event order. `times` has one element for each event of `block`.
   void add_block(const DecidedBlock& block, std::span<const TriggerTime> times);
@@ -39,6 +39,7 @@ class StorageAudit {
   const LedgerSummary& ledger_;
   RunNumber run_;
   uint16_t source_count_;
+  RunMenu menus_;
   Findings& findings_;
   EventNumber window_first_event_ = 0;
   uint64_t window_event_count_ = 0;

@@ -89,6 +89,27 @@ std::string format_totals(const json& report) {
   return text;
 }
 
+/// Lists the paths that kept the most events.
+std::string format_menu(const json& run) {
+  const json menu = run.value("menu", json());
+  if (menu.is_null()) return {};
+  const std::string digest = menu.at("sha256");
+  std::string text = format_line(
+      "Selection", fmt::format("{} {}{}{:.16}, {} prescale changes", menu.value("name", ""),
+                               menu.value("version", ""), digest.empty() ? "" : ", sha256 ", digest,
+                               run.at("prescale_changes").size()));
+  std::multimap<uint64_t, std::string, std::greater<>> lines;
+  for (const auto& path : run.at("paths").items()) {
+    const uint64_t kept = get_count(path.value(), "kept");
+    lines.emplace(
+        kept, format_line("  " + path.key() + " ", fmt::format("{} kept of {} fired", kept,
+                                                               get_count(path.value(), "fired"))));
+  }
+  for (size_t count = 0; count < kMaxListedItems && !lines.empty(); ++count)
+    text += lines.extract(lines.begin()).mapped();
+  return lines.empty() ? text : text + fmt::format("  and {} more paths\n", lines.size());
+}
+
 std::string format_messages(const json& messages, uint64_t count, std::string_view prefix) {
   std::string text;
   const size_t listed_count = std::min(messages.size(), kMaxListedItems);
@@ -134,6 +155,7 @@ std::string format_summary(const json& report) {
     text = format_line("Runs", std::to_string(runs.size()));
   }
   text += format_totals(report);
+  if (runs.size() == 1) text += format_menu(runs[0]);
   if (report.contains("process_count") && report.contains("cpu_seconds")) {
     text += format_line(
         "Processes", fmt::format("{}, with {:.1f} CPU seconds", get_count(report, "process_count"),

@@ -7,26 +7,12 @@
 #include <sstream>
 #include <utility>
 
-#include "config/load.h"
-#include "plugin/selector.h"
+#include "offline/export/replay_menu.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/selector.h"
 
 namespace talvik {
 namespace {
-
-Selector create_selector(const RunInfo& run, const ReplayOptions& options) {
-  Config config =
-      parse_config(parse_recorded_config(run.configuration, "the recorded configuration").text,
-                   "the recorded configuration", options.overrides);
-  if (!options.plugin.empty()) {
-    config.selection.plugin = std::filesystem::absolute(options.plugin);
-    std::vector<MenuPath> recorded_paths = std::exchange(config.selection.paths, {});
-    const std::vector<std::string> names = Selector(config).get_path_names();
-    std::erase_if(recorded_paths,
-                  [&](const MenuPath& path) { return std::ranges::count(names, path.name) == 0; });
-    config.selection.paths = std::move(recorded_paths);
-  }
-  return Selector(config);
-}
 
 Verdict select_event(Selector& selector, const StoredEvent& event) {
   std::vector<talvik_fragment> fragments;
@@ -40,11 +26,12 @@ Verdict select_event(Selector& selector, const StoredEvent& event) {
 
 /// Returns the sorted names of the paths that pass, as a CSV field. Plug-ins may number them
 /// differently.
-std::string format_verdict(Verdict verdict, const std::vector<std::string>& path_names) {
-  if (verdict.error) return "selection_error";
+std::string format_verdict(PathView paths, bool has_error,
+                           const std::vector<std::string>& path_names) {
+  if (has_error) return "selection_error";
   std::vector<std::string_view> names;
-  for (size_t path = 0; path < path_names.size(); ++path) {
-    if ((verdict.paths >> path & 1) != 0) names.emplace_back(path_names[path]);
+  for (const uint16_t path : paths) {
+    if (path < path_names.size()) names.emplace_back(path_names[path]);
   }
   std::ranges::sort(names);
   std::string field = fmt::format("{}", fmt::join(names, " "));
@@ -57,9 +44,13 @@ std::string format_verdict(Verdict verdict, const std::vector<std::string>& path
 }  // namespace
 
 ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std::FILE* output) {
-  Selector selector = create_selector(run.get_info(), options);
+  const RunInfo& info = run.get_info();
+  ReplayMenu menu(info, run.read_menus(), options);
+  Selector selector(SelectionPlugin(get_selection_library_path(menu.get_code().library)),
+                    {menu.get_code().parameters, info.source_count});
   const std::vector<std::string> online_names = run.list_paths();
-  const std::vector<std::string> replay_names = selector.get_path_names();
+  const SelectionDescription& selection = selector.get_description();
+  menu.set_selection(selection);
   const std::unique_ptr<EventReader> reader = run.open_events(options.span, options.stream);
   ReplayCounts counts;
   fmt::print(output, "event,online_paths,replay_paths,match\n");
@@ -69,8 +60,12 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
       ++counts.skipped;
       continue;
     }
-    const std::string online = format_verdict({event->paths, event->selection_error}, online_names);
-    const std::string replayed = format_verdict(select_event(selector, *event), replay_names);
+    const std::string online =
+        format_verdict(event->path_indices, event->selection_error, online_names);
+    const Verdict verdict = select_event(selector, *event);
+    const PathList kept = apply_prescales(verdict.fired_paths, menu.get_prescales(event->event),
+                                          info.run, event->event);
+    const std::string replayed = format_verdict(kept, verdict.error, selection.path_names);
     fmt::print(output, "{},{},{},{:d}\n", event->event, online, replayed, online == replayed);
     ++counts.replayed;
     if (online != replayed) ++counts.different;

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 #include "format/time_accounting.h"
+#include "offline/query/menu_summary.h"
 
 namespace talvik {
 namespace {
@@ -112,6 +113,7 @@ json format_run_index(const RunIndex& run) {
   const json plugins = json::parse(run.start.plugins, nullptr, /*allow_exceptions=*/false);
   result["plugins"] = plugins.is_discarded() ? json() : plugins;
   result["luminosity_blocks"] = std::move(blocks);
+  add_menu_summary(run, result);
   result["unconfirmed_triggers"] = count_unconfirmed_events(run);
   json& restarts = result["trigger_restarts"] = json::array();
   for (const TriggerRestart& restart : run.trigger_restarts) {

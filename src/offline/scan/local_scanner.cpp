@@ -76,13 +76,13 @@ EventManifest describe_event(const StoredEventView& event, uint16_t source_count
     throw std::runtime_error(fmt::format("event={} source={} differs from the recomputed fragment",
                                          header.event, wrong->source));
   }
-  EventManifest manifest{header.event, header.flags, header.paths};
+  EventManifest manifest{header.event, header.flags, event.get_paths()};
   if (!event.fragments.empty()) {
     manifest.trigger_time = Duration(event.fragments.front()->trigger_time_ns);
   }
   manifest.missing_sources = list_missing_sources(event, source_count);
   if (const std::optional<Verdict> verdict = recomputer.select_stored_event(event)) {
-    manifest.verdict = {verdict->paths, verdict->error};
+    manifest.verdict = {get_path_mask(verdict->fired_paths), verdict->error};
   }
   return manifest;
 }
@@ -98,7 +98,8 @@ std::vector<T> concatenate_vectors(std::vector<std::vector<T>> parts) {
 /// The state of one scanning thread.
 class BatchScanner {
  public:
-  BatchScanner(const NodeFiles& node, RunNumber run, const Config& config, RecomputationScope scope)
+  BatchScanner(const NodeFiles& node, RunNumber run, const Config& config,
+               const RecomputationScope& scope)
       : node_(node),
         run_(run),
         source_count_(config.cluster.readouts),
@@ -210,9 +211,9 @@ ScanManifest LocalScanner::scan_events(const ScanRequest& request) const {
   ScanManifest manifest;
   const std::vector<SegmentRead> reads = list_reads(request, manifest.errors);
   if (reads.empty()) return manifest;
-  const RunStart start = Ledger(archives_).read_run_header(request.run, request.first_event).start;
-  const Config config = parse_run_config(start);
-  const RecomputationScope scope = find_recomputation_scope(config, start);
+  const RunIndex run = Ledger(archives_).read_run_header(request.run, request.first_event);
+  const Config config = parse_run_config(run.start);
+  const RecomputationScope scope = find_recomputation_scope(config, run);
   std::vector<std::vector<BatchManifest>> batches(reads.size());
   run_in_parallel(reads.size(), thread_count_, [&] {
     return [&, scanner = BatchScanner(*node_, request.run, config, scope)](size_t index) mutable {

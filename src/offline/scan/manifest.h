@@ -28,7 +28,7 @@ struct ScanRequest {
 };
 
 struct RecomputedVerdict {
-  uint64_t paths = 0;
+  uint64_t paths = 0;  ///< Before prescales.
   bool error = false;
   TALVIK_FIELDS(paths, error)
 };
@@ -36,7 +36,7 @@ struct RecomputedVerdict {
 struct EventManifest {
   EventNumber event = 0;
   uint16_t flags = 0;
-  uint64_t paths = 0;
+  PathList paths;
   std::optional<Duration> trigger_time;  ///< Unset if the event has no fragment.
   std::vector<SourceId> missing_sources;
   std::optional<RecomputedVerdict> verdict;  ///< Set if the run used the built-in selection.

@@ -7,6 +7,8 @@
 
 #include "config/load.h"
 #include "plugin/loader.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
@@ -43,22 +45,38 @@ bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node
   return std::ranges::count(select_nodes(config, fault.target), node) > 0;
 }
 
-RecomputationScope find_recomputation_scope(const Config& config, const RunStart& start) {
+uint64_t apply_run_prescales(uint64_t fired, const RunMenu& menus, RunNumber run,
+                             EventNumber event) {
+  return get_path_mask(apply_prescales(join_paths(fired),
+                                       menus.get_prescales(menus.get_version(event)), run, event));
+}
+
+RecomputationScope find_recomputation_scope(const Config& config, const RunIndex& run) {
   using nlohmann::json;
-  const json builtin = json::parse(describe_plugins(parse_config("")));
-  const json recorded = json::parse(start.plugins, nullptr, /*allow_exceptions=*/false);
+  json builtin = json::parse(describe_plugins(parse_config("")));
+  builtin["selection"]["version"] =
+      SelectionPlugin(get_selection_library_path({})).description.version;
+  const json recorded = json::parse(run.start.plugins, nullptr, /*allow_exceptions=*/false);
   const auto has_same_version = [&](const char* pointer) {
     const json::json_pointer version(pointer);
     return !recorded.contains(version) || recorded[version] == builtin.at(version);
   };
-  return {uses_synthetic_source(config) && has_same_version("/source/version"),
-          uses_builtin_selection(config) && has_same_version("/selection/version")};
+  const Menu& menu = run.menus.menu;
+  const bool is_builtin =
+      menu.paths.empty() ? uses_builtin_selection(config) : menu.code.library.empty();
+  const bool source = uses_synthetic_source(config) && has_same_version("/source/version");
+  const bool selection = is_builtin && has_same_version("/selection/version");
+  return {source, selection, source != uses_synthetic_source(config) || selection != is_builtin,
+          menu.code.parameters};
 }
 
-Recomputer::Recomputer(const Config& config, RecomputationScope scope)
+Recomputer::Recomputer(const Config& config, const RecomputationScope& scope)
     : source_count_(config.cluster.readouts) {
   if (scope.source) oracle_.emplace(config);
-  if (scope.selection) selector_.emplace(config);
+  if (!scope.selection) return;
+  SelectionContext context{scope.selection_parameters, source_count_};
+  if (context.parameters.empty()) context.parameters = make_menu_request(config).code.parameters;
+  selector_.emplace(SelectionPlugin(get_selection_library_path({})), context);
 }
 
 const FragmentHeader* Recomputer::find_wrong_fragment(const StoredEventView& event) {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "ledger/records.h"
-#include "plugin/selector.h"
+#include "ledger/ledger_index.h"
+#include "plugin/selection/selector.h"
 #include "plugin/synthetic_oracle.h"
 
 namespace talvik {
@@ -15,16 +15,22 @@ bool is_fault_target(const Config& config, const FaultConfig& fault, NodeId node
 struct RecomputationScope {
   bool source = true;
   bool selection = true;
+  bool has_other_version = false;    ///< A built-in plug-in is out of scope.
+  std::string selection_parameters;  ///< Empty means those of the configuration.
 };
 
-RecomputationScope find_recomputation_scope(const Config& config, const RunStart& start);
+/// Returns the mask of the `fired` paths that keep `event` under `menus`.
+uint64_t apply_run_prescales(uint64_t fired, const RunMenu& menus, RunNumber run,
+                             EventNumber event);
+
+RecomputationScope find_recomputation_scope(const Config& config, const RunIndex& run);
 
 /// Repeats the work of the built-in plug-ins. It never loads another plug-in, because the path of
 /// that library would come from the audited files. Each thread needs its own.
 class Recomputer {
  public:
   /// `config` must outlive it.
-  Recomputer(const Config& config, RecomputationScope scope);
+  Recomputer(const Config& config, const RecomputationScope& scope);
 
   /// Returns the first fragment that differs from the synthetic source's, or null.
   const FragmentHeader* find_wrong_fragment(const StoredEventView& event);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "format/fragment.h"
+#include "wire/menu_messages.h"
 
 namespace talvik {
 
@@ -23,20 +24,27 @@ struct SelectionJob {
   /// `source * event_count + event_index`.
   size_t table_offset = 0;
   std::vector<uint32_t> event_indices;  ///< The events to select; not empty.
-  /// Another filter selects the same events and does the retries, so none is started twice here.
-  bool is_speculative = false;
+  /// The SelectionCode to run. If it is not ready, the events are abandoned.
+  uint64_t selection_id = kNoSelection;
+  static constexpr uint64_t kNoSelection = 0;  ///< Every event gets Verdict::error.
 };
 
 struct Verdict {
-  uint64_t paths = 0;  ///< After prescales; 0 means reject.
-  bool error = false;  ///< The selection failed, threw, crashed or exceeded its timeout.
+  PathList fired_paths;  ///< Before prescales.
+  Bytes products;        ///< See parse_products.
+  bool error = false;    ///< The selection failed, threw, crashed or exceeded its timeout.
+};
+
+struct WorkerUsage {
+  uint64_t memory_size = 0;        ///< Of all workers, without the event memory.
+  uint64_t lost_worker_count = 0;  ///< They crashed, timed out or were killed.
 };
 
 /// The end of one event of a job.
 struct EventResult {
   uint32_t event_index = 0;  ///< One of SelectionJob::event_indices.
   Verdict verdict;           ///< Invalid if `is_abandoned`.
-  /// The event was cancelled before it started, or its job is speculative and it needed a retry.
+  /// The event was cancelled before it started, or the selection has no workers left.
   bool is_abandoned = false;
   Duration selection_time{};  ///< For which the event occupied a slot.
 };
@@ -51,7 +59,12 @@ class SelectionPool {
   virtual ~SelectionPool() = default;
   /// The filter's event memory: page-aligned, and constant for the life of the pool.
   virtual MutableByteView get_event_memory() = 0;
-  /// The slots that can run an event now, busy ones included; 0 during start-up.
+  virtual void set_selections(const SelectionRequest& request) = 0;
+  virtual const SelectionStatus& get_status() const = 0;
+  /// Has no paths unless the selection has been ready.
+  virtual SelectionDescription get_description(uint64_t selection_id) const = 0;
+  virtual WorkerUsage get_usage() const { return {}; }
+  /// The slots of the first requested selection, busy ones included; 0 unless it is ready.
   virtual uint32_t get_slot_count() const = 0;
   /// Events start in the order of submission. `callback` runs repeatedly, later, on the filter's
   /// thread, as events are decided. It gets each event exactly once, whatever the selection does.

@@ -1,153 +1,132 @@
-// The selection worker of one filter: a thread and a plug-in instance for each slot. It never
-// exits by itself; the filter kills it.
+// The program in which a filter runs a selection. It creates the plug-in, and then either runs
+// slots itself or forks a worker for each slot. The filter ends it by a signal.
+#include <dlfcn.h>
+#include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/prctl.h>
-#include <sys/socket.h>
+#include <link.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <mutex>
+#include <future>
 #include <thread>
 
-#include "base/shared_memory.h"
-#include "plugin/task_ring.h"
+#include "plugin/worker/fork_safety.h"
+#include "plugin/worker/fork_server.h"
+#include "plugin/worker/memory_reporter.h"
+#include "plugin/worker/slot_runner.h"
 
 namespace talvik {
 namespace {
 
-thread_local Task* running_task = nullptr;
-
-// Tells the filter which of the running tasks crashed. A crash that bypasses this handler, such as
-// a stack overflow, is attributed by running the suspects one at a time.
-void handle_crash(int signal_number) {
-  if (running_task != nullptr) running_task->state = TaskState::kCrashed;
-  raise(signal_number);
+void send_start_report(const StartReport& report) {
+  replace_memory_file(kSetupDescriptor, encode(report));
+  send_worker_message(kSocketDescriptor, {WorkerMessage::kStartReport});
 }
 
-void install_signal_handlers() {
-  struct sigaction action {};
-  action.sa_handler = handle_crash;
-  action.sa_flags = SA_RESETHAND;
-  for (const int signal_number : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT}) {
-    sigaction(signal_number, &action, nullptr);
+/// Loads the sealed library under the name of its original file, which errors and dladdr show.
+SelectionPlugin load_plugin(const std::string& original_path) {
+  const std::string path = fmt::format("/proc/self/fd/{}", int{kLibraryDescriptor});
+  try {
+    SelectionPlugin plugin(path);
+    link_map* library = nullptr;
+    if (dlinfo(dlopen(path.c_str(), RTLD_NOW | RTLD_NOLOAD), RTLD_DI_LINKMAP, &library) == 0) {
+      library->l_name = strdup(original_path.c_str());
+    }
+    return plugin;
+  } catch (const InputError& error) {
+    std::string message = error.what();
+    for (size_t offset = 0; (offset = message.find(path, offset)) != std::string::npos;
+         offset += original_path.size()) {
+      message.replace(offset, path.size(), original_path);
+    }
+    throw InputError(message);
   }
-  signal(SIGINT, SIG_IGN);  // A terminal sends it to the filter too, which decides when to stop.
 }
-
-// A full socket already holds a notification, so a failure is harmless.
-void notify_filter() { send(kNotificationDescriptor, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 
 class Worker {
  public:
-  Worker()
-      : control_memory_(FileDescriptor(kControlMemoryDescriptor), SharedMemory::Access::kReadWrite),
-        event_memory_(FileDescriptor(kEventMemoryDescriptor), SharedMemory::Access::kReadOnly),
-        ring_(*reinterpret_cast<TaskRing*>(control_memory_.get_bytes().data())),
-        setup_(decode<WorkerSetup>(control_memory_.get_bytes().subspan(sizeof(TaskRing))).value()) {
+  explicit Worker(const WorkerSetup& setup)
+      : setup_(setup),
+        runner_(setup.thread_count),
+        plugin_(load_plugin(setup.library_path)),
+        selector_(plugin_, setup.context) {}
+
+  /// Creates the instances of the other threads, one at a time.
+  StartReport start_threads() {
+    for (uint32_t index = 1; index < setup_.thread_count; ++index) {
+      std::promise<void> creation;
+      std::future<void> result = creation.get_future();
+      std::thread(&Worker::run_thread, this, index, std::move(creation), first_slot_).detach();
+      result.get();
+    }
+    return {{}, selector_.get_description(), fork_safety_.find_obstacle()};
   }
 
-  [[noreturn]] void run_slots() {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    if (getppid() != setup_.filter_process_id) _exit(EXIT_FAILURE);
-    install_signal_handlers();
-    try {
-      for (uint32_t slot = 1; slot < setup_.slot_count; ++slot) {
-        std::thread([this] { run_slot(); }).detach();
-      }
-    } catch (const std::system_error& error) {
-      fail_start(fmt::format("cannot start selection.slots={} threads: {}", setup_.slot_count,
-                             error.what()));
+  void run_command(const WorkerMessage& command) {
+    if (command.kind == WorkerMessage::kForkSlots) {
+      return run_fork_server(command, [this](SlotIndex slot) {
+        fork_safety_.reopen_input_files();
+        runner_.run_slot(slot, selector_);
+      });
     }
-    run_slot();
+    first_slot_promise_.set_value(command.first_slot);
+    std::thread([] {
+      for (MemoryReporter memory;;)
+        std::this_thread::sleep_until(memory.measure_next_process({}, get_monotonic_time()));
+    }).detach();
+    runner_.run_slot(command.first_slot, selector_);
   }
 
  private:
-  [[noreturn]] void fail_start(std::string_view message) {
-    ring_.set_start_error(message);
-    _exit(EXIT_FAILURE);
-  }
-
-  Selector create_selector() {
-    const std::lock_guard lock(create_mutex_);
+  void run_thread(uint32_t index, std::promise<void> creation,
+                  const std::shared_future<SlotIndex>& first_slot) {
+    std::optional<Selector> selector;
     try {
-      Selector selector(setup_.selection);
-      if (++created_count_ == setup_.slot_count) notify_filter();
-      return selector;
-    } catch (const std::exception& error) {
-      fail_start(error.what());
+      selector.emplace(plugin_, setup_.context);
+    } catch (const std::exception&) {
+      return creation.set_exception(std::current_exception());
     }
+    creation.set_value();
+    runner_.run_slot(first_slot.get() + index, *selector);
   }
 
-  [[noreturn]] void run_slot() {
-    Selector selector = create_selector();
-    std::vector<talvik_fragment> fragments;
-    while (true) {
-      Task& task = ring_.claim_task();
-      const Time start_time = get_monotonic_time();
-      if (auto queued = TaskState::kQueued;
-          !task.state.compare_exchange_strong(queued, TaskState::kRunning)) {
-        finish_task(task, TaskState::kSkipped);
-        continue;
-      }
-      running_task = &task;
-      const Verdict verdict = selector.select_event(make_event(task, fragments));
-      running_task = nullptr;
-      if (verdict.error) {
-        // Unlike fmt::print, fputs does not throw if the log's disk is full.
-        const std::string line = fmt::format("selection_error on run={} event={}: {}\n", task.run,
-                                             task.event, selector.get_last_error());
-        std::fputs(line.c_str(), stderr);
-      }
-      task.paths = verdict.paths;
-      task.busy_time = get_monotonic_time() - start_time;
-      finish_task(task, verdict.error ? TaskState::kFailed : TaskState::kDone);
-    }
-  }
-
-  void finish_task(Task& task, TaskState state) {
-    task.state = state;
-    if (!ring_.get_notification_flag().exchange(true)) notify_filter();
-  }
-
-  talvik_event make_event(const Task& task, std::vector<talvik_fragment>& fragments) const {
-    const uint8_t* memory = event_memory_.get_bytes().data();
-    const auto* location = reinterpret_cast<const FragmentLocation*>(memory + task.location_offset);
-    const size_t stride = task.location_stride;
-    const FragmentHeader* first_header = nullptr;
-    fragments.resize(task.source_count);
-    for (talvik_fragment& fragment : fragments) {
-      fragment = {};
-      if (location->word_offset != FragmentLocation::kAbsent) {
-        const auto* header =
-            reinterpret_cast<const FragmentHeader*>(memory + size_t{8} * location->word_offset);
-        fragment = {header + 1, location->payload_size};
-        if (first_header == nullptr) first_header = header;
-      }
-      location += stride;
-    }
-    return {.event = task.event,
-            .trigger_time_ns = first_header != nullptr ? first_header->trigger_time_ns : 0,
-            .run = task.run,
-            .source_count = task.source_count,
-            .fragments = fragments.data()};
-  }
-
-  SharedMemory control_memory_;
-  SharedMemory event_memory_;
-  TaskRing& ring_;
-  WorkerSetup setup_;
-  std::mutex create_mutex_;
-  uint32_t created_count_ = 0;  // Guarded by create_mutex_.
+  const WorkerSetup& setup_;
+  SlotRunner runner_;
+  ForkSafety fork_safety_;
+  SelectionPlugin plugin_;
+  Selector selector_;
+  std::promise<SlotIndex> first_slot_promise_;
+  std::shared_future<SlotIndex> first_slot_ = first_slot_promise_.get_future();
 };
+
+[[noreturn]] void run_worker() {
+  const WorkerSetup setup = decode<WorkerSetup>(read_memory_file(kSetupDescriptor)).value();
+  exit_with_parent(setup.parent_process_id);
+  signal(SIGINT, SIG_IGN);  // A terminal sends it to the filter too, which decides when to stop.
+  setlinebuf(stdout);
+  for (int descriptor = kSocketDescriptor; descriptor < kEndDescriptor; ++descriptor)
+    fcntl(descriptor, F_SETFD, FD_CLOEXEC);
+  std::optional<Worker> worker;
+  try {
+    send_start_report(setup.only_inspects
+                          ? StartReport{.description = load_plugin(setup.library_path).description}
+                          : worker.emplace(setup).start_threads());
+  } catch (const std::exception& error) {
+    send_start_report({.error = error.what()});
+  }
+  if (WorkerMessage command; read_command(command)) worker.value().run_command(command);
+  _exit(EXIT_FAILURE);
+}
 
 }  // namespace
 }  // namespace talvik
 
 int main() {
   try {
-    talvik::Worker().run_slots();
+    talvik::run_worker();
   } catch (const std::exception& error) {
-    fmt::print(stderr, "talvik-selection-worker must be started by a filter: {}\n", error.what());
-    return EXIT_FAILURE;
+    fmt::print(stderr, "talvik-selection-worker, which only a filter can start, failed: {}\n",
+               error.what());
+    _exit(EXIT_FAILURE);
   }
 }

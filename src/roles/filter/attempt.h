@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "roles/filter/block_builder.h"
+#include "roles/filter/menu_follower.h"
 #include "roles/filter/pull_progress.h"
 #include "wire/filter_messages.h"
 
@@ -20,6 +21,7 @@ struct Attempt {
   };
 
   Assignment assignment;
+  std::shared_ptr<const AttemptMenu> menu;
   Phase phase = kQueued;
   std::optional<BlockReturn::Reason> failure;  ///< Set if the block has to be returned.
   std::optional<BlockBuilder> builder;

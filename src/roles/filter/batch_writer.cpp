@@ -11,7 +11,7 @@ BatchWriter::BatchWriter(const Config& config, Transport& transport, uint64_t se
     : random_(seed), replicator_(FailureDomains(config.nodes), transport, random_.draw_bits()) {}
 
 void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
-                            Time now) {
+                            std::vector<Bytes> trailers, Time now) {
   const uint64_t batch_id = random_.draw_bits();
   Batch& batch = batches_[batch_id] = {attempt, std::move(report), now};
   BlockOutcome& outcome = batch.report.outcome;
@@ -26,6 +26,7 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeRepo
                   .event_count = outcome.event_count,
                   .stored_count = static_cast<uint32_t>(outcome.kept.size())};
   batch.parts.push_back(view_object(batch.header));
+  batch.trailers = std::move(trailers);
   batch.event_headers.reserve(outcome.kept.size());
   for (const KeptEvent& kept : outcome.kept) {
     StoredEventHeader& header = batch.event_headers.emplace_back(
@@ -41,6 +42,9 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeRepo
       header.size += fragment.size();
       ++header.fragment_count;
     }
+    const Bytes& trailer = batch.trailers.at(kept.index);
+    if (!trailer.empty()) batch.parts.emplace_back(trailer);
+    header.size += trailer.size();
     header.checksum = compute_header_checksum(header);
     batch.header.size += header.size;
   }

@@ -29,8 +29,9 @@ class BatchWriter {
     return replicator_.handle_message(frame, now);
   }
 
-  /// Starts to write `report.outcome.kept`, which are events of `attempt`.
-  void add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report, Time now);
+  /// Starts to write `report.outcome.kept`, which are events of `attempt`, each with its trailer.
+  void add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
+                 std::vector<Bytes> trailers, Time now);
   void cancel_batches(AttemptId attempt);
   /// Sends the writes that are due, and returns the time of the next check. Appends to `stored`
   /// the completed report of each batch that has two copies.
@@ -46,6 +47,7 @@ class BatchWriter {
     Time start_time;
     BatchHeader header;
     std::vector<StoredEventHeader> event_headers;
+    std::vector<Bytes> trailers;
     std::vector<ByteView> parts;  // Views of the headers above, and of event memory.
   };
 

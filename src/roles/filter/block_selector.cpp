@@ -9,6 +9,8 @@ namespace {
 
 // A larger batch would delay the accepted events behind it.
 constexpr uint64_t kMaxBatchBytes = 2 << 20;
+// Of a batch's paths and products, before its last event. It also bounds the batch's report.
+constexpr size_t kMaxBatchOutputBytes = kMaxOutcomeSize / 4;
 // The slots are stalled after this multiple of the mean selection time without a verdict.
 constexpr double kStallFactor = 3;
 constexpr double kSelectionTimeWindow = 256;
@@ -63,13 +65,14 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);
 
-  for (const KeptEvent& incomplete : built.kept) keep_event(block, incomplete);
+  for (const KeptEvent& incomplete : built.kept) keep_event(block, {incomplete});
   for (uint32_t index = 0; index < job.event_count; ++index) {
     if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
   }
   block.pool_count = job.event_indices.size();
   if (block.pool_count == 0) return;
   change_pool_count(block.pool_count, now);
+  job.selection_id = attempt->menu->selection_id;
   block.job = pool_.submit(std::move(job), [this, &block](auto results, Time time) {
     handle_results(block, results, time);
   });
@@ -98,9 +101,13 @@ ProgressReport& BlockSelector::get_progress(const Block& block) {
   const Assignment& assignment = block.attempt->assignment;
   const auto found = std::ranges::find(progress_, assignment.attempt, &ProgressReport::attempt);
   if (found != progress_.end()) return *found;
-  return progress_.emplace_back(ProgressReport{assignment.run, assignment.attempt,
-                                               assignment.events, assignment.trigger_incarnation,
-                                               assignment.masked_sources});
+  return progress_.emplace_back(
+      ProgressReport{.run = assignment.run,
+                     .attempt = assignment.attempt,
+                     .events = assignment.events,
+                     .trigger_incarnation = assignment.trigger_incarnation,
+                     .masked_sources = assignment.masked_sources,
+                     .menu_id = block.attempt->menu->id});
 }
 
 void BlockSelector::handle_results(Block& block, std::span<const EventResult> results, Time now) {
@@ -113,16 +120,24 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     if (!result.is_abandoned) add_selection_time(block, result.selection_time, now);
     if (block.stages[index] == EventStage::kEnded) continue;
     const Verdict& verdict = result.verdict;
+    const PathList paths = apply_prescales(verdict.fired_paths, block.attempt->menu->prescales,
+                                           assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
       block.abandoned_indices.push_back(index);
-    } else if (verdict.paths == 0 && !verdict.error) {
-      get_progress(block).rejected.push_back({index, block.payload_sizes[index]});
+    } else if (paths.empty() && !verdict.error) {
+      get_progress(block).rejected.push_back(
+          {index, block.payload_sizes[index], verdict.fired_paths});
       has_unreported_events_ = true;
       end_event(block, index);
     } else {
       const int flags = (assignment.masked_sources.empty() ? 0 : kEventIncomplete) |
                         (verdict.error ? kEventSelectionError : 0);
-      keep_event(block, {index, static_cast<uint16_t>(flags), verdict.paths});
+      const PathView high_paths = get_high_paths(paths);
+      keep_event(block, {{index,
+                          static_cast<uint16_t>(flags),
+                          get_path_mask(paths),
+                          {high_paths.begin(), high_paths.end()}},
+                         verdict});
     }
   }
 }
@@ -140,10 +155,10 @@ void BlockSelector::add_selection_time(const Block& block, Duration selection_ti
   verdict_time_ = now;
 }
 
-void BlockSelector::keep_event(Block& block, const KeptEvent& event) {
+void BlockSelector::keep_event(Block& block, UnwrittenEvent event) {
   block.stages[event.index] = EventStage::kStoring;
-  block.unwritten_events.push_back(event);
   get_progress(block).storing_indices.push_back(event.index);
+  block.unwritten_events.push_back(std::move(event));
   has_unreported_events_ = true;
 }
 
@@ -200,7 +215,7 @@ void BlockSelector::send_progress(Time now) {
 
 // Each batch takes consecutive events.
 void BlockSelector::write_batches(Block& block, Time now) {
-  std::vector<KeptEvent>& events = block.unwritten_events;
+  std::vector<UnwrittenEvent>& events = block.unwritten_events;
   std::ranges::sort(events, {}, &KeptEvent::index);
   const Attempt& attempt = *block.attempt;
   const size_t source_count = attempt.builder->get_source_count();
@@ -210,14 +225,22 @@ void BlockSelector::write_batches(Block& block, Time now) {
   for (auto event = events.begin(); event != events.end();) {
     const uint32_t first_index = event->index;
     BlockOutcome outcome{attempt.assignment.run, attempt.assignment.events.first + first_index};
+    std::vector<PathList> fired_paths;
+    std::vector<Bytes> trailers;
+    size_t output_bytes = 0;
     for (; event != events.end() && event->index == first_index + outcome.event_count; ++event) {
       const uint64_t payload_bytes = outcome.payload_bytes + block.payload_sizes[event->index];
       const uint64_t header_bytes = outcome.event_count * source_count * sizeof(FragmentHeader);
       if (outcome.event_count > 0 &&
-          (payload_bytes + header_bytes > kMaxBatchBytes || outcome.event_count >= max_count)) {
+          (payload_bytes + header_bytes > kMaxBatchBytes || outcome.event_count >= max_count ||
+           output_bytes > kMaxBatchOutputBytes)) {
         break;
       }
       outcome.payload_bytes = payload_bytes;
+      fired_paths.push_back(event->verdict.fired_paths);
+      trailers.push_back(encode_event_trailer(outcome.first_event + outcome.event_count,
+                                              event->high_paths, event->verdict.products));
+      output_bytes += PathView(fired_paths.back()).size_bytes() + trailers.back().size();
       outcome.kept.emplace_back(*event).index = outcome.event_count++;
     }
     outcome.missing = slice_missing_ranges(block.missing, first_index, outcome.event_count);
@@ -225,8 +248,10 @@ void BlockSelector::write_batches(Block& block, Time now) {
                       {.outcome = std::move(outcome),
                        .gaps = attempt.gaps,
                        .trigger_incarnation = attempt.assignment.trigger_incarnation,
-                       .attempt = attempt.assignment.attempt},
-                      now);
+                       .attempt = attempt.assignment.attempt,
+                       .menu_id = attempt.menu->id,
+                       .fired_paths = std::move(fired_paths)},
+                      std::move(trailers), now);
   }
   events.clear();
 }

@@ -36,6 +36,9 @@ class BlockSelector {
   bool is_stalled() const { return is_stalled_; }
 
  private:
+  struct UnwrittenEvent : KeptEvent {
+    Verdict verdict;
+  };
   struct Block {
     std::shared_ptr<Attempt> attempt;
     Time build_end_time;
@@ -45,14 +48,14 @@ class BlockSelector {
     uint32_t held_count = 0;              // The events that have not ended.
     SelectionPool::JobId job = 0;
     uint32_t pool_count = 0;  // The events that the pool has not returned.
-    std::vector<KeptEvent> unwritten_events;
+    std::vector<UnwrittenEvent> unwritten_events;
     std::vector<uint32_t> abandoned_indices;
   };
 
   ProgressReport& get_progress(const Block& block);
   void handle_results(Block& block, std::span<const EventResult> results, Time now);
   void add_selection_time(const Block& block, Duration selection_time, Time now);
-  void keep_event(Block& block, const KeptEvent& event);
+  void keep_event(Block& block, UnwrittenEvent event);
   void end_event(Block& block, uint32_t index);
   void write_batches(Block& block, Time now);
   void return_events(Block& block);

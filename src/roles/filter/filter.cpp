@@ -45,6 +45,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
                                       }) ||
          dispatch_message<ManagerStatus>(
              frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); }) ||
+         menus_.handle_message(frame) ||
          dispatch_message<Cancellation>(frame, [&](const Cancellation& cancellation) {
            if (!is_current(cancellation.epoch, cancellation.run)) return;
            for (const std::shared_ptr<Attempt>& attempt : attempts_) {
@@ -54,6 +55,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
 }
 
 Time Filter::advance(Time now) {
+  menus_.send_status_if_changed();
   Time deadline = puller_.advance(now);
   size_t unbuilt_count = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
@@ -91,6 +93,7 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   puller_.handle_status(status);
   writer_.handle_status(status);
   if (result != ManagerFollower::kNewManager) return;
+  menus_.send_status();
   send_status(now);
   send_held_blocks();
   sender_.repeat_reports();
@@ -115,6 +118,8 @@ void Filter::handle_assignment(const Assignment& assignment, Time now) {
                                [](const auto& other) { return other->assignment.events.first; });
   Attempt& attempt = **attempts_.insert(position, std::make_shared<Attempt>());
   attempt.assignment = assignment;
+  attempt.menu = menus_.find_menu(assignment.menu_id);
+  if (!attempt.menu) attempt.failure = BlockReturn::kStale;
   attempt.start_time = now;
 }
 
@@ -165,7 +170,9 @@ void Filter::send_status(Time now) {
              .waiting_block_count = puller_.count_waiting_attempts(),
              .held_bytes = memory_.get_used_bytes(),
              .peak_bytes = memory_.get_peak_bytes(),
-             .counters = counters_};
+             .counters = counters_,
+             .worker_bytes = selection_.get_usage().memory_size,
+             .lost_worker_count = selection_.get_usage().lost_worker_count};
   if (status_.slowest_source) {
     status_.slowest_source_lag = puller_.get_latency().get_lag(*status_.slowest_source);
   }

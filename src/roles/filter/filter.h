@@ -38,6 +38,7 @@ class Filter final : public Node {
   Transport& transport_;
   SelectionPool& selection_;
   ManagerFollower manager_;
+  MenuFollower menus_{selection_, manager_};
   FilterHeartbeat heartbeat_;
   NodeCounters counters_;
   EventMemory memory_;

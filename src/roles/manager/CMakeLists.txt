@@ -1,1 +1,2 @@
 talvik_add_library(manager talvik_role_common)
+target_link_libraries(talvik_manager PRIVATE nlohmann_json::nlohmann_json)

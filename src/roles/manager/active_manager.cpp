@@ -36,7 +36,9 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, const std::string&
       storage_(settings_, transport, replica.get_tail(), now),
       scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
-      commands_(settings_, plugins, ledger_),
+      menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
+             now),
+      commands_(settings_, plugins, ledger_, menus_),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}
@@ -50,6 +52,7 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
   if (peer.role == Role::kTrigger) trigger_.connected = false;
   if (peer.role == Role::kReadout) sources_.handle_disconnect(peer.index);
   if (peer.role == Role::kFilter) scheduler_.handle_disconnect(peer.index);
+  if (peer.role == Role::kFilter) menus_.handle_disconnect(peer.index);
   if (peer.role == Role::kStorage) storage_.handle_disconnect(peer.index);
 }
 
@@ -104,11 +107,20 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     scheduler_.handle_message(filter, std::move(report), now);
     return true;
   };
+  const auto handle_selections = [&](SelectionStatus& status) {
+    scheduler_.get_menus().reset_announcement(filter);
+    menus_.handle_status(filter, std::move(status));
+  };
+  const auto handle_description = [this](DescriptionResponse& response) {
+    return menus_.handle_description(std::move(response.description));
+  };
   return dispatch_message<ProgressReport>(frame, handle_block) ||
          dispatch_message<OutcomeReport>(frame, handle_outcome) ||
          dispatch_message<FilterStatus>(frame, handle_status) ||
          dispatch_message<BlockReturn>(frame, handle_block) ||
-         dispatch_message<HeldBlock>(frame, handle_block);
+         dispatch_message<HeldBlock>(frame, handle_block) ||
+         dispatch_message<SelectionStatus>(frame, handle_selections) ||
+         dispatch_message<DescriptionResponse>(frame, handle_description);
 }
 
 bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
@@ -158,6 +170,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   scheduler_.handle_commit(entry, now);
   quality_.handle_commit(entry);
   storage_.stream_entries();
+  update_menus(now);
   commands_.handle_commit();
   update_progress(now);
   // The trigger waits for these commits, and not for the next periodic status.
@@ -201,6 +214,7 @@ void ActiveManager::run_periodic_checks(Time now) {
     sources_.restart_timeouts(now);
     storage_.restart_timeouts(now);
   }
+  update_menus(now);
   sources_.update_times(trigger_, now);
   // After a late check, the silence of the other nodes may be this process's own delay.
   if (interval > 3 * kCheckInterval) {
@@ -220,6 +234,17 @@ void ActiveManager::run_periodic_checks(Time now) {
   }
   is_progress_stale_ = true;
   broadcast_status(now);
+}
+
+void ActiveManager::update_menus(Time now) {
+  const TriggerStatus& trigger = trigger_.status;
+  if (trigger.run != ledger_.run || trigger.incarnation != ledger_.reservation.incarnation)
+    return menus_.update(std::nullopt, now);
+  const TriggerWindow& triggers = clock_.get_triggers();
+  const TriggerSpan* last_span = triggers.find_span(triggers.get_events().end - 1);
+  menus_.update(1 + std::max({trigger.luminosity_block_count, ledger_.luminosity.luminosity_block,
+                              last_span != nullptr ? last_span->luminosity_block : 0}),
+                now);
 }
 
 bool ActiveManager::is_isolated(Time now) const {
@@ -290,7 +315,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .down_sources = ledger_.down_sources,
           .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
-          .bottleneck = find_bottleneck(get_wait_state(now))};
+          .bottleneck = find_bottleneck(get_wait_state(now)),
+          .last_retired_run = ledger_.last_retired_run};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {

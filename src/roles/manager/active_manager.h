@@ -47,6 +47,7 @@ class ActiveManager {
   void update_progress(Time now);
   bool is_current_run(RunNumber run);
   void run_periodic_checks(Time now);
+  void update_menus(Time now);
   void write_entry(Time now);
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
@@ -69,6 +70,7 @@ class ActiveManager {
   StorageMonitor storage_;
   Scheduler scheduler_;
   QualityMonitor quality_{scheduler_.get_filters()};
+  MenuController menus_;
   CommandQueue commands_;
   uint64_t other_run_messages_ = 0;
   uint16_t limiting_etcd_member_ = 0;

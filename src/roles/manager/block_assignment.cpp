@@ -124,9 +124,11 @@ uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget) const
   return static_cast<uint32_t>(std::clamp<double>(std::min(size, max_size), 1, kMaxBlockEvents));
 }
 
-// Returns the longest block from `first_event` on whose events all need an attempt, under one mask.
+// Returns the longest block from `first_event` on whose events all need an attempt, under one mask
+// and menu.
 EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
-  max_end = std::min(max_end, ledger_.find_mask_boundary(first_event));
+  max_end = std::min(
+      {max_end, ledger_.find_mask_boundary(first_event), menus_.find_boundary(first_event)});
   EventRange events{first_event, 1};
   while (events.get_end() < max_end && events_.get_event(events.get_end()).needs_attempt()) {
     ++events.count;
@@ -143,7 +145,8 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedg
                               .decided_below = ledger_.decided_below,
                               .trigger_incarnation = ledger_.reservation.incarnation,
                               .attempt = ++last_attempt_,
-                              .trigger_times = clock_.get_triggers().get_times(events)};
+                              .trigger_times = clock_.get_triggers().get_times(events),
+                              .menu_id = menus_.announce_menu(filter, events.first)};
   transport_.send({Role::kFilter, filter}, assignment);
   attempts_.add_attempt(
       filter, {{ledger_.run, assignment.attempt, events, assignment.estimated_bytes, false,

@@ -111,10 +111,12 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
+  menus_.fill_cluster_status(status);
   quality_.fill_reports(status);
 
   status.start_obstacles = find_start_obstacles(status);
-  status.ready = status.start_obstacles.empty() &&
+  status.ready = std::ranges::none_of(status.filters, &FilterReport::preparing) &&
+                 status.start_obstacles.empty() &&
                  std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
                    return is_available(filter) && !filter.status.blocked_on;
                  });

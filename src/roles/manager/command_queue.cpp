@@ -12,12 +12,13 @@ namespace talvik {
 namespace {
 
 constexpr size_t kMaxPendingCount = 1024;
+constexpr size_t kMaxDeferredCount = 16;
 
 }  // namespace
 
 CommandQueue::CommandQueue(const ManagerSettings& settings, const std::string& plugins,
-                           const LedgerState& ledger)
-    : settings_(settings), plugins_(plugins), ledger_(ledger) {}
+                           const LedgerState& ledger, MenuController& menus)
+    : settings_(settings), plugins_(plugins), ledger_(ledger), menus_(menus) {}
 
 void CommandQueue::submit(const Command& command, Callback callback) {
   if (pending_.size() >= kMaxPendingCount) {
@@ -28,12 +29,17 @@ void CommandQueue::submit(const Command& command, Callback callback) {
 }
 
 bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<LedgerRecord>& records) {
+  for (; !deferred_.empty(); deferred_.pop_back()) pending_.push_front(std::move(deferred_.back()));
   while (!pending_.empty()) {
     const Command& command = pending_.front().command;
     const auto repeated = std::ranges::find(ledger_.recent_requests, command.request_id,
                                             &CommittedRequest::request_id);
     if (command.request_id != 0 && repeated != ledger_.recent_requests.end()) {
       answer_first({.run = repeated->run, .event = repeated->event});
+      continue;
+    }
+    if (!menus_.prepare_command(command)) {
+      defer_first();
       continue;
     }
     Translation translation = validate_and_translate(command, triggered_end);
@@ -52,7 +58,29 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
     is_first_in_flight_ = true;
     return true;
   }
+  const auto is_configure = [](const Pending& pending) {
+    return pending.command.kind == Command::kConfigure;
+  };
+  if (std::ranges::none_of(deferred_, is_configure)) menus_.clear_candidate();
   return false;
+}
+
+// A client repeats a command once it has stopped waiting for the earlier request.
+void CommandQueue::defer_first() {
+  const uint64_t request_id = pending_.front().command.request_id;
+  const auto earlier = std::ranges::find(
+      deferred_, request_id, [](const Pending& pending) { return pending.command.request_id; });
+  if (request_id != 0 && earlier != deferred_.end()) {
+    std::swap(earlier->callback, pending_.front().callback);
+    answer_first({CommandResult::kNotActive, "a repetition has replaced this request"});
+  } else if (deferred_.size() >= kMaxDeferredCount) {
+    answer_first(
+        {CommandResult::kRefused,
+         fmt::format("{} commands are waiting for the filters or the trigger", deferred_.size())});
+  } else {
+    deferred_.push_back(std::move(pending_.front()));
+    pending_.pop_front();
+  }
 }
 
 void CommandQueue::handle_commit() {
@@ -64,6 +92,7 @@ void CommandQueue::handle_commit() {
 }
 
 void CommandQueue::abandon_commands() {
+  std::ranges::move(std::exchange(deferred_, {}), std::back_inserter(pending_));
   while (!pending_.empty()) answer_first({CommandResult::kNotActive, "this manager was replaced"});
 }
 
@@ -87,9 +116,13 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
   switch (command.kind) {
     case Command::kStart:
       if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
-      return Records{RunStart{ledger_.run + 1, settings_.first_event, settings_.source_count,
-                              command.unix_time_ns, command.duration, settings_.configuration_text,
-                              plugins_}};
+      return menus_.translate_start({ledger_.run + 1, settings_.first_event, settings_.source_count,
+                                     command.unix_time_ns, command.duration,
+                                     settings_.configuration_text, plugins_});
+    case Command::kConfigure:
+      return menus_.translate_configure(command);
+    case Command::kPrescale:
+      return menus_.translate_prescale(command);
     case Command::kPause:
       return change_state({RunState::kRunning}, RunState::kPaused);
     case Command::kResume:

@@ -5,6 +5,7 @@
 
 #include "ledger/ledger_state.h"
 #include "roles/manager/manager_settings.h"
+#include "roles/manager/menu_controller.h"
 #include "wire/command.h"
 
 namespace talvik {
@@ -16,7 +17,7 @@ class CommandQueue {
 
   /// `plugins` is the description for RunStart; it must outlive the queue.
   CommandQueue(const ManagerSettings& settings, const std::string& plugins,
-               const LedgerState& ledger);
+               const LedgerState& ledger, MenuController& menus);
 
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
@@ -32,21 +33,23 @@ class CommandQueue {
     Command command;
     Callback callback;
   };
-  using Records = std::vector<LedgerRecord>;
-  /// The records that carry out a command, if it needs any; or the reason to refuse the command.
-  using Translation = std::variant<Records, std::string>;
+  using Records = MenuController::Records;
+  using Translation = MenuController::Translation;
 
   Translation validate_and_translate(const Command& command, EventNumber triggered_end) const;
   Translation translate_command(const Command& command, EventNumber triggered_end) const;
   Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
   Translation change_mask(const Command& command, EventNumber triggered_end) const;
   Translation change_drain(const Command& command) const;
+  void defer_first();
   void answer_first(const CommandResult& result);
 
   const ManagerSettings& settings_;
   const std::string& plugins_;
   const LedgerState& ledger_;
+  MenuController& menus_;
   std::deque<Pending> pending_;
+  std::vector<Pending> deferred_;  // They wait for `menus_`, and later commands pass them.
   bool is_first_in_flight_ = false;
 };
 

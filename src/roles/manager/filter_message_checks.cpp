@@ -7,6 +7,8 @@ namespace {
 
 constexpr uint64_t kMaxEstimatedBytes = uint64_t{kMaxPayloadSize} * kMaxBlockEvents;
 
+bool is_path_list(const PathList& paths) { return is_valid_path_list(paths, 0, kMaxPathCount); }
+
 }  // namespace
 
 bool is_well_formed(const HeldBlock& block) {
@@ -20,14 +22,21 @@ bool is_well_formed(const ProgressReport& report) {
   const BuildTimes build = report.build.value_or(BuildTimes{});
   return report.events.is_valid() && std::ranges::all_of(report.storing_indices, is_in_block) &&
          std::ranges::all_of(report.rejected, is_in_block, &RejectedEvent::index) &&
+         std::ranges::all_of(report.rejected, is_path_list, &RejectedEvent::fired_paths) &&
          std::isfinite(report.times.capped_sum + report.times.capped_square_sum) &&
          std::min(build.total, build.transfer) >= 0ns;
 }
 
 bool is_well_formed(const OutcomeReport& report, uint16_t source_count) {
   const BlockOutcome& outcome = report.outcome;
+  const auto has_fired = [&](const KeptEvent& event) {
+    return std::ranges::includes(report.fired_paths[event.index], event.get_paths());
+  };
   return EventRange{outcome.first_event, outcome.event_count}.is_valid() &&
-         outcome.kept.size() == outcome.event_count && is_well_formed(outcome, source_count);
+         outcome.kept.size() == outcome.event_count && is_well_formed(outcome, source_count) &&
+         report.fired_paths.size() == outcome.event_count &&
+         std::ranges::all_of(report.fired_paths, is_path_list) &&
+         std::ranges::all_of(outcome.kept, has_fired);
 }
 
 }  // namespace talvik

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/role_config.h"
+#include "ledger/menu_request.h"
 #include "wire/node.h"
 
 namespace talvik {
@@ -21,6 +22,7 @@ struct ManagerSettings : ManagerConfig {
   std::string configuration_text;  ///< For the record of each run.
   Duration storage_timeout;
   uint64_t max_unsynced_size;  ///< Of a storage node.
+  MenuRequest menu;  ///< The constructor leaves it empty, because its digest needs a file.
 };
 
 }  // namespace talvik

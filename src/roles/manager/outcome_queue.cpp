@@ -14,10 +14,11 @@ void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEven
                                 uint16_t filter, uint16_t assignment_count, Time now) {
   auto group = std::ranges::find_if(rejected_, [&](const RejectedGroup& candidate) {
     return candidate.trigger_incarnation == report.trigger_incarnation &&
-           candidate.masked_sources == report.masked_sources;
+           candidate.masked_sources == report.masked_sources && candidate.menu_id == report.menu_id;
   });
   if (group == rejected_.end()) {
-    group = rejected_.insert(group, {report.trigger_incarnation, report.masked_sources});
+    group = rejected_.insert(group,
+                             {report.trigger_incarnation, report.masked_sources, report.menu_id});
   }
   const EventNumber number = report.events.first + event.index;
   std::vector<Rejected>& outcomes = group->outcomes;
@@ -28,6 +29,8 @@ void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEven
   }
   ++outcomes.back().range.events.end;
   outcomes.back().payload_bytes += event.payload_bytes;
+  if (!event.fired_paths.empty())
+    outcomes.back().fired_paths.emplace_back(number, event.fired_paths);
 }
 
 void OutcomeQueue::clear() {
@@ -38,9 +41,11 @@ void OutcomeQueue::clear() {
 std::vector<EventInterval> OutcomeQueue::collect_records(std::vector<LedgerRecord>& records,
                                                          EventNumber durable_end) {
   collected_bytes_ = 0;
+  durable_end = menus_.collect_starts(records, durable_end);
   for (RejectedGroup& group : rejected_) collect_rejected(group, records, durable_end);
   std::erase_if(rejected_, [](const RejectedGroup& group) { return group.outcomes.empty(); });
   collect_stored(records, durable_end);
+  menus_.collect_counts(records);
   return std::exchange(refused_events_, {});
 }
 
@@ -54,7 +59,7 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
   for (; outcome != group.outcomes.end() && collected_bytes_ < kMaxOutcomeBytesPerEntry;
        ++outcome) {
     const EventInterval events = outcome->range.events;
-    if (!is_current(events, group.trigger_incarnation, group.masked_sources)) {
+    if (!is_current(events, group.trigger_incarnation, group.masked_sources, group.menu_id)) {
       refused_events_.push_back(events);
       continue;
     }
@@ -62,6 +67,7 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
     ranges.push_back(outcome->range);
     record.payload_bytes += outcome->payload_bytes;
     collected_bytes_ += kMaxPackedRangeBytes;
+    for (const auto& [event, paths] : outcome->fired_paths) menus_.count_paths(event, paths, {});
     count_collected(events, outcome->report_time);
   }
   group.outcomes.erase(group.outcomes.begin(), outcome);
@@ -83,6 +89,10 @@ void OutcomeQueue::collect_stored(std::vector<LedgerRecord>& records, EventNumbe
     } else {
       collected_bytes_ += estimate_encoded_size(report.outcome);
       count_collected(events, report_time);
+      for (const KeptEvent& kept : report.outcome.kept) {
+        menus_.count_paths(events.first + kept.index, report.fired_paths.at(kept.index),
+                           kept.get_paths());
+      }
       records.emplace_back(std::move(report.outcome));
     }
   }
@@ -103,9 +113,10 @@ bool OutcomeQueue::collect_gaps(const OutcomeReport& report,
 
 // True if `events` would be assigned now as they were.
 bool OutcomeQueue::is_current(EventInterval events, uint64_t trigger_incarnation,
-                              const std::vector<SourceId>& masked_sources) const {
+                              const std::vector<SourceId>& masked_sources, uint64_t menu_id) const {
   // A trigger that has lost its record may have given these numbers to other events.
   return trigger_incarnation == ledger_.reservation.incarnation &&
+         menus_.has_menu(events, menu_id) &&
          ledger_.find_mask_boundary(events.first) >= events.end &&
          masked_sources == ledger_.get_masked_sources(events.first);
 }
@@ -122,7 +133,8 @@ bool OutcomeQueue::is_committable(const OutcomeReport& report) const {
     if (missing.reason == MissingReason::kDown && !ledger_.is_down(missing.source)) return false;
     if (missing.reason == MissingReason::kMasked) masked_sources.push_back(missing.source);
   }
-  return is_current(outcome.get_events(), report.trigger_incarnation, masked_sources);
+  return is_current(outcome.get_events(), report.trigger_incarnation, masked_sources,
+                    report.menu_id);
 }
 
 void OutcomeQueue::count_collected(EventInterval events, Time report_time) {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ledger/ledger_state.h"
+#include "roles/manager/menu_schedule.h"
 #include "wire/farm_statistics.h"
 #include "wire/filter_messages.h"
 
@@ -12,7 +13,7 @@ namespace talvik {
 /// state at that moment.
 class OutcomeQueue {
  public:
-  explicit OutcomeQueue(const LedgerState& ledger) : ledger_(ledger) {}
+  OutcomeQueue(const LedgerState& ledger, MenuSchedule& menus) : ledger_(ledger), menus_(menus) {}
 
   /// Adds `event` of `report`. No other outcome of it may be queued or committed.
   void add_rejected(const ProgressReport& report, const RejectedEvent& event, uint16_t filter,
@@ -33,11 +34,13 @@ class OutcomeQueue {
     RejectedRange range;
     uint64_t payload_bytes = 0;
     Time report_time;
+    std::vector<std::pair<EventNumber, PathList>> fired_paths;  // Of the events that have any.
   };
   // The outcomes that can share a record.
   struct RejectedGroup {
     uint64_t trigger_incarnation = 0;
     std::vector<SourceId> masked_sources;
+    uint64_t menu_id = 0;
     std::vector<Rejected> outcomes;
   };
   struct Stored {
@@ -50,11 +53,12 @@ class OutcomeQueue {
   void collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end);
   bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
   bool is_current(EventInterval events, uint64_t trigger_incarnation,
-                  const std::vector<SourceId>& masked_sources) const;
+                  const std::vector<SourceId>& masked_sources, uint64_t menu_id) const;
   bool is_committable(const OutcomeReport& report) const;
   void count_collected(EventInterval events, Time report_time);
 
   const LedgerState& ledger_;
+  MenuSchedule& menus_;
   std::vector<RejectedGroup> rejected_;
   std::deque<Stored> stored_;
   std::vector<EventInterval> refused_events_;

@@ -29,7 +29,8 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
       filters_(filter_count),
       events_(ledger),
       attempts_(events_, filters_),
-      outcomes_(ledger),
+      menus_(ledger, clock, transport, epoch),
+      outcomes_(ledger, menus_),
       next_event_(ledger.decided_below),
       last_attempt_(epoch << kAttemptCounterBits),
       event_rate_(kRateWindowMs),
@@ -120,6 +121,7 @@ void Scheduler::handle_disconnect(uint16_t filter) {
 }
 
 void Scheduler::handle_commit(const LedgerEntry& entry, Time now) {
+  menus_.handle_commit();
   outcomes_.handle_commit(statistics_, now);
   for (const LedgerRecord& record : entry.records) {
     if (const auto* filter = std::get_if<FilterChange>(&record)) {

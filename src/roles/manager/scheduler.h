@@ -40,6 +40,7 @@ class Scheduler {
   EventNumber get_next_event() const { return next_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
+  MenuSchedule& get_menus() { return menus_; }
   FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
   /// The filter that holds the oldest undecided event, if any does.
@@ -71,6 +72,7 @@ class Scheduler {
   FilterPool filters_;
   EventTable events_;
   AttemptTracker attempts_;
+  MenuSchedule menus_;
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;
 

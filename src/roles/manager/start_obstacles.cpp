@@ -21,8 +21,12 @@ std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
                find_nodes_if(status.readouts,
                              [](const auto& node) { return !node.masked && !is_reporting(node); }),
                "not reporting, and not masked");
-  if (std::ranges::none_of(status.filters, is_available)) {
+  if (!status.menu.next_run_error.empty()) {
+    obstacles.push_back(status.menu.next_run_error);
+  } else if (std::ranges::none_of(status.filters, is_available)) {
     obstacles.emplace_back("every filter is drained or not reporting");
+  } else if (!status.menu.is_next_run_prepared) {
+    obstacles.emplace_back("the filters are still starting the selection");
   }
   const IndexList unwritable = find_nodes_if(status.storage_nodes, [](const StorageReport& node) {
     return !is_reporting(node) || !node.up || !node.status.writable;

@@ -125,8 +125,9 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("nodes", "Nodes by role and state.");
   metrics.add_state_counts(Role::kReadout, status.readouts,
                            {"ok", "unreachable", "down", "masked"});
-  metrics.add_state_counts(Role::kFilter, status.filters,
-                           {"ok", "unreachable", "draining", "failing", "retired"});
+  metrics.add_state_counts(
+      Role::kFilter, status.filters,
+      {"ok", "unreachable", "draining", "failing", "mismatched", "preparing", "retired"});
   metrics.add_state_counts(Role::kStorage, status.storage_nodes,
                            {"ok", "unreachable", "down", "unwritable", "retired"});
   metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
@@ -136,6 +137,12 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("filter_held_bytes", "Event memory in use.")
       .add_node_values(Role::kFilter, status.filters,
                        [](const auto& filter) { return filter.status.held_bytes; });
+  metrics.add_family("filter_worker_bytes", "Memory of the selection's workers.")
+      .add_node_values(Role::kFilter, status.filters,
+                       [](const auto& filter) { return filter.status.worker_bytes; });
+  metrics.add_family("filter_lost_workers_total", "Workers that crashed, timed out or were killed.")
+      .add_node_values(Role::kFilter, status.filters,
+                       [](const auto& filter) { return filter.status.lost_worker_count; });
   metrics.add_family("filter_decided_events_total", "Events that the filter has decided.")
       .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::decided_events));
 }

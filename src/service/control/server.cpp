@@ -5,7 +5,9 @@
 
 #include <semaphore>
 
+#include "config/menu_file.h"
 #include "config/node_list.h"
+#include "plugin/selection/menu_setup.h"
 #include "service/control/archive_query.h"
 #include "service/control/cluster_monitor.h"
 #include "service/control/command_json.h"
@@ -193,6 +195,9 @@ class ControlServer::Implementation {
     // Each repetition during an outage would take one more entry of the command queue.
     if (command.kind == Command::kRecordNotices && status.commit_age > kReportTimeout) {
       throw HttpError(409, "the outcome log is unavailable");
+    }
+    if (command.kind == Command::kConfigure) {
+      command.menu = load_menu_request(parse_menu_file(config_, command.argument, "menu"));
     }
     if (!command.force) command.objection = find_objection(command, status);
     if (!command.objection.empty() && status.epoch_age < kReportTimeout) {

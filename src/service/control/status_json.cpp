@@ -77,6 +77,11 @@ void visit_members(Of<FilterReport> auto& filter, auto& visit) {
   visit("decided_events", filter.decided_events);
   visit("selection_errors", filter.selection_errors);
   visit("failing", filter.failing);
+  visit("preparing", filter.preparing);
+  visit("menu_error", filter.menu_error);
+  visit("other_settings", filter.has_other_settings);
+  visit("worker_bytes", filter.status.worker_bytes);
+  visit("lost_workers", filter.status.lost_worker_count);
   visit("slots", filter.status.slot_count);
   visit("selection_stalled", filter.status.is_selection_stalled);
   visit("byte_credits", filter.status.byte_credits);
@@ -97,6 +102,15 @@ void visit_members(Of<StorageReport> auto& storage, auto& visit) {
   visit("free_bytes", storage.status.free_bytes);
   visit("stored_bytes", storage.status.stored_bytes);
   visit("unsynced_bytes", storage.status.unsynced_bytes);
+}
+
+void visit_members(Of<MenuReport> auto& menu, auto& visit) {
+  visit("name", menu.name);
+  visit("version", menu.version);
+  visit("library", menu.library);
+  visit("sha256", menu.sha256);
+  visit("configured", menu.is_configured);
+  visit("next_run_error", menu.next_run_error);
 }
 
 void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
@@ -139,6 +153,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("run_stop_sequence", status.run_stop_sequence);
   visit("storage_change_sequence", status.storage_change_sequence);
   visit("refused_nodes", status.refused_nodes);
+  visit("menu", status.menu);
   visit("ready", status.ready);
   visit("start_obstacles", status.start_obstacles);
   visit("settled", status.settled);

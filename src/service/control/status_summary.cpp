@@ -15,6 +15,8 @@ std::string_view get_node_state(const FilterReport& filter) {
   if (filter.retired) return "retired";
   if (filter.draining) return "draining";
   if (!is_reporting(filter)) return "unreachable";
+  if (!filter.menu_error.empty()) return "mismatched";
+  if (filter.preparing) return "preparing";
   return filter.failing ? "failing" : "ok";
 }
 

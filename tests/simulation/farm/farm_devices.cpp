@@ -3,6 +3,8 @@
 #include "random_draws.h"
 #include "simulation/zeroed_memory.h"
 
+#include "simulation/selection_model.h"
+
 namespace talvik::simulation {
 namespace {
 
@@ -74,7 +76,7 @@ class Source final : public FragmentSource {
   std::deque<talvik_trigger> pending_;
 };
 
-class Selection final : public SelectionPool {
+class Selection final : public SelectionModel {
  public:
   Selection(const FarmContext& context, Process& process)
       : context_(context),
@@ -179,7 +181,7 @@ class Selection final : public SelectionPool {
     EventResult result{.event_index = task.index,
                        .selection_time = std::min(time, settings_.timeout)};
     result.verdict.error = time > settings_.timeout;
-    if (is_accepted && !result.verdict.error) result.verdict.paths = 1;
+    if (is_accepted && !result.verdict.error) result.verdict.fired_paths = {0};
     return result;
   }
 

@@ -74,6 +74,14 @@ talvik_plant_bug(ignored_lineage roles/trigger/record_recovery.cpp
 talvik_plant_bug(released_hole ledger/ledger_state.cpp
   "released.undecided.push_back({released.below, decided.first})" "void()"
   "release before commit")
+# The manager commits a verdict whatever menu it cites.
+talvik_plant_race_bug(unchecked_menu roles/manager/outcome_queue.cpp
+  "menus_.has_menu(events, menu_id)" "menu_id != 0"
+  RefuseVerdictsAssignedBeforeLateChange "wrong verdict")
+# A prescale change starts after the first event of its luminosity block.
+talvik_plant_race_bug(late_prescales roles/manager/menu_schedule.cpp
+  "{*event, ledger_" "{*event + 1, ledger_"
+  HedgeOldEventsWithOldMenuAfterBoundary "wrong boundary")
 # A stored batch wins if its last event is undecided, whatever happened to the others.
 talvik_plant_race_bug(partly_decided_batch roles/manager/scheduler.cpp
   "is_first &= " "is_first = "

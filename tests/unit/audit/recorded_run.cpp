@@ -9,9 +9,16 @@
 #include "offline/reader/segment_reader.h"
 #include "offline/scan/parallel.h"
 #include "plugin/loader.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
+
+Menu create_menu(const Config& config) {
+  return resolve_menu(make_menu_request(config),
+                      SelectionPlugin(get_selection_library_path({})).description);
+}
 
 namespace fs = std::filesystem;
 
@@ -120,6 +127,7 @@ RecordedRun::RecordedRun(RunShape shape)
                         .source_count = config.cluster.readouts,
                         .configuration = config.text,
                         .plugins = describe_plugins(config)});
+  entries.back().records.emplace_back(MenuRecord{kRun, {}, create_menu(config)});
   const std::vector<TriggerInterval> intervals = record_triggers();
   auto interval = intervals.begin();
   std::optional<Duration> commit_time;
@@ -187,6 +195,7 @@ RecordedEvent RecordedRun::build_event(EventNumber event, SyntheticOracle& oracl
 
 void RecordedRun::decide_block(BlockOutcome& outcome, RecordedBatch& batch, SyntheticOracle& oracle,
                                Recomputer& recomputer) const {
+  const RunMenu menus{create_menu(config)};
   for (const SourceId source : shape_.masked_sources) {
     outcome.missing.push_back({source, MissingReason::kMasked, 0, outcome.event_count});
   }
@@ -201,9 +210,11 @@ void RecordedRun::decide_block(BlockOutcome& outcome, RecordedBatch& batch, Synt
     outcome.payload_bytes += shape_.event_bytes;
     const Verdict verdict =
         lost ? Verdict{} : recomputer.select_generated_event(trigger, shape_.masked_sources);
-    if (!lost && verdict.paths == 0 && !verdict.error) continue;
+    const uint64_t paths =
+        apply_run_prescales(get_path_mask(verdict.fired_paths), menus, kRun, trigger.event);
+    if (!lost && paths == 0 && !verdict.error) continue;
     RecordedEvent& event = batch.events.emplace_back(build_event(trigger.event, oracle));
-    event.paths = verdict.paths;
+    event.paths = paths;
     if (verdict.error) event.flags |= kEventSelectionError;
     outcome.kept.push_back({index, event.flags, event.paths});
   }

@@ -58,6 +58,7 @@ class SchedulerTest : public testing::Test {
   void reject_events(const Sent& block, const std::vector<EventNumber>& events) {
     ProgressReport report{1,  block.attempt,        block.events,         0,
                           {}, BuildTimes{1ms, 1ms}, create_times(1, 80ms)};
+    report.menu_id = block.menu_id;
     for (const EventNumber event : events) {
       report.rejected.push_back({static_cast<uint32_t>(event - block.events.first), 100});
     }
@@ -71,7 +72,11 @@ class SchedulerTest : public testing::Test {
                          .storage_nodes = {0, 1}};
     for (uint32_t index = 0; index < events.count; ++index) outcome.kept.push_back({index});
     scheduler.handle_message(block.filter,
-                             OutcomeReport{.outcome = outcome, .attempt = block.attempt}, now);
+                             OutcomeReport{.outcome = outcome,
+                                           .attempt = block.attempt,
+                                           .menu_id = block.menu_id,
+                                           .fired_paths = std::vector<PathList>(events.count)},
+                             now);
   }
 
   void commit_records(std::vector<LedgerRecord> records) {
@@ -159,7 +164,7 @@ TEST_F(SchedulerTest, hedge_only_undecided_events_and_commit_the_first_report_of
 TEST_F(SchedulerTest, reassign_the_rest_of_a_batch_that_lost_one_event) {
   connect_filter(0);
   const Sent block = assign_below(4).at(0);
-  reject_events({{.events = {0, 4}}, 1}, {0});
+  reject_events({{.events = {0, 4}, .menu_id = block.menu_id}, 1}, {0});
   store_events(block, {0, 4});
   commit_outcomes();
   EXPECT_EQ(ledger.counts.accepted, 0);

@@ -8,7 +8,9 @@
 #include "calorimeter_model.h"
 #include "calorimeter_trigger.h"
 #include "config/load.h"
-#include "plugin/selector.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/menu_setup.h"
+#include "plugin/selection/selector.h"
 #include "plugin/synthetic_oracle.h"
 
 namespace talvik {
@@ -17,10 +19,12 @@ namespace {
 /// Generates and selects the events of a scenario. Event i is triggered at i milliseconds.
 class OfflineRun {
  public:
-  explicit OfflineRun(const std::string& scenario, SelectionMode mode = SelectionMode::kOffline)
+  explicit OfflineRun(const std::string& scenario, bool is_offline = true)
       : config_(parse_config(scenario)),
         oracle_(config_),
-        selector_(make_selection_setup(config_, mode)),
+        selector_(
+            SelectionPlugin(get_selection_library_path({})),
+            {make_menu_request(config_).code.parameters, config_.cluster.readouts, 0, is_offline}),
         fragments_(config_.cluster.readouts) {}
 
   talvik_event build_event(EventNumber event) {
@@ -32,7 +36,9 @@ class OfflineRun {
     return {event, trigger.time_ns, trigger.run, config_.cluster.readouts, fragments_.data()};
   }
   Verdict select_event(const talvik_event& event) { return selector_.select_event(event); }
-  bool is_accepted(EventNumber event) { return select_event(build_event(event)).paths != 0; }
+  bool is_accepted(EventNumber event) {
+    return !select_event(build_event(event)).fired_paths.empty();
+  }
 
  private:
   Config config_;
@@ -73,7 +79,7 @@ TEST(BuiltinSelection, match_accept_fraction_of_each_class) {
   for (EventNumber number = 0; number < 20'000; ++number) {
     const talvik_event event = run.build_event(number);
     auto& [accepted_count, total] = counts_by_size[event.fragments[0].payload_size];
-    accepted_count += run.select_event(event).paths != 0 ? 1 : 0;
+    accepted_count += get_path_mask(run.select_event(event).fired_paths) != 0 ? 1 : 0;
     ++total;
   }
   expect_fraction(counts_by_size[100].first, counts_by_size[100].second, 0.05);
@@ -93,9 +99,9 @@ TEST(BuiltinSelection, ignore_event_number) {
   OfflineRun run("selection.accept_fraction = 0.5");
   for (EventNumber number = 0; number < 200; ++number) {
     talvik_event event = run.build_event(number);
-    const uint64_t paths = run.select_event(event).paths;
+    const uint64_t paths = get_path_mask(run.select_event(event).fired_paths);
     event.event = mix_bits(number);
-    EXPECT_EQ(run.select_event(event).paths, paths);
+    EXPECT_EQ(get_path_mask(run.select_event(event).fired_paths), paths);
   }
 }
 
@@ -112,7 +118,7 @@ TEST(BuiltinSelection, spend_at_least_the_extra_time) {
         "extra_time_per_mb = '2s'", "tail = [{fraction = 1.0, extra_time = '20ms'}]",
         "extra_time = '3600s', extra_time_max = '20ms'"}) {
     OfflineRun run("selection = {extra_time_distribution = 'fixed', " + keys + "}",
-                   SelectionMode::kOnline);
+                   /*is_offline=*/false);
     const Time start = get_monotonic_time();
     run.is_accepted(0);
     EXPECT_GE(get_monotonic_time() - start, 20ms) << keys;

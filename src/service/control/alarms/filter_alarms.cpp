@@ -22,6 +22,34 @@ void check_presence(AlarmList& alarms) {
                    "Restart it, or drain it to clear this alarm. Its events go to other filters.");
 }
 
+void check_menu(AlarmList& alarms) {
+  const ClusterStatus& status = alarms.status;
+  if (const IndexList indices = find_nodes(status.filters, "mismatched"); !indices.empty()) {
+    const bool has_other_filter = std::ranges::any_of(status.filters, is_available);
+    alarms.add_group(has_other_filter ? Severity::kWarning : alarms.get_outage_severity(),
+                     "filter_mismatched", Role::kFilter, indices,
+                     "excluded: " + status.filters[indices.front()].menu_error,
+                     "Give its host the menu's library and what that needs; it then rejoins by "
+                     "itself. `talvik ctl configure` sets another menu for the next run.");
+  } else if (!status.menu.next_run_error.empty()) {
+    alarms.findings.push_back({Severity::kWarning, "menu_invalid", std::nullopt,
+                               "The next run cannot start: " + status.menu.next_run_error,
+                               "Correct the menu, and set it with `talvik ctl configure`."});
+  }
+  alarms.add_group(Severity::kWarning, "selection_settings_differ", Role::kFilter,
+                   find_nodes_if(status.filters, std::mem_fn(&FilterReport::has_other_settings)),
+                   "configured with another [selection] than the active manager",
+                   "Verdicts follow the menu in the ledger. Give all hosts one cluster file, and "
+                   "restart the nodes that had another.");
+  if (!status.menu.ignores_cluster_file) return;
+  alarms.add_group(Severity::kWarning, "cluster_file_ignored", Role::kManager,
+                   {status.active_manager},
+                   "configured with a selection or library that most filters did not start with, "
+                   "so the next run keeps the present menu",
+                   "To use it, restart the filters or run `talvik ctl configure`. Otherwise "
+                   "restore this host's files and restart its manager.");
+}
+
 void check_selection_errors(AlarmList& alarms) {
   alarms.add_group(Severity::kWarning, "filter_failing", Role::kFilter,
                    find_nodes(alarms.status.filters, "failing"),
@@ -61,6 +89,7 @@ void add_path_alarm(AlarmList& alarms, PathActivity::Anomaly anomaly, std::strin
 
 void check_filters(AlarmList& alarms) {
   check_presence(alarms);
+  check_menu(alarms);
   check_selection_errors(alarms);
   add_path_alarm(alarms, PathActivity::kSilent, "path_silent", "stopped firing");
   add_path_alarm(alarms, PathActivity::kFlooding, "path_flooding",

@@ -1,0 +1,95 @@
+#include "ledger/menu_request.h"
+
+#include <fmt/format.h>
+
+#include <charconv>
+#include <map>
+#include <set>
+
+#include "base/checksum.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxListedPaths = 20;
+constexpr size_t kMaxQuotedSize = 80;
+
+std::string_view skip_characters(std::string_view text, std::string_view characters) {
+  return text.substr(std::min(text.find_first_not_of(characters), text.size()));
+}
+
+}  // namespace
+
+uint64_t SelectionDescription::compute_id() const { return compute_crc64(encode(*this)); }
+
+uint64_t MenuRequest::compute_settings_hash() const {
+  MenuRequest settings = *this;
+  settings.code.library.erase(0, code.library.rfind('/') + 1);
+  settings.code.digest = {};
+  return compute_crc64(encode(settings));
+}
+
+SelectionDescription describe_selection(const Menu& menu) {
+  SelectionDescription description{menu.name, menu.version};
+  for (const MenuPath& path : menu.paths) description.path_names.push_back(path.name);
+  return description;
+}
+
+std::vector<uint16_t> find_paths(const SelectionDescription& selection,
+                                 std::span<const MenuPath> names) {
+  const std::span known_names(selection.path_names);
+  std::map<std::string_view, uint16_t> known_indices;
+  for (size_t index = 0; index < known_names.size(); ++index)
+    known_indices[known_names[index]] = index;
+  std::vector<uint16_t> indices;
+  for (const MenuPath& path : names) {
+    const auto match = known_indices.find(path.name);
+    if (match == known_indices.end()) {
+      const auto listed = known_names.first(std::min(known_names.size(), kMaxListedPaths));
+      throw InputError(fmt::format("\"{}\" is not a path of plug-in {} ({}{})", path.name,
+                                   selection.name, fmt::join(listed, ", "),
+                                   listed.size() < known_names.size() ? ", ..." : ""));
+    }
+    indices.push_back(match->second);
+  }
+  return indices;
+}
+
+Menu resolve_menu(const MenuRequest& request, const SelectionDescription& selection) {
+  Menu menu{request.code, selection.name, selection.version, {}, request.streams};
+  for (const std::string& name : selection.path_names) menu.paths.push_back({name});
+  auto path = request.paths.begin();
+  for (const uint16_t index : find_paths(selection, request.paths)) menu.paths[index] = *path++;
+  return menu;
+}
+
+std::vector<MenuPath> parse_prescales(std::string_view text) {
+  constexpr std::string_view kSeparators = ", \t\r\n";
+  std::vector<MenuPath> paths;
+  std::set<std::string_view> names;
+  for (text = skip_characters(text, kSeparators); paths.empty() || !text.empty();) {
+    std::string_view name = text.substr(0, text.find('='));
+    if (name.empty() || name.size() == text.size() || name.size() > kMaxPathNameSize) {
+      throw InputError(
+          fmt::format("\"{:.{}}\" is not of the form PATH=VALUE", text, kMaxQuotedSize));
+    }
+    text = skip_characters(text.substr(name.size() + 1), " \t");
+    name = name.substr(0, name.find_last_not_of(" \t") + 1);
+    const std::string_view value = text.substr(0, text.find_first_of(kSeparators));
+    double prescale = -1;
+    const char* value_end = value.data() + value.size();
+    if (std::from_chars(value.data(), value_end, prescale).ptr != value_end ||
+        !is_valid_prescale(prescale)) {
+      throw InputError(fmt::format(
+          "{}={:.{}}: a prescale is 0, which disables the path, or a number from 1 to {:g}", name,
+          value, kMaxQuotedSize, kMaxPrescale));
+    }
+    if (!names.insert(name).second)
+      throw InputError(fmt::format("path \"{}\" is given twice", name));
+    paths.push_back({std::string(name), prescale});
+    text = skip_characters(text.substr(value.size()), kSeparators);
+  }
+  return paths;
+}
+
+}  // namespace talvik

@@ -1,0 +1,43 @@
+// A Menu is made from what an operator asks for and what the running plug-in says of itself.
+#pragma once
+
+#include "ledger/menu.h"
+
+namespace talvik {
+
+inline constexpr size_t kMaxPathNameSize = 255;
+
+struct SelectionDescription {
+  std::string name;
+  std::string version;
+  std::vector<std::string> path_names;
+  TALVIK_FIELDS(name, version, path_names)
+
+  uint64_t compute_id() const;
+};
+
+/// The [selection] table of a cluster or menu file.
+struct MenuRequest {
+  SelectionCode code;
+  std::vector<MenuPath> paths;  ///< Any of the plug-in's, in any order.
+  std::vector<MenuStream> streams;
+  TALVIK_FIELDS(code, paths, streams)
+
+  /// Covers everything but the directory and the content of the library.
+  uint64_t compute_settings_hash() const;
+};
+
+SelectionDescription describe_selection(const Menu& menu);
+
+/// Returns the index of each of `names`. Throws InputError if `selection` lacks one.
+std::vector<uint16_t> find_paths(const SelectionDescription& selection,
+                                 std::span<const MenuPath> names);
+
+/// Throws InputError if `request` names a path that `selection` lacks.
+Menu resolve_menu(const MenuRequest& request, const SelectionDescription& selection);
+
+/// Parses "PATH=VALUE" items, separated by commas or line ends, or by spaces after a value. Throws
+/// InputError if there is none, or one is malformed or repeats a path.
+std::vector<MenuPath> parse_prescales(std::string_view text);
+
+}  // namespace talvik

@@ -1,0 +1,66 @@
+#include "offline/query/menu_summary.h"
+
+#include <nlohmann/json.hpp>
+
+namespace talvik {
+namespace {
+
+using nlohmann::json;
+
+json format_menu(const Menu& menu) {
+  const json parameters = json::parse(menu.code.parameters, nullptr, /*allow_exceptions=*/false);
+  return {{"name", menu.name},
+          {"version", menu.version},
+          {"library", menu.code.library},
+          {"sha256", menu.code.library.empty() ? "" : format_digest(menu.code.digest)},
+          {"parameters", parameters.is_discarded() ? json() : parameters}};
+}
+
+json format_changes(const RunMenu& menus) {
+  json changes = json::array();
+  for (size_t index = 0; index < menus.changes.size(); ++index) {
+    json prescales = json::object();
+    for (const auto& [path, prescale] : menus.changes[index].prescales) {
+      if (path < menus.menu.paths.size()) prescales[menus.menu.paths[path].name] = prescale;
+    }
+    changes.push_back(
+        {{"luminosity_block", menus.changes[index].luminosity_block},
+         {"first_event",
+          index < menus.first_events.size() ? json(menus.first_events[index]) : json()},
+         {"prescales", prescales}});
+  }
+  return changes;
+}
+
+}  // namespace
+
+void add_menu_summary(const RunIndex& run, json& summary) {
+  const RunMenu& menus = run.menus;
+  const std::vector<MenuPath>& paths = menus.menu.paths;
+  summary["prescale_changes"] = format_changes(menus);
+  summary["menu"] = summary["paths"] = nullptr;
+  if (paths.empty()) return;  // Its release counted no paths.
+  summary["menu"] = format_menu(menus.menu);
+  std::vector<PathCount> totals(paths.size());
+  for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
+    const LuminositySummary& block = run.luminosity_blocks[index];
+    std::vector<PathCount> counts(paths.size());
+    add_path_counts(counts, block.path_counts);
+    add_path_counts(totals, block.path_counts);
+    const std::vector<double> prescales =
+        menus.get_prescales(menus.get_version(block.interval.first_event));
+    json& rows = summary.at("luminosity_blocks").at(index)["paths"] = json::object();
+    for (size_t path = 0; path < paths.size(); ++path) {
+      if (counts[path].fired == 0) continue;
+      rows[paths[path].name] = {{"fired", counts[path].fired},
+                                {"kept", counts[path].kept},
+                                {"prescale", prescales[path]}};
+    }
+  }
+  for (size_t path = 0; path < paths.size(); ++path) {
+    summary["paths"][paths[path].name] = {{"fired", totals[path].fired},
+                                          {"kept", totals[path].kept}};
+  }
+}
+
+}  // namespace talvik

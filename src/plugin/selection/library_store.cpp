@@ -1,0 +1,80 @@
+#include "plugin/selection/library_store.h"
+
+#include <map>
+
+#include "base/log.h"
+#include "base/paths.h"
+#include "plugin/plugin_library.h"
+#include "plugin/selection/worker_protocol.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxCachedLibraries = 8;
+
+}  // namespace
+
+fs::path get_selection_library_path(const fs::path& library) {
+  return library.empty() ? get_private_file_path("libbuiltin_selection.so") : library;
+}
+
+LibraryStore::LibraryStore(fs::path own_path, fs::path cache_directory)
+    : own_path_(std::move(own_path)),
+      cache_directory_(std::move(cache_directory)),
+      own_library_(std::make_shared<SealedLibrary>(get_selection_library_path(own_path_))) {}
+
+LibraryDigest LibraryStore::get_own_digest() const {
+  return own_path_.empty() ? LibraryDigest{} : own_library_->digest;
+}
+
+LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request) {
+  const SelectionCode& code = request.code;
+  if (code.library.empty()) {
+    return own_path_.empty() ? own_library_
+                             : std::make_shared<SealedLibrary>(get_selection_library_path({}));
+  }
+  const std::lock_guard lock(cache_mutex_);
+  const fs::path path = request.uses_own_path ? own_library_->path : fs::path(code.library);
+  try {
+    const bool is_own = own_library_->digest == code.digest && own_library_->path == path;
+    Library library = is_own ? own_library_ : std::make_shared<SealedLibrary>(path);
+    if (library->digest != code.digest) {
+      throw InputError(fmt::format("{} has sha256={:.16}, but the menu has {} with sha256={:.16}",
+                                   path.string(), format_digest(library->digest), code.library,
+                                   format_digest(code.digest)));
+    }
+    cache_library(*library);
+    return library;
+  } catch (const InputError&) {
+    if (cache_directory_.empty() || !exists(get_cache_path(code.digest))) throw;
+    auto copy = std::make_shared<SealedLibrary>(get_cache_path(code.digest));
+    if (copy->digest != code.digest) throw;
+    copy->path = path;
+    return copy;
+  }
+}
+
+void LibraryStore::cache_library(const SealedLibrary& library) const {
+  if (cache_directory_.empty()) return;
+  try {
+    create_directories(cache_directory_);
+    const Bytes bytes = read_memory_file(library.file.get());
+    replace_file(get_cache_path(library.digest),
+                 {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+    std::multimap<fs::file_time_type, fs::path> copies;
+    for (const auto& entry : fs::directory_iterator(cache_directory_))
+      copies.emplace(entry.last_write_time(), entry.path());
+    for (; copies.size() > kMaxCachedLibraries; copies.erase(copies.begin()))
+      fs::remove(copies.begin()->second);
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot keep a copy of {}: {}", library.path.string(), error.what());
+  }
+}
+
+fs::path LibraryStore::get_cache_path(const LibraryDigest& digest) const {
+  return cache_directory_ / (format_digest(digest) + ".so");
+}
+
+}  // namespace talvik

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "plugin/selection/sealed_library.h"
+#include "wire/menu_messages.h"
+
+namespace talvik {
+
+/// Finds the bytes of a requested selection library on a filter's host. It keeps copies of the last
+/// few, so that a filter that restarts after the file was replaced still runs the same code.
+class LibraryStore {
+ public:
+  using Library = std::shared_ptr<const SealedLibrary>;
+
+  /// Reads the library of the cluster file, `own_path`, at once; an empty path means the built-in
+  /// one. Throws InputError if it cannot. An empty `cache_directory` disables the copies.
+  LibraryStore(std::filesystem::path own_path, std::filesystem::path cache_directory);
+
+  /// As in SelectionCode.
+  LibraryDigest get_own_digest() const;
+  /// Throws InputError if no file has the requested digest. It blocks on the disk, and is
+  /// thread-safe.
+  Library find_library(const RequestedSelection& request);
+
+ private:
+  void cache_library(const SealedLibrary& library) const;
+  std::filesystem::path get_cache_path(const LibraryDigest& digest) const;
+
+  std::filesystem::path own_path_;
+  std::filesystem::path cache_directory_;
+  Library own_library_;
+  std::mutex cache_mutex_;
+};
+
+/// Returns `library`, or the path of the built-in selection if it is empty.
+std::filesystem::path get_selection_library_path(const std::filesystem::path& library);
+
+}  // namespace talvik

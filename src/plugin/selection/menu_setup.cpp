@@ -1,0 +1,90 @@
+#include "plugin/selection/menu_setup.h"
+
+#include <fmt/core.h>
+
+#include "plugin/builtin_parameters.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/worker_process.h"
+
+namespace talvik {
+namespace {
+
+ExtraTimeParameters make_extra_time_parameters(const SelectionConfig& selection) {
+  constexpr double kBytesPerMegabyte = 1e6;
+  ExtraTimeParameters parameters{
+      .mean_ns = static_cast<double>(selection.extra_time.count()),
+      .distribution = selection.extra_time_distribution,
+      .sigma = selection.extra_time_sigma,
+      .ns_per_byte = static_cast<double>(selection.extra_time_per_mb.count()) / kBytesPerMegabyte,
+      .max_ns = get_limit_ns(selection.extra_time_max),
+      .sleep = selection.extra_time_mode == ExtraTimeMode::kSleep};
+  for (const SelectionTail& tail : selection.tails) {
+    parameters.tail_means_ns.push_back(
+        {tail.fraction, static_cast<double>(tail.extra_time.count())});
+  }
+  return parameters;
+}
+
+std::string make_builtin_selection_parameters(const Config& config) {
+  const SelectionConfig& selection = config.selection;
+  SelectionParameters parameters{.seed = config.seed,
+                                 .create_time_ns = selection.create_time.count(),
+                                 .accept_fraction = selection.accept_fraction,
+                                 .extra_time = make_extra_time_parameters(selection),
+                                 .throws = {selection.throw_fraction, selection.throw_events},
+                                 .crashes = {selection.crash_fraction, selection.crash_events},
+                                 .hangs = {selection.hang_fraction, selection.hang_events}};
+  for (const EventClass& event_class : config.fragments.classes) {
+    parameters.class_accept_fractions.push_back(
+        {event_class.fraction, event_class.accept_fraction.value_or(selection.accept_fraction)});
+  }
+  for (const SelectionOverride& entry : selection.overrides) {
+    parameters.timed_accept_fractions.push_back({entry.at.count(), get_limit_ns(entry.length),
+                                                 entry.every.value_or(Duration{}).count(),
+                                                 entry.accept_fraction});
+  }
+  return nlohmann::json(parameters).dump();
+}
+
+}  // namespace
+
+MenuRequest make_menu_request(const Config& config) {
+  const SelectionConfig& selection = config.selection;
+  return {{.library = selection.plugin,
+           .parameters = selection.plugin.empty() ? make_builtin_selection_parameters(config)
+                                                  : selection.parameters},
+          selection.paths,
+          selection.streams};
+}
+
+MenuRequest load_menu_request(const Config& config) {
+  MenuRequest request = make_menu_request(config);
+  if (!request.code.library.empty())
+    request.code.digest = compute_library_digest(request.code.library);
+  return request;
+}
+
+WorkerPoolSettings make_pool_settings(const Config& config, uint16_t filter) {
+  const std::filesystem::path& directory = config.nodes.at({Role::kFilter, filter}).data_directory;
+  return {.selection = config.selection,
+          .file_menu = make_menu_request(config),
+          .source_count = config.cluster.readouts,
+          .filter_index = filter,
+          .memory_size = config.filter.memory,
+          .resident_memory_size =
+              filter < config.filter.resident_filters ? config.filter.resident_memory : 0,
+          .cache_directory = directory / "selections"};
+}
+
+void check_selection_library(const Config& config) {
+  const SelectionConfig& selection = config.selection;
+  const SelectionDescription description = inspect_selection_library(
+      get_selection_library_path(selection.plugin), selection.create_timeout);
+  try {
+    if (!description.path_names.empty()) find_paths(description, selection.paths);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("selection.path: {}", error.what()));
+  }
+}
+
+}  // namespace talvik

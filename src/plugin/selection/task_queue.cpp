@@ -1,0 +1,52 @@
+#include "plugin/selection/task_queue.h"
+
+#include <linux/futex.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+namespace talvik {
+
+void TaskQueue::write_position(uint32_t position, TaskIndex task) {
+  cells_[position % kCapacity].store({position, task, kUnclaimed}, std::memory_order_release);
+}
+
+void TaskQueue::publish_tasks(uint32_t end_position) {
+  wake_consumers(end_position - end_position_.exchange(end_position));
+}
+
+// std::atomic::wait is private to one process, so the futex is used directly.
+void TaskQueue::wake_consumers(uint32_t count) {
+  syscall(SYS_futex, &end_position_, FUTEX_WAKE, count);
+}
+
+bool TaskQueue::withdraw_task(uint32_t position) {
+  return set_owner(position, kWithdrawn).has_value();
+}
+
+std::optional<SlotIndex> TaskQueue::find_owner(uint32_t position) const {
+  const SlotIndex owner = cells_[position % kCapacity].load().owner;
+  return owner < kWithdrawn ? std::optional(owner) : std::nullopt;
+}
+
+std::optional<TaskIndex> TaskQueue::claim_task(SlotIndex slot) {
+  for (uint32_t position = claim_position_; position != end_position_; position = claim_position_) {
+    const std::optional<TaskIndex> task = set_owner(position, slot);
+    claim_position_.compare_exchange_strong(position, position + 1);
+    if (task) return task;
+  }
+  return std::nullopt;
+}
+
+void TaskQueue::wait_for_task() {
+  syscall(SYS_futex, &end_position_, FUTEX_WAIT, claim_position_.load(), nullptr);
+}
+
+std::optional<TaskIndex> TaskQueue::set_owner(uint32_t position, SlotIndex owner) {
+  std::atomic<Cell>& cell = cells_[position % kCapacity];
+  Cell expected{position, cell.load().task, kUnclaimed};
+  if (!cell.compare_exchange_strong(expected, {position, expected.task, owner}))
+    return std::nullopt;
+  return expected.task;
+}
+
+}  // namespace talvik

@@ -1,0 +1,90 @@
+#pragma once
+
+#include "base/shared_memory.h"
+#include "plugin/selection/result_queue.h"
+#include "plugin/selection/task_queue.h"
+
+namespace talvik {
+
+/// The slots of one worker process.
+struct SlotRange {
+  SlotIndex first = 0;
+  SlotIndex count = 0;
+  bool contains(SlotIndex slot) const { return slot >= first && slot < first + count; }
+};
+
+struct WorkerExit {
+  /// Ended by a signal that usually comes from another process, such as SIGKILL.
+  bool is_external = false;
+  std::string description;
+};
+
+/// The filter's side of a TaskQueue. It makes a task of each event, collects the verdicts, and
+/// decides what becomes of an event whose worker is lost. It has no clock and controls no process.
+class TaskScheduler {
+ public:
+  /// `results` must outlive the scheduler.
+  TaskScheduler(uint32_t slot_count, Duration timeout, ResultQueue& results);
+  TaskScheduler(const TaskScheduler&) = delete;
+  TaskScheduler& operator=(const TaskScheduler&) = delete;
+  /// Abandons every event without a result.
+  ~TaskScheduler();
+
+  int get_queue_descriptor() const { return memory_.get_descriptor(); }
+  int get_product_descriptor() const { return product_file_.get(); }
+  void set_path_count(size_t path_count) { path_count_ = path_count; }
+
+  void add_job(const std::shared_ptr<SubmittedJob>& job);
+  void cancel_events(SelectionPool::JobId job, uint32_t first_index, uint32_t end_index);
+  void abandon_unclaimed_events();
+  /// Returns the number of new verdicts. With `is_polled`, workers that have further tasks do not
+  /// notify the filter until the next call.
+  size_t collect_verdicts(bool is_polled);
+  /// Charges `interval` to each running task. Returns the slots whose task exceeds the timeout.
+  [[nodiscard]] std::vector<SlotIndex> charge_running_time(Duration interval);
+  /// Fails or requeues the tasks of a worker that has ended. An event that crashed it for the first
+  /// time is requeued only if `retries_crash`.
+  void recover_tasks(SlotRange slots, const WorkerExit& exit, bool retries_crash);
+  bool has_queued_events() const { return !queued_.empty(); }
+  bool is_idle() const { return waiting_.empty() && queued_.empty() && claimed_.empty(); }
+
+ private:
+  struct Event {
+    std::shared_ptr<SubmittedJob> job;
+    uint32_t index = 0;
+    uint8_t interruption_count = 0;
+    uint8_t crash_count = 0;
+    // The other members describe the current attempt.
+    TaskIndex task = 0;
+    uint32_t position = 0;
+    SlotIndex slot = 0;
+    bool is_first_of_worker = false;
+    bool is_timed_out = false;
+    Duration running_time{};
+  };
+
+  void withdraw_events(const std::function<bool(const Event&)>& predicate);
+  void dispatch_tasks();
+  void find_claimed_tasks();
+  Verdict read_verdict(TaskIndex index);
+  Duration get_timeout(const Event& event) const;
+  void fail_event(const Event& event, std::string_view reason);
+  void abandon_event(const Event& event);
+
+  Duration timeout_;
+  ResultQueue& results_;
+  SharedMemory memory_;
+  TaskQueue& queue_;
+  FileDescriptor product_file_;
+  size_t path_count_ = 0;
+  std::deque<Event> waiting_;  // They have no task yet.
+  std::deque<Event> queued_;   // By position.
+  std::vector<Event> claimed_;
+  std::vector<TaskIndex> free_tasks_;
+  uint32_t end_position_ = 0;
+  std::vector<bool> has_claimed_;  // By slot: its present worker has claimed a task.
+  std::optional<Duration> max_first_event_time_;
+  uint64_t first_event_timeout_count_ = 0;
+};
+
+}  // namespace talvik

@@ -1,0 +1,242 @@
+#include "plugin/selection/worker_group.h"
+
+#include <sys/epoll.h>
+
+#include "base/log.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kMinRetryInterval = 1s;
+constexpr Duration kMaxRetryInterval = 8s;
+// Each start blocks the filter for about a millisecond.
+constexpr int kMaxStartsPerCall = 8;
+constexpr size_t kMaxForksPerSlotAndCheck = 16;
+constexpr size_t kMaxErrorSize = 1024;
+
+}  // namespace
+
+WorkerGroup::WorkerGroup(WorkerEnvironment& environment, RequestedSelection request)
+    : environment_(environment),
+      settings_(environment.settings),
+      request_(std::move(request)),
+      id_(request_.code.compute_id()),
+      start_method_(settings_.worker_threads > 1 ? WorkerStart::kSpawn : settings_.worker_start),
+      remaining_fork_count_(kMaxForksPerSlotAndCheck * settings_.slots) {
+  reset_slots();
+  start_processes();
+}
+
+WorkerGroup::~WorkerGroup() {
+  for (const Process& process : processes_) {
+    environment_.loop.unwatch(process.get_descriptor());
+    process.kill_process();
+  }
+}
+
+SelectionState WorkerGroup::get_state() const {
+  if (get_slot_count() > 0) return {id_, SelectionState::kReady, description_id_};
+  return {id_, error_.empty() ? SelectionState::kPreparing : SelectionState::kFailed, 0, error_};
+}
+
+uint32_t WorkerGroup::get_slot_count() const {
+  return has_filled_slots_ ? settings_.slots - vacant_slots_.size() * settings_.worker_threads : 0;
+}
+
+uint64_t WorkerGroup::get_memory_size() const {
+  uint64_t size = 0;
+  for (const Process& process : processes_) size += process.memory_size;
+  return size;
+}
+
+bool WorkerGroup::needs_checks() const {
+  return !scheduler_->is_idle() || !vacant_slots_.empty() ||
+         processes_.size() < get_target_process_count() ||
+         !std::ranges::all_of(processes_, &Process::is_ready);
+}
+
+void WorkerGroup::check_workers(Duration interval) {
+  const std::vector<SlotIndex> timed_out_slots = scheduler_->charge_running_time(interval);
+  for (auto next = processes_.begin(); next != processes_.end();) {
+    Process& process = *next++;
+    for (const SlotIndex slot : timed_out_slots) {
+      if (start_method_ == WorkerStart::kFork)
+        process.send_message({WorkerMessage::kKillSlot, slot});
+      if (process.slots.contains(slot)) process.kill_process();
+    }
+    if (!process.is_ready && (process.start_time += interval) > settings_.create_timeout) {
+      process.start_error = fmt::format(
+          "the plug-in did not return from create within selection.create_timeout = {} s",
+          to_seconds(settings_.create_timeout));
+      process.kill_process();
+    }
+    const WorkerProcess::Condition condition = process.get_condition();
+    // A child of the plug-in may keep the socket open.
+    if (condition == WorkerProcess::Condition::kExited) {
+      handle_messages(process, true);
+    } else if (condition == WorkerProcess::Condition::kStopped) {
+      process.kill_process();
+    }
+  }
+  retry_delay_ -= std::min(retry_delay_, interval);
+  remaining_fork_count_ = kMaxForksPerSlotAndCheck * settings_.slots;
+  start_processes();
+  fill_slots();
+}
+
+// Returns false while another thread reads the library.
+bool WorkerGroup::load_library() {
+  if (library_) return true;
+  if (!library_search_.valid()) {
+    library_search_ = std::async(std::launch::async, &LibraryStore::find_library,
+                                 &environment_.libraries, request_);
+  }
+  if (library_search_.wait_for(1ms) != std::future_status::ready) return false;
+  library_ = library_search_.get();
+  return true;
+}
+
+size_t WorkerGroup::get_target_process_count() const {
+  if (start_method_ != WorkerStart::kSpawn) return 1;
+  return settings_.slots / settings_.worker_threads + settings_.spare_workers;
+}
+
+void WorkerGroup::start_processes() {
+  try {
+    for (int count = 0; count < kMaxStartsPerCall && retry_delay_ == 0ns &&
+                        processes_.size() < get_target_process_count() && load_library();
+         ++count) {
+      const WorkerSetup setup{.context = {request_.code.parameters, environment_.source_count,
+                                          environment_.filter_index, false},
+                              .thread_count = settings_.worker_threads};
+      Process& process = processes_.emplace_back(
+          *library_, setup,
+          std::vector{environment_.event_memory_descriptor, scheduler_->get_queue_descriptor(),
+                      scheduler_->get_product_descriptor(), environment_.notification_descriptor});
+      environment_.loop.watch(process.get_descriptor(), EPOLLIN,
+                              [this, &process](uint32_t, Time now) {
+                                handle_messages(process, false);
+                                start_processes();
+                                fill_slots();
+                                environment_.handle_change(now);
+                              });
+    }
+  } catch (const std::runtime_error& error) {
+    handle_start_failure(error.what());
+  }
+}
+
+void WorkerGroup::fill_slots() {
+  for (Process& process : processes_) {
+    if (vacant_slots_.empty()) break;
+    if (!process.is_ready || process.slots.count > 0) continue;
+    if (start_method_ == WorkerStart::kSpawn) {
+      process.slots = {vacant_slots_.back(), static_cast<SlotIndex>(settings_.worker_threads)};
+      vacant_slots_.pop_back();
+      if (!process.send_message({WorkerMessage::kRunSlots, process.slots.first}))
+        process.kill_process();
+    } else if (!has_filled_slots_) {
+      if (process.send_message(
+              {WorkerMessage::kForkSlots, 0, static_cast<SlotIndex>(settings_.slots)}))
+        vacant_slots_.clear();
+    } else {
+      for (; !vacant_slots_.empty() && remaining_fork_count_ > 0 &&
+             process.send_message({WorkerMessage::kForkSlots, vacant_slots_.back(), 1});
+           --remaining_fork_count_) {
+        vacant_slots_.pop_back();
+      }
+    }
+  }
+  has_filled_slots_ |= vacant_slots_.empty();
+}
+
+void WorkerGroup::handle_messages(Process& process, bool has_exited) {
+  std::vector<WorkerMessage> messages;
+  has_exited |= !process.read_messages(messages);
+  for (const WorkerMessage& message : messages) {
+    if (message.kind == WorkerMessage::kStartReport) handle_start_report(process);
+    if (message.kind == WorkerMessage::kMemory) process.memory_size = message.value;
+    if (message.kind == WorkerMessage::kSlotEnded && message.first_slot < settings_.slots) {
+      handle_lost_worker({message.first_slot, 1},
+                         describe_wait_status(static_cast<int>(message.value)));
+    }
+  }
+  if (has_exited) handle_exit(process);
+}
+
+void WorkerGroup::handle_start_report(Process& process) {
+  StartReport report = process.read_start_report();
+  const uint64_t description_id = report.description.compute_id();
+  if (report.error.empty() && !description_.path_names.empty() &&
+      description_id != description_id_) {
+    report.error = fmt::format(
+        "a new instance of plug-in {} has another version or other paths than the first",
+        description_.name);
+  }
+  if (!report.error.empty()) {
+    process.start_error = std::move(report.error);
+    return process.kill_process();
+  }
+  process.is_ready = true;
+  description_ = std::move(report.description);
+  description_id_ = description_id;
+  scheduler_->set_path_count(description_.path_names.size());
+  error_.clear();
+  retry_interval_ = {};
+  if (start_method_ != WorkerStart::kAuto) return;
+  start_method_ = report.fork_obstacle.empty() ? WorkerStart::kFork : WorkerStart::kSpawn;
+  if (start_method_ == WorkerStart::kFork) return;
+  spdlog::info("each worker runs create, with {} spares, because plug-in {} cannot be forked: {}",
+               settings_.spare_workers, description_.name, report.fork_obstacle);
+}
+
+void WorkerGroup::handle_exit(Process& process) {
+  environment_.loop.unwatch(process.get_descriptor());
+  const WorkerExit exit = process.reap_process();
+  if (!process.is_ready) {
+    handle_start_failure(!process.start_error.empty()
+                             ? process.start_error
+                             : "the selection worker ended with " + exit.description +
+                                   " while it created the plug-in");
+  } else if (start_method_ == WorkerStart::kFork) {
+    spdlog::warn("restarting the selection: the parent of its workers ended with {}",
+                 exit.description);
+    environment_.lost_worker_count += get_slot_count();
+    reset_slots();
+  } else if (process.slots.count > 0) {
+    handle_lost_worker(process.slots, exit);
+  }
+  processes_.remove_if([&](const Process& other) { return &other == &process; });
+}
+
+// A second crash must not cost a slot for a whole start-up, so it needs a spare of its own.
+void WorkerGroup::handle_lost_worker(SlotRange slots, const WorkerExit& exit) {
+  spdlog::warn("replacing the selection worker of slot={} after {}", slots.first, exit.description);
+  ++environment_.lost_worker_count;
+  vacant_slots_.push_back(slots.first);
+  const auto spare_count = std::ranges::count_if(processes_, [](const Process& process) {
+    return process.is_ready && process.slots.count == 0;
+  });
+  scheduler_->recover_tasks(
+      slots, exit, start_method_ == WorkerStart::kFork || spare_count > std::ssize(vacant_slots_));
+}
+
+void WorkerGroup::handle_start_failure(std::string error) {
+  error.resize(std::min(error.size(), kMaxErrorSize));
+  if (error != error_) spdlog::error("cannot start the selection: {}", error);
+  error_ = std::move(error);
+  retry_delay_ = retry_interval_ =
+      std::clamp(2 * retry_interval_, kMinRetryInterval, kMaxRetryInterval);
+  if (get_slot_count() == 0) scheduler_->abandon_unclaimed_events();
+}
+
+// Forked workers outlive their parent for a moment, so the next ones get a queue of their own.
+void WorkerGroup::reset_slots() {
+  scheduler_.emplace(settings_.slots, settings_.timeout, environment_.results);
+  has_filled_slots_ = false;
+  vacant_slots_.clear();
+  for (uint32_t slot = 0; slot < settings_.slots; slot += settings_.worker_threads)
+    vacant_slots_.push_back(slot);
+}
+
+}  // namespace talvik

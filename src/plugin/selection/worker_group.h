@@ -1,0 +1,90 @@
+#pragma once
+
+#include <future>
+#include <list>
+
+#include "config/selection_config.h"
+#include "plugin/selection/library_store.h"
+#include "plugin/selection/worker_process.h"
+#include "runtime/event_loop.h"
+
+namespace talvik {
+
+/// What all selections of one filter share.
+struct WorkerEnvironment {
+  SelectionConfig settings;
+  uint32_t source_count = 0;
+  uint16_t filter_index = 0;
+  int event_memory_descriptor = -1;
+  int notification_descriptor = -1;
+  EventLoop& loop;
+  LibraryStore& libraries;
+  ResultQueue& results;
+  EventLoop::Task handle_change;  ///< Runs after a worker's message or exit.
+  uint64_t lost_worker_count = 0;
+};
+
+/// Keeps a worker in each slot of one selection. If the initialized selection can be forked, one
+/// process runs `create`, and each worker is a copy of it. Otherwise each worker runs `create`, and
+/// spare ones wait to replace those that end. A start that fails is repeated, with back-off.
+class WorkerGroup {
+ public:
+  /// `environment` must outlive the group.
+  WorkerGroup(WorkerEnvironment& environment, RequestedSelection request);
+  WorkerGroup(const WorkerGroup&) = delete;
+  WorkerGroup& operator=(const WorkerGroup&) = delete;
+  ~WorkerGroup();
+
+  SelectionState get_state() const;
+  /// Has no paths before the first worker is ready.
+  const SelectionDescription& get_description() const { return description_; }
+  uint32_t get_slot_count() const;
+  uint64_t get_memory_size() const;
+  TaskScheduler& get_scheduler() { return *scheduler_; }
+
+  /// True while check_workers must be called periodically.
+  bool needs_checks() const;
+  /// Enforces the timeouts as if `interval` had passed, and starts the processes that are due.
+  void check_workers(Duration interval);
+
+ private:
+  struct Process : WorkerProcess {
+    using WorkerProcess::WorkerProcess;
+    bool is_ready = false;
+    SlotRange slots;  // Empty for a spare, and for the parent of forked workers.
+    Duration start_time{};
+    std::string start_error;
+    uint64_t memory_size = 0;
+  };
+
+  bool load_library();
+  size_t get_target_process_count() const;
+  void start_processes();
+  void fill_slots();
+  void handle_messages(Process& process, bool has_exited);
+  void handle_start_report(Process& process);
+  void handle_exit(Process& process);
+  void handle_lost_worker(SlotRange slots, const WorkerExit& exit);
+  void handle_start_failure(std::string error);
+  void reset_slots();
+
+  WorkerEnvironment& environment_;
+  const SelectionConfig& settings_;
+  RequestedSelection request_;
+  uint64_t id_;
+  std::future<LibraryStore::Library> library_search_;
+  LibraryStore::Library library_;
+  std::optional<TaskScheduler> scheduler_;
+  std::list<Process> processes_;
+  WorkerStart start_method_;  // kAuto until the first process is ready.
+  SelectionDescription description_;
+  uint64_t description_id_ = 0;
+  std::vector<SlotIndex> vacant_slots_;  // The first slot of each missing worker.
+  size_t remaining_fork_count_;          // Until the next check. It bounds a crash loop.
+  bool has_filled_slots_ = false;
+  std::string error_;  // Of the last start, if it failed.
+  Duration retry_interval_{};
+  Duration retry_delay_{};
+};
+
+}  // namespace talvik

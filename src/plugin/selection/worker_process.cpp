@@ -1,0 +1,152 @@
+#include "plugin/selection/worker_process.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "plugin/plugin_library.h"
+
+namespace talvik {
+namespace {
+
+/// Returns this process's environment, with `directories` at the end of the library path.
+std::vector<std::string> make_environment(std::vector<std::string> directories) {
+  constexpr std::string_view kPrefix = "LD_LIBRARY_PATH=";
+  std::vector<std::string> environment;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (!text.starts_with(kPrefix)) {
+      environment.emplace_back(text);
+    } else if (text != kPrefix) {
+      directories.emplace(directories.begin(), text.substr(kPrefix.size()));
+    }
+  }
+  if (!directories.empty())
+    environment.push_back(fmt::format("{}{}", kPrefix, fmt::join(directories, ":")));
+  return environment;
+}
+
+/// Passes `descriptors` as the values of WorkerDescriptor, in order.
+pid_t spawn_worker(const std::vector<int>& descriptors, std::vector<std::string> environment) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  // The copies have higher numbers, so no dup2 overwrites the input of a later one.
+  std::vector<FileDescriptor> copies;
+  int target = kSocketDescriptor;
+  for (const int descriptor : descriptors) {
+    copies.emplace_back(fcntl(descriptor, F_DUPFD_CLOEXEC, kEndDescriptor));
+    posix_spawn_file_actions_adddup2(&actions, copies.back().get(), target++);
+  }
+  posix_spawn_file_actions_addclosefrom_np(&actions, target);
+
+  posix_spawnattr_t attributes;
+  posix_spawnattr_init(&attributes);
+  sigset_t empty_mask;
+  sigemptyset(&empty_mask);
+  posix_spawnattr_setsigmask(&attributes, &empty_mask);
+  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSIGMASK);
+
+  std::string program = get_private_file_path("talvik-selection-worker");
+  const std::array<char*, 2> arguments{program.data(), nullptr};
+  std::vector<char*> variables(environment.size() + 1);
+  std::ranges::transform(environment, variables.begin(),
+                         [](std::string& entry) { return entry.data(); });
+  pid_t process_id = 0;
+  const int error = posix_spawn(&process_id, program.c_str(), &actions, &attributes,
+                                arguments.data(), variables.data());
+  posix_spawnattr_destroy(&attributes);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) throw std::system_error(error, std::generic_category(), "start " + program);
+  return process_id;
+}
+
+}  // namespace
+
+WorkerExit describe_wait_status(int status) {
+  if (!WIFSIGNALED(status)) return {false, fmt::format("exit status {}", WEXITSTATUS(status))};
+  const int signal_number = WTERMSIG(status);
+  return {signal_number == SIGKILL || signal_number == SIGTERM || signal_number == SIGHUP,
+          fmt::format("signal {} ({})", signal_number, strsignal(signal_number))};
+}
+
+WorkerProcess::WorkerProcess(const SealedLibrary& library, WorkerSetup setup,
+                             std::vector<int> descriptors)
+    : setup_file_(memfd_create("talvik-worker-setup", MFD_CLOEXEC)) {
+  check_system_call(static_cast<bool>(setup_file_), "memfd_create");
+  setup.library_path = library.path;
+  setup.parent_process_id = getpid();
+  replace_memory_file(setup_file_.get(), encode(setup));
+  std::array<int, 2> sockets{};
+  check_system_call(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()) == 0,
+                    "socketpair");
+  socket_ = FileDescriptor(sockets[0]);
+  const FileDescriptor worker_socket(sockets[1]);
+  check_system_call(fcntl(socket_.get(), F_SETFL, O_NONBLOCK) == 0, "fcntl");
+  descriptors.insert(descriptors.begin(),
+                     {worker_socket.get(), setup_file_.get(), library.file.get()});
+  process_id_ = spawn_worker(descriptors, make_environment(library.list_origin_directories()));
+}
+
+WorkerProcess::~WorkerProcess() {
+  if (process_id_ != 0) reap_process();
+}
+
+bool WorkerProcess::read_messages(std::vector<WorkerMessage>& messages) {
+  while (true) {
+    WorkerMessage message;
+    const ssize_t size = read(socket_.get(), &message, sizeof message);
+    if (size != sizeof message) return size < 0 && (errno == EAGAIN || errno == EINTR);
+    messages.push_back(message);
+  }
+}
+
+StartReport WorkerProcess::read_start_report() const {
+  return decode<StartReport>(read_memory_file(setup_file_.get()))
+      .value_or(StartReport{"the selection worker's report is malformed"});
+}
+
+WorkerProcess::Condition WorkerProcess::get_condition() const {
+  siginfo_t status{};
+  if (waitid(P_PID, process_id_, &status, WEXITED | WSTOPPED | WNOHANG | WNOWAIT) != 0) {
+    return Condition::kExited;
+  }
+  if (status.si_pid == 0) return Condition::kRunning;
+  return status.si_code == CLD_STOPPED ? Condition::kStopped : Condition::kExited;
+}
+
+void WorkerProcess::kill_process() const {
+  if (process_id_ != 0) kill(process_id_, SIGKILL);
+}
+
+WorkerExit WorkerProcess::reap_process() {
+  kill_process();
+  int status = 0;
+  TEMP_FAILURE_RETRY(waitpid(process_id_, &status, 0));
+  process_id_ = 0;
+  return describe_wait_status(status);
+}
+
+SelectionDescription inspect_selection_library(const std::filesystem::path& path,
+                                               Duration timeout) {
+  WorkerProcess worker(SealedLibrary(path), {.only_inspects = true}, {});
+  pollfd request{worker.get_descriptor(), POLLIN, 0};
+  const int timeout_ms = static_cast<int>(std::min<int64_t>(timeout / 1ms, INT32_MAX));
+  check_plugin_table(TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) > 0, path,
+                     "it did not load within selection.create_timeout");
+  std::vector<WorkerMessage> messages;
+  std::ignore = worker.read_messages(messages);
+  check_plugin_table(!messages.empty(), path,
+                     "its process ended with " + worker.reap_process().description);
+  StartReport report = worker.read_start_report();
+  if (!report.error.empty()) throw InputError(report.error);
+  return std::move(report.description);
+}
+
+}  // namespace talvik

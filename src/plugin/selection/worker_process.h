@@ -1,0 +1,50 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include "plugin/selection/sealed_library.h"
+#include "plugin/selection/task_scheduler.h"
+#include "plugin/selection/worker_protocol.h"
+
+namespace talvik {
+
+WorkerExit describe_wait_status(int status);
+
+/// A child process that runs talvik-selection-worker. It dies with the thread that created it.
+class WorkerProcess {
+ public:
+  enum class Condition : uint8_t { kRunning, kStopped, kExited };
+
+  /// `descriptors` are those from kEventMemoryDescriptor on. Throws std::system_error.
+  WorkerProcess(const SealedLibrary& library, WorkerSetup setup, std::vector<int> descriptors);
+  WorkerProcess(const WorkerProcess&) = delete;
+  WorkerProcess& operator=(const WorkerProcess&) = delete;
+  ~WorkerProcess();
+
+  /// Becomes readable with each message, and when the process exits.
+  int get_descriptor() const { return socket_.get(); }
+  /// Appends the pending messages. Returns false if the process has exited.
+  [[nodiscard]] bool read_messages(std::vector<WorkerMessage>& messages);
+  /// Returns false if the worker cannot take the message now.
+  bool send_message(const WorkerMessage& message) const {
+    return send_worker_message(socket_.get(), message);
+  }
+  /// Call it after the message kStartReport.
+  StartReport read_start_report() const;
+  Condition get_condition() const;
+  /// Sends SIGKILL without waiting.
+  void kill_process() const;
+  /// Kills the process if it still runs, and waits for its exit. Call it at most once.
+  WorkerExit reap_process();
+
+ private:
+  FileDescriptor socket_;
+  FileDescriptor setup_file_;
+  pid_t process_id_ = 0;  // 0 after reap_process.
+};
+
+/// Loads the library in a worker process, without calling `create`, and returns
+/// SelectionPlugin::description. Throws InputError on any defect, or after `timeout`.
+SelectionDescription inspect_selection_library(const std::filesystem::path& path, Duration timeout);
+
+}  // namespace talvik

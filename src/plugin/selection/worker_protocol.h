@@ -1,0 +1,59 @@
+// What a filter exchanges with the program talvik-selection-worker, besides its TaskQueue.
+#pragma once
+
+#include "plugin/selection/task_queue.h"
+
+namespace talvik {
+
+/// The descriptors that the worker inherits.
+enum WorkerDescriptor : int {
+  kSocketDescriptor = 3,  ///< Carries one WorkerMessage in each packet.
+  kSetupDescriptor,  ///< A file with a WorkerSetup, which the worker replaces by a StartReport.
+  kLibraryDescriptor,
+  kEventMemoryDescriptor,  ///< This and the later ones are absent with `only_inspects`.
+  kQueueDescriptor,
+  kProductDescriptor,
+  kNotificationDescriptor,  ///< An eventfd, which the worker signals when the queue has results.
+  kEndDescriptor,
+};
+
+struct WorkerSetup {
+  std::string library_path;  ///< From which the bytes of kLibraryDescriptor came.
+  SelectionContext context;
+  uint32_t thread_count = 1;
+  bool only_inspects = false;  ///< It describes the library's table, and does not call `create`.
+  int32_t parent_process_id = 0;
+  TALVIK_FIELDS(library_path, context, thread_count, only_inspects, parent_process_id)
+};
+
+struct StartReport {
+  std::string error;  ///< If it is not empty, the other members are.
+  SelectionDescription description;
+  std::string fork_obstacle;  ///< What a forked copy of the process would lack or share, if any.
+  TALVIK_FIELDS(error, description, fork_obstacle)
+};
+
+struct WorkerMessage {
+  enum Kind : uint32_t {
+    // To the worker.
+    kRunSlots,   ///< Run the slots in your own threads.
+    kForkSlots,  ///< Fork a process for each of the slots.
+    kKillSlot,   ///< Kill the process of `first_slot`.
+    // From the worker.
+    kStartReport,
+    kSlotEnded,  ///< The process of `first_slot` has ended with the wait status `value`.
+    kMemory,     ///< It and its forked processes use `value` bytes.
+  };
+  Kind kind = kStartReport;
+  SlotIndex first_slot = 0;
+  SlotIndex slot_count = 0;
+  uint64_t value = 0;
+};
+
+/// Returns false if the socket is closed, or non-blocking and full.
+bool send_worker_message(int socket, const WorkerMessage& message);
+/// Returns the whole contents of a memfd.
+Bytes read_memory_file(int descriptor);
+void replace_memory_file(int descriptor, ByteView contents);
+
+}  // namespace talvik

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <mutex>
+#include <shared_mutex>
+
+#include "base/shared_memory.h"
+#include "plugin/selection/worker_protocol.h"
+
+namespace talvik {
+
+/// The worker's side of the TaskQueue.
+class SlotRunner {
+ public:
+  /// Maps the inherited memory. `thread_count` threads will call run_slot.
+  explicit SlotRunner(uint32_t thread_count);
+
+  /// Selects the events of the queue until the process is killed.
+  [[noreturn]] void run_slot(SlotIndex slot, Selector& selector);
+
+ private:
+  void run_task(TaskIndex index, Selector& selector, std::vector<talvik_fragment>& fragments);
+  talvik_event make_event(const Task& task, std::vector<talvik_fragment>& fragments) const;
+
+  SharedMemory queue_memory_;
+  SharedMemory event_memory_;
+  TaskQueue& queue_;
+  std::shared_mutex task_mutex_;  // An exclusive task holds it alone.
+  std::mutex entry_mutex_;        // Keeps other tasks from starving an exclusive one.
+};
+
+}  // namespace talvik

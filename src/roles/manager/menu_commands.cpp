@@ -1,0 +1,113 @@
+// The part of the MenuController that carries out `start`, `configure` and `prescale`.
+#include <fmt/core.h>
+
+#include <nlohmann/json.hpp>
+
+#include "roles/manager/menu_controller.h"
+
+namespace talvik {
+namespace {
+
+// Each one is part of every checkpoint until its luminosity block is decided.
+constexpr size_t kMaxPendingChanges = 64;
+
+std::string add_selection_description(const std::string& plugins, const Menu& menu) {
+  using nlohmann::json;
+  json document = json::parse(plugins);
+  json& selection = document["selection"] = {{"name", menu.name}, {"version", menu.version}};
+  if (!menu.code.library.empty()) selection["sha256"] = format_digest(menu.code.digest);
+  for (const MenuPath& path : menu.paths) {
+    selection["paths"].push_back(
+        {{"name", path.name}, {"prescale", path.prescale}, {"streams", path.streams}});
+  }
+  return document.dump(-1, ' ', false, json::error_handler_t::replace);
+}
+
+}  // namespace
+
+bool MenuController::prepare_command(const Command& command) {
+  if (command.kind == Command::kConfigure) {
+    if (!candidate_request_) {
+      candidate_request_ = command.menu;
+      is_stale_ = true;
+    }
+    const SelectionMonitor::Summary& farm = candidate_.farm;
+    if (!candidate_.describe_failure().empty()) return true;
+    return !is_stale_ && farm.preparing_count == 0 && !is_awaiting_menu(candidate_) &&
+           has_heard_filters();
+  }
+  if (command.kind == Command::kPrescale && ledger_.is_run_open())
+    return next_luminosity_block_.has_value();
+  const bool needs_menu = command.kind == Command::kStart || command.kind == Command::kPrescale;
+  return !needs_menu || ledger_.is_run_open() || !command.objection.empty() ||
+         !is_awaiting_menu(next_run_);
+}
+
+bool MenuController::has_heard_filters() const {
+  return monitor_.count_filters() == filters_.get_size() ||
+         update_time_ >= start_time_ + kReportTimeout;
+}
+
+bool MenuController::is_awaiting_menu(const Preparation& preparation) const {
+  if (preparation.menu || !preparation.path_error.empty()) return false;
+  return preparation.farm.ready_filters.size() + preparation.farm.preparing_count > 0 ||
+         update_time_ < start_time_ + kReportTimeout;
+}
+
+void MenuController::clear_candidate() {
+  if (!candidate_request_) return;
+  candidate_request_.reset();
+  candidate_ = {};
+  is_stale_ = true;
+}
+
+std::string MenuController::Preparation::describe_missing_menu() const {
+  const std::string failure = describe_failure();
+  return failure.empty() ? "no filter has loaded the selection" : failure;
+}
+
+MenuOrigin MenuController::get_next_origin() const {
+  return uses_file_ ? MenuOrigin{false, file_settings_hash_} : ledger_.menus.origin;
+}
+
+MenuController::Translation MenuController::translate_start(RunStart start) const {
+  if (!next_run_.menu) return next_run_.describe_missing_menu();
+  start.plugins = add_selection_description(start.plugins, *next_run_.menu);
+  return Records{start, MenuRecord{start.run, get_next_origin(), *next_run_.menu}};
+}
+
+MenuController::Translation MenuController::translate_configure(const Command& command) const {
+  if (encode(command.menu) != encode(candidate_request_.value()))
+    return "the filters were preparing another menu";
+  if (!candidate_.menu || !candidate_.describe_failure().empty())
+    return candidate_.describe_missing_menu();
+  return Records{MenuRecord{0, {true, file_settings_hash_}, *candidate_.menu}};
+}
+
+MenuController::Translation MenuController::translate_prescale(const Command& command) const {
+  if (!ledger_.is_run_open() && !next_run_.menu) return next_run_.describe_missing_menu();
+  RunMenu menus = ledger_.is_run_open() ? ledger_.menus.run_menu : RunMenu{*next_run_.menu};
+  PrescaleChange change{.run = ledger_.run};
+  try {
+    const std::vector<MenuPath> paths = parse_prescales(command.argument);
+    for (const uint16_t index : find_paths(describe_selection(menus.menu), paths)) {
+      change.prescales.push_back({index, paths[change.prescales.size()].prescale});
+    }
+  } catch (const InputError& error) {
+    return error.what();
+  }
+  if (!ledger_.is_run_open()) {
+    menus.changes = {change};
+    return Records{MenuRecord{0, get_next_origin(), menus.get_menu(1)}};
+  }
+  if (menus.changes.size() >= kMaxPendingChanges) {
+    return fmt::format("{} changes wait for their luminosity block; one command can set many paths",
+                       menus.changes.size());
+  }
+  change.luminosity_block =
+      std::max(next_luminosity_block_.value(),
+               menus.changes.empty() ? 0 : menus.changes.back().luminosity_block);
+  return Records{std::move(change)};
+}
+
+}  // namespace talvik

@@ -1,0 +1,171 @@
+#include "roles/manager/menu_controller.h"
+
+#include <utility>
+
+#include "base/log.h"
+
+namespace talvik {
+namespace {
+
+// Filters drop out of the sums without a message, when they fall silent.
+constexpr Duration kUpdateInterval = 1s;
+// A draining run waits this long for a filter that can run its selection.
+constexpr Duration kUnrunnableTimeout = 10s;
+
+}  // namespace
+
+MenuController::MenuController(const MenuRequest& file_menu, const LedgerState& ledger,
+                               FilterPool& filters, Transport& transport, uint64_t epoch, Time now)
+    : file_menu_(file_menu),
+      file_settings_hash_(file_menu.compute_settings_hash()),
+      ledger_(ledger),
+      filters_(filters),
+      monitor_(filters, transport),
+      epoch_(epoch),
+      start_time_(now),
+      update_time_(now),
+      runnable_time_(now) {
+  update(std::nullopt, now);
+}
+
+void MenuController::handle_status(uint16_t filter, SelectionStatus status) {
+  if (filter >= filters_.get_size()) return;
+  monitor_.handle_status(filter, std::move(status));
+  update_exclusion(filter);
+  is_stale_ = true;
+}
+
+bool MenuController::handle_description(SelectionDescription description) {
+  is_stale_ = true;
+  return monitor_.handle_description(std::move(description));
+}
+
+void MenuController::handle_disconnect(uint16_t filter) {
+  monitor_.handle_disconnect(filter);
+  is_stale_ = true;
+}
+
+void MenuController::update(std::optional<uint32_t> next_luminosity_block, Time now) {
+  next_luminosity_block_ = next_luminosity_block;
+  read_ledger();
+  if (!std::exchange(is_stale_, false) && now < update_time_ + kUpdateInterval) return;
+  update_time_ = now;
+  uses_file_ = latest_menu_.paths.empty() ||
+               (is_file_newer() &&
+                monitor_.has_majority(file_settings_hash_, file_menu_.code.compute_id(), now));
+  if (uses_file_) {
+    next_run_ = prepare_request(file_menu_, now);
+  } else {
+    next_run_ = {latest_menu_, monitor_.summarize_selection(latest_menu_.code.compute_id(),
+                                                            latest_description_id_, now)};
+  }
+  if (candidate_request_) candidate_ = prepare_request(*candidate_request_, now);
+  update_selections(now);
+  for (size_t filter = 0; filter < filters_.get_size(); ++filter) update_exclusion(filter);
+}
+
+void MenuController::read_ledger() {
+  const std::pair revision(ledger_.menus.revision, ledger_.state);
+  if (std::exchange(revision_, revision) == revision) return;
+  latest_menu_ = ledger_.menus.get_latest_menu();
+  latest_description_id_ = describe_selection(latest_menu_).compute_id();
+  const Menu& run_menu = ledger_.menus.run_menu.menu;
+  run_selection_ = {run_menu.code.compute_id(), describe_selection(run_menu).compute_id()};
+  is_stale_ = true;
+}
+
+bool MenuController::is_file_newer() const {
+  const MenuOrigin& origin = ledger_.menus.origin;
+  return origin.settings_hash != file_settings_hash_ ||
+         (!origin.is_configured && latest_menu_.code.digest != file_menu_.code.digest);
+}
+
+MenuController::Preparation MenuController::prepare_request(const MenuRequest& request, Time now) {
+  const uint64_t selection_id = request.code.compute_id();
+  Preparation preparation{.farm = monitor_.summarize_selection(selection_id, std::nullopt, now)};
+  const SelectionDescription* description =
+      monitor_.fetch_description(selection_id, preparation.farm, now);
+  try {
+    if (description != nullptr) preparation.menu = resolve_menu(request, *description);
+  } catch (const InputError& error) {
+    preparation.path_error = fmt::format("selection.path: {}", error.what());
+  }
+  return preparation;
+}
+
+std::string MenuController::Preparation::describe_failure() const {
+  const size_t other_count = farm.ready_filters.size() + farm.preparing_count;
+  if (farm.failed_count <= other_count) return path_error;
+  return fmt::format("{} of {} filters cannot run the selection; {}", farm.failed_count,
+                     farm.failed_count + other_count, farm.error);
+}
+
+void MenuController::update_selections(Time now) {
+  SelectionRequest request{.epoch = epoch_, .retained_id = latest_menu_.code.compute_id()};
+  const auto add_selection = [&](const SelectionCode& code) {
+    request.selections.push_back({code, code.library == file_menu_.code.library});
+  };
+  if (has_run_menu()) {
+    add_selection(ledger_.menus.run_menu.menu.code);
+    const auto farm = monitor_.summarize_selection(run_selection_.selection_id,
+                                                   run_selection_.description_id, now);
+    if (farm.failed_count == 0 || farm.ready_filters.size() + farm.preparing_count > 0)
+      runnable_time_ = now;
+  }
+  add_selection(uses_file_ ? file_menu_.code : latest_menu_.code);
+  if (candidate_request_) add_selection(candidate_request_->code);
+  // A run that a release without menus began has no selection that is known to be its own.
+  request.stores_unselected = has_run_menu() ? ledger_.state == RunState::kDraining &&
+                                                   now >= runnable_time_ + kUnrunnableTimeout
+                                             : ledger_.is_run_open();
+  if (!std::exchange(stores_unselected_, request.stores_unselected) && stores_unselected_) {
+    spdlog::warn("no filter can run the selection of run={}; its last events get selection_error",
+                 ledger_.run);
+  }
+  monitor_.send_request(request);
+}
+
+void MenuController::update_exclusion(uint16_t filter) {
+  const SelectionStatus* status = monitor_.find_status(filter);
+  const bool is_excluded =
+      status != nullptr && ledger_.is_run_open() && !stores_unselected_ &&
+      !status->is_ready(run_selection_.selection_id, run_selection_.description_id);
+  if (filters_.get_filter(filter).is_excluded(Exclusion::kMenuMismatch) == is_excluded) return;
+  filters_.set_excluded(filter, Exclusion::kMenuMismatch, is_excluded);
+}
+
+void MenuController::fill_cluster_status(ClusterStatus& status) const {
+  const MenuState& menus = ledger_.menus;
+  const Menu& run_menu = menus.run_menu.menu;
+  const Menu unresolved{file_menu_.code};
+  const Menu& menu = has_run_menu() ? run_menu : next_run_.menu ? *next_run_.menu : unresolved;
+  status.menu = {.name = menu.name,
+                 .version = menu.version,
+                 .library = menu.code.library,
+                 .sha256 = menu.code.library.empty() ? "" : format_digest(menu.code.digest),
+                 .is_configured = get_next_origin().is_configured,
+                 .next_run_error = next_run_.describe_failure(),
+                 .is_next_run_prepared = next_run_.menu && next_run_.farm.ready_filters.size() >=
+                                                               next_run_.farm.preparing_count,
+                 .ignores_cluster_file = !uses_file_ && is_file_newer()};
+  for (size_t path = 0; path < run_menu.paths.size(); ++path) {
+    const PathCount count = path < menus.counts.size() ? menus.counts[path] : PathCount{};
+    status.paths.push_back(
+        {run_menu.paths[path].name, run_menu.paths[path].prescale, count.fired, count.kept});
+  }
+  status.selected_events = ledger_.counts.accepted + ledger_.counts.rejected;
+  const uint64_t selection_id = menu.code.compute_id();
+  const uint64_t description_id =
+      has_run_menu() ? run_selection_.description_id : next_run_.farm.description_id;
+  for (size_t filter = 0; filter < status.filters.size(); ++filter) {
+    const SelectionStatus* reported = monitor_.find_status(filter);
+    if (reported == nullptr || !is_reporting(status.filters[filter])) continue;
+    const SelectionState state = reported->get_state(selection_id);
+    FilterReport& report = status.filters[filter];
+    report.preparing = state.phase == SelectionState::kPreparing;
+    report.menu_error = describe_mismatch(state, description_id);
+    report.has_other_settings = reported->settings_hash != file_settings_hash_;
+  }
+}
+
+}  // namespace talvik

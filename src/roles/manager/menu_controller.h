@@ -1,0 +1,94 @@
+#pragma once
+
+#include "ledger/ledger_state.h"
+#include "roles/manager/selection_monitor.h"
+#include "wire/control.h"
+
+namespace talvik {
+
+/// Decides which menu the next run gets, has the filters prepare it, and excludes the filters that
+/// cannot run the menu of the open run.
+///
+/// The next run inherits the latest menu of the ledger. The manager's cluster file replaces that
+/// one only if it has changed since, and most filters have started with the same file and library.
+/// So one host with a stale file changes nothing, even if its manager becomes active.
+class MenuController {
+ public:
+  using Records = std::vector<LedgerRecord>;
+  /// The records that carry out a command, or the reason to refuse it.
+  using Translation = std::variant<Records, std::string>;
+
+  /// The references must outlive it.
+  MenuController(const MenuRequest& file_menu, const LedgerState& ledger, FilterPool& filters,
+                 Transport& transport, uint64_t epoch, Time now);
+
+  void handle_status(uint16_t filter, SelectionStatus status);
+  [[nodiscard]] bool handle_description(SelectionDescription description);
+  void handle_disconnect(uint16_t filter);
+  /// Call it periodically, and after each commit. `next_luminosity_block` is the first one of the
+  /// open run that has not begun, if the trigger has reported.
+  void update(std::optional<uint32_t> next_luminosity_block, Time now);
+
+  /// Returns false while `command` must wait, as for the filters to prepare its menu.
+  bool prepare_command(const Command& command);
+  /// Ends the preparation of a `configure` command. Call it once none is left.
+  void clear_candidate();
+  /// Follows `start` with the menu of its run, which it also describes in RunStart::plugins.
+  Translation translate_start(RunStart start) const;
+  Translation translate_configure(const Command& command) const;
+  Translation translate_prescale(const Command& command) const;
+
+  /// Needs ClusterStatus::filters.
+  void fill_cluster_status(ClusterStatus& status) const;
+
+ private:
+  // A menu, and how far the farm is from running it.
+  struct Preparation {
+    std::optional<Menu> menu;  // Unset until a filter has described the plug-in.
+    SelectionMonitor::Summary farm;
+    std::string path_error;
+
+    // Empty unless the menu is invalid, or most filters cannot run it.
+    std::string describe_failure() const;
+    std::string describe_missing_menu() const;
+  };
+
+  bool has_run_menu() const {
+    return ledger_.is_run_open() && !ledger_.menus.run_menu.menu.paths.empty();
+  }
+  bool is_file_newer() const;
+  void read_ledger();
+  Preparation prepare_request(const MenuRequest& request, Time now);
+  void update_selections(Time now);
+  void update_exclusion(uint16_t filter);
+
+  // In menu_commands.cpp.
+  bool has_heard_filters() const;
+  bool is_awaiting_menu(const Preparation& preparation) const;
+  MenuOrigin get_next_origin() const;
+
+  const MenuRequest& file_menu_;
+  uint64_t file_settings_hash_;
+  const LedgerState& ledger_;
+  FilterPool& filters_;
+  SelectionMonitor monitor_;
+  uint64_t epoch_;
+  Time start_time_;
+  Time update_time_;
+  bool is_stale_ = true;
+  std::optional<uint32_t> next_luminosity_block_;
+
+  std::optional<std::pair<uint64_t, RunState>> revision_;  // Of the ledger, for the next three.
+  Menu latest_menu_;
+  uint64_t latest_description_id_ = 0;
+  CompactMenu run_selection_;  // Without prescales.
+
+  bool uses_file_ = false;  // For the next run.
+  Preparation next_run_;
+  std::optional<MenuRequest> candidate_request_;  // Of a waiting `configure` command.
+  Preparation candidate_;
+  Time runnable_time_;  // When a filter last could, or might soon, run the open run's selection.
+  bool stores_unselected_ = false;
+};
+
+}  // namespace talvik

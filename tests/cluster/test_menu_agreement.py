@@ -1,0 +1,154 @@
+"""Every verdict comes from the menu that the ledger records, whatever files the hosts have."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+
+import pytest
+
+from harness import BINARY, wait_until
+from node_cluster import NodeCluster, list_nodes
+from selection_support import (find_alarm, find_plugin, install_library, list_accepted,
+                               run_edited_node, stop_run)
+
+
+@pytest.fixture
+def library(cluster):
+    path = cluster.directory / "libselection.so"
+    install_library(find_plugin("modulo0_plugins"), path)
+    return path
+
+
+def create_settings(library):
+    return {"selection.plugin": library, "selection.accept_fraction": None, "cluster.filters": 3,
+            "selection.path": [{"name": "fourth", "prescale": 1}]}
+
+
+def check_verdicts(cluster, run=1, remainder=0):
+    accepted, event_count = list_accepted(cluster, run)
+    assert accepted == [event for event in range(event_count)
+                        if remainder in (event % 4, event % 10)] != []
+    cluster.audit()
+
+
+def take_run(cluster):
+    cluster.wait_for_status(lambda status: status["ready"])
+    cluster.control("start")
+    cluster.wait_for_events(300)
+    return stop_run(cluster)
+
+
+@contextlib.contextmanager
+def start_with_edited_node(cluster, library, node, old_text, new_text):
+    cluster.up(create_settings(library))  # This writes the cluster file, and takes run 1.
+    take_run(cluster)
+    cluster.down()
+    shutil.rmtree(cluster.data_directory / node.replace(":", "-"), ignore_errors=True)
+    shutil.rmtree(cluster.data_directory / "logs")
+    names = list_nodes({"storage_nodes": 2, "readouts": 4, "filters": 3})
+    names.remove(node)
+    with run_edited_node(cluster, node, old_text, new_text), NodeCluster(
+            BINARY, cluster.config_path, names) as nodes:
+        cluster.wait_for_status(
+            lambda status: all(report["connected"] for report in status["filters"]))
+        yield nodes
+
+
+@pytest.fixture
+def stale_library(cluster):
+    path = cluster.directory / "stale/libselection.so"
+    path.parent.mkdir()
+    install_library(find_plugin("modulo1_plugins"), path)
+    return path
+
+
+def restart_filters(cluster):
+    for node in ("filter:0", "filter:1", "filter:2"):
+        old_process = wait_until(lambda: cluster.find_node(node))
+        cluster.signal_node(node, signal.SIGKILL)
+        wait_until(lambda: cluster.find_node(node) not in (None, old_process))
+
+
+def test_keep_library_of_run_after_its_file_is_replaced(cluster, library):
+    cluster.up(create_settings(library))
+    cluster.control("start")
+    cluster.wait_for_events()
+    new_digest = install_library(find_plugin("modulo1_plugins"), library)
+    for process_id, arguments in cluster.find_processes().items():
+        if arguments and arguments[0].endswith("talvik-selection-worker"):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(process_id, signal.SIGKILL)
+    cluster.wait_for_events(300)
+    restart_filters(cluster)
+    status = cluster.wait_for_events(300)
+    cluster.signal_node(f"manager:{status['active_manager']}", signal.SIGKILL)
+    cluster.wait_for_events(300)
+    cluster.down()
+    check_verdicts(cluster)
+
+    # A restart of the whole cluster takes the new file.
+    cluster.up(create_settings(library))
+    assert take_run(cluster)["menu"]["sha256"] == new_digest
+    cluster.down()
+    check_verdicts(cluster, run=2, remainder=1)
+    replay = cluster.call("replay", cluster.data_directory, "--run", 1, check=False)
+    assert replay.returncode == 2 and "sha256" in replay.stderr
+
+
+def test_exclude_filter_with_stale_library(cluster, library, stale_library):
+    with start_with_edited_node(cluster, library, "filter:0", str(library), str(stale_library)):
+        status = take_run(cluster)
+        check_verdicts(cluster, run=2)
+        assert status["filters"][0]["decided_events"] == 0
+        assert "sha256" in status["filters"][0]["menu_error"]
+        message = find_alarm(status, "filter_mismatched")["message"]
+        assert "filter:0" in message and str(stale_library) in message
+        install_library(library, stale_library)
+        cluster.wait_for_status(lambda status: status["filters"][0]["slots"] > 0)
+
+
+def test_use_prescales_of_ledger_on_filter_with_other_settings(cluster, library):
+    with start_with_edited_node(cluster, library, "filter:0", "prescale = 1", "prescale = 0"):
+        cluster.control("drain", "1")
+        cluster.control("drain", "2")
+        status = take_run(cluster)
+        check_verdicts(cluster, run=2)
+        assert "filter:0" in find_alarm(status, "selection_settings_differ")["message"]
+
+
+def test_ignore_stale_library_of_one_manager(cluster, library, stale_library):
+    with start_with_edited_node(cluster, library, "manager:0", str(library),
+                                str(stale_library)) as nodes:
+        nodes.kill_node("manager:1")
+        nodes.kill_node("manager:2")
+        cluster.wait_for_status(lambda status: find_alarm(status, "cluster_file_ignored"))
+        take_run(cluster)
+        check_verdicts(cluster, run=2)
+
+
+def test_store_last_events_whole_if_no_filter_has_the_library(cluster, library):
+    cluster.up(create_settings(library))
+    cluster.control("start")
+    cluster.wait_for_events()
+    install_library(find_plugin("modulo1_plugins"), library)
+    for copy in cluster.data_directory.glob("filter-*/selections/*.so"):
+        copy.unlink()
+    restart_filters(cluster)
+    cluster.wait_for_status(lambda status: status["triggered"] > status["decided_below"] + 50)
+    stop_run(cluster)
+    cluster.down()
+    rows = cluster.read_outcomes()
+    assert "selection_error" in rows[-1]["flags"]
+    for event, row in enumerate(rows):
+        is_kept = "selection_error" in row["flags"] or 0 in (event % 4, event % 10)
+        assert row["outcome"] == ("accepted" if is_kept else "rejected")
+    cluster.audit()
+
+
+def test_load_plugins_built_against_released_header(cluster, library):
+    cluster.run({**create_settings(library), "fragments.plugin": library})
+    check_verdicts(cluster)
+    summary = json.loads(cluster.call("audit", cluster.data_directory, "--json").stdout)
+    assert summary["runs"][0]["plugins"]["source"]["name"] == "counter"

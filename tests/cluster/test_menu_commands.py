@@ -1,0 +1,151 @@
+"""`ctl configure` and `ctl prescale`, wide menus and products."""
+
+import importlib
+import json
+import signal
+
+import pytest
+
+from control_api import get_active_node, request_from_active_manager
+from harness import BINARY, format_toml, wait_until
+from selection_support import find_plugin, list_accepted, stop_run
+
+
+@pytest.fixture
+def talvik(monkeypatch):
+    monkeypatch.syspath_prepend(BINARY.parents[1] / "python")
+    return importlib.import_module("talvik")
+
+
+def configure(cluster, check=True, **keys):
+    path = cluster.directory / "menu.toml"
+    lines = ["\ufeff[selection]", *(f"{key} = {format_toml(value)}" for key, value in keys.items())]
+    path.write_text("\n".join(lines), newline="\r\n")
+    return cluster.control("configure", path, check=check)
+
+
+def read_summary(cluster, run):
+    output = cluster.call("audit", cluster.data_directory, "--run", run, "--json").stdout
+    return json.loads(output)["runs"][0]
+
+
+def list_prescales(cluster):
+    document = json.loads(request_from_active_manager(cluster, "/v1/paths"))
+    return [path["prescale"] for path in document["paths"]]
+
+
+def take_run(cluster):
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    return stop_run(cluster)
+
+
+def test_change_menu_between_runs_without_restart(cluster, talvik):
+    cluster.up()
+    filter_process = cluster.find_node("filter:0")
+    cluster.control("start")
+    configure(cluster, plugin=find_plugin("wide_selection"), parameters={"stride": 4093},
+              path=[{"name": "p0", "prescale": 0}])
+    assert cluster.wait_for_events()["menu"]["name"] == "calorimeter"
+    stop_run(cluster)
+    take_run(cluster)
+    assert cluster.find_node("filter:0") == filter_process
+    assert 'talvik_path_kept_total{path="p4093"} ' in request_from_active_manager(
+        cluster, "/metrics")
+    cluster.down()
+    cluster.up()
+    assert take_run(cluster)["menu"]["name"] == "wide"
+    cluster.down()
+    cluster.up({"selection.accept_fraction": 0.5})
+    assert take_run(cluster)["menu"]["name"] == "calorimeter"
+    cluster.down()
+
+    summary = read_summary(cluster, 2)
+    assert len(summary["paths"]) == 4096
+    assert summary["paths"]["p0"] == {"fired": summary["triggered"], "kept": 0}
+    events = list(talvik.Run(cluster.data_directory, 2))
+    assert [event.number for event in events] == [
+        number for number in range(summary["triggered"]) if number % 4096 != 0]
+    for event in events:
+        assert event.paths == [f"p{event.number * 4093 % 4096}"]
+        assert event.products["event"].view("<u8").tolist() == [event.number]
+        assert event.products["padding"].tobytes() == b"xxx"
+    for run in (1, 2, 3, 4):
+        cluster.call("replay", cluster.data_directory, "--run", run)
+    changed = cluster.call("replay", cluster.data_directory, "--run", 2,
+                           "--set", "selection.parameters.stride=1", check=False)
+    assert changed.returncode == 1 and "\n1,p4093,p1,0\n" in changed.stdout
+    cluster.audit()
+
+
+def test_keep_menu_after_refused_commands(cluster):
+    cluster.up()
+    scripted = find_plugin("scripted_selection")
+    for keys, expected_text in [
+            ({"plugin": "absent.so"}, "absent.so: No such file"),
+            ({"path": [{"name": "jets"}]}, '"jets" is not a path of plug-in calorimeter'),
+            ({"plugin": scripted, "parameters": {"create": "throw", "directory": "/dev/null"}},
+             "no calibration file"),
+            ({"plugin": find_plugin("future_abi_selection")}, "abi_version=99"),
+            ({"slots": 4}, "belongs in the cluster file")]:
+        result = configure(cluster, check=False, **keys)
+        assert result.returncode != 0 and expected_text in result.stderr
+    for argument, expected_text in [("jets=2", "not a path"), ("jet=0.5", "from 1 to"),
+                                    ("jet", "PATH=VALUE")]:
+        result = cluster.control("prescale", argument, check=False)
+        assert result.returncode != 0 and expected_text in result.stderr
+    assert take_run(cluster)["menu"]["name"] == "calorimeter"
+    cluster.down()
+    assert read_summary(cluster, 1)["prescale_changes"] == []
+
+
+def test_confirm_configure_only_after_filters_have_prepared(cluster):
+    cluster.up()
+    gate, creations = cluster.directory / "create_gate", cluster.directory / "creations"
+    gate.touch()
+    menu = cluster.directory / "menu.toml"
+    menu.write_text("selection = " + format_toml({
+        "plugin": find_plugin("scripted_selection"),
+        "parameters": {"directory": cluster.directory, "scripts": []}}))
+    command = cluster.spawn("ctl", "configure", menu, "--config", cluster.config_path)
+    wait_until(lambda: creations.exists() and len(creations.read_text().split()) == 2)
+    take_run(cluster)
+    assert command.poll() is None
+    gate.unlink()
+    assert command.wait() == 0
+    assert take_run(cluster)["accepted"] == 0
+    assert len(creations.read_text().split()) == 2
+    cluster.down()
+
+
+def test_change_prescales_at_luminosity_block_boundary(cluster):
+    cluster.up({"selection.accept_fraction": 0.9, "trigger.rate": "1kHz"})
+    cluster.control("prescale", "total_energy=0")
+    cluster.control("start")
+    status = cluster.wait_for_events(600)
+    output = cluster.control("prescale", "jet=2.5", "dijet=0").stdout
+    cluster.signal_node(get_active_node(status), signal.SIGKILL)
+    wait_until(lambda: list_prescales(cluster) == [2.5, 0, 0])
+    cluster.wait_for_events(1500)
+    stop_run(cluster)
+    request_from_active_manager(cluster, "/v1/commands",
+                                {"command": "prescale", "prescales": "dijet=7"})
+    take_run(cluster)
+    assert list_prescales(cluster) == [2.5, 7, 0]
+    cluster.down()
+
+    summary = read_summary(cluster, 1)
+    change, = summary["prescale_changes"]
+    index = change["luminosity_block"]
+    assert f"from luminosity block {index}" in output
+    blocks = summary["luminosity_blocks"]
+    assert change["first_event"] == blocks[index]["first_event"]
+    before, after = ([block["paths"]["jet"] for block in part if "jet" in block["paths"]]
+                     for part in (blocks[:index], blocks[index:]))
+    assert before and all(row["kept"] == row["fired"] and row["prescale"] == 1 for row in before)
+    fired, kept = (sum(row[name] for row in after) for name in ("fired", "kept"))
+    assert abs(kept - 0.4 * fired) < 5 * (0.24 * fired) ** 0.5 < 0.2 * fired
+    assert summary["paths"]["total_energy"]["kept"] == 0
+    assert summary["paths"]["jet"]["kept"] == len(list_accepted(cluster)[0])
+    assert "with a different verdict" in cluster.call(
+        "replay", cluster.data_directory, "--run", 1).stderr

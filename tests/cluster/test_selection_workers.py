@@ -1,0 +1,93 @@
+"""Selections that start slowly, fail, print a lot, or need other libraries."""
+
+import os
+import subprocess
+from pathlib import Path
+
+from harness import REPOSITORY
+from selection_support import find_plugin, list_accepted, stop_run
+
+ABORT = 2  # See tests/plugins/scripted_selection.h.
+
+
+def create_settings(cluster, **parameters):
+    return {"selection.accept_fraction": None,
+            "selection.plugin": find_plugin("scripted_selection"),
+            "selection.parameters": {"directory": cluster.directory, "scripts": [], **parameters}}
+
+
+def list_creations(cluster):
+    return list(map(int, (cluster.directory / "creations").read_text().split()))
+
+
+def test_create_selection_only_in_workers(cluster):
+    cluster.up(create_settings(cluster, create="memory"))
+    processes = cluster.find_processes()
+    assert [os.path.basename(processes.get(process_id, ["ended"])[0])
+            for process_id in list_creations(cluster)] == ["talvik-selection-worker"] * 2
+    for process_id, arguments in processes.items():
+        is_loaded = any(name in Path(f"/proc/{process_id}/maps").read_text()
+                        for name in ("libscripted_selection", "memfd:talvik-selection"))
+        assert is_loaded == arguments[0].endswith("talvik-selection-worker")
+    if Path("/proc/self/smaps_rollup").exists():
+        cluster.wait_for_status(
+            lambda status: all(node["worker_bytes"] > 60 << 20 for node in status["filters"]))
+    cluster.down()
+
+
+def test_replace_crashed_workers_without_repeating_create(cluster):
+    crashing_events = list(range(50, 500, 50))
+    cluster.up(create_settings(cluster, scripts=[[event, ABORT] for event in crashing_events]))
+    creation_count = len(list_creations(cluster))
+    cluster.control("start")
+    cluster.wait_for_events(600)
+    stop_run(cluster)
+    assert len(list_creations(cluster)) == creation_count
+    cluster.wait_for_status(lambda status: sum(node["lost_workers"] for node in status["filters"])
+                            >= 2 * len(crashing_events))
+    cluster.down()
+    assert [int(row["event"]) for row in cluster.read_outcomes()
+            if "selection_error" in row["flags"]] == crashing_events
+
+
+def test_decide_events_if_first_select_exceeds_timeout(cluster):
+    cluster.run({**create_settings(cluster, first_select_ms=3000), "selection.timeout": "2s",
+                 "trigger.rate": "20Hz"})
+    accepted, event_count = list_accepted(cluster)
+    assert accepted == [] and event_count > 0
+
+
+def test_name_failure_in_create(cluster):
+    scenario = cluster.write_scenario(create_settings(cluster, create="throw"))
+    result = cluster.call("run", scenario, "--data", cluster.data_directory, check=False)
+    assert result.returncode == 2 and "no calibration file" in result.stderr
+
+
+def compile_library(path, source, *options):
+    path.parent.mkdir(exist_ok=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-DREMAINDER=0", "-I", REPOSITORY / "tests/plugins",
+                    "-o", path, "-x", "c", "-", *options], input=source, text=True, check=True)
+    return path
+
+
+def test_find_dependency_relative_to_library(cluster):
+    helper = compile_library(cluster.directory / "lib/libhelper.so", "int remainder_value = 1;")
+    library = compile_library(
+        cluster.directory / "plugins/libselection.so",
+        'extern int remainder_value;\n#undef REMAINDER\n#define REMAINDER remainder_value\n'
+        '#include "modulo_plugins.c"', "-L", helper.parent, "-lhelper",
+        "-Wl,-rpath,$ORIGIN/../lib")
+    cluster.run({"selection.accept_fraction": None, "selection.plugin": library})
+    assert list_accepted(cluster)[0][:4] == [1, 5, 9, 11]
+
+
+def test_bound_output_of_selection(cluster):
+    library = compile_library(
+        cluster.directory / "libselection.so",
+        '#include <stdio.h>\n#undef REMAINDER\n#define REMAINDER (printf("%50000d\\n", 0), 0)\n'
+        '#include "modulo_plugins.c"')
+    report = cluster.run({"selection.accept_fraction": None, "selection.plugin": library,
+                          "trigger.duration": "2s"})
+    logs = (cluster.data_directory / "logs").glob("filter-*")
+    assert sum(path.stat().st_size for path in logs) < report["triggered"] * 100_000 / 10
+    assert list_accepted(cluster)[0][:4] == [0, 4, 8, 10]

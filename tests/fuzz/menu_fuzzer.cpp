@@ -1,0 +1,43 @@
+// A menu file, a list of prescales, a selection's products, path counts, and a selection library.
+#include "config/load.h"
+#include "config/menu_file.h"
+#include "fuzz/fuzz_input.h"
+#include "ledger/menu_request.h"
+#include "plugin/selection/sealed_library.h"
+
+namespace talvik::fuzz {
+namespace {
+
+void ignore_input_error(const std::function<void()>& parse) {
+  try {
+    parse();
+  } catch (const InputError& error) {
+    check_invariant(*error.what() != '\0');
+  }
+}
+
+void parse_input(ByteView input) {
+  static const Config cluster = parse_config("");
+  const std::string text(input.begin(), input.end());
+  ignore_input_error([&] { parse_menu_file(cluster, text, "menu"); });
+  ignore_input_error([&] {
+    for (const MenuPath& path : parse_prescales("p" + text))
+      check_invariant(is_valid_prescale(path.prescale));
+  });
+  if (const auto products = parse_products(input)) {
+    Bytes encoded;
+    for (const ProductView& product : *products) append_product(encoded, product);
+    check_invariant(encoded.size() == input.size());
+  }
+  std::vector<PathCount> counts;
+  add_path_counts(counts, input);
+  check_invariant(counts.size() <= kMaxPathCount && read_run_path(input).size() <= input.size());
+}
+
+}  // namespace
+}  // namespace talvik::fuzz
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  talvik::fuzz::parse_input({data, size});
+  return 0;
+}

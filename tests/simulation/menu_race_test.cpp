@@ -1,0 +1,100 @@
+// A prescale change races with assignment, a hedge and a failover. The MenuChecker compares each
+// committed verdict with the ledger's prescales, and their first event with the luminosity block's.
+#include "simulation/race_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+bool has_prescale_change(const LogWrite* write) {
+  return write != nullptr && !write->entry.empty() &&
+         std::ranges::any_of(decode<LedgerEntry>(write->entry).value().records,
+                             [](const LedgerRecord& record) {
+                               return std::holds_alternative<PrescaleChange>(record);
+                             });
+}
+
+class MenuRace : public Race {
+ protected:
+  /// Unlike the generator, trigger hardware goes on while the log is unavailable.
+  void start_farm(int manager_count) {
+    start_cluster({"trigger.luminosity_block=100ms", "selection.slots=8",
+                   fmt::format("cluster.managers={}", manager_count)},
+                  {.accept_fraction = 0.7}, HardwareSettings{});
+  }
+
+  void change_prescales() {
+    cluster->submit_command({.kind = Command::kPrescale, .argument = "0=0 1=2.5 69=2"});
+  }
+
+  /// Commits the change only after events of its luminosity block were assigned without it.
+  void commit_change_late() {
+    const auto is_held = std::make_shared<bool>(false);
+    cluster->get_log().choose_fault = [is_held](uint16_t, const LogWrite* write) {
+      *is_held |= has_prescale_change(write);
+      return *is_held ? LogFault::kLoseRequest : LogFault::kNone;
+    };
+    change_prescales();
+    wait_for("the change is sent to the log", [&] { return *is_held; });
+    cluster->on_send = [this](const Message& message) {
+      if (const auto assignment = message.decode_as<Assignment>())
+        assigned_end = std::max(assigned_end, assignment->events.get_end());
+    };
+    simulator.run_for(350ms);
+    cluster->on_send = nullptr;
+    cluster->get_log().choose_fault = [leader = cluster->get_leader()](uint16_t manager,
+                                                                       const LogWrite*) {
+      return manager == leader.index ? LogFault::kNone : LogFault::kLoseRequest;
+    };
+    wait_for("the change is committed", [&] { return !get_records<PrescaleChange>().empty(); });
+    set_log_fault(LogFault::kNone);
+  }
+
+  EventNumber finish_with_one_start() {
+    wait_for("the change starts", [&] { return !get_records<PrescaleStart>().empty(); });
+    finish_test();
+    const std::vector<PrescaleStart> starts = get_records<PrescaleStart>();
+    EXPECT_EQ(starts.size(), 1);
+    return starts.empty() ? UINT64_MAX : starts.front().first_event;
+  }
+
+  EventNumber assigned_end = 0;
+};
+
+TEST_P(MenuRace, RefuseVerdictsAssignedBeforeLateChange) {
+  start_farm(1);
+  commit_change_late();
+  EXPECT_LT(finish_with_one_start(), assigned_end);
+}
+
+TEST_P(MenuRace, RefuseRepeatedVerdictsOfOldMenuAfterFailover) {
+  start_farm(3);
+  commit_change_late();
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  EXPECT_LT(finish_with_one_start(), assigned_end);
+}
+
+TEST_P(MenuRace, HedgeOldEventsWithOldMenuAfterBoundary) {
+  start_farm(3);
+  // The other filter uses the new menu before it gets the held event.
+  const EventNumber held_event = get_seen_end() + 5;
+  std::optional<uint16_t> holder;
+  cluster->get_workload().should_hold = [&](uint16_t filter, EventNumber event) {
+    if (event == held_event && !holder) holder = filter;
+    return event == held_event && filter == holder;
+  };
+  ASSERT_TRUE(wait_for("the event is held", [&] { return holder.has_value(); }));
+  Process& process = cluster->get_process({Role::kFilter, holder.value()});
+  change_prescales();
+  wait_for("the change starts", [&] { return !get_records<PrescaleStart>().empty(); });
+  simulator.run_for(200ms);
+  process.pause();
+  wait_for("the hedge decides it", [&] { return cluster->get_run().decided_below > held_event; });
+  cluster->get_workload().should_hold = [](uint16_t, EventNumber) { return false; };
+  process.resume();
+  EXPECT_GT(finish_with_one_start(), held_event);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, MenuRace, testing::Range<uint64_t>(0, 5));
+
+}  // namespace
+}  // namespace talvik::simulation

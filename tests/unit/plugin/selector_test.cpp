@@ -1,0 +1,57 @@
+#include "plugin/selection/selector.h"
+
+#include <gmock/gmock.h>
+
+#include "plugin/plugin_library.h"
+
+namespace talvik {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+Selector create_selector(const std::string& name, const std::string& parameters) {
+  return {SelectionPlugin(get_private_file_path("tests/lib" + name + "_selection.so")),
+          {parameters, 1}};
+}
+
+std::string get_select_error(const std::string& parameters) {
+  Selector selector = create_selector("wide", parameters);
+  EXPECT_TRUE(selector.select_event({}).error);
+  return selector.get_last_error();
+}
+
+TEST(Selector, treat_undeclared_path_as_error) {
+  Selector selector = create_selector("scripted", R"({"directory": "/dev/null"})");
+  const std::array<uint8_t, 2> payload{0, 0b10000};
+  const talvik_fragment fragment{payload.data(), payload.size()};
+  EXPECT_TRUE(selector.select_event({0, 0, 1, 1, &fragment}).error);
+  EXPECT_EQ(selector.get_last_error(), "select fired path=4, but path_count=4");
+}
+
+TEST(Selector, return_the_highest_path_and_products) {
+  Selector selector = create_selector("wide", "{}");
+  EXPECT_EQ(selector.get_description().path_names.back(), "p4095");
+  const Verdict verdict = selector.select_event({.event = 4095});
+  EXPECT_THAT(verdict.fired_paths, ElementsAre(0, 4095));
+  const std::vector<ProductView> products = parse_products(verdict.products).value();
+  ASSERT_EQ(products.size(), 2);
+  EXPECT_EQ(decode<uint64_t>(products[0].data), 4095);
+  EXPECT_EQ(products[1].name, "padding");
+  EXPECT_EQ(products[1].data.size(), 3);
+  EXPECT_THAT(selector.select_event({.event = 64}).fired_paths, ElementsAre(0, 64));
+}
+
+TEST(Selector, refuse_too_many_paths) {
+  EXPECT_THAT([] { create_selector("wide", R"({"path_count": 4097})"); },
+              testing::ThrowsMessage<InputError>(HasSubstr("path_count=4097 is not in 1..4096")));
+}
+
+TEST(Selector, treat_invalid_product_as_error) {
+  EXPECT_THAT(get_select_error(R"({"product_name": "a/b"})"), HasSubstr("\"a/b\" is invalid"));
+  EXPECT_THAT(get_select_error(R"({"product_name": "event"})"), HasSubstr("repeated"));
+  EXPECT_THAT(get_select_error(R"({"padding_size": 4194304})"), HasSubstr("exceeds"));
+}
+
+}  // namespace
+}  // namespace talvik
