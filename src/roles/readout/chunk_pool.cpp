@@ -11,6 +11,7 @@ namespace {
 constexpr size_t kMaxChunkSize = 4 << 20;
 constexpr size_t kMinChunkCount = 32;
 constexpr size_t kMinChunkSlots = 4;
+constexpr size_t kMaxSpilledBytes = 64 << 20;
 constexpr size_t kMaxGapDivisor = 4;
 
 size_t choose_chunk_size(size_t memory_size, size_t max_fragment_size) {
@@ -82,6 +83,10 @@ void ChunkPool::keep_fragment(EventNumber event, ByteView fragment) {
 }
 
 void ChunkPool::remove_fragment(ByteView fragment) {
+  if (spilled_bytes_ > 0 && spilled_fragments_.erase(fragment.data()) > 0) {
+    spilled_bytes_ -= fragment.size();
+    return;
+  }
   Chunk& chunk = find_chunk(fragment);
   TALVIK_ASSERT(fragment.size() <= chunk.held_size, "fragment_size={} held_size={}",
                 fragment.size(), chunk.held_size);
@@ -104,6 +109,19 @@ void ChunkPool::compact_chunks(FragmentIndex& index, bool needs_slot) {
     if (count_slots(emptiest.held_size) == 0) return;
     compact_chunk(emptiest, index);
   }
+}
+
+bool ChunkPool::spill_fragment(FragmentIndex& index, EventNumber event) {
+  const ByteView fragment = index.find_fragment(event);
+  if (fragment.empty() || spilled_fragments_.contains(fragment.data())) return true;
+  if (spilled_bytes_ >= kMaxSpilledBytes) return false;
+  Bytes copy(fragment.begin(), fragment.end());
+  remove_fragment(fragment);
+  index.set_fragment(event, copy);
+  spilled_bytes_ += copy.size();
+  const uint8_t* address = copy.data();
+  spilled_fragments_.emplace(address, std::move(copy));
+  return true;
 }
 
 ChunkPool::Chunk& ChunkPool::find_chunk(ByteView fragment) {

@@ -18,7 +18,10 @@ class ChunkPool {
   size_t get_max_fragment_size() const { return max_fragment_size_; }
   /// The number of fragments of the maximum size that fit now.
   size_t get_free_slot_count() const;
-  size_t get_held_bytes() const { return held_bytes_; }
+  size_t get_spilled_slot_count() const {
+    return round_up(spilled_bytes_, max_fragment_size_) / max_fragment_size_;
+  }
+  size_t get_held_bytes() const { return held_bytes_ + spilled_bytes_; }
 
   /// Returns up to `count` buffers for talvik_fragment_batch, and none if the pool is full. The
   /// span is valid until the next call.
@@ -34,6 +37,9 @@ class ChunkPool {
   /// memory. With `needs_slot`, also until a slot is free or no move can free one. Call it between
   /// take_back and the next lend_buffers.
   void compact_chunks(FragmentIndex& index, bool needs_slot);
+  /// Moves the fragment of `event` to the heap, and updates `index`. Returns false if the heap
+  /// already holds as much as the pool may use.
+  bool spill_fragment(FragmentIndex& index, EventNumber event);
 
  private:
   struct Chunk {
@@ -59,6 +65,8 @@ class ChunkPool {
   std::vector<Chunk*> lent_chunks_;
   std::vector<talvik_buffer> buffers_;
   size_t free_chunk_slot_count_ = 0;
+  std::map<const uint8_t*, Bytes> spilled_fragments_;
+  size_t spilled_bytes_ = 0;
   size_t held_bytes_ = 0;
   size_t gap_bytes_ = 0;  // Used but not held, in the full chunks.
 };

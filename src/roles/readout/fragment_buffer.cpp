@@ -116,8 +116,8 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   ReadResult result;
   std::array<FragmentHeader*, kBatchSize> fragments;  // NOLINT(*-member-init): an output.
   for (size_t count = 1; count > 0;) {
+    if (is_full_) make_room_for_gap(now);
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
-    if (is_full_) expire_blocked_events(now);
     if (is_full_ || result.has_more_input) return result;
     blocked_time_.reset();
     const std::span<const talvik_buffer> buffers = pool_.lend_buffers(properties_.buffer_count);
@@ -265,15 +265,21 @@ void FragmentBuffer::find_overtaken_events() {
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
 }
 
-// Later fragments have taken the room of a missing one. Their release may depend on a request that
-// waits for it, so it cannot wait for ever.
-void FragmentBuffer::expire_blocked_events(Time now) {
-  if (early_count_ == 0) return;
+// With credit by mean size, later fragments can take the room of a missing one. Their release may
+// depend on a request that waits for it, so the source must still be read.
+void FragmentBuffer::make_room_for_gap(Time now) {
+  if (early_count_ == 0 || !has_pending_events()) return;
+  for (EventNumber event = index_.get_end_event(); is_full_ && event-- > resolved_below_;) {
+    if (!pool_.spill_fragment(index_, event)) break;
+    pool_.compact_chunks(index_, true);
+    is_full_ = pool_.get_free_slot_count() == 0;
+  }
   if (!blocked_time_) blocked_time_ = now;
-  if (now - *blocked_time_ < settings_.source_timeout) return;
-  EventNumber end = index_.get_end_event();
-  while (index_.find_fragment(end - 1).empty()) --end;
-  expire_below(std::min(end, timeouts_.get_triggered_end()));
+  if (!is_full_ || now - *blocked_time_ < settings_.source_timeout) return;
+  blocked_time_.reset();
+  EventNumber gap_end = resolved_below_;
+  while (index_.find_fragment(gap_end).empty()) ++gap_end;
+  expire_below(std::min(gap_end, timeouts_.get_triggered_end()));
 }
 
 void FragmentBuffer::expire_below(EventNumber event) {
@@ -309,8 +315,9 @@ void FragmentBuffer::resolve_below(EventNumber event) {
 
 void FragmentBuffer::update_limits() {
   pool_.compact_chunks(index_, resolved_below_ < room_below_);
-  const uint64_t slot_count = pool_.get_free_slot_count();
-  is_full_ = slot_count == 0;
+  is_full_ = pool_.get_free_slot_count() == 0;
+  const uint64_t slot_count =
+      count_events(pool_.get_spilled_slot_count(), pool_.get_free_slot_count());
   const auto raise_limit = [&](EventNumber& limit, uint64_t event_count) {
     event_count =
         std::min(event_count, count_events(index_.get_count(), settings_.max_held_events));

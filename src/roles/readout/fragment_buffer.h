@@ -90,7 +90,7 @@ class FragmentBuffer {
   uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
-  void expire_blocked_events(Time now);
+  void make_room_for_gap(Time now);
   void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
   void update_limits();

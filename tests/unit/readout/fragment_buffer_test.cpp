@@ -205,6 +205,22 @@ TEST(FragmentBufferTest, count_neither_a_full_buffer_nor_a_pause_toward_the_time
   EXPECT_FALSE(fixture.buffer.is_source_silent());
 }
 
+TEST(FragmentBufferTest, read_on_when_later_fragments_take_the_room_of_a_missing_one) {
+  BufferFixture fixture(kFlowControlled);
+  fixture.source.add_fragments(0, 10, 0);
+  fixture.read_fragments();
+  const EventNumber limit = fixture.buffer.get_credit_limit();
+  fixture.source.add_fragments(11, 200, kMaxPayload);
+  fixture.source.add_fragment(10, kMaxPayload);
+  fixture.buffer.mark_triggered(20, fixture.now);
+  fixture.read_fragments();
+  for (EventNumber event = 10; event < 200; ++event)
+    ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
+  EXPECT_EQ(fixture.buffer.get_credit_limit(), limit);
+  fixture.release_events({200});
+  EXPECT_EQ(fixture.pool.get_held_bytes(), 0);
+}
+
 TEST(FragmentBufferTest, discard_invalid_and_repeated_fragments) {
   BufferFixture fixture({});
   fixture.add_triggers(0, 2);
