@@ -29,6 +29,13 @@ void parse_file(ByteView input) {
 }  // namespace talvik::fuzz
 
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  talvik::fuzz::parse_file({data, size});
+  const talvik::simulation::Simulator simulator(0, false);  // Makes a failed assertion throw.
+  try {
+    talvik::fuzz::parse_file({data, size});
+  } catch (const talvik::simulation::AssertionFailure&) {
+    // An intact ledger that decides an event twice must stop the manager.
+    talvik::fuzz::check_invariant(simulator.get_failure().find("second outcome") !=
+                                  std::string::npos);
+  }
   return 0;
 }

@@ -62,12 +62,27 @@ bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) con
   return contains(run.excluded_sources, source) || run.has_lost_record;
 }
 
+// A record that the hardware has handed over dies with the process.
+bool EventChecker::may_lose_hardware_records(RunNumber run) const {
+  return hardware_ != nullptr &&
+         (runs_.at(run).trigger_stop_count > 0 || hardware_->get_run(run).overflow_count > 0);
+}
+
+bool EventChecker::follows_misnumbered_fragment(SourceId source, RunNumber run,
+                                                EventNumber event) const {
+  return workload_.get_fault(source, run, event - 1) == FragmentFault::kMisnumber;
+}
+
 void EventChecker::attach_hardware(TriggerHardware& hardware) {
   hardware_ = &hardware;
   hardware.on_fire = [this](const talvik_trigger& trigger) {
     check_trigger(trigger);
     for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-      if (credits_[source].run == trigger.run && trigger.event < credits_[source].limit) continue;
+      const TriggerCredit& credit = credits_[source];
+      if (credit.run == trigger.run && credit.resync_count == runs_.back().resync_count &&
+          trigger.event < credit.limit) {
+        continue;
+      }
       get_event(trigger.run, trigger.event).uncredited_sources |=
           get_bit(source) & runs_.back().excluded_sources;
     }
@@ -106,6 +121,11 @@ void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigg
 
 void EventChecker::check_event(RunNumber run, EventNumber event,
                                std::span<const FragmentHeader* const> fragments) {
+  // Nothing contradicts the only fragment of an event that has lost its record.
+  if (may_lose_hardware_records(run) && follows_misnumbered_fragment(0, run, event) &&
+      std::ranges::count(fragments.subspan(1), nullptr) == std::ssize(fragments) - 1) {
+    return;
+  }
   std::optional<int64_t> time_ns;
   for (size_t source = 0; source < fragments.size(); ++source) {
     const FragmentHeader* fragment = fragments[source];
@@ -130,6 +150,11 @@ void EventChecker::observe_record_loss() {
   for (RunHistory& run : runs_) run.has_lost_record = true;
 }
 
+void EventChecker::observe_record_damage() {
+  observe_record_loss();
+  runs_.back().has_damaged_record = true;
+}
+
 void EventChecker::check_response(SourceId source, const FragmentResponse& response,
                                   ByteView payload) {
   for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
@@ -139,13 +164,13 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
     simulator_.require(fragment.flags != kFragmentReleased || is_decided(response.run, event),
                        "release before commit: source={} released run={} event={}", source,
                        response.run, event);
-    if (is_decided(response.run, event) ||
+    if (is_decided(response.run, event) || is_masked(source, event) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
       continue;
     }
     // Without its trigger, a readout cannot tell which of two fragments with one number is right.
     if (hardware_ != nullptr && fragment.flags == 0 &&
-        workload_.get_fault(source, response.run, event - 1) == FragmentFault::kMisnumber) {
+        follows_misnumbered_fragment(source, response.run, event)) {
       continue;
     }
     const bool may_be_lost =
@@ -183,6 +208,9 @@ void EventChecker::check_record(const LedgerRecord& record) {
                           runs_.back().reserved_end = reservation.reserved_end;
                           runs_.back().trigger_incarnation = reservation.incarnation;
                         },
+                        [this](const Resync& resync) {
+                          runs_.back().resync_count += resync.counter_origin ? 1 : 0;
+                        },
                         [this](const TriggerRestart& restart) { check_restart(restart); },
                         [](const auto& /*other*/) {}},
              record);
@@ -190,12 +218,9 @@ void EventChecker::check_record(const LedgerRecord& record) {
 
 void EventChecker::check_restart(const TriggerRestart& restart) {
   RunHistory& run = runs_.back();
-  // A record that the hardware has handed over dies with the process.
-  const bool may_lose_records =
-      hardware_ != nullptr &&
-      (run.trigger_stop_count > 0 || hardware_->get_run(restart.run).overflow_count > 0);
-  simulator_.require(run.has_lost_record || may_lose_records || !restart.is_record_lost,
-                     "wrong restart: run={} declares an intact record lost", restart.run);
+  simulator_.require(
+      run.has_lost_record || may_lose_hardware_records(restart.run) || !restart.is_record_lost,
+      "wrong restart: run={} declares an intact record lost", restart.run);
   simulator_.require(restart.possible_end == restart.known_end,
                      "wrong restart: run={} has unconfirmed events", restart.run);
   run.trigger_restarts.push_back(restart);
@@ -214,15 +239,31 @@ void EventChecker::check_outcome(const BlockOutcome& outcome) {
   while (is_decided(get_run(), run.decided_below)) ++run.decided_below;
 }
 
+// Without the trigger's record, two fragments with different stamps have no majority.
+bool EventChecker::has_tied_stamps(const BlockOutcome& outcome, uint32_t index) const {
+  size_t missing_count = 0;
+  size_t desynchronized_count = 0;
+  for (const MissingRange& range : outcome.missing) {
+    if (index - range.first_index >= range.count) continue;
+    ++missing_count;
+    desynchronized_count += range.reason == MissingReason::kDesynchronized ? 1 : 0;
+  }
+  return missing_count == config_.cluster.readouts && desynchronized_count == 2 &&
+         may_lose_hardware_records(outcome.run) &&
+         follows_misnumbered_fragment(0, outcome.run, outcome.first_event + index);
+}
+
 void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   const EventNumber event = outcome.first_event + index;
   SourceSet missing_sources = 0;
   SourceSet masked_sources = 0;
+  const bool is_tie = has_tied_stamps(outcome, index);
   for (const MissingRange& range : outcome.missing) {
     if (index < range.first_index || index >= range.first_index + range.count) continue;
     (range.reason == MissingReason::kMasked ? masked_sources : missing_sources) |=
         get_bit(range.source);
-    simulator_.require(is_justified(range.source, event, range.reason),
+    simulator_.require((is_tie && range.reason == MissingReason::kDesynchronized) ||
+                           is_justified(range.source, event, range.reason),
                        "unjustified loss: run={} event={} lacks source={} with reason={}",
                        outcome.run, event, range.source, static_cast<int>(range.reason));
   }
@@ -258,7 +299,7 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
     case MissingReason::kCorrupt:
       return fault == FragmentFault::kCorrupt;
     case MissingReason::kDesynchronized:
-      return workload_.get_fault(source, get_run(), event - 1) == FragmentFault::kMisnumber &&
+      return follows_misnumbered_fragment(source, get_run(), event) &&
              is_justified(source, event, MissingReason::kLost);
     case MissingReason::kLost:
       if (fault >= FragmentFault::kLate) return true;
@@ -316,11 +357,12 @@ void EventChecker::check_hardware_counters() {
   const RunHistory& run = runs_.back();
   const HardwareRun& expected = hardware_->get_run(get_run());
   if (expected.trigger_times_ns.empty()) return;  // The run may have stopped before it started.
+  const Duration excess_time = run.inactive_time - Duration(expected.dead_time_ns);
   simulator_.require(expected.is_stopped, "unbalanced: run={} stopped before the hardware",
                      get_run());
   simulator_.require(
-      run.vetoed_count == expected.vetoed_count &&
-          std::chrono::abs(run.inactive_time - Duration(expected.dead_time_ns)) < 1ms,
+      run.vetoed_count == expected.vetoed_count && excess_time > -1ms &&
+          (excess_time < 1ms || (run.has_damaged_record && !run.trigger_restarts.empty())),
       "wrong dead time: run={} has vetoed_count={} and {:.4f}s dead or paused, the hardware {} and "
       "{:.4f}s",
       get_run(), run.vetoed_count, to_seconds(run.inactive_time), expected.vetoed_count,

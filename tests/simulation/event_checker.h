@@ -38,6 +38,7 @@ struct RunHistory {
   Duration inactive_time{};          ///< Their dead and paused time.
   Duration start_time{};             ///< The simulated time of the RunStart's commit.
   uint32_t luminosity_block_count = 0;
+  uint32_t resync_count = 0;
   uint32_t trigger_stop_count = 0;
   uint64_t accepted_count = 0;
   uint64_t rejected_count = 0;
@@ -45,6 +46,7 @@ struct RunHistory {
   SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
   SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
   bool has_lost_record = false;     ///< The trigger's disk was replaced.
+  bool has_damaged_record = false;  ///< The whole time of a damaged chunk counts as dead.
   EventNumber reserved_end = 0;
   uint64_t trigger_incarnation = 0;
   std::vector<TriggerRestart> trigger_restarts;
@@ -74,6 +76,7 @@ class EventChecker final : public WorkloadObserver {
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_record_loss();
+  void observe_record_damage();
 
   void check_response(SourceId source, const FragmentResponse& response, ByteView payload);
   void check_release(RunNumber run, const ReleaseState& released);
@@ -95,10 +98,13 @@ class EventChecker final : public WorkloadObserver {
   static void end_outages(std::vector<Outage>& outages, const SourceChange& change);
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
+  bool may_lose_hardware_records(RunNumber run) const;
+  bool follows_misnumbered_fragment(SourceId source, RunNumber run, EventNumber event) const;
   void check_trigger(const talvik_trigger& trigger);
   void check_chunk_times(const TriggerChunk& chunk);
   void check_restart(const TriggerRestart& restart);
   void check_outcome(const BlockOutcome& outcome);
+  bool has_tied_stamps(const BlockOutcome& outcome, uint32_t index) const;
   void check_verdict(const BlockOutcome& outcome, uint32_t index);
   bool is_justified(SourceId source, EventNumber event, MissingReason reason);
   void start_run(const RunStart& start);

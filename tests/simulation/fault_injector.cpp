@@ -190,7 +190,7 @@ void FaultInjector::corrupt_disk(Duration duration) {
   if (simulator_.draw_chance(0.7)) return cluster_.corrupt_disk(lossy_node_);
   restart_node(kTriggerId, StopMode::kPowerLoss, duration);
   cluster_.get_disk(kTriggerId).corrupt_file();
-  cluster_.get_checker().get_events().observe_record_loss();
+  cluster_.get_checker().get_events().observe_record_damage();
 }
 
 void FaultInjector::impair_log(Duration duration) {
@@ -240,9 +240,9 @@ void FaultInjector::issue_command(Duration duration) {
   const auto submit_later = [&](const Command& command) {
     schedule_end(duration, [=, this] { cluster_.submit_command(command); });
   };
-  Command command{simulator_.draw_choice({Command::kStart, Command::kPause, Command::kStop,
-                                          Command::kStop, Command::kMask, Command::kMask,
-                                          Command::kUnmask, Command::kDrain, Command::kPrune})};
+  Command command{simulator_.draw_choice(
+      {Command::kStart, Command::kPause, Command::kStop, Command::kStop, Command::kMask,
+       Command::kMask, Command::kUnmask, Command::kDrain, Command::kResync, Command::kPrune})};
   command.target =
       cluster_.draw_node(command.kind == Command::kDrain ? Role::kFilter : Role::kReadout);
   if (cluster_.get_run().state == RunState::kStopped && command.kind < Command::kMask) {

@@ -136,7 +136,7 @@ void check_progress(Cluster& cluster, bool with_lasting_fault) {
   wait_until(cluster, "the buffers of the stopped run are empty",
              [&] { return are_buffers_empty(cluster.get_status(cluster.get_leader())); });
 
-  cluster.get_workload().fault_fraction = 0;
+  cluster.get_workload().last_faulty_run = cluster.get_checker().get_events().get_run();
   start_run(cluster);
   wait_for_events(cluster, kFinalRunEventCount);
   if (with_lasting_fault) check_fault_tolerance(cluster);

@@ -8,7 +8,7 @@
 namespace talvik::simulation {
 namespace {
 
-constexpr double kHardwareFraction = 0.0;  // Of the seeds; the others use the generator.
+constexpr double kHardwareFraction = 0.4;  // Of the seeds; the others use the generator.
 
 Workload draw_workload(Simulator& simulator) {
   return {.seed = simulator.get_random().draw_bits(),

@@ -175,7 +175,7 @@ class Selection final : public SelectionModel {
 }  // namespace
 
 FragmentFault Workload::get_fault(SourceId source, RunNumber run, EventNumber event) const {
-  if (source != 0 || fault_fraction == 0) return FragmentFault::kNone;
+  if (source != 0 || fault_fraction == 0 || run > last_faulty_run) return FragmentFault::kNone;
   Random random = create_random(*this, kFaultStream, run, event);
   if (random.draw_uniform() >= fault_fraction) return FragmentFault::kNone;
   return static_cast<FragmentFault>(

@@ -23,6 +23,7 @@ struct Workload {
   uint32_t max_payload_size = 64;
   double large_fraction = 0.1;  ///< Of the events: all fragments have the maximum size.
   double fault_fraction = 0;    ///< Of the fragments of source 0.
+  RunNumber last_faulty_run = UINT32_MAX;
   double accept_fraction = 0.2;
   double error_fraction = 0;
   Duration max_selection_time = 1ms;  ///< Of one job.

@@ -35,6 +35,8 @@ class Source final : public FragmentSource {
         event_factors_(Distribution::kLognormal, context.config.fragments.event_sigma),
         random_(combine_seeds(~context.config.seed, source_)) {}
 
+  SourceProperties get_properties() const override { return {.has_flow_control = true}; }
+
   void add_triggers(std::span<const talvik_trigger> triggers, Time /*now*/) override {
     pending_.insert(pending_.end(), triggers.begin(), triggers.end());
   }
