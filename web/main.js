@@ -28,7 +28,8 @@ function renderDiagnosis(finding) {
 function renderHeader(status) {
   setText("cluster-name", status.cluster);
   setText("run-state", status.run === 0
-    ? "No run yet" : `Run ${status.run} · ${status.state} · ${formatDuration(status.run_time_s)}`);
+    ? "No run yet" : `Run ${status.run} · ${status.resyncing ? "resyncing" : status.state} · ` +
+      `${formatDuration(status.run_time_s)}`);
   setChildren("managers", status.managers.map((origin, index) => {
     const isActive = index === status.active_manager;
     const label = `manager:${index}${isActive ? " (active)" : ""}`;
@@ -42,6 +43,7 @@ function renderBalance(status) {
   }
   getElement("incomplete").classList.toggle("nonzero", status.incomplete > 0);
   setText("run-totals", [
+    ...(status.menu.name ? [`selection ${status.menu.name} ${status.menu.version}`] : []),
     `${formatCount(status.vetoed)} vetoed`,
     `${formatPercent(status.dead_time_fraction)} dead time`,
     `${formatCount(status.reassigned)} reassigned`,

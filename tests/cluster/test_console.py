@@ -3,6 +3,7 @@
 import functools
 import http.server
 import json
+import re
 import signal
 import threading
 
@@ -48,6 +49,8 @@ def test_shift_takes_a_run(cluster, browser):
     browser.wait_for_text("#runs", f"{markup}: {markup}")
     assert browser.count("img, b") == 0
     browser.wait_for_element("#luminosity-blocks td")
+    browser.wait_for_text("#paths", "Hz")
+    assert not re.search("NaN|undefined", browser.find("main").text)
     browser.find("#lookup-event").send_keys("0\n")
     browser.wait_for_text("#event-result", "Run 1, event 0: ")
 

@@ -129,7 +129,10 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
 void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
   status.trigger = trigger_.get_report(now);
   for (SourceId source = 0; source < settings_.source_count; ++source) {
-    const Duration lag = clock_.get_event_age(sources_.estimate_resolved_below(source, now), now);
+    // A readout without room waits for outcomes, and not for its source.
+    const EventNumber resolved_below = sources_.estimate_resolved_below(source, now);
+    const bool has_room = resolved_below < sources_.get_peer(source).status.room_below;
+    const Duration lag = has_room ? clock_.get_event_age(resolved_below, now) : 0ns;
     status.readouts.push_back({sources_.get_peer(source).get_report(now), ledger_.is_down(source),
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns});

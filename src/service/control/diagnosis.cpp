@@ -166,7 +166,10 @@ Finding diagnose_cluster(const ClusterStatus& status, const RecentActivity& acti
            alarm.code == "trigger_unreachable";
   });
   if (outage != alarms.end()) return *outage;
-  if (std::optional<Finding> busy = explain_busy(status, activity)) return std::move(*busy);
+  if (std::optional<Finding> busy = explain_busy(status, activity)) {
+    if (!alarms.empty()) busy->severity = std::max(busy->severity, alarms.front().severity);
+    return std::move(*busy);
+  }
   if (!alarms.empty() && alarms.front().severity == Severity::kCritical) return alarms.front();
   if (status.state == RunState::kRunning && !activity.sample) {
     return {Severity::kNotice,

@@ -32,6 +32,7 @@ json encode_sample(const ActivitySample& sample) {
           {"built_bytes_per_s", sample.built_bytes_per_s},
           {"dead_time_fraction", sample.dead_time_fraction},
           {"dead_time_cause", encode_node(sample.dead_time_cause)},
+          {"slot_utilization", sample.slot_utilization},
           {"mean_latency_s", to_seconds(sample.mean_latency)},
           {"max_latency_s", to_seconds(sample.max_latency)}};
 }

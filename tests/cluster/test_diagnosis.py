@@ -1,0 +1,186 @@
+"""Alarms and dead time name their true cause."""
+
+import json
+import os
+import signal
+
+import pytest
+
+from control_api import get_active_node, request_from_active_manager
+from harness import BINARY, create_fault, wait_until
+
+SWITCHED_SELECTION = os.environ.get(
+    "TALVIK_SWITCHED_SELECTION", BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so")
+SMALL_BUFFERS = {"readout.buffer_size": "200kB"}
+
+
+def find_alarm(status, code):
+    return next((alarm for alarm in status["alarms"] if alarm["code"] == code), None)
+
+
+def wait_for_alarm(cluster, code):
+    return find_alarm(cluster.wait_for_status(lambda status: find_alarm(status, code)), code)
+
+
+def get_dead_time(status):
+    return sum(part["duration_s"] for part in status["dead_times"])
+
+
+def get_main_cause(status):
+    return max(status["dead_times"], key=lambda part: part["duration_s"])["cause"]
+
+
+def start_switched_run(cluster, settings):
+    """Returns the directory of the selection's switches."""
+    cluster.environment["TALVIK_TEST_SWITCHES"] = str(cluster.directory)
+    cluster.up({"selection.plugin": SWITCHED_SELECTION, "selection.accept_fraction": None,
+                **settings})
+    cluster.control("start")
+    cluster.wait_for_events()
+    return cluster.directory
+
+
+def test_status_and_ledger_agree_on_dead_time_after_a_pause(cluster):
+    cluster.up(SMALL_BUFFERS)
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: get_dead_time(status) > 0.5)
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.control("pause")
+    pause_time = cluster.wait_for_status(bool)["run_time_s"]
+    cluster.wait_for_status(lambda status: status["run_time_s"] > pause_time + 2)
+    cluster.control("stop", "--timeout", "2min")
+    summary = json.loads(request_from_active_manager(cluster, "/v1/runs/1/summary"))
+    assert cluster.wait_for_status(bool)["dead_time_fraction"] == pytest.approx(
+        summary["dead_time_fraction"])
+
+
+def test_blocked_syncs_are_charged_to_storage(cluster):
+    launcher = cluster.start_run({**SMALL_BUFFERS, "trigger.duration": "8s"}, [
+        create_fault("slow_sync", "storage:all", length="1s", delay="8s")])
+    assert wait_for_alarm(cluster, "stall")["node"].startswith("storage:")
+    causes = cluster.finish_run(launcher)["dead_time_by_cause"]
+    assert causes.get("storage:0", 0) + causes.get("storage:1", 0) > 0.8 * sum(causes.values())
+
+
+def test_hanging_selection_is_charged_to_the_filters(cluster):
+    switches = start_switched_run(cluster, SMALL_BUFFERS)
+    (switches / "hang").touch()
+    status = cluster.wait_for_status(lambda status: get_dead_time(status) > 3)
+    assert find_alarm(status, "stall")["node"].startswith("filter:")
+    assert get_main_cause(status).startswith("filter:")
+    cluster.wait_for_status(lambda status: "does not return" in status["diagnosis"]["message"])
+
+
+@pytest.mark.parametrize("nodes", [["trigger:0"], ["etcd:1", "etcd:2"]], ids=["trigger", "etcd"])
+def test_paused_control_nodes_are_charged(cluster, nodes):
+    cluster.up({**SMALL_BUFFERS, "cluster.managers": 1})
+    cluster.control("start")
+    cluster.wait_for_events()
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGSTOP)
+    status = cluster.wait_for_status(
+        lambda status: max(status["commit_age_s"], status["trigger"]["age_s"]) > 4)
+    assert status["diagnosis"]["node"] in nodes
+    assert all(alarm["node"] in nodes for alarm in status["alarms"]
+               if alarm["severity"] == "critical" or alarm["code"] == "etcd_member_absent")
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGCONT)
+    assert get_main_cause(cluster.wait_for_events(500)) in nodes
+
+
+def test_corrupt_fragments_raise_an_alarm(cluster):
+    cluster.up(faults=[create_fault("corrupt_fragments", "readout:2", length="1h")])
+    cluster.control("start")
+    alarm = wait_for_alarm(cluster, "fragments_missing")
+    assert alarm["node"] == "readout:2"
+    status = cluster.wait_for_status(lambda status: status["diagnosis"]["severity"] == "critical")
+    assert [readout["corrupt_fragments"] > 0 for readout in status["readouts"]] == [
+        False, False, True, False]
+    assert 'talvik_readout_corrupt_fragments_total{node="readout:2"}' in (
+        request_from_active_manager(cluster, "/metrics"))
+
+
+def test_filter_whose_selection_fails_gets_no_more_work(cluster):
+    switches = start_switched_run(cluster, {"cluster.filters": 3, "cluster.managers": 1})
+    filters = cluster.wait_for_status(bool)["filters"]
+    index = max(range(3), key=lambda index: filters[index]["decided_events"])
+    switch = switches / f"fail-{cluster.find_node(f'filter:{index}')}"
+    switch.touch()
+    assert wait_for_alarm(cluster, "filter_failing")["node"] == f"filter:{index}"
+    before = cluster.wait_for_events(300)["filters"][index]
+    assert before["selection_errors"] > 0
+    after = cluster.wait_for_events(1000)["filters"][index]
+    assert after["decided_events"] == before["decided_events"]
+    switch.unlink()
+    cluster.control("undrain", index)
+    cluster.wait_for_status(lambda status: not find_alarm(status, "filter_failing"))
+
+    (switches / "fail").touch()
+    wait_for_alarm(cluster, "selection_errors")
+    assert not find_alarm(cluster.wait_for_events(2000), "filter_failing")
+
+
+def test_path_that_stops_or_floods_raises_an_alarm(cluster):
+    switches = start_switched_run(cluster, {"trigger.rate": "1kHz", "cluster.managers": 1})
+    cluster.wait_for_events(4000)
+    (switches / "silence").touch()
+    assert "twentieth" in wait_for_alarm(cluster, "path_silent")["message"]
+    (switches / "flood").touch()
+    assert "twentieth" in wait_for_alarm(cluster, "path_flooding")["message"]
+    assert 'talvik_path_fired_total{path="twentieth"}' in (
+        request_from_active_manager(cluster, "/metrics"))
+
+
+def test_selection_that_prints_a_lot_leaves_a_small_log(cluster):
+    (start_switched_run(cluster, {}) / "print").touch()
+    cluster.wait_for_events(1000)
+    assert sum(path.stat().st_size for path in cluster.data_directory.glob("logs/*")) < 5_000_000
+
+
+def test_paused_standbys_and_drained_filters_raise_alarms(cluster):
+    cluster.up()
+    for index in range(2):
+        cluster.control("drain", index)
+    status = cluster.wait_for_status(bool)
+    assert find_alarm(status, "no_filter") and not status["ready"]
+    assert "every filter is drained" in status["diagnosis"]["advice"]
+    for node in {"manager:0", "manager:1", "manager:2"} - {get_active_node(status)}:
+        cluster.signal_node(node, signal.SIGSTOP)
+    wait_until(lambda: "no standby" in wait_for_alarm(cluster, "manager_unreachable")["message"])
+
+
+def test_full_trigger_disk_raises_an_alarm(cluster):
+    cluster.start_run({"trigger.duration": "10min"}, [create_fault("full_disk", "trigger")])
+    assert "No space" in wait_for_alarm(cluster, "trigger_disk_unwritable")["message"]
+
+
+def test_etcd_at_its_quota_is_named(cluster):
+    program = cluster.directory / "etcd"
+    program.write_text('#!/bin/sh\nexec etcd "$@" --quota-backend-bytes=600000'
+                       ' --auto-compaction-retention=1h\n')
+    program.chmod(0o755)
+    cluster.up({"etcd.program": program})
+    cluster.control("start", check=False)
+
+    def get_status_text():
+        result = cluster.call("status", "--data", cluster.data_directory, "--timeout", "1s",
+                              check=False)
+        return result.stdout + result.stderr
+    wait_until(lambda: "etcd has reached its quota" in get_status_text())
+
+
+def test_start_on_unhealthy_nodes_needs_force(cluster):
+    cluster.up({"restart.budget": 0})
+    for node in ("readout:2", "readout:3", "storage:1"):
+        cluster.signal_node(node, signal.SIGKILL)
+    cluster.wait_for_status(lambda status: status["node_counts"]["readouts"]["ok"] == 2
+                            and status["node_counts"]["storage_nodes"]["ok"] == 1)
+    result = cluster.control("start", "--timeout", "2min", check=False)
+    assert result.returncode == 1
+    for text in ("readout:2-3 not reporting", "storage:1 not writable", "--force"):
+        assert text in result.stderr
+    assert "run 1" in cluster.control("start", "--force").stdout
+    result = cluster.control("stop", "--run", 7, check=False)
+    assert result.returncode == 1 and "the current run is 1" in result.stderr
