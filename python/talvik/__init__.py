@@ -15,20 +15,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from ._reader import EventReader, InputError, RunReader, StoredEvent, list_runs
+from .live import LiveEvent, Subscription, subscribe
+from .outcome import Outcome
 
-__all__ = ["Event", "EventIterator", "Flag", "InputError", "Outcome", "Run", "list_runs"]
+__all__ = ["Event", "EventIterator", "Flag", "InputError", "LiveEvent", "Outcome", "Run",
+           "Subscription", "list_runs", "subscribe"]
 
 _UINT64_MAX = 2**64 - 1
 
 Columns = dict[str, NDArray[Any]]
-
-
-class Outcome(enum.IntEnum):
-    """The values of the `outcome` column."""
-
-    REJECTED = 0
-    ACCEPTED = 1
-    INCOMPLETE = 2
 
 
 class Flag(enum.IntFlag):

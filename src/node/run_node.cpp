@@ -30,6 +30,7 @@
 #include "runtime/posix_disk.h"
 #include "service/control/server.h"
 #include "service/data/data_server.h"
+#include "service/data/sample_collector.h"
 #include "transport/local_address.h"
 #include "transport/tcp_transport.h"
 
@@ -121,8 +122,10 @@ class NodeProcess {
     const auto storage =
         create_storage_node(config_, id_.index, draw_system_random(), transport_,
                             [this] { return create_disk_queue(node_.data_directory, loop_); });
-    const DataServer server(config_, id_);
-    run_loop(*storage);
+    SampleBuffer samples(draw_system_random());
+    SampleCollector collector(*storage, transport_, samples);
+    const DataServer server(config_, id_, &samples);
+    run_loop(collector);
   }
 
  private:

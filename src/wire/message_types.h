@@ -33,6 +33,8 @@ enum class MessageType : uint16_t {
   kDescriptionRequest,
   kDescriptionResponse,
   kMenuAnnouncement,
+  kSampleRequest = 70,
+  kEventSample,
   kPullProbe = 80,
   kPullEcho,
   kDatagramOffer,  // This and the next are the transport's.

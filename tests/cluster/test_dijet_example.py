@@ -77,6 +77,18 @@ def check_scenario(cluster, build):
     assert accepted == select_offline(build, event_count)
 
 
+def check_live_histogram(cluster):
+    output = run_command("env", f"PYTHONPATH={BINARY.parents[1] / 'python'}",
+                         NUMPY2_PYTHON or sys.executable, REPOSITORY / "examples/dijet/monitor.py",
+                         cluster.config_path, "--events", 300, "--rate", 200)
+    print(output)
+    rows = [tuple(map(int, line.split()[:3])) for line in output.splitlines()[1:]]
+    sampled = [energy for energy, count, _ in rows for _ in range(count)]
+    accepted = [energy for energy, _, count in rows for _ in range(count)]
+    assert 0 < len(accepted) < len(sampled) == 300
+    assert sum(accepted) / len(accepted) > sum(sampled) / len(sampled)
+
+
 def take_run_across_hosts(cluster, build):
     library, stale_library = build / "libdijet_selection.so", build / "stale/libdijet_selection.so"
     network = create_host_network()
@@ -98,6 +110,7 @@ def take_run_across_hosts(cluster, build):
             lambda status: status["ready"] and find_alarm(status, "filter_mismatched"))
         cluster.control("start")
         cluster.wait_for_events(PHASE_EVENT_COUNT)
+        check_live_histogram(cluster)
         install_library(stale_library, library)
         nodes.kill_node("filter:0")
         before = cluster.wait_for_events(PHASE_EVENT_COUNT)["filters"][0]["decided_events"]

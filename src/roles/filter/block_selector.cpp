@@ -41,11 +41,12 @@ std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& 
 }  // namespace
 
 BlockSelector::BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
-                             ReportSender& sender)
+                             ReportSender& sender, EventSampler& sampler)
     : stall_timeout_(stall_timeout),
       pool_(pool),
       writer_(writer),
       sender_(sender),
+      sampler_(sampler),
       selection_seconds_(kSelectionTimeWindow, to_seconds(kLatencyLimit) / kStallFactor) {}
 
 void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now) {
@@ -65,7 +66,10 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);
 
-  for (const KeptEvent& incomplete : built.kept) keep_event(block, {incomplete});
+  for (const KeptEvent& incomplete : built.kept) {
+    sample_event(block, incomplete.index, incomplete.flags, {}, now);
+    keep_event(block, {incomplete});
+  }
   for (uint32_t index = 0; index < job.event_count; ++index) {
     if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
   }
@@ -125,6 +129,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     if (result.is_abandoned) {
       block.abandoned_indices.push_back(index);
     } else if (paths.empty() && !verdict.error) {
+      sample_event(block, index, 0, paths, now);
       get_progress(block).rejected.push_back(
           {index, block.payload_sizes[index], verdict.fired_paths});
       has_unreported_events_ = true;
@@ -132,6 +137,7 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     } else {
       const int flags = (assignment.masked_sources.empty() ? 0 : kEventIncomplete) |
                         (verdict.error ? kEventSelectionError : 0);
+      sample_event(block, index, flags, paths, now);
       const PathView high_paths = get_high_paths(paths);
       keep_event(block, {{index,
                           static_cast<uint16_t>(flags),
@@ -153,6 +159,15 @@ void BlockSelector::add_selection_time(const Block& block, Duration selection_ti
   times.busy += std::exchange(busy_time_, 0ns);
   selection_seconds_.add_sample(to_seconds(selection_time));
   verdict_time_ = now;
+}
+
+void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
+                                 const PathList& paths, Time now) {
+  const RunNumber run = block.attempt->assignment.run;
+  const EventNumber event = block.attempt->assignment.events.first + index;
+  if (!sampler_.is_requested(run, event, now)) return;
+  sampler_.send_sample({.run = run, .event = event, .flags = flags, .paths = paths},
+                       *block.attempt->builder, index);
 }
 
 void BlockSelector::keep_event(Block& block, UnwrittenEvent event) {

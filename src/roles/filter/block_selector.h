@@ -5,6 +5,7 @@
 #include "base/moving_average.h"
 #include "roles/filter/attempt.h"
 #include "roles/filter/batch_writer.h"
+#include "roles/filter/event_sampler.h"
 #include "roles/filter/report_sender.h"
 
 namespace talvik {
@@ -17,7 +18,7 @@ class BlockSelector {
   /// The slots count as stalled after at least `stall_timeout` without a verdict. The references
   /// must outlive the selector.
   BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
-                ReportSender& sender);
+                ReportSender& sender, EventSampler& sampler);
 
   /// The builder of `attempt` must be complete.
   void add_block(const std::shared_ptr<Attempt>& attempt, Time now);
@@ -55,6 +56,7 @@ class BlockSelector {
   ProgressReport& get_progress(const Block& block);
   void handle_results(Block& block, std::span<const EventResult> results, Time now);
   void add_selection_time(const Block& block, Duration selection_time, Time now);
+  void sample_event(Block& block, uint32_t index, uint16_t flags, const PathList& paths, Time now);
   void keep_event(Block& block, UnwrittenEvent event);
   void end_event(Block& block, uint32_t index);
   void write_batches(Block& block, Time now);
@@ -66,6 +68,7 @@ class BlockSelector {
   SelectionPool& pool_;
   BatchWriter& writer_;
   ReportSender& sender_;
+  EventSampler& sampler_;
   std::map<AttemptId, Block> blocks_;
   std::vector<AttemptId> changed_blocks_;  // Since the last `advance`.
   std::vector<ProgressReport> progress_;   // Not yet sent.

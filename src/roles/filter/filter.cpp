@@ -16,7 +16,7 @@ Filter::Filter(const Config& config, uint64_t seed, Transport& transport, Select
               combine_seeds(seed, 0)),
       writer_(config, transport, combine_seeds(seed, 1)),
       sender_(manager_),
-      selector_(config.manager.hedge_timeout, selection, writer_, sender_) {}
+      selector_(config.manager.hedge_timeout, selection, writer_, sender_, sampler_) {}
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
@@ -36,7 +36,12 @@ PayloadTarget Filter::get_payload_target(const Frame& frame, Time /*now*/) {
 
 bool Filter::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kReadout) return puller_.handle_response(frame, now);
-  if (frame.peer.role == Role::kStorage) return writer_.handle_message(frame, now);
+  if (frame.peer.role == Role::kStorage) {
+    return writer_.handle_message(frame, now) ||
+           dispatch_message<SampleRequest>(frame, [&](const SampleRequest& request) {
+             return sampler_.handle_request(frame.peer.index, request, now);
+           });
+  }
   return dispatch_message<Assignment>(frame,
                                       [&](const Assignment& assignment) {
                                         if (!assignment.events.is_valid()) return false;

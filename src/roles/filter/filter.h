@@ -46,6 +46,7 @@ class Filter final : public Node {
   FragmentPuller puller_;
   BatchWriter writer_;
   ReportSender sender_;
+  EventSampler sampler_{transport_};
   BlockSelector selector_;
   RunNumber run_ = 0;
   FilterStatus status_;  // As last sent.

@@ -81,7 +81,7 @@ json run_query(const std::function<json()>& query) {
 
 class DataServer::Implementation {
  public:
-  Implementation(const Config& config, NodeId node)
+  Implementation(const Config& config, NodeId node, SampleBuffer* samples)
       : files_(open_node_directory(config.nodes.at(node).data_directory, node.role)),
         scanner_(files_, {files_}, count_usable_cpus()),
         fragments_(config.fragments),
@@ -94,6 +94,7 @@ class DataServer::Implementation {
       add_scan_routes();
       add_query_routes();
     }
+    if (samples != nullptr) add_sample_route(*samples);
     server_.start();
   }
   ~Implementation() { scanner_.cancel_scans(); }
@@ -105,6 +106,17 @@ class DataServer::Implementation {
                 [handler = std::move(handler)](const Request& request, Response& response) {
                   set_binary_body(response, handler(request));
                 });
+  }
+
+  void add_sample_route(SampleBuffer& samples) {
+    add_binary_route("/v1/samples", [&samples](const Request& request) {
+      const auto cursor = request.has_param("cursor")
+                              ? std::optional(get_parameter(request, "cursor"))
+                              : std::nullopt;
+      const auto rate_hz = parse_parameter<uint32_t>(request.get_param_value("rate"), "rate");
+      return samples.read_samples(cursor, get_parameter(request, "count"), rate_hz,
+                                  get_monotonic_time());
+    });
   }
 
   void add_trigger_routes() {
@@ -248,8 +260,8 @@ class DataServer::Implementation {
   HttpServer server_;
 };
 
-DataServer::DataServer(const Config& config, NodeId node)
-    : implementation_(std::make_unique<Implementation>(config, node)) {}
+DataServer::DataServer(const Config& config, NodeId node, SampleBuffer* samples)
+    : implementation_(std::make_unique<Implementation>(config, node, samples)) {}
 
 DataServer::~DataServer() = default;
 

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "config/config.h"
+#include "service/data/sample_buffer.h"
 
 namespace talvik {
 
@@ -10,8 +11,9 @@ namespace talvik {
 /// storage node. It reads only the node's files, on its own threads, which sleep while idle.
 class DataServer {
  public:
-  /// Throws InputError if the port cannot be bound.
-  DataServer(const Config& config, NodeId node);
+  /// Throws InputError if the port cannot be bound. It also serves `samples`, if not null, which
+  /// must outlive it.
+  DataServer(const Config& config, NodeId node, SampleBuffer* samples = nullptr);
   /// Cancels the requests in progress and joins the threads.
   ~DataServer();
   DataServer(const DataServer&) = delete;

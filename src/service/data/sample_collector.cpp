@@ -1,0 +1,114 @@
+#include "service/data/sample_collector.h"
+
+#include <cmath>
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr double kMaxBytesPerSecond = 20e6;
+constexpr double kRateWindowMs = 500;
+constexpr double kSizeWindow = 20;
+constexpr double kInitialSampleSize = 1e6;
+// A request reaches this far ahead, and the next is sent while a third of that is left.
+constexpr double kLookaheadSeconds = 1.5;
+constexpr Duration kMinRequestInterval = 200ms;
+constexpr size_t kMaxRecentEventCount = 4096;
+
+bool is_sample(const Frame& frame) {
+  return frame.peer.role == Role::kFilter && frame.type == EventSample::kType;
+}
+
+}  // namespace
+
+SampleCollector::SampleCollector(Node& storage, Transport& transport, SampleBuffer& buffer)
+    : storage_(storage),
+      transport_(transport),
+      buffer_(buffer),
+      event_rate_(kRateWindowMs),
+      sample_size_(kSizeWindow, kInitialSampleSize) {}
+
+void SampleCollector::handle_connect(NodeId peer, Time now) {
+  if (peer.role == Role::kFilter) payloads_.try_emplace(peer.index);
+  storage_.handle_connect(peer, now);
+}
+
+void SampleCollector::handle_disconnect(NodeId peer, Time now) {
+  if (peer.role == Role::kFilter) payloads_.erase(peer.index);
+  storage_.handle_disconnect(peer, now);
+}
+
+PayloadTarget SampleCollector::get_payload_target(const Frame& frame, Time now) {
+  if (!is_sample(frame)) return storage_.get_payload_target(frame, now);
+  if (frame.payload_size > kMaxSampleSize) return {PayloadTarget::kReject};
+  Bytes& payload = payloads_[frame.peer.index];
+  payload.resize(frame.payload_size);
+  return {PayloadTarget::kReceive, payload.data()};
+}
+
+bool SampleCollector::handle_message(const Frame& frame, Time now) {
+  if (is_sample(frame)) {
+    return dispatch_message<EventSample>(frame, [&](const EventSample& sample) {
+      add_sample(sample, std::exchange(payloads_[frame.peer.index], {}), now);
+    });
+  }
+  if (frame.peer.role == Role::kManager &&
+      dispatch_message<ManagerStatus>(frame,
+                                      [&](const auto& status) { track_progress(status, now); })) {
+    request_samples(now);
+  }
+  return storage_.handle_message(frame, now);
+}
+
+void SampleCollector::track_progress(const ManagerStatus& status, Time now) {
+  if (status.run < run_) return;
+  const EventNumber position = std::max(status.decided_below, status.released.below);
+  const double interval_s = to_seconds(now - position_time_);
+  if (std::exchange(run_, status.run) != status.run) {
+    position_ = requested_end_ = position;
+    event_rate_ = MovingAverage(kRateWindowMs);
+    recent_events_.clear();
+  } else if (interval_s > 0) {
+    const EventNumber previous = std::exchange(position_, std::max(position_, position));
+    event_rate_.add_sample(static_cast<double>(position_ - previous) / interval_s,
+                           interval_s * 1000);
+  }
+  position_time_ = now;
+}
+
+void SampleCollector::request_samples(Time now) {
+  const double rate_hz = std::min<double>(buffer_.get_requested_rate(now),
+                                          kMaxBytesPerSecond / sample_size_.get_value());
+  const double lookahead =
+      std::min<double>(event_rate_.get_value() * kLookaheadSeconds, UINT32_MAX);
+  // After a drop of the event rate, the last request would yield few samples for a long time.
+  if (requested_end_ > position_ + static_cast<uint64_t>(4 * lookahead) + 1)
+    requested_end_ = position_;
+  const EventNumber first_event = std::max(requested_end_, position_);
+  const auto covered_count = static_cast<double>(first_event - position_);
+  if (rate_hz == 0 || covered_count >= lookahead / 3 || now < request_time_ + kMinRequestInterval) {
+    return;
+  }
+  request_budget_ = std::min(request_budget_ + rate_hz * to_seconds(now - request_time_),
+                             rate_hz * kLookaheadSeconds);
+  request_time_ = now;
+  if (request_budget_ < 1) return;
+  const double event_count = std::ceil(lookahead - covered_count);
+  const double stride = std::ceil(event_count / std::floor(request_budget_));
+  const SampleRequest request{run_, first_event, static_cast<uint32_t>(stride),
+                              static_cast<uint32_t>(std::ceil(event_count / stride))};
+  request_budget_ -= request.count;
+  requested_end_ = first_event + uint64_t{request.stride} * request.count;
+  for (const auto& [filter, payload] : payloads_) transport_.send({Role::kFilter, filter}, request);
+}
+
+void SampleCollector::add_sample(const EventSample& sample, const Bytes& fragments, Time now) {
+  if (sample.run != run_ || !recent_events_.insert(sample.event).second) return;
+  if (recent_events_.size() > kMaxRecentEventCount) recent_events_.erase(recent_events_.begin());
+  Bytes encoded = encode(sample);
+  Encoder(encoded).write(fragments);
+  sample_size_.add_sample(static_cast<double>(encoded.size()));
+  buffer_.add_sample(std::move(encoded), now);
+}
+
+}  // namespace talvik

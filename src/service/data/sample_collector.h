@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/moving_average.h"
+#include "service/data/sample_buffer.h"
+#include "wire/manager_messages.h"
+#include "wire/sample_messages.h"
+
+namespace talvik {
+
+/// Wraps a storage node, which gets every message but the samples. While `buffer` has subscribers,
+/// it requests events from the filters at their rate, up to 20 MB/s.
+class SampleCollector final : public Node {
+ public:
+  /// The references must outlive the collector.
+  SampleCollector(Node& storage, Transport& transport, SampleBuffer& buffer);
+
+  void handle_connect(NodeId peer, Time now) override;
+  void handle_disconnect(NodeId peer, Time now) override;
+  void handle_membership(const Membership& members, Time now) override {
+    storage_.handle_membership(members, now);
+  }
+  PayloadTarget get_payload_target(const Frame& frame, Time now) override;
+  bool handle_message(const Frame& frame, Time now) override;
+  Time advance(Time now) override { return storage_.advance(now); }
+
+ private:
+  void track_progress(const ManagerStatus& status, Time now);
+  void request_samples(Time now);
+  void add_sample(const EventSample& sample, const Bytes& fragments, Time now);
+
+  Node& storage_;
+  Transport& transport_;
+  SampleBuffer& buffer_;
+  std::map<uint16_t, Bytes> payloads_;  // By connected filter: the sample that is arriving.
+  RunNumber run_ = 0;
+  EventNumber position_ = 0;  // About the highest decided event.
+  Time position_time_;
+  EventNumber requested_end_ = 0;
+  Time request_time_;
+  double request_budget_ = 0;  // In samples.
+  MovingAverage event_rate_;   // In Hz; its samples are milliseconds.
+  MovingAverage sample_size_;
+  std::set<EventNumber> recent_events_;  // A hedged event is sampled twice.
+};
+
+}  // namespace talvik

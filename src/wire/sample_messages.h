@@ -1,0 +1,36 @@
+// Live samples of decided events. They pass through a storage node, which has an HTTP port and a
+// connection from every filter. Nothing waits for a sample, and nothing repeats a lost one.
+#pragma once
+
+#include "wire/message_types.h"
+
+namespace talvik {
+
+/// A larger event is not sampled.
+inline constexpr size_t kMaxSampleSize = 16 << 20;
+inline constexpr uint32_t kMaxSamplesPerRequest = 2000;
+
+/// Storage to every filter: send one event from each of `count` consecutive groups of `stride`
+/// events. Only the event number selects it, so the sample depends neither on an event's content
+/// nor on its filter, and the whole farm sends `count` events.
+struct SampleRequest {
+  static constexpr MessageType kType = MessageType::kSampleRequest;
+  RunNumber run = 0;
+  EventNumber first_event = 0;
+  uint32_t stride = 1;
+  uint32_t count = 0;
+  TALVIK_FIELDS(run, first_event, stride, count)
+};
+
+/// Filter to storage, at the verdict. The payload is the event's fragments, as in an event batch.
+struct EventSample {
+  static constexpr MessageType kType = MessageType::kEventSample;
+  RunNumber run = 0;
+  EventNumber event = 0;
+  uint16_t source_count = 0;
+  uint16_t flags = 0;           ///< As in KeptEvent. A rejected event has no flag and no path.
+  std::vector<uint16_t> paths;  ///< The indices of the paths that kept it.
+  TALVIK_FIELDS(run, event, source_count, flags, paths)
+};
+
+}  // namespace talvik

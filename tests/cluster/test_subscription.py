@@ -1,0 +1,68 @@
+"""talvik.subscribe against a running cluster."""
+
+import itertools
+import signal
+import sys
+import time
+
+import pytest
+
+from control_api import get_active_node, get_active_origin
+from harness import BINARY
+
+sys.path.insert(0, str(BINARY.parents[1] / "python"))
+import talvik  # noqa: E402
+
+
+def take_events(subscription, event_count):
+    events = list(itertools.islice(subscription, event_count))
+    assert len(events) == event_count
+    return events
+
+
+def test_samples_match_the_ledger_and_survive_failures(cluster):
+    cluster.up({"cluster.storage_nodes": 3, "selection.accept_fraction": 0.3})
+    assert list(talvik.subscribe(cluster.data_directory, timeout=0.3)) == []
+    start_time = time.monotonic()
+    subscription = talvik.subscribe(cluster.data_directory, rate=100, timeout=120)
+    cluster.control("start")
+    events = take_events(subscription, 300)
+    assert time.monotonic() - start_time >= 3
+
+    # The subscriber reads nothing meanwhile, and later continues with recent events.
+    resume_event = cluster.wait_for_events(2500)["decided_below"]
+    cluster.signal_node("storage:0", signal.SIGSTOP)
+    cluster.signal_node(get_active_node(cluster.wait_for_status(bool)), signal.SIGKILL)
+    events += take_events(subscription, 200)
+    assert events[-1].number > resume_event
+    cluster.signal_node("storage:0", signal.SIGCONT)
+    cluster.down()
+    with pytest.raises(ConnectionError):
+        talvik.subscribe(cluster.data_directory)
+
+    assert len({event.number for event in events}) == len(events)
+    assert {event.outcome for event in events} == {talvik.Outcome.ACCEPTED, talvik.Outcome.REJECTED}
+    stored_events = {event.number: event for event in talvik.Run(cluster.data_directory, 1)}
+    for event in events:
+        assert (event.run, len(event.fragments), event.missing_sources) == (1, 4, [])
+        assert (event.number in stored_events) == (event.outcome == talvik.Outcome.ACCEPTED)
+        if stored := stored_events.get(event.number):
+            assert (event.paths, event.trigger_time_ns) == (stored.paths, stored.trigger_time_ns)
+            assert list(map(bytes, event.fragments)) == list(map(bytes, stored.fragments))
+
+
+def test_subscription_uses_the_credentials(cluster):
+    credentials = cluster.directory / "credentials"
+    cluster.call("credentials", credentials)
+    cluster.up({"security.api_token_file": credentials / "api_token",
+                "security.tls_directory": credentials})
+    cluster.control("mask", 2)
+    cluster.control("start")
+    assert next(talvik.subscribe(cluster.config_path, timeout=120)).missing_sources == [2]
+    url = get_active_origin(cluster.wait_for_status(bool))
+    with pytest.raises(talvik.InputError, match="token"):
+        talvik.subscribe(url, ca_file=credentials / "ca.crt")
+    take_events(talvik.subscribe(url, ca_file=credentials / "ca.crt", timeout=120,
+                                 token=(credentials / "api_token").read_text()), 1)
+    with pytest.raises(talvik.InputError, match="rate=1000000"):
+        talvik.subscribe(cluster.config_path, rate=10**6)
