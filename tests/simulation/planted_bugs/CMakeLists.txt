@@ -107,3 +107,27 @@ talvik_plant_bug(publication_after_pruning roles/storage/staging_area.cpp
   "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key)"
   "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key.run)"
   "surplus copy")
+# A readout moves the index entry of a slow fragment, but only the header of the fragment.
+talvik_plant_race_bug(unmoved_fragment roles/readout/chunk_pool.cpp
+  "fragment.data(), fragment.size())" "fragment.data(), sizeof(FragmentHeader))"
+  KeepMovedFragmentOfSlowEventIntact "release before commit|unjustified loss")
+# The first fragment with an event number keeps the true one out.
+talvik_plant_race_bug(wild_fragment_wins roles/readout/fragment_buffer.cpp
+  "&& store_conflicting_fragment(fragment)" "&& false"
+  LoseNoEventToWildEventNumber "unjustified loss")
+# One wild fragment starts the gap timeout of the events before it.
+talvik_plant_race_bug(wild_fragment_overtakes roles/readout/fragment_buffer.cpp
+  "std::ranges::min(recent_events_)" "recent_events_.back()"
+  LoseNoEventToWildEventNumber "unjustified loss")
+# A readout grants credit before its source has started the run.
+talvik_plant_race_bug(early_credit roles/readout/readout.cpp
+  "!has_query_ || !controller_.is_started()" "!has_query_"
+  AwaitSlowStartAndIgnoreStaleFragments "unjustified loss|unjustified down")
+# Only a later fragment starts the timeout of a missing one.
+talvik_plant_race_bug(no_last_timeout roles/readout/fragment_timeouts.cpp
+  "triggered_.expire_events(clock_)" "void()"
+  EndRunWhoseLastFragmentIsDropped "no progress")
+# The timeouts run while the readout holds its source back.
+talvik_plant_race_bug(timeout_while_full roles/readout/fragment_timeouts.cpp
+  "if (was_reading)" "if (was_reading || clock_time_)"
+  StopTimeoutWhileSourceIsHeldBack "unjustified loss|unjustified down")
