@@ -1,4 +1,6 @@
 // The trigger plug-in for the emulated detector.
+#include <poll.h>
+
 #include <deque>
 #include <optional>
 #include <talvik/trigger.hpp>
@@ -10,6 +12,7 @@ namespace udp_detector {
 namespace {
 
 constexpr int kMaxUnansweredPings = 3;
+constexpr int kFirstPingTimeoutMs = 500;
 
 std::optional<Operation> find_operation(uint32_t transition_kind) {
   switch (transition_kind) {
@@ -35,7 +38,11 @@ std::optional<Operation> find_operation(uint32_t transition_kind) {
 class UdpTrigger {
  public:
   explicit UdpTrigger(const talvik_trigger_context& context)
-      : detector_(read_detector_address(context.parameters)) {}
+      : detector_(read_detector_address(context.parameters)) {
+    send_ping();
+    pollfd descriptor{socket_.get_descriptor(), POLLIN};
+    poll(&descriptor, 1, kFirstPingTimeoutMs);
+  }
 
   int apply_transition(const talvik_trigger_transition& transition, int64_t /*now_ns*/) {
     const std::optional<Operation> operation = find_operation(transition.kind);
@@ -96,11 +103,15 @@ class UdpTrigger {
       std::snprintf(health.message, sizeof health.message, "the detector at %s:%d does not answer",
                     inet_ntoa(detector_.sin_addr), ntohs(detector_.sin_port));
     }
+    send_ping();
+  }
+
+ private:
+  void send_ping() const {
     const Command ping;
     socket_.send_datagram(detector_, &ping, sizeof ping);
   }
 
- private:
   void send_command() {
     ++command_.serial;
     socket_.send_datagram(detector_, &command_, sizeof command_);
@@ -159,7 +170,7 @@ class UdpTrigger {
   uint64_t transition_serial_ = 0;  // Of its first command.
   int result_ = TALVIK_PENDING;
   uint64_t highest_token_ = 0;
-  int unanswered_ping_count_ = 0;
+  int unanswered_ping_count_ = kMaxUnansweredPings;
   std::optional<talvik_trigger_counters> counters_;
   std::deque<talvik_trigger_record> records_;
 };

@@ -4,6 +4,7 @@
 #include "config/describe.h"
 #include "config/load.h"
 #include "plugin/selection/menu_setup.h"
+#include "plugin/trigger/loader.h"
 
 namespace talvik {
 namespace {
@@ -23,6 +24,7 @@ SubcommandAction define_check(CLI::App& parser) {
   return [options] {
     const Config config = load_config(options->file, options->overrides);
     check_selection_library(config);
+    check_trigger_library(config.trigger.plugin);
     fmt::print("{}", options->list_nodes ? describe_nodes(config) : describe_config(config));
     return 0;
   };

@@ -64,6 +64,7 @@ class Detector:
         if self.process:
             self.process.kill()
             self.process.communicate()
+            self.process = None
 
     def count_rows(self, kind):
         return self.log_path.read_text().count(f"\n{kind},")
@@ -195,6 +196,14 @@ def test_fire_nothing_while_run_is_paused(cluster, detector):
     report = stop_run(cluster, launcher)
     assert (report["triggered"], report["vetoed"], report["incomplete"]) == (
         detector.count_rows("trigger"), detector.count_rows("veto"), 0)
+
+
+def test_start_no_run_without_hardware(cluster, detector):
+    cluster.up(detector.start())
+    detector.stop()
+    cluster.wait_for_status(lambda status: list_alarms(status, "does not answer"))
+    result = cluster.control("start", check=False)
+    assert result.returncode != 0 and f":{detector.port} does not answer" in result.stderr
 
 
 def test_raise_alarm_and_end_run_if_hardware_loses_power(cluster, detector):

@@ -58,16 +58,27 @@ class PluginTrigger final : public TriggerDevice {
   PluginInstance instance_;
 };
 
+const void* open_library(const std::filesystem::path& path) {
+  const void* table = find_plugin_table(path, kEntryName, TALVIK_ABI_VERSION_2);
+  check_plugin_table(table != nullptr, path, fmt::format("it does not export {}", kEntryName));
+  return table;
+}
+
+talvik_trigger_plugin_v2 read_table(const void* plugin, const std::filesystem::path& path) {
+  const auto table = copy_sized_table<talvik_trigger_plugin_v2>(plugin, path);
+  check_plugin_table(
+      table.apply_transition && table.set_credit_limit && table.read_counters && table.read_records,
+      path, "only get_health and schedule_triggers may be NULL");
+  return table;
+}
+
 }  // namespace
 
 std::unique_ptr<TriggerDevice> create_trigger_device(const void* plugin,
                                                      const std::filesystem::path& path,
                                                      const std::string& parameters,
                                                      uint32_t source_count) {
-  const auto table = copy_sized_table<talvik_trigger_plugin_v2>(plugin, path);
-  check_plugin_table(
-      table.apply_transition && table.set_credit_limit && table.read_counters && table.read_records,
-      path, "only get_health and schedule_triggers may be NULL");
+  const talvik_trigger_plugin_v2 table = read_table(plugin, path);
   const talvik_trigger_context context{sizeof context, source_count, parameters.c_str()};
   const auto create_instance = [&](char* error, size_t capacity) {
     return table.create(&context, error, capacity);
@@ -85,9 +96,12 @@ std::unique_ptr<TriggerDevice> create_generator(const Config& config) {
 std::unique_ptr<TriggerDevice> load_trigger_device(const Config& config) {
   const std::filesystem::path& path = config.trigger.plugin;
   if (path.empty()) return create_generator(config);
-  const void* table = find_plugin_table(path, kEntryName, TALVIK_ABI_VERSION_2);
-  check_plugin_table(table != nullptr, path, fmt::format("it does not export {}", kEntryName));
-  return create_trigger_device(table, path, config.trigger.parameters, config.cluster.readouts);
+  return create_trigger_device(open_library(path), path, config.trigger.parameters,
+                               config.cluster.readouts);
+}
+
+void check_trigger_library(const std::filesystem::path& path) {
+  if (!path.empty()) read_table(open_library(path), path);
 }
 
 }  // namespace talvik

@@ -16,6 +16,8 @@ std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
     add_obstacle(Role::kTrigger, {0}, "not reporting");
   } else if (status.trigger.status.free_disk_bytes == 0) {
     add_obstacle(Role::kTrigger, {0}, "has a full disk");
+  } else if (!status.trigger.status.device_error.empty()) {
+    add_obstacle(Role::kTrigger, {0}, "reports: " + status.trigger.status.device_error);
   }
   add_obstacle(Role::kReadout,
                find_nodes_if(status.readouts,
