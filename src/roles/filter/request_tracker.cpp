@@ -9,8 +9,12 @@ namespace talvik {
 namespace {
 
 constexpr int kTimeoutFactor = 3;
-constexpr Duration kTimeoutMargin = 2ms;
+// Probes add to the load of a readout that is behind, so they come early only where a loss is
+// likely.
+constexpr Duration kCongestedTimeoutMargin = 2ms;
+constexpr Duration kTimeoutMargin = 20ms;
 constexpr Duration kMaxProbeInterval = 100ms;
+constexpr Duration kMaxLagAllowance = 1s;
 // A channel is silent after this many unanswered probes, and this much longer than twice the
 // source's last response time. The count keeps a pause of the filter itself from counting.
 constexpr uint32_t kSilenceProbeCount = 2;
@@ -57,10 +61,6 @@ bool RequestTracker::is_reachable(SourceId source) const {
   return link.is_connected && std::ranges::none_of(link.channels, &Channel::is_silent);
 }
 
-Duration RequestTracker::get_timeout() const {
-  return kTimeoutFactor * latency_.get_typical_time() + kTimeoutMargin;
-}
-
 void RequestTracker::set_deadline(Entry& entry, Time deadline) {
   entry.deadline = deadline;
   deadline_ = std::min(deadline_, deadline);
@@ -79,10 +79,13 @@ void RequestTracker::send_request(PullRequest request, uint32_t max_bytes,
                                   request.pull.needs_copy,
                                   {trigger_times.begin(), trigger_times.end()}},
                   {}, get_delivery(request.is_datagram));
-  Duration timeout = get_timeout();
-  if (request.may_wait) {
-    timeout += std::min(2 * latency_.get_last_time(source), kMaxProbeInterval);
-  } else {
+  const bool expects_loss = request.share.fills_window || window_.is_congested(now);
+  Duration timeout = kTimeoutFactor * latency_.get_typical_time() +
+                     (expects_loss ? kCongestedTimeoutMargin : kTimeoutMargin);
+  if (request.may_wait || !window_.is_congested(now)) {
+    timeout += std::min(2 * latency_.get_last_time(source), kMaxLagAllowance);
+  }
+  if (!request.may_wait) {
     // While nothing arrives, each window of requests waits twice as long as the previous one.
     stall_time_ = stall_time_.value_or(now);
     timeout += std::min(now - *stall_time_, kMaxProbeInterval);
@@ -214,34 +217,42 @@ void RequestTracker::check_timeouts(Time now) {
 }
 
 void RequestTracker::check_link(SourceId source, Time now) {
+  Link& link = links_[source];
   std::array<bool, 2> needs_probe{};
-  for (const Entry& entry : links_[source].entries) {
-    needs_probe[entry.request.is_datagram ? 1 : 0] |= entry.deadline <= now;
-  }
-  for (Entry& entry : links_[source].entries) {
-    if (entry.deadline <= now) window_.release_share(entry.request.share);
-    // One probe serves all the requests of its channel.
-    const bool is_probed =
-        needs_probe[entry.request.is_datagram ? 1 : 0] && !entry.request.share.is_held;
-    const Duration interval =
-        std::min(std::max((now - entry.send_time) / 2, get_timeout()), kMaxProbeInterval);
-    set_deadline(entry, is_probed ? std::max(entry.deadline, now + interval) : entry.deadline);
+  for (Entry& entry : link.entries) {
+    if (entry.deadline > now) continue;
+    needs_probe[entry.request.is_datagram ? 1 : 0] = true;
+    window_.release_share(entry.request.share);
   }
   if (needs_probe[1]) probe_channel(source, true, now);
   // On the connection, a probe also reveals a readout that has restarted or closed it.
   if (needs_probe[0]) {
     probe_channel(source, false, now);
-  } else if (needs_probe[1] && links_[source].channels[1].is_silent) {
+  } else if (needs_probe[1] && link.channels[1].is_silent) {
     transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
+  }
+  for (Entry& entry : link.entries) {
+    const size_t index = entry.request.is_datagram ? 1 : 0;
+    Time deadline = entry.deadline;
+    // One probe serves all the late requests of its channel.
+    if (needs_probe[index] && !entry.request.share.is_held) {
+      const Channel& channel = link.channels[index];
+      const Duration interval =
+          std::min(now - entry.send_time,
+                   channel.is_silent ? kMaxProbeInterval : channel.silence_time - now);
+      deadline = std::max(deadline,
+                          now + std::clamp(interval, kCongestedTimeoutMargin, kMaxProbeInterval));
+    }
+    set_deadline(entry, deadline);
   }
 }
 
 void RequestTracker::probe_channel(SourceId source, bool is_datagram, Time now) {
   transport_.send({Role::kReadout, source}, PullProbe{next_id_++}, {}, get_delivery(is_datagram));
   Channel& channel = links_[source].channels[is_datagram ? 1 : 0];
-  if (channel.probe_count == 0) channel.first_probe_time = now;
-  if (channel.probe_count++ >= kSilenceProbeCount &&
-      now - channel.first_probe_time >= kSilenceTime + 2 * latency_.get_path_time(source) &&
+  if (channel.probe_count == 0)
+    channel.silence_time = now + kSilenceTime + 2 * latency_.get_path_time(source);
+  if (channel.probe_count++ >= kSilenceProbeCount && now >= channel.silence_time &&
       !std::exchange(channel.is_silent, true)) {
     listener_.handle_reachability_change();
   }

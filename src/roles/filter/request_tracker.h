@@ -27,9 +27,9 @@ struct PullRequest {
 /// Follows a filter's outstanding requests until each is answered or known to be lost, and feeds
 /// the window and the latencies with what it sees.
 ///
-/// A request is late after three times the median response time. It then leaves the window, and its
-/// readout gets probes at doubling intervals. Only the echo of a probe, or a closed connection,
-/// makes it lost; so no delay, however long, makes a readout send anything twice.
+/// A request is late after three times the median response time and a margin. It then leaves the
+/// window, and its readout gets probes at doubling intervals. Only the echo of a probe, or a closed
+/// connection, makes it lost; so no delay, however long, makes a readout send anything twice.
 class RequestTracker {
  public:
   class Listener {
@@ -79,7 +79,7 @@ class RequestTracker {
   /// The connection to a source, or its datagram path.
   struct Channel {
     uint32_t probe_count = 0;  // Since the last message.
-    Time first_probe_time;
+    Time silence_time;
     bool is_silent = false;
   };
   struct Link {
@@ -94,7 +94,6 @@ class RequestTracker {
   void handle_echo(const Frame& frame, const PullEcho& echo, Time now);
   Entry remove_entry(Link& link, size_t index);
   void set_deadline(Entry& entry, Time deadline);
-  Duration get_timeout() const;
   void check_link(SourceId source, Time now);
   void probe_channel(SourceId source, bool is_datagram, Time now);
 
