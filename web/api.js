@@ -5,6 +5,8 @@ const STATUS_TIMEOUT_MS = 1500;
 const REQUEST_TIMEOUT_MS = 8000;
 const COMMAND_ATTEMPT_TIMEOUT_MS = 2500;
 const COMMAND_TIMEOUT_MS = 15000;
+// It is committed only once the filters have started the new selection.
+const CONFIGURE_TIMEOUT_MS = 20 * 60 * 1000;
 const RETRY_INTERVAL_MS = 250;
 const MAX_TOKEN_BYTES = 4096;
 // A manager that has not committed for this long may have been replaced.
@@ -80,7 +82,8 @@ export const fetchResource = (path) => sendRequest(activeOrigin, path, REQUEST_T
 export async function submitCommand(command) {
   const [high, low] = crypto.getRandomValues(new Uint32Array(2));
   const body = { ...command, request_id: (high >>> 12) * 2 ** 32 + low + 1 };
-  const deadline = performance.now() + COMMAND_TIMEOUT_MS;
+  const deadline = performance.now() +
+    (command.command === "configure" ? CONFIGURE_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
   while (performance.now() < deadline) {
     try {
       return await sendRequest(activeOrigin, "/v1/commands", COMMAND_ATTEMPT_TIMEOUT_MS, body);

@@ -25,6 +25,12 @@ function describeCommand(command) {
   return `${capitalize(command.command)} ${command.target ?? `run ${command.run}`}`;
 }
 
+function describeEffect(name, { run, event }) {
+  if (name.endsWith("mask")) return `run ${run}, from event ${event}`;
+  if (name === "prescale" && event > 0) return `run ${run}, from luminosity block ${event}`;
+  return ["prescale", "configure"].includes(name) ? `from run ${run + 1}` : `run ${run}`;
+}
+
 function renderConfirmButton() {
   const name = getElement("user").value.trim();
   setText("command-confirm", capitalize(pendingCommand.command) +
@@ -68,8 +74,7 @@ async function executeCommand(command) {
   setNote("command-result", `${label}: sending…`);
   try {
     const result = await submitCommand(command);
-    const start = command.command.endsWith("mask") ? `, from event ${result.event}` : "";
-    setNote("command-result", `${label}: committed (run ${result.run}${start})`);
+    setNote("command-result", `${label}: committed (${describeEffect(command.command, result)})`);
     invalidateHistory();
   } catch (error) {
     const reason = error.message.replace("; --force overrides this", "");

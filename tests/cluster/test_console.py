@@ -12,7 +12,9 @@ from selenium.webdriver import ActionChains, Keys
 
 from browser import Browser
 from control_api import TOKEN, get_active_node, get_active_origin, read_token, write_token
-from harness import wait_until
+from harness import BINARY, wait_until
+
+SWITCHED_SELECTION = BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so"
 
 
 @pytest.fixture
@@ -117,6 +119,26 @@ def test_commands_name_their_run_and_their_user(cluster, browser):
     entries = json.loads(cluster.call("log", cluster.data_directory, "--json").stdout)
     assert [entry["message"] for entry in entries if entry["kind"] == "command"] == [
         "start", "stop", "start", "drain filter:1"]
+
+
+def test_menu_and_prescales_can_be_set_over_https(cluster, browser):
+    credentials = cluster.directory / "credentials"
+    cluster.call("credentials", credentials)
+    cluster.up({"security.tls_directory": credentials})
+    browser.driver.execute_cdp_cmd("Security.setIgnoreCertificateErrors", {"ignore": True})
+    open_console(cluster, browser)
+    assert browser.driver.current_url.startswith("https://")
+    menu_path = cluster.directory / "menu.toml"
+    menu_path.write_text(f'[selection]\nplugin = "{SWITCHED_SELECTION}"\n')
+    browser.wait_for_element("#configure-argument")
+    browser.find("#configure-argument").send_keys(str(menu_path))
+    browser.send_command("configure")
+    browser.send_command("start")
+    browser.wait_for_text("#run-totals", "selection switched")
+    browser.find("#prescale-argument").send_keys("twentieth=2.5")
+    browser.send_command("prescale")
+    assert "from luminosity block" in browser.find("#command-result").text
+    browser.wait_for_text("#paths", "Hz 2.5 ")
 
 
 def test_console_works_on_a_phone_and_by_keyboard(cluster, browser):

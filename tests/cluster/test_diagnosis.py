@@ -1,7 +1,6 @@
 """Alarms and dead time name their true cause."""
 
 import json
-import os
 import signal
 
 import pytest
@@ -9,8 +8,7 @@ import pytest
 from control_api import get_active_node, request_from_active_manager
 from harness import BINARY, create_fault, wait_until
 
-SWITCHED_SELECTION = os.environ.get(
-    "TALVIK_SWITCHED_SELECTION", BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so")
+SWITCHED_SELECTION = BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so"
 SMALL_BUFFERS = {"readout.buffer_size": "200kB"}
 
 
@@ -169,6 +167,12 @@ def test_etcd_at_its_quota_is_named(cluster):
                               check=False)
         return result.stdout + result.stderr
     wait_until(lambda: "etcd has reached its quota" in get_status_text())
+
+    # Follow the alarm's advice.
+    program.write_text('#!/bin/sh\nexec etcd "$@"\n')
+    for index in range(3):
+        cluster.signal_node(f"etcd:{index}", signal.SIGKILL)
+    cluster.wait_for_events()
 
 
 def test_start_on_unhealthy_nodes_needs_force(cluster):

@@ -48,6 +48,16 @@ def test_flood_of_output_is_bounded_and_stamped_in_utc(cluster):
     assert abs(datetime.datetime.now(datetime.UTC) - stamp) < datetime.timedelta(minutes=30)
 
 
+def test_log_file_rotates(cluster):
+    log_path = cluster.data_directory / "logs/readout-0.log"
+    log_path.parent.mkdir(parents=True)
+    log_path.write_bytes(b"\n" * (8 << 20))
+    cluster.up(SETTINGS)
+    wait_until(log_path.with_name("readout-0.1.log").exists)
+    cluster.down()
+    assert 0 < log_path.stat().st_size < 100_000
+
+
 def test_version_and_status_show_the_commit(cluster):
     cluster.up(SETTINGS)
     commit = cluster.wait_for_status(bool)["commit"]

@@ -187,8 +187,14 @@ void add_texts(Corpus& corpus) {
   for (const CommandSpec& spec : get_command_specs()) {
     Command command{.kind = spec.kind, .run = 1, .argument = "1", .target_name = "0-1"};
     if (spec.kind == Command::kMask) command.from_event = 100;
+    if (spec.kind == Command::kRecordNotices) command.notices = {{.code = "stall"}};
     const std::string text = encode_command(command);
     corpus.emplace("command", Bytes(text.begin(), text.end()));
+  }
+  for (const std::string ending :
+       {"Content-Length: 2\r\n\r\n{}", "Transfer-Encoding: chunked\r\n\r\n2\r\n{}\r\n0\r\n\r\n"}) {
+    const std::string text = "\7POST /v1/commands HTTP/1.1\r\n" + ending;
+    corpus.emplace("http", Bytes(text.begin(), text.end()));
   }
   for (const char* directory : {"examples", "packaging", "scenarios"}) {
     for (const auto& entry : std::filesystem::recursive_directory_iterator(

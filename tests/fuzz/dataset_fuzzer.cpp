@@ -9,8 +9,10 @@
 #include "offline/audit/outcome_csv.h"
 #include "offline/audit/report.h"
 #include "offline/query/queries.h"
+#include "offline/query/statistics.h"
 #include "offline/scan/data_source.h"
 #include "offline/scan/local_scanner.h"
+#include "service/data/shift_queries.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -59,7 +61,14 @@ class DataDirectory {
     });
     const std::unique_ptr<FILE, int (*)(FILE*)> output(std::fopen("/dev/null", "w"), std::fclose);
     ignore_runtime_error([&] { write_outcome_csv(source, 1, output.get()); });
-    ignore_runtime_error([&] { RunSummaryCache().query_summary(Ledger(source), 1); });
+    ignore_runtime_error([&] {
+      const Ledger ledger(source);
+      RunIndexReader reader;
+      format_run_index(reader.read_index(ledger, 1));
+      for (const char* path : kShiftQueryPaths) {
+        answer_shift_query(ledger, reader, {}, path, {{"last_run", "1"}});
+      }
+    });
     ignore_runtime_error([&] { query_outcome(Ledger(source), 1, 20); });
     ignore_runtime_error(
         [&] { query_trigger(*source.trigger, 1, 20, Ledger(source).find_trigger_incarnation(1)); });

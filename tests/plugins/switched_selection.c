@@ -7,7 +7,9 @@
 
 static int is_switched_on(const char* name) {
   char path[4096];
-  (void)snprintf(path, sizeof path, "%s/%s", getenv("TALVIK_TEST_SWITCHES"), name);
+  const char* directory = getenv("TALVIK_TEST_SWITCHES");
+  if (directory == NULL) return 0;
+  (void)snprintf(path, sizeof path, "%s/%s", directory, name);
   return access(path, F_OK) == 0;
 }
 

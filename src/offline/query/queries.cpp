@@ -92,8 +92,4 @@ json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
   throw InputError(fmt::format("run={} event={} is not in the trigger record", run, event));
 }
 
-json RunSummaryCache::query_summary(const Ledger& ledger, RunNumber run) {
-  return format_run_index(reader_.read_index(ledger, run));
-}
-
 }  // namespace talvik

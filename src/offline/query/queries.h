@@ -4,7 +4,7 @@
 
 #include <nlohmann/json_fwd.hpp>
 
-#include "offline/reader/run_index_reader.h"
+#include "offline/reader/ledger.h"
 
 namespace talvik {
 
@@ -15,14 +15,5 @@ nlohmann::json query_outcome(const Ledger& ledger, RunNumber run, EventNumber ev
 /// `trigger_incarnation` of its outcome.
 nlohmann::json query_trigger(const NodeFiles& trigger, RunNumber run, EventNumber event,
                              uint64_t incarnation);
-
-/// Summarizes runs. A repeated query for one run reads only the entries added since the last.
-class RunSummaryCache {
- public:
-  nlohmann::json query_summary(const Ledger& ledger, RunNumber run);
-
- private:
-  RunIndexReader reader_;
-};
 
 }  // namespace talvik

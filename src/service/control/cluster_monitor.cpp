@@ -1,6 +1,8 @@
 #include "service/control/cluster_monitor.h"
 
-#include "base/log.h"
+#include <fmt/core.h>
+
+#include "base/periodic_task.h"
 #include "service/control/command_json.h"
 #include "service/control/routes.h"
 #include "service/control/status_summary.h"
@@ -19,22 +21,6 @@ struct SharedState {
   TALVIK_FIELDS(samples, pending_notices)
 };
 
-std::jthread start_periodic_task(std::function<void()> task) {
-  return std::jthread([task = std::move(task)](const std::stop_token& stop_token) {
-    std::mutex mutex;
-    std::unique_lock lock(mutex);
-    std::condition_variable_any stop_condition;
-    while (!stop_token.stop_requested()) {
-      try {
-        task();
-      } catch (const std::exception& error) {
-        spdlog::warn("monitoring failed: {}", error.what());
-      }
-      stop_condition.wait_for(lock, stop_token, kSampleInterval, [] { return false; });
-    }
-  });
-}
-
 }  // namespace
 
 ClusterMonitor::ClusterMonitor(const Config& config, uint16_t manager, const TargetProxy& proxy)
@@ -42,8 +28,9 @@ ClusterMonitor::ClusterMonitor(const Config& config, uint16_t manager, const Tar
       manager_(manager),
       proxy_(proxy),
       client_(config),
-      sampler_(start_periodic_task([this] { take_sample(); })),
-      sender_(start_periodic_task([this] {
+      sampler_(
+          start_periodic_task("sampling the status", kSampleInterval, [this] { take_sample(); })),
+      sender_(start_periodic_task("recording alarms", kSampleInterval, [this] {
         copy_active_state();
         commit_notices();
       })) {}

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include <sstream>
+#include "base/periodic_task.h"
 #include "offline/query/queries.h"
 #include "offline/query/statistics.h"
 #include "offline/scan/data_routes.h"
@@ -22,6 +23,7 @@ using nlohmann::json;
 
 constexpr size_t kServerThreadCount = 8;
 constexpr Duration kIndexLockTimeout = 1s;
+constexpr Duration kIndexInterval = 30s;
 constexpr int kScanNiceness = 19;
 
 uint64_t get_parameter(const Request& request, const char* name) {
@@ -93,6 +95,8 @@ class DataServer::Implementation {
       add_file_routes();
       add_scan_routes();
       add_query_routes();
+      indexer_ = start_periodic_task("indexing the last run", kIndexInterval,
+                                     [this] { index_last_run(); });
     }
     if (samples != nullptr) add_sample_route(*samples);
     server_.start();
@@ -225,8 +229,18 @@ class DataServer::Implementation {
     }
   }
 
-  /// The first query about a long run reads all its entries. Repetitions must not take every
-  /// thread.
+  /// The last run has no summary file yet, and no query should have to read hours of its entries.
+  void index_last_run() {
+    const Ledger ledger(std::vector{files_});
+    const LedgerSummary& summary = ledger.get_summary();
+    const uint64_t sequence = summary.position.sequence;
+    if (summary.run == 0 || std::exchange(indexed_sequence_, sequence) == sequence) return;
+    const std::lock_guard lock(index_mutex_);
+    index_reader_.read_index(ledger, summary.run);
+  }
+
+  /// After a restart, indexing a long run takes minutes. Queries must not hold every thread
+  /// meanwhile.
   std::unique_lock<std::timed_mutex> lock_index_reader() {
     std::unique_lock lock(index_mutex_, kIndexLockTimeout);
     if (!lock) throw HttpError(503, "the node is still reading the run's ledger; ask again");
@@ -256,8 +270,10 @@ class DataServer::Implementation {
   LocalScanner scanner_;
   FragmentsConfig fragments_;
   std::timed_mutex index_mutex_;
-  RunIndexReader index_reader_;  ///< Guarded by `index_mutex_`.
+  RunIndexReader index_reader_;    ///< Guarded by `index_mutex_`.
+  uint64_t indexed_sequence_ = 0;  ///< Used only by `indexer_`.
   HttpServer server_;
+  std::jthread indexer_;
 };
 
 DataServer::DataServer(const Config& config, NodeId node, SampleBuffer* samples)
