@@ -65,9 +65,10 @@ uint64_t measure_resident_bytes(pid_t process_id) {
 }
 
 double measure_cpu_seconds(pid_t process_id) {
-  uint64_t ticks = read_cpu_ticks(process_id);
-  for (const pid_t child : list_children(process_id)) ticks += read_cpu_ticks(child);
-  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  double seconds =
+      static_cast<double>(read_cpu_ticks(process_id)) / static_cast<double>(sysconf(_SC_CLK_TCK));
+  for (const pid_t child : list_children(process_id)) seconds += measure_cpu_seconds(child);
+  return seconds;
 }
 
 uint64_t measure_available_bytes() {

@@ -1,6 +1,7 @@
 // A selection of ABI 2 with the paths "p0" to "p<path_count - 1>". Every event fires p0, and event
 // N also fires the path N * `stride` modulo `path_count`. Its products are "event", the event
 // number, and "padding", which has `padding_size` bytes. `product_name` replaces the second name.
+// With `period`, only the multiples of that number fire.
 #include <nlohmann/json.hpp>
 
 #include "talvik/selection.hpp"
@@ -11,6 +12,7 @@ class WideSelection {
  public:
   explicit WideSelection(const talvik_selection_context& context) {
     const auto parameters = nlohmann::json::parse(context.parameters);
+    period_ = parameters.value("period", 1);
     stride_ = parameters.value("stride", 1);
     product_name_ = parameters.value("product_name", "padding");
     padding_.assign(parameters.value("padding_size", size_t{3}), 'x');
@@ -27,6 +29,7 @@ class WideSelection {
   }
 
   void select_event(const talvik_event& event, talvik::SelectionOutput output) const {
+    if (event.event % period_ != 0) return;
     output.fire_path(0);
     output.fire_path(event.event * stride_ % names_.size());
     output.add_product("event", std::array{event.event});
@@ -34,6 +37,7 @@ class WideSelection {
   }
 
  private:
+  uint64_t period_ = 1;
   uint64_t stride_ = 1;
   std::string product_name_;
   std::string padding_;
