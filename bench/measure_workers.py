@@ -32,7 +32,8 @@ def list_variants(binary: str) -> dict[str, dict[str, str]]:
     wide = Path(binary).resolve().parents[1] / "lib/talvik/tests/libwide_selection.so"
     return {
         "cost": {
-            f"{name}, {kind}": f"{settings} selection.slots={slots} selection.worker_threads={count}"
+            f"{name}, {kind}":
+                f"{settings} selection.slots={slots} selection.worker_threads={count}"
             for name, (slots, settings) in WORKLOADS.items()
             for kind, count in (("processes", 1), ("threads", slots))},
         "failures": {

@@ -19,7 +19,7 @@ int print_report(const Arguments& arguments) {
           ? create_destination_report(arguments.data.directory, arguments.report)
           : create_report(arguments.data.open_source(), arguments.report);
   if (arguments.json) {
-    fmt::print("{}\n", report.dump(2));
+    fmt::print("{}\n", report.dump(2, ' ', false, nlohmann::json::error_handler_t::replace));
   } else {
     if (!arguments.report.audit) fmt::print("{}\n", format_luminosity_table(report));
     fmt::print("{}", format_summary(report));

@@ -11,6 +11,8 @@
 namespace talvik {
 namespace {
 
+// Every checkpoint holds it, and the entry that starts a run holds it up to three times.
+constexpr size_t kMaxMenuSize = 768 << 10;
 constexpr size_t kMaxListedPaths = 20;
 constexpr size_t kMaxQuotedSize = 80;
 
@@ -60,6 +62,10 @@ Menu resolve_menu(const MenuRequest& request, const SelectionDescription& select
   for (const std::string& name : selection.path_names) menu.paths.push_back({name});
   auto path = request.paths.begin();
   for (const uint16_t index : find_paths(selection, request.paths)) menu.paths[index] = *path++;
+  if (const size_t size = encode(menu).size(); size > kMaxMenuSize) {
+    throw InputError(fmt::format("the paths, streams and parameters take {} bytes; the limit is {}",
+                                 size, kMaxMenuSize));
+  }
   return menu;
 }
 
@@ -81,8 +87,8 @@ std::vector<MenuPath> parse_prescales(std::string_view text) {
     if (std::from_chars(value.data(), value_end, prescale).ptr != value_end ||
         !is_valid_prescale(prescale)) {
       throw InputError(fmt::format(
-          "{}={:.{}}: a prescale is 0, which disables the path, or a number from 1 to {:g}", name,
-          value, kMaxQuotedSize, kMaxPrescale));
+          "\"{}={:.{}}\": a prescale is 0, which disables the path, or a number from 1 to {:g}",
+          name, value, kMaxQuotedSize, kMaxPrescale));
     }
     if (!names.insert(name).second)
       throw InputError(fmt::format("path \"{}\" is given twice", name));

@@ -4,6 +4,7 @@ import importlib
 import json
 import signal
 
+import h5py
 import pytest
 
 from control_api import get_active_node, request_from_active_manager
@@ -149,3 +150,29 @@ def test_change_prescales_at_luminosity_block_boundary(cluster):
     assert summary["paths"]["jet"]["kept"] == len(list_accepted(cluster)[0])
     assert "with a different verdict" in cluster.call(
         "replay", cluster.data_directory, "--run", 1).stderr
+
+
+def test_read_products_from_hdf5_and_from_stream_without_fragments(cluster, talvik):
+    cluster.run({"selection.accept_fraction": None,
+                 "selection.plugin": find_plugin("wide_selection"),
+                 "selection.parameters": {"period": 10, "stride": 7},
+                 "selection.path": [{"name": "p0", "streams": ["scouting"]}],
+                 "selection.stream": [{"name": "scouting", "sources": "none"}]})
+    accepted, event_count = list_accepted(cluster)
+    assert accepted == list(range(0, event_count, 10))
+
+    destination = cluster.directory / "destination"
+    cluster.call("transfer", destination, "--data", cluster.data_directory)
+    events = list(talvik.Run(destination, 1).read_events(stream="scouting"))
+    assert [int(event.products["event"].view("<u8")[0]) for event in events] == accepted
+    assert all(fragment is None for event in events for fragment in event.fragments)
+    assert events[10].paths == ["p0", "p700"]
+
+    path = cluster.directory / "run.h5"
+    cluster.call("export", cluster.data_directory, "--run", 1, "--output", path)
+    with h5py.File(path) as file:
+        products = file["products"]
+        rows = products["name_index"][:] == list(file.attrs["product_names"]).index("event")
+        data = products["data"][:]
+        assert [int.from_bytes(data[offset:offset + 8], "little")
+                for offset in products["offset"][:][rows].tolist()] == accepted

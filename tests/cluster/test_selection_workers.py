@@ -91,3 +91,10 @@ def test_bound_output_of_selection(cluster):
     logs = (cluster.data_directory / "logs").glob("filter-*")
     assert sum(path.stat().st_size for path in logs) < report["triggered"] * 100_000 / 10
     assert list_accepted(cluster)[0][:4] == [0, 4, 8, 10]
+
+
+def test_count_cpu_time_of_workers(cluster):
+    report = cluster.run({"trigger.rate": "10Hz", "trigger.arrivals": "periodic",
+                          "selection.extra_time": "100ms",
+                          "selection.extra_time_distribution": "fixed"})
+    assert report["cpu_seconds_by_role"]["filter"] >= 0.09 * report["triggered"] > 0

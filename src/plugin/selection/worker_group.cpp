@@ -12,6 +12,7 @@ constexpr Duration kMaxRetryInterval = 8s;
 // Each start blocks the filter for about a millisecond.
 constexpr int kMaxStartsPerCall = 8;
 constexpr size_t kMaxForksPerSlotAndCheck = 16;
+constexpr std::chrono::milliseconds kExitTimeout = 2s;
 constexpr size_t kMaxErrorSize = 1024;
 
 }  // namespace
@@ -27,11 +28,21 @@ WorkerGroup::WorkerGroup(WorkerEnvironment& environment, RequestedSelection requ
   start_processes();
 }
 
+// Large processes take long to exit, and another selection may be in a run meanwhile.
 WorkerGroup::~WorkerGroup() {
   for (const Process& process : processes_) {
     environment_.loop.unwatch(process.get_descriptor());
-    process.kill_process();
+    if (start_method_ != WorkerStart::kFork || !process.is_ready) process.kill_process();
   }
+  std::erase_if(environment_.cleanups, [](const auto& cleanup) {
+    return cleanup.wait_for(0s) != std::future_status::timeout;
+  });
+  environment_.cleanups.push_back(std::async(
+      [processes = std::move(processes_), search = std::move(library_search_)]() mutable {
+        for (const Process& process : processes) process.request_exit(kExitTimeout);
+        processes.clear();
+        search = {};
+      }));
 }
 
 SelectionState WorkerGroup::get_state() const {
@@ -223,6 +234,9 @@ void WorkerGroup::handle_lost_worker(SlotRange slots, const WorkerExit& exit) {
 
 void WorkerGroup::handle_start_failure(std::string error) {
   error.resize(std::min(error.size(), kMaxErrorSize));
+  if (!has_filled_slots_ && std::ranges::any_of(processes_, &Process::is_ready)) {
+    error += " (another worker has started; if only one process can, see selection.worker_threads)";
+  }
   if (error != error_) spdlog::error("cannot start the selection: {}", error);
   error_ = std::move(error);
   retry_delay_ = retry_interval_ =

@@ -22,6 +22,7 @@ struct WorkerEnvironment {
   ResultQueue& results;
   EventLoop::Task handle_change;  ///< Runs after a worker's message or exit.
   uint64_t lost_worker_count = 0;
+  std::vector<std::future<void>> cleanups;  ///< They wait for the processes of destroyed groups.
 };
 
 /// Keeps a worker in each slot of one selection. If the initialized selection can be forked, one

@@ -125,6 +125,12 @@ void WorkerProcess::kill_process() const {
   if (process_id_ != 0) kill(process_id_, SIGKILL);
 }
 
+void WorkerProcess::request_exit(std::chrono::milliseconds timeout) const {
+  shutdown(socket_.get(), SHUT_WR);
+  pollfd request{socket_.get(), POLLRDHUP, 0};
+  poll(&request, 1, static_cast<int>(timeout.count()));
+}
+
 WorkerExit WorkerProcess::reap_process() {
   kill_process();
   int status = 0;

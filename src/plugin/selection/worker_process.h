@@ -34,6 +34,8 @@ class WorkerProcess {
   Condition get_condition() const;
   /// Sends SIGKILL without waiting.
   void kill_process() const;
+  /// Closes the socket, upon which a parent of forked workers ends them. Waits up to `timeout`.
+  void request_exit(std::chrono::milliseconds timeout) const;
   /// Kills the process if it still runs, and waits for its exit. Call it at most once.
   WorkerExit reap_process();
 

@@ -38,6 +38,13 @@ class ForkServer {
     for (size_t slot = command.first_slot; slot < end_slot; ++slot) fork_worker(slot);
   }
 
+  // Waiting for them adds their CPU time to this process's, and so to the filter's.
+  void end_workers() {
+    std::erase(workers_, 0);
+    for (const pid_t worker : workers_) kill(worker, SIGKILL);
+    for (const pid_t worker : workers_) waitpid(worker, nullptr, 0);
+  }
+
   void wait_for_command() {
     sigset_t wait_mask = plugin_mask_;
     sigdelset(&wait_mask, SIGCHLD);
@@ -106,6 +113,7 @@ void run_fork_server(const WorkerMessage& first_command,
     server.handle_command(command);
     server.wait_for_command();
   } while (read_command(command));
+  server.end_workers();
 }
 
 void exit_with_parent(pid_t parent_id) {

@@ -7,8 +7,8 @@
 namespace talvik {
 
 /// Forks and kills workers as the filter asks, beginning with `first_command`, and reports each
-/// one's end. A worker calls `run_slot`, and dies with this process. It returns when the filter has
-/// closed the socket.
+/// one's end. A worker calls `run_slot`, and dies with this process. It ends them and returns when
+/// the filter has closed the socket.
 void run_fork_server(const WorkerMessage& first_command,
                      const std::function<void(SlotIndex)>& run_slot);
 

@@ -81,7 +81,9 @@ MenuController::Translation MenuController::translate_configure(const Command& c
     return "the filters were preparing another menu";
   if (!candidate_.menu || !candidate_.describe_failure().empty())
     return candidate_.describe_missing_menu();
-  return Records{MenuRecord{0, {true, file_settings_hash_}, *candidate_.menu}};
+  // The file that most filters have must not look like a later edit to another manager.
+  return Records{
+      MenuRecord{0, {true, monitor_.find_common_settings(file_settings_hash_)}, *candidate_.menu}};
 }
 
 MenuController::Translation MenuController::translate_prescale(const Command& command) const {

@@ -62,6 +62,14 @@ bool SelectionMonitor::has_majority(uint64_t settings_hash, uint64_t file_id, Ti
   return other_count == 0 || equal_count > other_count;
 }
 
+uint64_t SelectionMonitor::find_common_settings(uint64_t preferred) const {
+  std::map<uint64_t, size_t> counts{{preferred, 0}};
+  for (const auto& [filter, peer] : peers_) ++counts[peer.status.settings_hash];
+  const auto common =
+      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
+  return common->second > counts[preferred] ? common->first : preferred;
+}
+
 SelectionMonitor::Summary SelectionMonitor::summarize_selection(
     uint64_t selection_id, std::optional<uint64_t> description_id, Time now) const {
   std::vector<std::pair<uint16_t, SelectionState>> states;

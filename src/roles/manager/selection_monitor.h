@@ -36,6 +36,8 @@ class SelectionMonitor {
   const SelectionStatus* find_status(uint16_t filter) const;
   /// True unless at least half of the filters started with another cluster file or library.
   bool has_majority(uint64_t settings_hash, uint64_t file_id, Time now) const;
+  /// Returns the most frequent SelectionStatus::settings_hash; `preferred` wins a tie.
+  uint64_t find_common_settings(uint64_t preferred) const;
   /// Without `description_id`, it takes the most frequent one.
   Summary summarize_selection(uint64_t selection_id, std::optional<uint64_t> description_id,
                               Time now) const;
