@@ -13,20 +13,35 @@ constexpr double kTailDeviations = 3;
 constexpr double kBlockShare = 1.0 / 3;
 constexpr Duration kMinBlockBudget = 10ms;
 // The share of its slots that the least loaded filter of a busy farm has free.
-constexpr double kFreeSlotShare = 1.0 / 3;
+constexpr double kFreeSlotShare = 0.5;
+// Slot credits cover this multiple of the mean time that a further block takes to arrive.
+constexpr double kRefillMargin = 2;
+// Until the costs are known, a block is at most this share of the events built so far.
+constexpr double kStartShare = 0.25;
+constexpr double kStartBlockSize = 2;
 // The factor by which each slower transfer raises the estimate of the fastest.
 constexpr double kByteCostDrift = 1.01;
 constexpr Duration kRequestCost = 15us;
+// Where processors limit a transfer, one request costs as much as this many bytes. Where the link
+// does, it costs almost nothing, so at most kMaxRequestTime of a transfer is charged to it.
+constexpr double kRequestBytes = 16'000;
+constexpr Duration kMaxRequestTime = 4 * kRequestCost;
 constexpr double kMaxRequestLoad = 0.5;
 
 }  // namespace
 
-void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count) {
+void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count,
+                          size_t source_count) {
+  built_event_count_ += event_count;
   // A build that outlasted an outage says little about the next one.
   build_seconds_.add_sample(to_seconds(std::min(times.total, kLatencyLimit)));
   event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
   if (byte_count == 0 || times.transfer == 0ns) return;
-  const double sample = to_seconds(times.transfer) / static_cast<double>(byte_count);
+  const auto bytes = static_cast<double>(byte_count);
+  const auto request_count = static_cast<double>(source_count);
+  const double seconds = to_seconds(times.transfer);
+  const double sample = std::max(seconds / (bytes + request_count * kRequestBytes),
+                                 (seconds - request_count * to_seconds(kMaxRequestTime)) / bytes);
   byte_seconds_ = byte_seconds_ > 0 ? std::min(sample, byte_seconds_ * kByteCostDrift) : sample;
 }
 
@@ -44,7 +59,7 @@ double CostModel::get_event_cost(uint32_t slot_count) const {
 
 double CostModel::get_slot_credits(uint32_t slot_count) const {
   const double refill_seconds = build_seconds_.get_value() + to_seconds(kReportInterval);
-  return slot_count * (1 + refill_seconds / selection_seconds_.get_value());
+  return slot_count * (1 + kRefillMargin * refill_seconds / selection_seconds_.get_value());
 }
 
 Duration CostModel::get_block_budget() const {
@@ -57,12 +72,15 @@ Duration CostModel::get_block_budget() const {
 }
 
 double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes) const {
-  const double transfer_seconds = std::max(byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
+  // A block shares the link with the filter's other builds.
+  const double transfer_seconds =
+      std::max(kBuildCredits * byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
   const double wait_seconds = selection_seconds_.get_value() / slot_count;
   const double free_slot_count = std::max(kFreeSlotShare * slot_count, 1.0);
   return std::min(
-      to_seconds(budget) / transfer_seconds,
-      (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds));
+      {to_seconds(budget) / transfer_seconds,
+       (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds),
+       kStartBlockSize + kStartShare * built_event_count_});
 }
 
 double get_min_block_size(double event_rate, size_t source_count, size_t filter_count) {

@@ -36,13 +36,13 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
   filter.is_silent = false;
 }
 
-void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
-                                 uint64_t byte_count) {
+void FilterPool::handle_progress(uint16_t index, const ProgressReport& report, uint64_t byte_count,
+                                 size_t source_count) {
   Filter& filter = modify_filter(index);
   filter.is_silent = false;
   if (!filter.costs && report.times.event_count > 0) filter.costs = farm_costs_;
   const auto add_samples = [&](CostModel& costs) {
-    if (report.build) costs.add_build(*report.build, report.events.count, byte_count);
+    if (report.build) costs.add_build(*report.build, report.events.count, byte_count, source_count);
     costs.add_selections(report.times);
   };
   add_samples(farm_costs_);
@@ -88,8 +88,8 @@ std::optional<FilterPool::Rank> FilterPool::compute_rank(uint16_t index) const {
     return std::nullopt;
   }
   const double event_cost = costs.get_event_cost(status.slot_count);
-  return Rank{event_count * event_cost, filter.costs ? event_cost : INFINITY,
-              combine_seeds(0, index), index};
+  return Rank{static_cast<double>(filter.load.count_events()) * event_cost,
+              filter.costs ? event_cost : INFINITY, combine_seeds(0, index), index};
 }
 
 std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoided, Time now) {

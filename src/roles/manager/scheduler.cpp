@@ -62,7 +62,8 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
 
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
   filters_.record_contact(filter, now);
-  filters_.handle_progress(filter, report, attempt == nullptr ? 0 : attempt->estimated_bytes);
+  filters_.handle_progress(filter, report, attempt == nullptr ? 0 : attempt->estimated_bytes,
+                           ledger_.source_count);
   if (attempt == nullptr) return;
   attempts_.mark_built(filter, *attempt);
   for (const uint32_t index : report.storing_indices) {
