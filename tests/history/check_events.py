@@ -2,11 +2,12 @@
 
 import collections
 import gc
+import json
 import multiprocessing
 
 import plugin_records
 from check_losses import has_fragment_fault
-from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, PATH_NAMES, get_batch_key
+from history_model import FLAG_INCOMPLETE, FLAG_SELECTION_ERROR, get_batch_key
 
 MAX_ATTEMPT_COUNT = 3
 
@@ -47,13 +48,6 @@ class ProducedFragments:
         return plugin_records.compute_event_digest(map(digests.get, sorted(digests)), stamp)
 
 
-def get_prescales(run):
-    """Returns the prescales other than 1, by path name."""
-    return {path["name"]: path["prescale"]
-            for path in run.configuration.get("selection", {}).get("path", [])
-            if path.get("prescale", 1) != 1}
-
-
 def hash_path(run_number, event, path_index):
     def combine_values(first, second):
         return plugin_records.mix_bits(
@@ -61,19 +55,18 @@ def hash_path(run_number, event, path_index):
     return combine_values(combine_values(run_number, event), path_index)
 
 
-def apply_prescales(history, run, event, result):
-    """Returns `result` without the paths that a prescale removes from `event`, and counts them."""
-    for name, prescale in get_prescales(run).items():
-        index = PATH_NAMES.index(name)
-        if result >> index & 1:
-            is_kept = prescale != 0 and hash_path(run.number, event, index) % prescale == 0
-            history.statistics.update({f"passed_{name}": 1, f"kept_{name}": int(is_kept)})
-            result &= ~0 if is_kept else ~(1 << index)
+def apply_prescales(run, event, result):
+    """Returns `result` without the paths that a prescale removes from `event`."""
+    for index, prescale in enumerate(run.get_prescales(event)):
+        value = hash_path(run.number, event, index)
+        is_kept = prescale > 0 and (value % int(prescale) == 0 if prescale == int(prescale)
+                                    else (value >> 11) * prescale < 2**53)
+        result &= ~0 if is_kept else ~(1 << index)
     return result
 
 
 def check_verdict(history, run, event, attempts):
-    """`attempts` has the filter and result of each selection of exactly the outcome's fragments."""
+    """`attempts` has the filter and result of each selection of its fragments by its menu."""
     outcome = run.outcomes[event]
     subject = f"run={run.number} event={event}"
     flags, paths = (outcome.kept["flags"], outcome.kept["paths"]) if outcome.kept else (0, 0)
@@ -91,8 +84,10 @@ def check_verdict(history, run, event, attempts):
         return
     result = results.pop()
     is_error = result >= plugin_records.RESULT_ERROR
-    if not is_error:
-        result = apply_prescales(history, run, event, result)
+    if result and not is_error:
+        fired, result = result, apply_prescales(run, event, result)
+        history.path_results[run.number, event] = (fired, result)
+        history.statistics["prescaled"] += fired != result
     history.expect_equal("verdicts", f"{subject} (kept, selection error, paths)",
                          (bool(outcome.kept), bool(flags & FLAG_SELECTION_ERROR), paths),
                          (result != 0, is_error, 0 if is_error else result))
@@ -113,10 +108,11 @@ def check_event(history, produced, event, verdicts, copies):
     if not masks[-1] <= outcome.missing.keys():
         history.report("masks", f"{subject} ignores the mask of sources={masks[-1]}")
     attempts = []
-    for filter_index, digest, result, damaged_source in verdicts:
+    for filter_index, digest, result, damaged_source, accept_modulus in verdicts:
         damaged = {damaged_source} - {plugin_records.NO_SOURCE}
         if digest == produced.compute_digest(event, fragments, outcome.missing, damaged):
-            attempts.append((filter_index, result))
+            if accept_modulus == json.loads(run.menu["parameters"]).get("accept_modulus", 10):
+                attempts.append((filter_index, result))
         elif digest not in (produced.compute_digest(event, fragments, missing, damaged)
                             for missing in masks):
             history.report("selection_input", f"{subject}: filter:{filter_index} selected "
@@ -191,7 +187,8 @@ def check_blocks_in_parallel(history, job_count, verdicts, copies):
         history.violations.clear()
         inherited_statistics = history.statistics.copy()
         check_blocks(history, slice(index, None, job_count), verdicts, copies)
-        connection.send((history.violations, history.statistics - inherited_statistics))
+        connection.send((history.violations, history.statistics - inherited_statistics,
+                         history.path_results))
 
     gc.freeze()  # A collection in a child would copy every page of the history.
     context = multiprocessing.get_context("fork")
@@ -202,7 +199,8 @@ def check_blocks_in_parallel(history, job_count, verdicts, copies):
         sender.close()
         receivers.append(receiver)
     for receiver in receivers:
-        violations, statistics = receiver.recv()
+        violations, statistics, path_results = receiver.recv()
+        history.path_results.update(path_results)
         history.statistics.update(statistics)
         for check, messages in violations.items():
             history.violations[check] += messages

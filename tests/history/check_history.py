@@ -10,6 +10,7 @@ from check_answers import check_answers
 from check_events import check_events
 from check_hardware import check_hardware
 from check_losses import check_losses
+from check_menus import check_menus
 from check_reports import check_report
 from check_timing import check_timing
 from check_transfer import check_transfer
@@ -25,6 +26,7 @@ def check_history(summaries, client_records, faults, job_count=1):
                   check_transfer):
         check(history)
     check_events(history, job_count)
+    check_menus(history)
     return history
 
 

@@ -37,6 +37,9 @@ def check_sync_before_commit(history, run):
     nodes = ["trigger:0", *(f"storage:{node['node']}" for node in history.storage)]
     intervals = [(node, start, end) for node in nodes
                  for start, end in list_fault_intervals(history, run, node, ["slow_sync"])]
+    # The generator records a trigger this long before it fires.
+    lookahead = 0 if run.has_hardware else parse_quantity(
+        run.configuration.get("trigger", {}).get("lookahead", "100ms"))
     for node, start, end in intervals:
         for event in run.outcomes.keys() & run.trigger_times.keys():
             block = run.outcomes[event].block
@@ -45,7 +48,7 @@ def check_sync_before_commit(history, run):
             if (latency is not None and (node == "trigger:0" or block["kept"] and node in holders)
                     and start + SLACK_S <= run.trigger_times[event] / 1e9 <= end - SLACK_S):
                 history.statistics["delayed_syncs"] += 1
-                if latency / 1e9 < min(delays):
+                if latency / 1e9 < min(delays) - (lookahead if node == "trigger:0" else 0):
                     history.report("sync_before_commit", f"run={run.number} event={event} has "
                                    f"latency={latency}, below one sync of {node}")
 

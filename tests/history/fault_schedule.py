@@ -186,7 +186,8 @@ def draw_scenario(seed, run_count=2, duration=10):
         incident_count = round(duration * generator.choice(incident_rates))
         scenario["fault"] += drawer.draw_run_faults(run, duration, incident_count)
     slot_count = generator.choice([1, 4, 8])
-    scenario["selection"]["slots"] = slot_count
+    scenario["selection"].update(slots=slot_count,
+                                 worker_start=generator.choice(["fork", "fork", "spawn"]))
     selection.update(sleep_us=selection["sleep_us"] * slot_count,
                      slow_modulus=generator.choice([0, 1000]))
     return scenario

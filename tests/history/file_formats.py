@@ -159,6 +159,21 @@ def unpack_rejected_ranges(record):
     return ranges
 
 
+def unpack_path_counts(record):
+    """Yields the path, and its counts before and after the prescale, from a PathCounts record."""
+    numbers = []
+    value = shift = 0
+    for byte in record["packed_counts"]:
+        value, shift = value | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            numbers.append(value)
+            value = shift = 0
+    path = -1
+    for skipped_count, fired, kept in zip(*[iter(numbers)] * 3, strict=True):
+        path += skipped_count + 1
+        yield path, fired, kept
+
+
 def decode_entry(body):
     decoder = Decoder(body)
     entry = decoder.read_value(

@@ -44,6 +44,9 @@ class Run:
     # For each record with outcomes: its `payload_bytes` and its `blocks`.
     outcome_records: list = dataclasses.field(default_factory=list)
     luminosity_blocks: list = dataclasses.field(default_factory=list)
+    menu: dict | None = None  # The MenuRecord.
+    prescale_changes: list = dataclasses.field(default_factory=list)
+    prescale_starts: list = dataclasses.field(default_factory=list)  # Their first events.
     reservations: list = dataclasses.field(default_factory=list)
     chunks: list = dataclasses.field(default_factory=list)
     trigger_times: dict = dataclasses.field(default_factory=dict)
@@ -71,6 +74,13 @@ class Run:
 
     def get_origin_unix_s(self):
         return (self.origin_unix_ns or self.start["unix_time_ns"]) / 1e9
+
+    def get_prescales(self, event):
+        prescales = [path["prescale"] for path in self.menu["paths"]]
+        for change in self.prescale_changes[:bisect.bisect(self.prescale_starts, event)]:
+            for row in change["prescales"]:
+                prescales[row["path"]] = row["prescale"]
+        return prescales
 
     def get_latency(self, event):
         """Returns nanoseconds, or None if the ledger has no commit time."""
@@ -110,6 +120,7 @@ class History:
         self.faults = faults
         self.violations = collections.defaultdict(list)
         self.statistics = collections.Counter()
+        self.path_results = {}  # By run and event: the paths that fired, and those that kept it.
         (self.storage, self.verdicts, self.observed_latencies, incarnations, chunks, lineages,
          errors) = ([item for summary in summaries for item in summary[name]]
                     for name in ("storage", "verdicts", "observed_latencies", "incarnations",
@@ -180,6 +191,12 @@ class History:
                 self.report("runs", f"run={record['run']} is not a new number")
             self.runs[record["run"]] = Run(record["run"], record,
                                            tomllib.loads(record["configuration"]))
+        elif kind == "menu" and run:
+            run.menu = record
+        elif kind == "prescale_change" and run:
+            run.prescale_changes.append(record)
+        elif kind == "prescale_start" and run:
+            run.prescale_starts.append(record["first_event"])
         elif kind == "relocation":
             self.add_relocation(record)
         elif kind == "trigger_restart" and run and record["is_record_lost"]:

@@ -118,12 +118,13 @@ def collect_observed_latencies(source_paths, selection_paths):
 
 
 def summarize_selection(path):
-    """Returns rows of run, event, filter, event digest, result and first damaged source."""
+    """Returns rows of run, event, filter, event digest, result, damaged source and modulus."""
     rows = []
-    filter_index = None
+    filter_index = accept_modulus = None
     for kind, result, source, run, event, time, digest, _ in read_records(path):
         if kind == START:
-            filter_index = source
+            filter_index, accept_modulus = source, event
         else:
-            rows.append([run, event, filter_index, shorten_digest(digest, time), result, source])
+            rows.append([run, event, filter_index, shorten_digest(digest, time), result, source,
+                         accept_modulus])
     return rows

@@ -15,6 +15,8 @@ import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from fault_schedule import format_value
+
 REQUEST_TIMEOUT_S = 3
 STATUS_MEMBERS = ("epoch", "sequence", "run", "state", "triggered", "accepted", "rejected",
                   "incomplete", "in_flight", "vetoed", "first_event", "decided_below", "settled",
@@ -41,6 +43,7 @@ class Client:
             self.connect = functools.partial(
                 http.client.HTTPSConnection, context=ssl.create_default_context(
                     cafile=config_path.parent / security["tls_directory"] / "ca.crt"))
+        self.selection = tables.get("selection", {})
         self.output = output
         self.output_lock = threading.Lock()
         self.stopping = threading.Event()
@@ -126,6 +129,24 @@ class Client:
                 if is_committed:
                     self.send_command(command)  # A repetition must have no effect.
 
+    def draw_menu(self, generator):
+        menu = {key: self.selection[key] for key in self.selection.keys() & {"plugin", "path"}}
+        parameters = menu["parameters"] = dict(self.selection["parameters"])
+        parameters["accept_modulus"] = parameters.get("accept_modulus", 10) + generator.randrange(3)
+        return f"selection = {format_value(menu)}"
+
+    def send_changes(self, generator, mean_interval):
+        """Sends the commands that have no inverse."""
+        while not self.stopping.wait(generator.expovariate(1 / mean_interval)):
+            path, value = generator.choice(["first", "second"]), generator.choice([0, 1, 1, 1.5, 3])
+            prescale = {"command": "prescale", "prescales": f"{path}={value}"}
+            command = generator.choice([
+                prescale, prescale, {"command": "resync"},
+                {"command": "configure", "menu": self.draw_menu(generator)}])
+            command.update(user="history", request_id=random.SystemRandom().randrange(1, 2**63))
+            if self.send_command(command):
+                self.send_command(command)
+
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
@@ -134,7 +155,8 @@ def main():
     parser.add_argument("--output", type=Path, required=True, help="records are appended")
     parser.add_argument("--duration", type=float, help="seconds; the default is until SIGTERM")
     parser.add_argument("--command-interval", type=float, default=0,
-                        help="mean seconds between a mask, drain or pause; 0 sends none")
+                        help="mean seconds between a mask, drain or pause, and between a "
+                             "prescale, configure or resync; 0 sends none")
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
     with arguments.output.open("a") as output:
@@ -147,6 +169,8 @@ def main():
                       (client.poll_events, (manager, random.Random(generator.random())))]
         if arguments.command_interval:
             tasks.append((client.send_commands, (generator, arguments.command_interval)))
+            tasks.append((client.send_changes, (random.Random(generator.random()),
+                                                arguments.command_interval)))
         with ThreadPoolExecutor(len(tasks)) as executor:
             futures = [executor.submit(task, *values) for task, values in tasks]
             client.stopping.wait(arguments.duration)

@@ -45,7 +45,7 @@ struct Record {
   uint8_t result;   // kVerdict.
   uint16_t source;  // kStart: the node index. kVerdict: the first damaged source.
   uint32_t run;
-  uint64_t event;           // kStart: `mean_size`.
+  uint64_t event;           // kStart: `mean_size` or `accept_modulus`.
   int64_t trigger_time_ns;  // kStart: `drop_modulus`.
   uint64_t digest;          // kStart: the key. kFragment: the token. kVerdict: the event digest.
   int64_t unix_time_ns;
@@ -72,14 +72,15 @@ int64_t read_unix_time_ns() {
 
 bool is_multiple(uint64_t value, uint64_t modulus) { return modulus != 0 && value % modulus == 0; }
 
-// One file for each plug-in instance. Writes are unbuffered, so they survive SIGKILL.
+// One file for each plug-in instance, which forked workers share. Writes are unbuffered, so they
+// survive SIGKILL.
 class RecordFile {
  public:
   RecordFile(const nlohmann::json& parameters, const std::string& prefix) {
     const std::filesystem::path directory = parameters.at("record_directory").get<std::string>();
     std::filesystem::create_directories(directory);
     path_ = directory / (prefix + "-" + std::to_string(draw_key()) + ".records");
-    descriptor_ = open(path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
+    descriptor_ = open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_EXCL | O_CLOEXEC, 0644);
     if (descriptor_ < 0) throw std::system_error(errno, std::generic_category(), path_.string());
   }
   RecordFile(const RecordFile&) = delete;
@@ -87,8 +88,8 @@ class RecordFile {
 
   // Removes the file of an instance that was created only for validation.
   ~RecordFile() {
+    if (lseek(descriptor_, 0, SEEK_END) <= off_t{sizeof(Record)}) unlink(path_.c_str());
     close(descriptor_);
-    if (record_count_ <= 1) unlink(path_.c_str());
   }
 
   void append_records(const Record* records, size_t count) {
@@ -97,14 +98,12 @@ class RecordFile {
       std::perror(path_.c_str());
       std::abort();
     }
-    record_count_ += count;
   }
   void append_record(const Record& record) { append_records(&record, 1); }
 
  private:
   std::filesystem::path path_;
   int descriptor_;
-  size_t record_count_ = 0;
 };
 
 // A payload is a token, pseudo-random bytes and a CRC-32 of both. The token depends on a key that
@@ -241,8 +240,8 @@ class Selection {
         slow_modulus_(parameters.value("slow_modulus", 0U)),
         sleep_time_(parameters.value("sleep_us", 0U)),
         file_(parameters, "selection") {
-    file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0, 0, 0, 0,
-                         read_unix_time_ns()});
+    file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0,
+                         accept_modulus_, 0, 0, read_unix_time_ns()});
   }
 
   int select_event(const talvik_event& event, uint64_t* paths) {

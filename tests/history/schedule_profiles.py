@@ -149,6 +149,7 @@ class ProfileDrawer(FaultDrawer):
         self.keep_faults(0.3)
         self.choose_address_count()
         target = self.random.choice(["trigger:0", "storage:0", "storage:1"])
+        self.scenario["trigger"]["lookahead"] = "0s"
         self.scenario["fault"] += [
             {"run": run, "at": "0ms", "for": format_time(self.duration), "action": "slow_sync",
              "target": target, "delay": "80ms"}

@@ -121,7 +121,8 @@ class Tamperer:
         self.ledger = max((node["ledger"] for node in summary["storage"]), key=len)
         self.entry, self.block = next(
             (entry, record) for entry in self.ledger for record in entry["records"]
-            if record["type"] == "outcome" and record["kept"])
+            if record["type"] == "outcome" and record["kept"] and record["kept"][0]["paths"])
+        self.menu = next(record for record in self.list_records("menu") if record["run"])
         self.node = next(node for node in summary["storage"] if node["batches"])
         self.batch = self.node["batches"][0]
         self.event = self.batch["events"][0]
@@ -183,16 +184,23 @@ class Tamperer:
                             "run": 1, "start_s": -10, "end_s": 10})
 
     def tamper_ignored_prescale(self):
-        self.add_configuration('[[selection.path]]\nname = "first"\nprescale = 100')
+        self.menu["paths"][0]["prescale"] = 100
+
+    def tamper_unrequested_menu(self):
+        self.tamper_ignored_prescale()
+
+    def tamper_verdict_of_other_menu(self):
+        for row in self.verdicts:
+            row[6] += 1
+
+    def tamper_counted_losing_attempt(self):
+        self.entry["records"].append(self.list_records("path_counts")[0])
 
     def tamper_one_prescaled_event(self):
-        """One event wrongly keeps its path, which is within the tolerance of the totals."""
-        self.add_configuration('[[selection.path]]\nname = "second"\nprescale = 1000000')
-        for row in self.summary["verdicts"]:
-            row[4] = 2 if row in self.verdicts else min(row[4], 1)
-        for block in self.list_records("outcome"):
-            for kept in block["kept"]:
-                kept["paths"] = 1 + (block["first_event"] + kept["index"] == self.event["event"])
+        """One event loses a path whose prescale would remove it from one event in 1,000,000."""
+        for path in self.menu["paths"]:
+            path["prescale"] = 1.000001
+        self.block["kept"][0]["paths"] &= self.block["kept"][0]["paths"] - 1
 
     def tamper_short_run_after_separate_kills(self):
         self.tamper_short_run()
@@ -343,7 +351,8 @@ EXPECTED_CHECKS = {
     "one_prescaled_event": "verdicts", "short_run_after_separate_kills": "run_length",
     "null_time_of_recorded_trigger": "told_outcomes", "damage_in_truncated_file": "format",
     "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
-    "kept_event_also_rejected": "one_outcome"}
+    "kept_event_also_rejected": "one_outcome", "unrequested_menu": "menus",
+    "verdict_of_other_menu": "verdicts", "counted_losing_attempt": "path_counts"}
 
 
 @pytest.mark.parametrize("defect", EXPECTED_CHECKS)
