@@ -100,11 +100,14 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
   simulator_.require(run.state != RunState::kStopped || event.is_decided,
                      "no outcome: run={} event={} was triggered after the run stopped", trigger.run,
                      trigger.event);
+  // An interrupted run has no clock, so the triggers that the ledger has counted fire at once.
+  const bool may_lack_clock = run.state >= RunState::kDraining && run.trigger_stop_count > 0;
   const Duration elapsed_time = simulator_.get_time() - run.start_time;
-  simulator_.require(Duration(trigger.time_ns) <= elapsed_time + elapsed_time / kDriftDivisor + 1ms,
-                     "early trigger: run={} event={} has time={:.4f}s after {:.4f}s", trigger.run,
-                     trigger.event, to_seconds(Duration(trigger.time_ns)),
-                     to_seconds(elapsed_time));
+  simulator_.require(
+      Duration(trigger.time_ns) <= elapsed_time + elapsed_time / kDriftDivisor + 1ms ||
+          may_lack_clock,
+      "early trigger: run={} event={} has time={:.4f}s after {:.4f}s", trigger.run, trigger.event,
+      to_seconds(Duration(trigger.time_ns)), to_seconds(elapsed_time));
   event.trigger_time_ns = trigger.time_ns;
 }
 
@@ -157,6 +160,7 @@ void EventChecker::observe_record_damage() {
 
 void EventChecker::check_response(SourceId source, const FragmentResponse& response,
                                   ByteView payload) {
+  if (response.run == get_run() && runs_.back().state == RunState::kStopped) return;
   for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
        ++event) {
     const auto& fragment = *reinterpret_cast<const FragmentHeader*>(payload.data());
@@ -232,6 +236,9 @@ void EventChecker::check_outcome(const BlockOutcome& outcome) {
                      "late outcome: run={} is not open", outcome.run);
   for (uint32_t index = 0; index < outcome.event_count; ++index) {
     const EventNumber event = outcome.first_event + index;
+    simulator_.require(hardware_ == nullptr || get_event(outcome.run, event).trigger_time_ns,
+                       "unbalanced: run={} event={} has an outcome and never fired", outcome.run,
+                       event);
     check_verdict(outcome, index);
     simulator_.require(!std::exchange(get_event(outcome.run, event).is_decided, true),
                        "second outcome: run={} event={}", outcome.run, event);
@@ -344,13 +351,15 @@ void EventChecker::change_state(const RunStateChange& change) {
   simulator_.require(run.decided_below == end_event && run.luminosity_block_count > 0,
                      "unbalanced: run={} has triggers below {} and outcomes below {}", change.run,
                      end_event, run.decided_below);
+  const bool has_lost_counters =
+      hardware_ != nullptr && hardware_->get_run(change.run).has_lost_power;
   for (size_t index = end_event - run.first_event; index < run.events.size(); ++index) {
     const EventHistory& event = run.events[index];
-    simulator_.require(!event.is_decided && !event.trigger_time_ns,
+    simulator_.require(!event.is_decided && (!event.trigger_time_ns || has_lost_counters),
                        "unbalanced: run={} stopped at event={} and omits event={}", change.run,
                        end_event, run.first_event + index);
   }
-  if (hardware_ != nullptr) check_hardware_counters();
+  if (hardware_ != nullptr && !has_lost_counters) check_hardware_counters();
 }
 
 void EventChecker::check_hardware_counters() {
@@ -361,8 +370,9 @@ void EventChecker::check_hardware_counters() {
   simulator_.require(expected.is_stopped, "unbalanced: run={} stopped before the hardware",
                      get_run());
   simulator_.require(
-      run.vetoed_count == expected.vetoed_count && excess_time > -1ms &&
-          (excess_time < 1ms || (run.has_damaged_record && !run.trigger_restarts.empty())),
+      excess_time > -1ms &&
+          (run.has_damaged_record ? run.vetoed_count <= expected.vetoed_count
+                                  : run.vetoed_count == expected.vetoed_count && excess_time < 1ms),
       "wrong dead time: run={} has vetoed_count={} and {:.4f}s dead or paused, the hardware {} and "
       "{:.4f}s",
       get_run(), run.vetoed_count, to_seconds(run.inactive_time), expected.vetoed_count,

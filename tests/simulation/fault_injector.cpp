@@ -207,6 +207,12 @@ void FaultInjector::impair_log(Duration duration) {
 
 void FaultInjector::impair_hardware_link(Duration duration) {
   TriggerHardware& hardware = *cluster_.get_hardware();
+  // Before the ledger has counted a trigger, no node can tell a lost run from one that never began.
+  const RunHistory& run = cluster_.get_run();
+  if (run.reserved_end > run.first_event && simulator_.draw_chance(0.15)) {
+    simulator_.trace("fault: the hardware loses power");
+    return hardware.lose_power();
+  }
   hardware.loss_probability = simulator_.draw_choice({0.0, 0.3, 1.0});
   hardware.late_probability = simulator_.draw_choice({0.1, 1.0});
   simulator_.trace("fault: impair the hardware's link loss_probability={} for {:.3f}s",

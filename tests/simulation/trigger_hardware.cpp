@@ -16,7 +16,8 @@ class TriggerHardware::Device final : public TriggerDevice {
 
   int apply_transition(const talvik_trigger_transition& transition, Time now,
                        std::string& error) override {
-    if (transition.sequence != sequence_) begin_transition(transition);
+    if (transition.sequence != sequence_ || transition.run_id != write_.run_id)
+      begin_transition(transition);
     if (result_ != TALVIK_OK) send_write(now);
     if (result_ == TALVIK_FAILED) error = "the hardware has a higher fencing token";
     return result_;
@@ -49,6 +50,7 @@ class TriggerHardware::Device final : public TriggerDevice {
     next_write_time_ = {};
     reply_number_ = write_.number;
     write_.fencing_token = transition.fencing_token;
+    write_.run_id = transition.run_id;
     write_.credit_limit = transition.credit_limit;
     write_.transition = transition;
     write_.transition->counters = nullptr;
@@ -187,7 +189,18 @@ std::unique_ptr<FragmentSource> TriggerHardware::create_front_end(
   return std::make_unique<FrontEnd>(*this, readout, std::move(source));
 }
 
+void TriggerHardware::lose_power() {
+  runs_[run_].is_stopped = runs_[run_].has_lost_power = true;
+  run_ = 0;
+  mode_ = TALVIK_TRANSITION_STOP;
+  last_write_ = {};
+  records_.clear();
+  // The restart outlasts every write that was sent before the power failed.
+  ready_time_ = simulator_.get_time() + kMaxLateDelay;
+}
+
 std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& write) {
+  if (simulator_.get_time() <= ready_time_) return std::nullopt;
   if (write.fencing_token < last_write_.first) return Reply{write.number, TALVIK_FAILED};
   if (std::pair(write.fencing_token, write.number) <= last_write_) return std::nullopt;
   last_write_ = {write.fencing_token, write.number};
@@ -198,6 +211,7 @@ std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& 
                      write.transition->kind, write.transition->run, write.fencing_token, result);
     if (result != TALVIK_OK) return Reply{write.number, result};
   }
+  if (run_ == 0 || write.run_id != run_id_) return Reply{write.number, TALVIK_NO_RUN};
   credit_limit_ = write.credit_limit;
   while (!records_.empty() && records_.front().event < write.acknowledged_end) records_.pop_front();
   const HardwareRun& run = runs_[run_];

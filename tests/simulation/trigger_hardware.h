@@ -27,6 +27,7 @@ struct HardwareRun {
   uint64_t overflow_count = 0;            ///< The records that it had no room for.
   std::vector<EventNumber> reset_events;  ///< The next event at each reset of the front ends.
   bool is_stopped = false;
+  bool has_lost_power = false;  ///< While it held the counters of this run.
 
   EventNumber get_next_event() const { return first_event + trigger_times_ns.size(); }
 };
@@ -56,6 +57,9 @@ class TriggerHardware {
   std::unique_ptr<FragmentSource> create_front_end(Process& readout,
                                                    std::unique_ptr<FragmentSource> source);
 
+  /// Forgets the run, its counters and records, and the fencing token.
+  void lose_power();
+
   /// An empty log if the hardware never started `run`.
   const HardwareRun& get_run(RunNumber run) { return runs_[run]; }
   const HardwareSettings& get_settings() const { return settings_; }
@@ -67,6 +71,7 @@ class TriggerHardware {
 
   struct Write {
     uint64_t fencing_token = 0;
+    uint64_t run_id = 0;
     uint64_t number = 0;  // Orders the writes with one token.
     EventNumber credit_limit = 0;
     EventNumber acknowledged_end = 0;  // The process has the lower records.
@@ -96,6 +101,7 @@ class TriggerHardware {
   std::map<SourceId, FrontEnd*> front_ends_;
   std::deque<talvik_trigger_record> records_;
   std::pair<uint64_t, uint64_t> last_write_;  // Its token and number.
+  Duration ready_time_{};
   RunNumber run_ = 0;
   uint64_t run_id_ = 0;
   uint32_t mode_ = TALVIK_TRANSITION_STOP;  // PAUSE, HOLD, RESUME or STOP.
