@@ -265,7 +265,7 @@ class EmulatedFilter final : public EmulatedNode {
     const uint32_t payload_bytes =
         event_bytes -
         std::min<uint32_t>(event_bytes, sizeof(FragmentHeader) * config_.cluster.readouts);
-    if (random_.draw_uniform() >= config_.selection.accept_fraction) {
+    if (random_.draw_uniform() >= config_.scenario.selection.accept_fraction) {
       return progress.rejected.push_back({index, payload_bytes});
     }
     sender_.send_report(OutcomeReport{.outcome = {.run = block.run,
@@ -291,8 +291,8 @@ class EmulatedFilter final : public EmulatedNode {
 
   using DueVerdict = std::tuple<Time, AttemptId, uint32_t>;
 
-  Random random_{combine_seeds(config_.seed, id_.index)};
-  FilterHeartbeat heartbeat_{config_};
+  Random random_{combine_seeds(config_.scenario.seed, id_.index)};
+  FilterHeartbeat heartbeat_{config_.cluster.filters, config_.manager.hedge_timeout};
   ReportSender sender_{manager_};
   std::map<AttemptId, Block> blocks_;
   std::map<AttemptId, ProgressReport> progress_;

@@ -3,6 +3,8 @@
 #include "cli/subcommand.h"
 #include "config/describe.h"
 #include "config/load.h"
+#include "etcd/etcd_endpoints.h"
+#include "plugin/plugin_source.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/trigger/loader.h"
 
@@ -15,6 +17,15 @@ struct CheckOptions {
   bool list_nodes = false;
 };
 
+/// Loads each plug-in library, but creates no instance, so it touches no hardware.
+void check_named_files(const Config& config) {
+  check_selection_library(config);
+  check_trigger_library(config.trigger.plugin);
+  for (SourceId source = 0; source < config.cluster.readouts; ++source)
+    identify_source_plugin(config, source);
+  find_tls_files(config, TlsIdentity::kClient);
+}
+
 SubcommandAction define_check(CLI::App& parser) {
   auto options = std::make_shared<CheckOptions>();
   parser.add_option("file", options->file, "Scenario or cluster file")->required();
@@ -23,8 +34,7 @@ SubcommandAction define_check(CLI::App& parser) {
   parser.add_flag("--nodes", options->list_nodes, "List each node's address, ports and directory");
   return [options] {
     const Config config = load_config(options->file, options->overrides);
-    check_selection_library(config);
-    check_trigger_library(config.trigger.plugin);
+    check_named_files(config);
     fmt::print("{}", options->list_nodes ? describe_nodes(config) : describe_config(config));
     return 0;
   };

@@ -16,16 +16,29 @@ std::shared_ptr<ServiceOptions> add_service_options(CLI::App& parser) {
   return options;
 }
 
-int start_cluster(const ServiceOptions& options) {
+int start_cluster(ServiceOptions options) {
   const Config config = load_service_config(options);
   if (needs_private_network(config)) {
     throw InputError(
         "[network], partition and throttle need a private network, which no operator could reach; "
         "use talvik run");
   }
-  if (!config.faults.empty())
+  if (std::ranges::any_of(config.scenario.nodes,
+                          [](const auto& node) { return node.second.speed != 1; })) {
+    throw InputError("node.speed belongs to a scenario; use talvik run");
+  }
+  if (!config.scenario.faults.empty() && !config.hosts.empty()) {
+    throw InputError("[[fault]] belongs to a scenario, not to a cluster file with [[host]] tables");
+  }
+  options.applies_fragment_faults = !config.scenario.faults.empty();
+  if (options.applies_fragment_faults)
     std::cerr << "only the fragment faults of [[fault]] apply; the rest need talvik run\n";
   return start_service(config, options);
+}
+
+void add_override_option(CLI::App& parser, ServiceOptions& options) {
+  parser.add_option("--set", options.overrides, "Override a key: TABLE.KEY=VALUE")
+      ->allow_extra_args(false);
 }
 
 void add_timeout_option(CLI::App& parser, ServiceOptions& options) {
@@ -37,10 +50,16 @@ void add_timeout_option(CLI::App& parser, ServiceOptions& options) {
 SubcommandAction define_up(CLI::App& parser) {
   auto options = add_service_options(parser);
   parser.get_option("file")->required();
-  parser.add_option("--set", options->overrides, "Override a key: TABLE.KEY=VALUE")
-      ->allow_extra_args(false);
+  add_override_option(parser, *options);
   parser.add_flag("--foreground", options->foreground, "Supervise until SIGTERM or SIGINT");
   return [options] { return run_interruptible([&] { return start_cluster(*options); }); };
+}
+
+SubcommandAction define_reload(CLI::App& parser) {
+  auto options = add_service_options(parser);
+  add_override_option(parser, *options);
+  add_timeout_option(parser, *options);
+  return [options] { return reload_service(*options); };
 }
 
 SubcommandAction define_down(CLI::App& parser) {
@@ -53,6 +72,8 @@ SubcommandAction define_down(CLI::App& parser) {
 
 const bool kRegistered =
     register_subcommand("up", "Start and supervise this host's nodes", define_up) &&
+    register_subcommand("reload", "Add or retire filters and storage nodes of a running cluster",
+                        define_reload) &&
     register_subcommand("down", "Stop the nodes that talvik up started", define_down);
 
 }  // namespace

@@ -35,6 +35,12 @@ NodeSelector parse_static_selector(std::string_view text, const ClusterConfig& c
   return selector;
 }
 
+std::vector<uint16_t> list_ports(const NodeConfig& node) {
+  std::vector ports = {node.endpoint.port, node.http_port, node.peer_port, node.supervisor_port};
+  std::erase(ports, 0);
+  return ports;
+}
+
 void read_cluster(TableReader& table, Config& config) {
   ClusterConfig& cluster = config.cluster;
   table.read_integer("readouts", cluster.readouts, 1, kMaxReadouts);

@@ -1,4 +1,4 @@
-// The [cluster], [security], [[host]] and [[node]] tables.
+// The [cluster], [security], [[host]], [[node]] and [restart] tables.
 #pragma once
 
 #include <filesystem>
@@ -41,13 +41,14 @@ struct HostConfig {
   std::vector<NodeSelector> nodes;
 };
 
-/// A [[node]] table: settings of the nodes in `target`.
-struct NodeOverride {
-  NodeSelector target;
-  std::optional<double> speed;
-  std::optional<uint16_t> rack;
-  std::optional<double> link_rate;  ///< Bits per second.
-  std::optional<uint64_t> buffer_size;
+/// What the launcher does when a node exits without being told to.
+enum class RestartPolicy : uint8_t { kNever, kOnFailure };
+
+struct RestartConfig {
+  RestartPolicy policy = RestartPolicy::kOnFailure;
+  uint32_t budget = 3;  ///< The most restarts of one node within `window`.
+  Duration window = 60s;
+  Duration delay = 100ms;
 };
 
 struct Endpoint {
@@ -57,10 +58,10 @@ struct Endpoint {
 
 /// The resolved settings of one process.
 struct NodeConfig {
-  Endpoint endpoint;  ///< The node protocol; the client port for etcd. Filters have port 0.
-  /// HTTP for a manager, a storage node or the trigger; the peer port for etcd.
-  uint16_t second_port = 0;
-  uint16_t third_port = 0;               ///< The supervisor of an etcd member.
+  Endpoint endpoint;       ///< The node protocol; the client port for etcd. Filters have port 0.
+  uint16_t http_port = 0;  ///< Manager, storage and trigger.
+  uint16_t peer_port = 0;  ///< etcd.
+  uint16_t supervisor_port = 0;          ///< etcd.
   std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
   uint32_t max_payload_size = 0;         ///< Readout.
   uint64_t buffer_size = 0;              ///< Readout.
@@ -71,8 +72,9 @@ struct NodeConfig {
   uint16_t rack = 0;
   /// Storage: the two copies of a batch are never on nodes with the same non-zero value.
   uint16_t failure_domain = 0;
-  double speed = 1;      ///< 0.5 means half as fast.
-  double link_rate = 0;  ///< Bits per second, from [network] and [[node]]; 0 means unlimited.
 };
+
+/// Returns the ports on which `node` listens.
+std::vector<uint16_t> list_ports(const NodeConfig& node);
 
 }  // namespace talvik

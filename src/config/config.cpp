@@ -43,9 +43,9 @@ std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selec
 double get_mean_byte_rate(const Config& config) {
   double event_size = 0;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    event_size += get_mean_payload_size(config.fragments, source) + sizeof(FragmentHeader);
+    event_size += get_mean_payload_size(config, source) + sizeof(FragmentHeader);
   }
-  return get_sustained_rate(config.trigger) * event_size;
+  return get_sustained_rate(config.scenario.generator) * event_size;
 }
 
 uint64_t get_max_event_size(const Config& config) {

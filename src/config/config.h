@@ -6,18 +6,18 @@
 
 #include "config/cluster_config.h"
 #include "config/etcd_config.h"
-#include "config/fault_config.h"
 #include "config/fragments_config.h"
 #include "config/network_config.h"
 #include "config/role_config.h"
+#include "config/scenario.h"
 #include "config/selection_config.h"
 #include "config/storage_config.h"
 #include "config/trigger_config.h"
 
 namespace talvik {
 
+/// Every member but `scenario` is what an operator decides, or follows from that.
 struct Config {
-  uint64_t seed = 1;
   ClusterConfig cluster;
   SecurityConfig security;
   TriggerConfig trigger;
@@ -28,13 +28,11 @@ struct Config {
   SelectionConfig selection;
   StorageConfig storage;
   EtcdConfig etcd;
-  NetworkConfig network;
   TcpConfig tcp;
   PullConfig pull;
   RestartConfig restart;
-  std::vector<FaultConfig> faults;
-  std::vector<HostConfig> hosts;  ///< Empty means that all nodes are on 127.0.0.1.
-  std::vector<NodeOverride> node_overrides;
+  Scenario scenario;
+  std::vector<HostConfig> hosts;       ///< Empty means that all nodes are on 127.0.0.1.
   std::map<NodeId, NodeConfig> nodes;  ///< Every process of the cluster.
   /// From `cluster.retired`. These nodes keep their indices and ports, but do not run.
   std::set<NodeId> retired_nodes;
@@ -49,6 +47,11 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role);
 /// Returns the nodes that `selector` names. For "leader", "busiest" and "any", returns all nodes
 /// of the role.
 std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selector);
+
+/// The mean over event classes and empty fragments, without timed overrides and the size cap.
+double get_mean_payload_size(const Config& config, SourceId source);
+/// Returns `max_size` if set, or else a size far in the tail of the source's distribution.
+uint32_t get_max_payload_size(const Config& config, SourceId source);
 
 /// The bytes of the largest possible event, fragment headers included.
 uint64_t get_max_event_size(const Config& config);

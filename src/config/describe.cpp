@@ -14,7 +14,7 @@ std::string describe_config(const Config& config) {
   std::map<std::pair<uint32_t, uint64_t>, IndexList> sources_by_sizes;
   for (SourceId source = 0; source < cluster.readouts; ++source) {
     const NodeConfig& readout = config.nodes.at({Role::kReadout, source});
-    event_size += get_mean_payload_size(config.fragments, source);
+    event_size += get_mean_payload_size(config, source);
     total_buffer_size += readout.buffer_size;
     sources_by_sizes[{readout.max_payload_size, readout.buffer_size}].push_back(source);
   }
@@ -22,14 +22,15 @@ std::string describe_config(const Config& config) {
   const auto add_line = [&](std::string_view label, const std::string& value) {
     text += fmt::format("{:<16} {}\n", label, value);
   };
-  const double rate = get_sustained_rate(config.trigger);
+  const double rate = get_sustained_rate(config.scenario.generator);
   add_line("nodes",
            fmt::format("{}: 1 trigger, {} readout, {} manager, {} filter, {} storage, {} "
                        "etcd; {} ports",
                        config.nodes.size(), cluster.readouts, cluster.managers, cluster.filters,
                        cluster.storage_nodes, cluster.etcd_members, count_ports(config)));
-  add_line("runs", fmt::format("{} x {}, seed {}", config.trigger.runs,
-                               format_duration(config.trigger.duration), config.seed));
+  add_line("runs",
+           fmt::format("{} x {}, seed {}", config.scenario.run_count,
+                       format_duration(config.scenario.run_duration), config.scenario.seed));
   add_line("offered load",
            fmt::format("{}, {:.3g} GB/s", format_rate(rate), rate * event_size / 1e9));
   add_line("event size", fmt::format("mean {}, maximum {}", format_size(std::llround(event_size)),
@@ -41,6 +42,15 @@ std::string describe_config(const Config& config) {
   }
   add_line("readout buffers", fmt::format("{} in total", format_size(total_buffer_size)));
   add_line("filter memory", fmt::format("up to {} each", format_size(config.filter.memory)));
+  std::vector<std::string_view> stand_ins;
+  if (config.trigger.plugin.empty()) stand_ins.emplace_back("generated triggers");
+  for (SourceId source = 0; source < cluster.readouts; ++source) {
+    if (!get_source_plugin(config.fragments, source).library.empty()) continue;
+    stand_ins.emplace_back("synthetic fragments");
+    break;
+  }
+  if (config.selection.plugin.empty()) stand_ins.emplace_back("the built-in selection");
+  add_line("stand-ins", stand_ins.empty() ? "none" : fmt::to_string(fmt::join(stand_ins, ", ")));
   add_line("faults", fmt::format("{} in run 1", expand_faults(config, 1).size()));
   return text;
 }
@@ -48,8 +58,7 @@ std::string describe_config(const Config& config) {
 std::string describe_nodes(const Config& config) {
   std::string text;
   for (const auto& [node, settings] : config.nodes) {
-    std::vector ports = {settings.endpoint.port, settings.second_port, settings.third_port};
-    ports.resize(get_port_count(node.role));
+    const std::vector<uint16_t> ports = list_ports(settings);
     text += fmt::format("{:<13} {:<15} {:<17} rack:{} {}\n", format_node_id(node),
                         settings.endpoint.host,
                         ports.empty() ? "-" : fmt::to_string(fmt::join(ports, ",")), settings.rack,

@@ -108,7 +108,7 @@ void append_occurrences(const Config& config, const FaultConfig& fault, Random r
   };
   const uint32_t count = fault.every ? fault.count.value_or(UINT32_MAX) : 1;
   Duration time = fault.at + (fault.random ? draw_gap() : 0s);
-  for (uint32_t index = 0; index < count && time < config.trigger.duration; ++index) {
+  for (uint32_t index = 0; index < count && time < config.scenario.run_duration; ++index) {
     FaultConfig& occurrence = occurrences.emplace_back(fault);
     occurrence.at = time;
     occurrence.every.reset();
@@ -132,10 +132,10 @@ std::string_view get_action_name(FaultAction action) {
 }
 
 std::vector<FaultConfig> expand_faults(const Config& config, RunNumber run) {
-  const uint64_t run_seed = combine_seeds(combine_seeds(config.seed, kFaultSeed), run);
+  const uint64_t run_seed = combine_seeds(combine_seeds(config.scenario.seed, kFaultSeed), run);
   std::vector<FaultConfig> occurrences;
-  for (size_t index = 0; index < config.faults.size(); ++index) {
-    const FaultConfig& fault = config.faults[index];
+  for (size_t index = 0; index < config.scenario.faults.size(); ++index) {
+    const FaultConfig& fault = config.scenario.faults[index];
     if (fault.run.value_or(run) != run) continue;
     append_occurrences(config, fault, Random(combine_seeds(run_seed, index)), occurrences);
   }
@@ -144,12 +144,12 @@ std::vector<FaultConfig> expand_faults(const Config& config, RunNumber run) {
 }
 
 void read_fault(TableReader& table, Config& config) {
-  FaultConfig& fault = config.faults.emplace_back();
+  FaultConfig& fault = config.scenario.faults.emplace_back();
   table.require_keys({"action", "target"});
   table.read_enum("action", fault.action, {kActionNames.begin(), kActionNames.end()});
   table.read_value("target", fault.target,
                    [&](auto text) { return parse_cluster_selector(text, config.cluster); });
-  read_timing(table, fault, config.trigger.duration);
+  read_timing(table, fault, config.scenario.run_duration);
   read_action_keys(table, fault, config.cluster);
 }
 

@@ -1,4 +1,4 @@
-// The [[fault]] and [restart] tables.
+// The [[fault]] tables.
 #pragma once
 
 #include "config/node_selector.h"
@@ -50,16 +50,6 @@ struct FaultConfig {
   Duration step{};              ///< clock_step; may be negative.
   double fraction = 1;          ///< The share of fragments that a fragment fault affects.
   bool valid_checksum = false;  ///< corrupt_fragments: recomputes the checksum.
-};
-
-/// What the launcher does when a node exits without being told to.
-enum class RestartPolicy : uint8_t { kNever, kOnFailure };
-
-struct RestartConfig {
-  RestartPolicy policy = RestartPolicy::kOnFailure;
-  uint32_t budget = 3;  ///< The most restarts of one node within `window`.
-  Duration window = 60s;
-  Duration delay = 100ms;
 };
 
 /// Returns the value of the `action` key, such as "delay_responses".

@@ -30,7 +30,7 @@ double get_tail_factor(const FragmentSizes& sizes, double event_sigma) {
 }
 
 /// The largest product of the multipliers above 1 that apply to `source` at the same time.
-double get_max_override_multiplier(const FragmentsConfig& fragments, SourceId source) {
+double get_max_override_multiplier(const SyntheticFragmentsConfig& fragments, SourceId source) {
   double max_product = 1;
   for (const FragmentOverride& latest : fragments.overrides) {
     double product = 1;
@@ -113,7 +113,7 @@ void read_class(TableReader& table, std::vector<EventClass>& classes) {
 }
 
 void read_override(TableReader& table, Config& config) {
-  FragmentOverride& entry = config.fragments.overrides.emplace_back();
+  FragmentOverride& entry = config.scenario.fragments.overrides.emplace_back();
   table.require_keys({"size_multiplier"});
   table.read_duration("at", entry.at);
   table.read_duration("for", entry.length, 1ns);
@@ -151,18 +151,20 @@ const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId
   return group != nullptr ? group->sizes : fragments.sizes;
 }
 
-double get_mean_payload_size(const FragmentsConfig& fragments, SourceId source) {
+double get_mean_payload_size(const Config& config, SourceId source) {
+  const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
   double multiplier = 1;
   for (const EventClass& entry : fragments.classes) {
     multiplier += entry.fraction * (entry.size_multiplier - 1);
   }
-  const FragmentSizes& sizes = get_source_sizes(fragments, source);
+  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
   return static_cast<double>(sizes.mean_size) * std::max(multiplier, 0.0) *
          (1 - sizes.empty_fraction);
 }
 
-uint32_t get_max_payload_size(const FragmentsConfig& fragments, SourceId source) {
-  const FragmentSizes& sizes = get_source_sizes(fragments, source);
+uint32_t get_max_payload_size(const Config& config, SourceId source) {
+  const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
+  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
   if (sizes.max_size) return *sizes.max_size;
   double class_multiplier = 1;
   for (const EventClass& entry : fragments.classes) {
@@ -183,9 +185,10 @@ void read_fragments(TableReader& table, Config& config) {
   table.read_path("plugin", fragments.plugin);
   table.read_json("parameters", fragments.parameters);
   read_sizes(table, fragments.sizes);
-  table.read_number("event_sigma", fragments.event_sigma, 0, kMaxSigma);
+  table.read_number("event_sigma", config.scenario.fragments.event_sigma, 0, kMaxSigma);
   table.read_tables("group", [&](TableReader& entry) { read_group(entry, config); });
-  table.read_tables("class", [&](TableReader& entry) { read_class(entry, fragments.classes); });
+  table.read_tables(
+      "class", [&](TableReader& entry) { read_class(entry, config.scenario.fragments.classes); });
   table.read_tables("override", [&](TableReader& entry) { read_override(entry, config); });
 }
 

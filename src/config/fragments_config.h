@@ -26,31 +26,11 @@ struct FragmentGroup {
   std::string parameters = "{}";  ///< A JSON object.
 };
 
-/// [[fragments.class]]. The events in no class have a size multiplier of 1.
-struct EventClass {
-  std::string name;
-  double fraction = 0;
-  double size_multiplier = 1;
-  std::optional<double> accept_fraction;  ///< Replaces `selection.accept_fraction`.
-};
-
-/// [[fragments.override]]: multiplies sizes for a period of trigger time.
-struct FragmentOverride {
-  Duration at{};
-  std::optional<Duration> length;  ///< The key is `for`. Absent means until the end of the run.
-  IndexList sources;               ///< Empty means all.
-  double size_multiplier = 1;
-};
-
 struct FragmentsConfig {
   std::filesystem::path plugin;   ///< Empty means the synthetic source.
   std::string parameters = "{}";  ///< [fragments.parameters] as a JSON object.
   FragmentSizes sizes;            ///< Its keys are directly in [fragments].
-  /// The sigma of a lognormal size multiplier with mean 1 that all sources share for each event.
-  double event_sigma = 0;
   std::vector<FragmentGroup> groups;
-  std::vector<EventClass> classes;
-  std::vector<FragmentOverride> overrides;
 };
 
 /// The plug-in of one source.
@@ -68,9 +48,5 @@ IndexList select_sources(const FragmentsConfig& fragments, uint16_t source_count
                          std::string_view text);
 /// Returns the sizes of the last group that contains `source`, or else `fragments.sizes`.
 const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId source);
-/// The mean over event classes and empty fragments, without timed overrides and the size cap.
-double get_mean_payload_size(const FragmentsConfig& fragments, SourceId source);
-/// Returns `max_size` if set, or else a size far in the tail of the source's distribution.
-uint32_t get_max_payload_size(const FragmentsConfig& fragments, SourceId source);
 
 }  // namespace talvik

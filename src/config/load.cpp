@@ -19,11 +19,11 @@ void read_root(TableReader& root, Config& config) {
   const auto bind_config = [&](void (*reader)(TableReader&, Config&)) {
     return [&config, reader](TableReader& table) { reader(table, config); };
   };
-  root.read_integer("seed", config.seed);
+  root.read_integer("seed", config.scenario.seed);
   root.read_table("cluster", bind_config(read_cluster));
   root.read_table("security", bind_config(read_security));
   root.read_table("fragments", bind_config(read_fragments));
-  config.network.enabled = root.contains("network");
+  config.scenario.network.enabled = root.contains("network");
   root.read_table("network", bind_config(read_network));
   read_nodes(root, config);
   root.read_table("trigger", bind_config(read_trigger));

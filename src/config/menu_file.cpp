@@ -7,6 +7,7 @@ namespace talvik {
 Config parse_menu_file(const Config& cluster, std::string_view text, const std::string& name) {
   Config config = cluster;
   config.selection = {};
+  config.scenario.selection = {};
   const auto read_menu = [&](TableReader& table) {
     for (const char* key : {"slots", "timeout", "create_timeout", "worker_start", "worker_threads",
                             "spare_workers"}) {

@@ -14,7 +14,7 @@ constexpr int kPeersPerIoThread = 500;
 constexpr int kMaxDefaultIoThreads = 3;
 
 void read_cross_traffic(TableReader& table, Config& config) {
-  CrossTraffic& traffic = config.network.cross_traffic.emplace_back();
+  CrossTraffic& traffic = config.scenario.network.cross_traffic.emplace_back();
   table.require_keys({"target", "rate"});
   table.read_value("target", traffic.target,
                    [&](auto text) { return parse_static_selector(text, config.cluster); });
@@ -27,7 +27,7 @@ void read_cross_traffic(TableReader& table, Config& config) {
 }  // namespace
 
 void read_network(TableReader& table, Config& config) {
-  NetworkConfig& network = config.network;
+  NetworkConfig& network = config.scenario.network;
   table.read_boolean("enabled", network.enabled);
   table.read_bit_rate("link_rate", network.link_rate);
   network.readout_link_rate = network.link_rate;

@@ -1,31 +1,9 @@
-// The [network], [tcp] and [pull] tables. Link rates are in bits per second; 0 means unlimited.
+// The [tcp] and [pull] tables.
 #pragma once
 
 #include "config/node_selector.h"
 
 namespace talvik {
-
-/// [[network.cross_traffic]]: unrelated traffic into the ports of `target`.
-struct CrossTraffic {
-  NodeSelector target;
-  double rate = 0;
-  Duration at{};
-  std::optional<Duration> length;  ///< The key is `for`. Absent means until the end of the run.
-};
-
-struct NetworkConfig {
-  bool enabled = false;  ///< Defaults to true if the file has a [network] table.
-  double link_rate = 0;  ///< The default of the next three. See NodeConfig::link_rate.
-  double readout_link_rate = 0;
-  double filter_link_rate = 0;
-  double storage_link_rate = 0;
-  double rack_uplink_rate = 0;
-  uint64_t port_queue = 1'000'000;
-  uint32_t mtu = 9000;
-  Duration delay{};  ///< One way.
-  double loss = 0;   ///< The fraction of packets.
-  std::vector<CrossTraffic> cross_traffic;
-};
 
 /// Options of every TCP connection between nodes.
 struct TcpConfig {

@@ -10,6 +10,15 @@
 namespace talvik {
 namespace {
 
+/// A [[node]] table: settings of the nodes in `target`.
+struct NodeOverride {
+  NodeSelector target;
+  std::optional<double> speed;
+  std::optional<uint16_t> rack;
+  std::optional<double> link_rate;  ///< Bits per second.
+  std::optional<uint64_t> buffer_size;
+};
+
 double get_link_rate(const NetworkConfig& network, Role role) {
   if (role == Role::kReadout) return network.readout_link_rate;
   if (role == Role::kFilter) return network.filter_link_rate;
@@ -26,9 +35,9 @@ void create_nodes(Config& config) {
     for (uint16_t index = 0; index < count; ++index) {
       NodeConfig& settings = config.nodes[{role, index}];
       settings.rack = fills_racks ? index * rack_count / count : index % rack_count;
-      settings.link_rate = get_link_rate(config.network, role);
+      config.scenario.nodes[{role, index}].link_rate = get_link_rate(config.scenario.network, role);
       if (role != Role::kReadout) continue;
-      settings.max_payload_size = get_max_payload_size(config.fragments, index);
+      settings.max_payload_size = get_max_payload_size(config, index);
     }
   }
 }
@@ -68,8 +77,9 @@ void assign_failure_domains(const TableReader& root, const DomainNames& names, C
                         *active_domains.begin()));
 }
 
-void read_node_override(TableReader& table, Config& config) {
-  NodeOverride& entry = config.node_overrides.emplace_back();
+/// Returns the target of the table.
+NodeSelector read_node_override(TableReader& table, Config& config) {
+  NodeOverride entry;
   table.require_keys({"target"});
   table.read_value("target", entry.target,
                    [&](auto text) { return parse_static_selector(text, config.cluster); });
@@ -77,17 +87,20 @@ void read_node_override(TableReader& table, Config& config) {
   table.read_integer("rack", entry.rack, 0, config.cluster.racks - 1);
   table.read_bit_rate("link_rate", entry.link_rate);
   table.read_size("buffer_size", entry.buffer_size, 1);
-  if (entry.link_rate && !config.network.enabled) table.fail("link_rate", "requires [network]");
+  if (entry.link_rate && !config.scenario.network.enabled)
+    table.fail("link_rate", "requires [network]");
   for (const NodeId node : select_nodes(config, entry.target)) {
     NodeConfig& settings = config.nodes.at(node);
-    settings.speed = entry.speed.value_or(settings.speed);
+    EmulatedNode& emulated = config.scenario.nodes.at(node);
+    emulated.speed = entry.speed.value_or(emulated.speed);
     settings.rack = entry.rack.value_or(settings.rack);
-    settings.link_rate = entry.link_rate.value_or(settings.link_rate);
+    emulated.link_rate = entry.link_rate.value_or(emulated.link_rate);
     if (!entry.buffer_size) continue;
     if (node.role != Role::kReadout) table.fail("buffer_size", "applies only to readouts");
     check_buffer_size(table, *entry.buffer_size, settings);
     settings.buffer_size = *entry.buffer_size;
   }
+  return entry.target;
 }
 
 void check_credentials(const TableReader& table, const std::string& address,
@@ -125,8 +138,10 @@ class HostAssigner {
         settings.endpoint.host =
             host.address_per_node ? format_ipv4_address((*next_address)++) : host.address;
         check_credentials(table, settings.endpoint.host, config_.security);
-        const std::array ports = {&settings.endpoint.port, &settings.second_port,
-                                  &settings.third_port};
+        const std::array ports = {
+            &settings.endpoint.port,
+            node.role == Role::kEtcd ? &settings.peer_port : &settings.http_port,
+            &settings.supervisor_port};
         for (int index = 0; index < get_port_count(node.role); ++index) {
           *ports.at(index) = reserve_port(table, settings.endpoint.host, next_port++);
         }
@@ -176,8 +191,8 @@ void read_nodes(TableReader& root, Config& config) {
   DomainNames node_domains;
   DomainNames host_domains;
   root.read_tables("node", [&](TableReader& table) {
-    read_node_override(table, config);
-    read_failure_domain(table, config, {&config.node_overrides.back().target, 1}, node_domains);
+    const NodeSelector target = read_node_override(table, config);
+    read_failure_domain(table, config, {&target, 1}, node_domains);
   });
   HostAssigner assigner(config);
   root.read_tables("host", [&](TableReader& table) {

@@ -28,12 +28,12 @@ constexpr uint64_t kMinFilterOverheadPerSource = 256;
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config, uint64_t min_size) {
   const double event_count =
-      to_seconds(config.readout.buffer_time) * get_sustained_rate(config.trigger);
+      to_seconds(config.readout.buffer_time) * get_sustained_rate(config.scenario.generator);
   std::vector<std::pair<NodeConfig*, double>> demands;
   double total_size = 0;
   for (auto& [node, settings] : config.nodes) {
     if (node.role != Role::kReadout || settings.buffer_size != 0) continue;
-    const double payload_size = get_mean_payload_size(config.fragments, node.index);
+    const double payload_size = get_mean_payload_size(config, node.index);
     const auto fragment_size = get_fragment_size(static_cast<size_t>(payload_size));
     demands.emplace_back(&settings, event_count * static_cast<double>(fragment_size));
     total_size += kReserveFactor * demands.back().second;

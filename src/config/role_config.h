@@ -41,7 +41,6 @@ struct FilterConfig {
   /// The part of `memory` that is allocated at start. Default: the filter's share of 0.75 s of
   /// data.
   uint64_t resident_memory = 0;
-  uint16_t resident_filters = UINT16_MAX;
   Duration coalescing_interval{};  ///< As for the readout.
   SchedulingConfig scheduling;     ///< The selection inherits it.
   bool shaping = true;

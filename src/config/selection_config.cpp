@@ -81,13 +81,7 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
   }
 }
 
-}  // namespace
-
-void read_selection(TableReader& table, Config& config) {
-  SelectionConfig& selection = config.selection;
-  table.read_path("plugin", selection.plugin);
-  table.read_json("parameters", selection.parameters);
-  read_workers(table, selection);
+void read_builtin_selection(TableReader& table, BuiltinSelectionConfig& selection) {
   table.read_duration("create_time", selection.create_time);
   table.read_fraction("accept_fraction", selection.accept_fraction);
   table.read_duration("extra_time", selection.extra_time);
@@ -104,6 +98,16 @@ void read_selection(TableReader& table, Config& config) {
   table.read_list("hang_events", selection.hang_events, parse_integer);
   table.read_tables("tail", [&](auto& entry) { read_tail(entry, selection.tails); });
   table.read_tables("override", [&](auto& entry) { read_override(entry, selection.overrides); });
+}
+
+}  // namespace
+
+void read_selection(TableReader& table, Config& config) {
+  SelectionConfig& selection = config.selection;
+  table.read_path("plugin", selection.plugin);
+  table.read_json("parameters", selection.parameters);
+  read_workers(table, selection);
+  read_builtin_selection(table, config.scenario.selection);
   table.read_tables("path", [&](auto& entry) { read_trigger_path(entry, selection.paths); });
   table.read_tables("stream", [&](auto& entry) { read_stream(entry, config); });
 }

@@ -8,7 +8,7 @@ namespace {
 constexpr double kMinRate = 0.001;
 constexpr double kMaxRate = 100e6;
 
-void read_step(TableReader& table, TriggerConfig& trigger) {
+void read_step(TableReader& table, GeneratorConfig& trigger) {
   RateStep step;
   table.require_keys({"at", "rate"});
   table.read_duration("at", step.at);
@@ -28,9 +28,19 @@ void read_burst(TableReader& table, TriggerBurst& burst) {
   table.read_rate("rate", burst.rate, kMinRate, kMaxRate);
 }
 
+void read_generator(TableReader& table, GeneratorConfig& trigger) {
+  table.read_enum("arrivals", trigger.arrivals, {"poisson", "periodic"});
+  table.read_integer("max_count", trigger.max_count);
+  table.read_fraction("modulation_depth", trigger.modulation_depth);
+  table.read_duration("modulation_period", trigger.modulation_period, 1ms);
+  table.read_tables("step", [&](TableReader& step) { read_step(step, trigger); });
+  table.read_tables("burst",
+                    [&](TableReader& burst) { read_burst(burst, trigger.bursts.emplace_back()); });
+}
+
 }  // namespace
 
-double get_sustained_rate(const TriggerConfig& trigger) {
+double get_sustained_rate(const GeneratorConfig& trigger) {
   double rate = trigger.rate;
   for (const RateStep& step : trigger.steps) rate = std::max(rate, step.rate);
   for (const TriggerBurst& burst : trigger.bursts) {
@@ -44,20 +54,15 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_path("plugin", trigger.plugin);
   table.read_json("parameters", trigger.parameters);
   table.read_rate("rate", trigger.rate, 0, kMaxRate);
-  table.read_enum("arrivals", trigger.arrivals, {"poisson", "periodic"});
-  table.read_duration("duration", trigger.duration, 1ms);
-  table.read_integer("runs", trigger.runs, 1, 100'000);
-  table.read_integer("max_count", trigger.max_count);
+  table.read_duration("duration", config.scenario.run_duration, 1ms);
+  table.read_integer("runs", config.scenario.run_count, 1, 100'000);
   table.read_integer("first_event", trigger.first_event, 0, 1ULL << 62);
   table.read_duration("luminosity_block", trigger.luminosity_block, 10ms);
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
   table.read_duration("lookahead", trigger.lookahead, 0s, 1s);
-  table.read_fraction("modulation_depth", trigger.modulation_depth);
-  table.read_duration("modulation_period", trigger.modulation_period, 1ms);
-  table.read_tables("step", [&](TableReader& step) { read_step(step, trigger); });
-  table.read_tables("burst",
-                    [&](TableReader& burst) { read_burst(burst, trigger.bursts.emplace_back()); });
+  config.scenario.generator.rate = trigger.rate;
+  read_generator(table, config.scenario.generator);
 }
 
 }  // namespace talvik

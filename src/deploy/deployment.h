@@ -16,6 +16,7 @@ struct Deployment {
   std::optional<LocalDeployment> placement;
   std::optional<FileLock> lock;
   std::optional<PortReservation> ports;
+  bool applies_fragment_faults = false;  ///< Without it, readouts ignore [[fault]].
 };
 
 struct PlacementOptions {

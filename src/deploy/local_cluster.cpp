@@ -95,9 +95,8 @@ bool LocalCluster::start_node(NodeId node) {
   std::vector<std::string>& arguments = options.arguments;
   if (node.role == Role::kReadout)
     arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory)});
-  if (node.role == Role::kReadout && !deployment_.config.faults.empty()) {
+  if (node.role == Role::kReadout && deployment_.applies_fragment_faults)
     arguments.emplace_back("--fragment-faults");
-  }
   arguments.insert(arguments.end(), {"--id", std::to_string(node.index)});
   try {
     processes_.start(node, options);

@@ -67,9 +67,7 @@ bool PortReservation::try_reserve(size_t first_port, size_t port_count) {
 
 void check_node_ports(NodeId node, const NodeConfig& node_config) {
   const std::string& host = node_config.endpoint.host;
-  for (const uint16_t port :
-       {node_config.endpoint.port, node_config.second_port, node_config.third_port}) {
-    if (port == 0) continue;
+  for (const uint16_t port : list_ports(node_config)) {
     if (const auto error = find_bind_error({host, port})) {
       throw InputError(
           fmt::format("{} cannot listen on {}:{}: {}", format_node_id(node), host, port, *error));

@@ -64,6 +64,7 @@ void detach_supervisor(const Deployment& deployment, int ready_pipe) {
 int run_supervisor(const Config& config, const ServiceOptions& options, int ready_pipe) {
   Console console;
   Deployment deployment = deploy_service(config, options, console);
+  deployment.applies_fragment_faults = options.applies_fragment_faults;
   Supervisor supervisor(config, options, deployment, console);
   supervisor.start_nodes();
   console.print_message("cluster file: " +
@@ -119,6 +120,19 @@ int start_service(const Config& config, const ServiceOptions& options) {
   int wait_status = 0;
   const bool has_exited = waitpid(supervisor, &wait_status, 0) > 0 && WIFEXITED(wait_status);
   return has_exited ? WEXITSTATUS(wait_status) : 1;
+}
+
+int reload_service(const ServiceOptions& options) {
+  const std::filesystem::path directory = find_service_directory(options);
+  SupervisorRequest request{.kind = SupervisorRequest::kReload,
+                            .timeout = options.timeout,
+                            .overrides = options.overrides};
+  if (!options.file.empty() && !std::filesystem::is_directory(options.file))
+    request.file = std::filesystem::absolute(options.file);
+  const std::optional<pid_t> supervisor = find_supervisor(directory);
+  if (const auto exit_status = supervisor ? submit_request(*supervisor, request) : std::nullopt)
+    return *exit_status;
+  throw std::runtime_error(fmt::format("no `talvik up` is running in {}", directory.string()));
 }
 
 int stop_service(const ServiceOptions& options) {

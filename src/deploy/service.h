@@ -11,6 +11,7 @@ struct ServiceOptions {
   std::string host;                      ///< Empty means every address of this machine.
   std::vector<std::string> overrides;
   bool foreground = false;
+  bool applies_fragment_faults = false;
   bool force = false;  ///< See SupervisorRequest.
   std::optional<Duration> timeout;
 };
@@ -21,6 +22,11 @@ Config load_service_config(const ServiceOptions& options);
 /// Starts this host's nodes under a supervisor, and returns the exit status once they are up; with
 /// `foreground`, this process is the supervisor, and returns after SIGTERM or SIGINT.
 int start_service(const Config& config, const ServiceOptions& options);
+
+/// Makes the supervisor of the data directory adopt the filters and storage nodes of
+/// `options.file`. Returns 0 once this host's added nodes have joined and its retired ones hold no
+/// data.
+int reload_service(const ServiceOptions& options);
 
 /// Asks the supervisor of the data directory to drain and stop its nodes. Returns 0 only if they
 /// are gone and no data was discarded.

@@ -14,7 +14,7 @@ EtcdSettings::EtcdSettings(const Config& config)
   for (const auto& [id, node] : config.nodes) {
     if (id.role != Role::kEtcd) continue;
     members.push_back({node.endpoint.host,
-                       {node.endpoint.port, node.second_port, node.third_port},
+                       {node.endpoint.port, node.peer_port, node.supervisor_port},
                        node.data_directory});
   }
 }

@@ -82,7 +82,7 @@ class NodeProcess {
     if (wrap_source) source = wrap_source(std::move(source), config_, id_.index);
     memory.populate(node_.buffer_size - node_.reserve_size);
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
-    Readout readout(config_, id_.index, transport_, *source, memory.get_bytes());
+    Readout readout(ReadoutSettings(config_, id_.index), transport_, *source, memory.get_bytes());
     loop_.set_coalescing_interval(config_.readout.coalescing_interval);
     std::optional<FileLock> run_lock;
     if (!paths_.run_lock.empty()) {

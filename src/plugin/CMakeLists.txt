@@ -3,7 +3,7 @@ set(shared_sources
   plugin_library.cpp selection/selector.cpp selection/task_queue.cpp selection/worker_protocol.cpp)
 list(TRANSFORM shared_sources PREPEND ${CMAKE_CURRENT_SOURCE_DIR}/)
 add_library(talvik_selector STATIC ${shared_sources})
-target_link_libraries(talvik_selector PUBLIC talvik_wire ${CMAKE_DL_LIBS})
+target_link_libraries(talvik_selector PUBLIC talvik_plugin_interface ${CMAKE_DL_LIBS})
 
 talvik_add_library(plugin talvik_selector talvik_transport nlohmann_json::nlohmann_json)
 file(GLOB plugin_sources CONFIGURE_DEPENDS *.cpp selection/*.cpp)

@@ -146,7 +146,7 @@ FragmentFaults FragmentFaultSchedule::find_faults(SourceId source, const talvik_
     const FaultConfig& fault = window.fault;
     if (time < fault.at) break;
     if (!window.sources[source] || (fault.length && time - fault.at >= *fault.length)) continue;
-    const uint64_t window_seed = combine_seeds(config_.seed, &window - windows_.data());
+    const uint64_t window_seed = combine_seeds(config_.scenario.seed, &window - windows_.data());
     Random random(combine_seeds(combine_seeds(window_seed, trigger.run),
                                 combine_seeds(trigger.event, source)));
     if (random.draw_uniform() < fault.fraction) add_fault(faults, fault);
@@ -174,7 +174,7 @@ void damage_fragment(FragmentHeader& fragment, const FragmentFaults& faults) {
 
 std::unique_ptr<FragmentSource> add_fragment_faults(std::unique_ptr<FragmentSource> plugin,
                                                     const Config& config, SourceId source) {
-  if (std::ranges::none_of(config.faults, is_fragment_fault)) return plugin;
+  if (std::ranges::none_of(config.scenario.faults, is_fragment_fault)) return plugin;
   return std::make_unique<FaultySource>(std::move(plugin), config, source);
 }
 

@@ -23,11 +23,11 @@ std::filesystem::path get_source_library_path(const Config& config, SourceId sou
 }
 
 std::string make_source_parameters(const Config& config, SourceId source) {
-  const FragmentsConfig& fragments = config.fragments;
-  const SourcePluginConfig plugin = get_source_plugin(fragments, source);
+  const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
+  const SourcePluginConfig plugin = get_source_plugin(config.fragments, source);
   if (!plugin.library.empty()) return plugin.parameters;
-  const FragmentSizes& sizes = get_source_sizes(fragments, source);
-  SourceParameters parameters{.seed = config.seed,
+  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
+  SourceParameters parameters{.seed = config.scenario.seed,
                               .mean_size = static_cast<double>(sizes.mean_size),
                               .distribution = sizes.distribution,
                               .sigma = sizes.sigma,
@@ -48,7 +48,7 @@ std::string make_source_parameters(const Config& config, SourceId source) {
 uint32_t get_payload_limit(const Config& config, SourceId source) {
   const auto node = config.nodes.find({Role::kReadout, source});
   return node != config.nodes.end() ? node->second.max_payload_size
-                                    : get_max_payload_size(config.fragments, source);
+                                    : get_max_payload_size(config, source);
 }
 
 }  // namespace talvik

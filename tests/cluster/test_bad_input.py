@@ -54,3 +54,23 @@ def test_keep_unknown_file_in_data_directory(cluster, name):
     (cluster.data_directory / name).write_text("seed = 2\n")
     check_refusal(cluster, name)
     assert (cluster.data_directory / name).read_text() == "seed = 2\n"
+
+
+@pytest.mark.parametrize("text, expected_text", [
+    ("", "is empty"),
+    ("\ufeff# To do.\r\n[cluster]\r\n", "is empty"),
+    ("seed =\u00a01", "seed =\\xa01"),
+    ('selection.plugin = "missing.so"', "missing.so"),
+    ('fragments.plugin = "missing.so"', "missing.so"),
+    ('fragments.group = [{sources = "1", plugin = "missing.so"}]', "missing.so"),
+    ('trigger.plugin = "missing.so"', "missing.so"),
+    ('selection.plugin = "scenario.toml"', "scenario.toml"),
+    ('selection.path = [{name = "misspelled"}]', "misspelled"),
+    ('security.tls_directory = "misspelled"', "misspelled"),
+    ('fragments = {mean_size = "55MB", distribution = "fixed"}\ncluster.readouts = 20',
+     "the largest event is 1.1GB"),
+])
+def test_check_names_defect(cluster, text, expected_text):
+    cluster.scenario_path.write_text(text)
+    result = cluster.call("check", cluster.scenario_path, check=False)
+    assert result.returncode == 2 and expected_text in result.stderr

@@ -50,7 +50,7 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
       checker_(simulator, config_, workload_),
       network_(simulator, settings.max_network_delay),
       log_(simulator, settings.max_log_delay) {
-  config_.seed = workload_.seed;
+  config_.scenario.seed = workload_.seed;
   network_.on_send = [this](const Message& message) {
     checker_.check_message(message);
     if (on_send) on_send(message);

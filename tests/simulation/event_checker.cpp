@@ -391,7 +391,7 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
       interval.luminosity_block, interval.first_event, interval.end_event);
   // A restarted trigger draws other Poisson times.
   if (hardware_ == nullptr && !run.has_lost_record &&
-      config_.trigger.arrivals == Arrivals::kPeriodic) {
+      config_.scenario.generator.arrivals == Arrivals::kPeriodic) {
     check_offered_count(interval);
   }
   run.luminosity = interval;
@@ -403,7 +403,7 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
 
 // Each scheduled trigger outside a pause is issued or vetoed, also while the trigger is down.
 void EventChecker::check_offered_count(const TriggerInterval& interval) {
-  TriggerSchedule schedule(config_.trigger, config_.seed, get_run());
+  TriggerSchedule schedule(config_.scenario.generator, config_.scenario.seed, get_run());
   uint64_t scheduled_count = 0;
   for (Duration time{}; (time = schedule.draw_next_time()) < interval.end_time;) {
     scheduled_count += time >= interval.start_time ? 1 : 0;

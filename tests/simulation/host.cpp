@@ -27,8 +27,8 @@ void Host::start_node(const Environment& environment) {
         source = environment.hardware->create_front_end(process, std::move(source));
       }
       buffer = ZeroedMemory(config.nodes.at(id).buffer_size);
-      return process.start(
-          std::make_unique<Readout>(config, id.index, *transport, *source, buffer.get_bytes()));
+      return process.start(std::make_unique<Readout>(ReadoutSettings(config, id.index), *transport,
+                                                     *source, buffer.get_bytes()));
     case Role::kManager: {
       log = environment.log.create_client(process);
       auto manager = std::make_unique<Manager>(config, id.index, "{}", *transport, *log);

@@ -30,12 +30,12 @@ void TestbedTest::create_testbed(const std::string& scenario) {
   const Config parsed = parse_config(scenario);
   config = resolve_local_cluster(parsed,
                                  {.data_directory = directory, .get_address = get_private_address});
-  config.network.enabled = true;
+  config.scenario.network.enabled = true;
   testbed.emplace(config);
 }
 
 Testbed::FaultHandle TestbedTest::begin_fault(size_t index) {
-  const FaultConfig& fault = config.faults.at(index);
+  const FaultConfig& fault = config.scenario.faults.at(index);
   std::vector<NodeId> peers;
   for (const NodeSelector& selector : fault.peers) {
     std::ranges::copy(select_nodes(config, selector), std::back_inserter(peers));

@@ -102,10 +102,11 @@ TEST_F(LinkTest, throttle_rack_uplink) {
 TEST_F(LinkTest, send_cross_traffic_during_run) {
   create_testbed("network.cross_traffic = [{target = 'filter:1', rate = '50Mbit'}]");
   const FileDescriptor receiver = open_socket(get_filter(1), SOCK_DGRAM, 9);
-  Bytes buffer(config.network.mtu);
+  Bytes buffer(config.scenario.network.mtu);
   EXPECT_EQ(recv(receiver.get(), buffer.data(), buffer.size(), MSG_DONTWAIT), -1);
   testbed->begin_run();
-  EXPECT_EQ(recv(receiver.get(), buffer.data(), buffer.size(), 0), config.network.mtu - 28);
+  EXPECT_EQ(recv(receiver.get(), buffer.data(), buffer.size(), 0),
+            config.scenario.network.mtu - 28);
 }
 
 TEST_F(LinkTest, connect_400_readouts_with_own_links) {

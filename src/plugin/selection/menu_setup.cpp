@@ -9,7 +9,7 @@
 namespace talvik {
 namespace {
 
-ExtraTimeParameters make_extra_time_parameters(const SelectionConfig& selection) {
+ExtraTimeParameters make_extra_time_parameters(const BuiltinSelectionConfig& selection) {
   constexpr double kBytesPerMegabyte = 1e6;
   ExtraTimeParameters parameters{
       .mean_ns = static_cast<double>(selection.extra_time.count()),
@@ -26,15 +26,15 @@ ExtraTimeParameters make_extra_time_parameters(const SelectionConfig& selection)
 }
 
 std::string make_builtin_selection_parameters(const Config& config) {
-  const SelectionConfig& selection = config.selection;
-  SelectionParameters parameters{.seed = config.seed,
+  const BuiltinSelectionConfig& selection = config.scenario.selection;
+  SelectionParameters parameters{.seed = config.scenario.seed,
                                  .create_time_ns = selection.create_time.count(),
                                  .accept_fraction = selection.accept_fraction,
                                  .extra_time = make_extra_time_parameters(selection),
                                  .throws = {selection.throw_fraction, selection.throw_events},
                                  .crashes = {selection.crash_fraction, selection.crash_events},
                                  .hangs = {selection.hang_fraction, selection.hang_events}};
-  for (const EventClass& event_class : config.fragments.classes) {
+  for (const EventClass& event_class : config.scenario.fragments.classes) {
     parameters.class_accept_fractions.push_back(
         {event_class.fraction, event_class.accept_fraction.value_or(selection.accept_fraction)});
   }
@@ -71,8 +71,7 @@ WorkerPoolSettings make_pool_settings(const Config& config, uint16_t filter) {
           .source_count = config.cluster.readouts,
           .filter_index = filter,
           .memory_size = config.filter.memory,
-          .resident_memory_size =
-              filter < config.filter.resident_filters ? config.filter.resident_memory : 0,
+          .resident_memory_size = config.filter.resident_memory,
           .cache_directory = directory / "selections"};
 }
 

@@ -17,7 +17,7 @@ struct nlohmann::adl_serializer<talvik::Duration> {
 namespace talvik {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateStep, at, rate, ramp)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TriggerConfig, rate, arrivals, modulation_depth,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorConfig, rate, arrivals, modulation_depth,
                                    modulation_period, steps)
 
 namespace {
@@ -98,7 +98,7 @@ class Generator {
     counters_.time_ns = end_ns;
   }
 
-  TriggerConfig config_;
+  GeneratorConfig config_;
   uint64_t seed_ = 0;
   std::optional<TriggerSchedule> schedule_;
   int64_t next_time_ns_ = 0;
@@ -122,7 +122,7 @@ const talvik_trigger_plugin_v2& get_generator_plugin() {
   return kPlugin;
 }
 
-std::string make_generator_parameters(const TriggerConfig& trigger, uint64_t seed) {
+std::string make_generator_parameters(const GeneratorConfig& trigger, uint64_t seed) {
   nlohmann::json parameters = trigger;
   parameters["seed"] = seed;
   if (trigger.max_count) parameters["max_count"] = *trigger.max_count;

@@ -3,13 +3,13 @@
 
 #include <string>
 
-#include "config/trigger_config.h"
+#include "config/workload.h"
 #include "talvik/trigger.h"
 
 namespace talvik {
 
 const talvik_trigger_plugin_v2& get_generator_plugin();
 /// Returns the JSON parameters of the plug-in.
-std::string make_generator_parameters(const TriggerConfig& trigger, uint64_t seed);
+std::string make_generator_parameters(const GeneratorConfig& trigger, uint64_t seed);
 
 }  // namespace talvik

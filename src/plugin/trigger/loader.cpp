@@ -88,9 +88,10 @@ std::unique_ptr<TriggerDevice> create_trigger_device(const void* plugin,
 }
 
 std::unique_ptr<TriggerDevice> create_generator(const Config& config) {
-  return create_trigger_device(&get_generator_plugin(), "generator",
-                               make_generator_parameters(config.trigger, config.seed),
-                               config.cluster.readouts);
+  return create_trigger_device(
+      &get_generator_plugin(), "generator",
+      make_generator_parameters(config.scenario.generator, config.scenario.seed),
+      config.cluster.readouts);
 }
 
 std::unique_ptr<TriggerDevice> load_trigger_device(const Config& config) {

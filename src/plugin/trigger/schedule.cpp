@@ -15,7 +15,7 @@ constexpr Duration kHorizon = Duration::max() / 2;
 
 }  // namespace
 
-TriggerSchedule::TriggerSchedule(TriggerConfig trigger, uint64_t seed, RunNumber run)
+TriggerSchedule::TriggerSchedule(GeneratorConfig trigger, uint64_t seed, RunNumber run)
     : trigger_(std::move(trigger)),
       random_(combine_seeds(combine_seeds(seed, kScheduleSeed), run)) {}
 

@@ -1,14 +1,14 @@
 #pragma once
 
 #include "base/random.h"
-#include "config/trigger_config.h"
+#include "config/workload.h"
 
 namespace talvik {
 
 /// The times at which one run offers triggers. They depend only on the seed and the run number.
 class TriggerSchedule {
  public:
-  TriggerSchedule(TriggerConfig trigger, uint64_t seed, RunNumber run);
+  TriggerSchedule(GeneratorConfig trigger, uint64_t seed, RunNumber run);
 
   /// Returns strictly increasing times since the start of the run, ignoring `trigger.duration`.
   /// Returns Duration::max() if no trigger ever follows.
@@ -29,7 +29,7 @@ class TriggerSchedule {
   Segment find_segment() const;
   Duration advance_time(double expected_count);
 
-  TriggerConfig trigger_;
+  GeneratorConfig trigger_;
   Random random_;
   Segment segment_;
   Duration time_{};

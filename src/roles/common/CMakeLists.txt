@@ -1,1 +1,1 @@
-talvik_add_library(role_common talvik_config)
+talvik_add_library(role_common talvik_config talvik_plugin_interface)

@@ -1,8 +1,5 @@
 #pragma once
 
-#include <map>
-
-#include "config/cluster_config.h"
 #include "config/storage_config.h"
 #include "wire/node.h"
 
@@ -12,11 +9,6 @@ namespace talvik {
 class FailureDomains {
  public:
   explicit FailureDomains(const Membership& members) : domains_(members.storage_domains) {}
-  explicit FailureDomains(const std::map<NodeId, NodeConfig>& nodes) {
-    for (const auto& [id, node] : nodes) {
-      if (id.role == Role::kStorage) domains_.push_back(node.failure_domain);
-    }
-  }
 
   /// True if one failure can take both storage nodes. A node that is not configured shares its
   /// domain with no other.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "config/config.h"
+#include "base/types.h"
 
 namespace talvik {
 
@@ -10,10 +10,9 @@ namespace talvik {
 /// load, so each is sent as late as the manager allows (journal/control-headroom.md).
 class FilterHeartbeat {
  public:
-  explicit FilterHeartbeat(const Config& config)
-      : busy_interval_(std::max<Duration>(
-            25ms,
-            std::min<Duration>(config.cluster.filters * 30us, config.manager.hedge_timeout / 2))) {}
+  FilterHeartbeat(uint16_t filter_count, Duration hedge_timeout)
+      : busy_interval_(
+            std::max<Duration>(25ms, std::min<Duration>(filter_count * 30us, hedge_timeout / 2))) {}
 
   void record_status(Time now) { status_time_ = contact_time_ = now; }
   /// The manager also restarts `hedge_timeout` with a report, and with the Assignment of

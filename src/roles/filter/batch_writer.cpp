@@ -7,8 +7,8 @@
 
 namespace talvik {
 
-BatchWriter::BatchWriter(const Config& config, Transport& transport, uint64_t seed)
-    : random_(seed), replicator_(FailureDomains(config.nodes), transport, random_.draw_bits()) {}
+BatchWriter::BatchWriter(const Membership& members, Transport& transport, uint64_t seed)
+    : random_(seed), replicator_(FailureDomains(members), transport, random_.draw_bits()) {}
 
 void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
                             std::vector<Bytes> trailers, Time now) {

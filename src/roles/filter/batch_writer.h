@@ -3,7 +3,6 @@
 #include <map>
 
 #include "base/random.h"
-#include "config/config.h"
 #include "roles/filter/attempt.h"
 #include "roles/filter/batch_replicator.h"
 #include "wire/manager_messages.h"
@@ -14,7 +13,7 @@ namespace talvik {
 class BatchWriter {
  public:
   /// `seed` must differ at each start of each filter: it makes the batch ids.
-  BatchWriter(const Config& config, Transport& transport, uint64_t seed);
+  BatchWriter(const Membership& members, Transport& transport, uint64_t seed);
 
   void handle_membership(const Membership& members) {
     replicator_.set_domains(FailureDomains(members));

@@ -5,18 +5,18 @@
 
 namespace talvik {
 
-Filter::Filter(const Config& config, uint64_t seed, Transport& transport, SelectionPool& selection)
-    : config_(config),
-      transport_(transport),
+Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transport,
+               SelectionPool& selection)
+    : transport_(transport),
       selection_(selection),
       manager_(transport),
-      heartbeat_(config),
+      heartbeat_(settings.members.filter_count, settings.hedge_timeout),
       memory_(selection.get_event_memory()),
-      puller_(config.pull, config.cluster.readouts, transport, memory_, attempts_, counters_,
+      puller_(settings.pull, settings.source_count, transport, memory_, attempts_, counters_,
               combine_seeds(seed, 0)),
-      writer_(config, transport, combine_seeds(seed, 1)),
+      writer_(settings.members, transport, combine_seeds(seed, 1)),
       sender_(manager_),
-      selector_(config.manager.hedge_timeout, selection, writer_, sender_, sampler_) {}
+      selector_(settings.hedge_timeout, selection, writer_, sender_, sampler_) {}
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);

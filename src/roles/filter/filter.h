@@ -3,6 +3,7 @@
 #include "roles/common/filter_heartbeat.h"
 #include "roles/common/manager_follower.h"
 #include "roles/filter/block_selector.h"
+#include "roles/filter/filter_settings.h"
 #include "roles/filter/fragment_puller.h"
 #include "wire/filter_messages.h"
 #include "wire/manager_messages.h"
@@ -15,10 +16,14 @@ class Filter final : public Node {
  public:
   /// `seed` must differ at each start of each filter. The references must outlive the filter, and
   /// `selection` must not call back after its destruction.
-  Filter(const Config& config, uint64_t seed, Transport& transport, SelectionPool& selection);
+  Filter(const FilterSettings& settings, uint64_t seed, Transport& transport,
+         SelectionPool& selection);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
+  void handle_membership(const Membership& members, Time /*now*/) override {
+    writer_.handle_membership(members);
+  }
   PayloadTarget get_payload_target(const Frame& frame, Time now) override;
   bool handle_message(const Frame& frame, Time now) override;
   Time advance(Time now) override;
@@ -34,7 +39,6 @@ class Filter final : public Node {
   Time get_status_time();
   void send_status(Time now);
 
-  const Config& config_;
   Transport& transport_;
   SelectionPool& selection_;
   ManagerFollower manager_;

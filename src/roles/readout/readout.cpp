@@ -24,24 +24,18 @@ bool has_grown(EventNumber limit, EventNumber sent_limit, EventNumber position, 
   return limit > sent_limit + (limit - std::min(limit, position)) / divisor;
 }
 
-BufferSettings get_buffer_settings(const Config& config, SourceId source) {
-  const NodeConfig& node = config.nodes.at({Role::kReadout, source});
-  return {source, node.max_payload_size, node.max_held_events, config.manager.source_timeout,
-          config.readout.gap_timeout};
-}
-
 }  // namespace
 
-Readout::Readout(const Config& config, SourceId source, Transport& transport,
+Readout::Readout(const ReadoutSettings& settings, Transport& transport,
                  FragmentSource& fragment_source, MutableByteView memory)
-    : settings_(get_buffer_settings(config, source)),
-      capacity_bytes_(memory.size() - config.nodes.at({Role::kReadout, source}).reserve_size),
+    : settings_(settings.buffer),
+      capacity_bytes_(memory.size() - settings.reserve_size),
       transport_(transport),
       source_(fragment_source),
       properties_(fragment_source.get_properties()),
       controller_(fragment_source),
       manager_(transport),
-      server_(source, transport, *this),
+      server_(settings_.source, transport, *this),
       pool_(memory, get_fragment_size(settings_.max_payload_size)),
       status_{.plugin_name = properties_.name, .plugin_version = properties_.version} {
   source_.register_memory(memory);

@@ -1,9 +1,8 @@
 #pragma once
 
-#include "config/config.h"
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
-#include "roles/readout/fragment_buffer.h"
+#include "roles/readout/readout_settings.h"
 #include "roles/readout/request_server.h"
 #include "roles/readout/source_controller.h"
 #include "roles/readout/trigger_queue.h"
@@ -16,8 +15,8 @@ class Readout final : public Node, private FragmentStore {
  public:
   /// `memory` is the fragment buffer, 8-byte aligned. It, `transport` and `fragment_source` must
   /// outlive the readout.
-  Readout(const Config& config, SourceId source, Transport& transport,
-          FragmentSource& fragment_source, MutableByteView memory);
+  Readout(const ReadoutSettings& settings, Transport& transport, FragmentSource& fragment_source,
+          MutableByteView memory);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;

@@ -2,7 +2,6 @@
 
 #include "base/log.h"
 
-#include "config/config.h"
 #include "roles/storage/credit_issuer.h"
 #include "roles/storage/payload_receiver.h"
 #include "roles/storage/reconciler.h"
@@ -287,9 +286,9 @@ class StorageNode final : public Node {
 namespace talvik {
 
 std::unique_ptr<Node> create_storage_node(
-    const Config& config, uint16_t index, uint64_t incarnation, Transport& transport,
+    const StorageSettings& settings, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue) {
-  return std::make_unique<storage::StorageNode>(config.storage, FailureDomains(config.nodes), index,
+  return std::make_unique<storage::StorageNode>(settings, FailureDomains(settings.members), index,
                                                 incarnation, transport, create_queue);
 }
 

@@ -2,16 +2,14 @@
 #pragma once
 
 #include "base/disk.h"
-#include "wire/node.h"
+#include "roles/storage/storage_settings.h"
 
 namespace talvik {
-
-struct Config;
 
 /// `incarnation` must be random and differ at each start. `create_queue` is called a few times,
 /// and returns independent queues on the node's data directory. `transport` must outlive the node.
 std::unique_ptr<Node> create_storage_node(
-    const Config& config, uint16_t index, uint64_t incarnation, Transport& transport,
+    const StorageSettings& settings, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue);
 
 }  // namespace talvik

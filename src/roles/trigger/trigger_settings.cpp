@@ -8,7 +8,7 @@ namespace talvik {
 TriggerSettings create_trigger_settings(const Config& config) {
   uint64_t event_count = UINT32_MAX;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
-    const auto payload_size = static_cast<size_t>(get_mean_payload_size(config.fragments, source));
+    const auto payload_size = static_cast<size_t>(get_mean_payload_size(config, source));
     event_count = std::min(event_count, config.nodes.at({Role::kReadout, source}).buffer_size /
                                             get_fragment_size(payload_size));
   }

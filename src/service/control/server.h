@@ -8,7 +8,7 @@
 
 namespace talvik {
 
-/// Serves the HTTP API, the console and the metrics of one manager on its `second_port`, from its
+/// Serves the HTTP API, the console and the metrics of one manager on its `http_port`, from its
 /// own threads. It calls `target` only in tasks that it posts to `loop`. The arguments must outlive
 /// it. Destroy it on the thread of `loop`, or after `loop` has stopped.
 class ControlServer {

@@ -7,7 +7,7 @@
 
 namespace talvik {
 
-/// Serves the read-only HTTP routes of docs/data-access.md on the `second_port` of a trigger or
+/// Serves the read-only HTTP routes of docs/data-access.md on the `http_port` of a trigger or
 /// storage node. It reads only the node's files, on its own threads, which sleep while idle.
 class DataServer {
  public:

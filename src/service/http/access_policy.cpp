@@ -33,8 +33,7 @@ const char* get_scheme(const Config& config) {
 
 std::string get_http_origin(const Config& config, NodeId node) {
   const NodeConfig& settings = config.nodes.at(node);
-  return fmt::format("{}://{}:{}", get_scheme(config), settings.endpoint.host,
-                     settings.second_port);
+  return fmt::format("{}://{}:{}", get_scheme(config), settings.endpoint.host, settings.http_port);
 }
 
 std::string compute_cluster_tag(const Config& config) {
@@ -55,7 +54,7 @@ AccessPolicy::AccessPolicy(const Config& config, NodeId node)
     if (const NodeConfig& settings = config.nodes.at(manager);
         settings.endpoint.host == "127.0.0.1") {
       manager_origins_.insert(
-          fmt::format("{}://localhost:{}", get_scheme(config), settings.second_port));
+          fmt::format("{}://localhost:{}", get_scheme(config), settings.http_port));
     }
   }
 }

@@ -6,7 +6,7 @@
 
 namespace talvik {
 
-/// Sends one request with the API token to the `second_port` of `node`: a POST if `json_body` is
+/// Sends one request with the API token to the `http_port` of `node`: a POST if `json_body` is
 /// not empty, and a GET otherwise. `timeout` applies to the connection and to each read and write.
 /// Throws InputError if a credential that the request needs is unreadable.
 httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,

@@ -95,7 +95,7 @@ void HttpServer::bind_port(const Config& config, NodeId node) {
   });
   set_address_family(AF_INET);
   const NodeConfig& settings = config.nodes.at(node);
-  if (!bind_to_port(settings.endpoint.host, settings.second_port)) {
+  if (!bind_to_port(settings.endpoint.host, settings.http_port)) {
     throw InputError(fmt::format("{} cannot listen on {}: {}", format_node_id(node),
                                  get_http_origin(config, node),
                                  std::generic_category().message(errno)));

@@ -17,7 +17,7 @@ struct HttpError : std::runtime_error {
 /// Replaces invalid UTF-8 in the strings of `body`.
 void set_json_body(httplib::Response& response, const nlohmann::json& body);
 
-/// The HTTP server on the `second_port` of a node. It speaks HTTPS if `security.tls_directory` is
+/// The HTTP server on the `http_port` of a node. It speaks HTTPS if `security.tls_directory` is
 /// set, applies the AccessPolicy, limits the size and duration of requests, and serves one request
 /// per connection. Every error has a JSON body; an InputError from a handler has status 400.
 /// Declare it after the data that its handlers use: its destructor waits for them.

@@ -176,10 +176,10 @@ Config load_bench_scenario(const BenchOptions& options) {
 }  // namespace
 
 int search_rated_rate(const BenchOptions& options) {
-  const Config scenario = load_bench_scenario(options);
+  const Config config = load_bench_scenario(options);
   if (!options.report.empty()) check_report_path(options.report);
-  ProbeRunner runner(options, scenario.seed);
-  const double rated_rate = find_rated_rate(options, scenario.trigger.rate, runner);
+  ProbeRunner runner(options, config.scenario.seed);
+  const double rated_rate = find_rated_rate(options, config.trigger.rate, runner);
   json report = runner.get_last_report();
   report["rated_rate_hz"] = rated_rate;
   report["probes"] = runner.get_probes();

@@ -74,7 +74,7 @@ std::optional<FaultTargets> resolve_fault_targets(const Config& config, const Fa
 }
 
 std::set<NodeId> find_joining_nodes(const Config& config) {
-  std::vector<FaultConfig> faults = config.faults;
+  std::vector<FaultConfig> faults = config.scenario.faults;
   std::ranges::stable_sort(faults, {}, [](const FaultConfig& fault) {
     return std::pair(fault.run.value_or(0), fault.at);
   });

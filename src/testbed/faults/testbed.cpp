@@ -68,10 +68,10 @@ struct Testbed::Parts {
   /// A node cannot be made faster, so a factor above 1 slows the other nodes of its role instead.
   void add_speed_factors() {
     std::map<Role, double> top_speeds;
-    for (const auto& [node, settings] : config.nodes) {
+    for (const auto& [node, settings] : config.scenario.nodes) {
       top_speeds[node.role] = std::max({top_speeds[node.role], settings.speed, 1.0});
     }
-    for (const auto& [node, settings] : config.nodes) {
+    for (const auto& [node, settings] : config.scenario.nodes) {
       const double speed = settings.speed / top_speeds[node.role];
       if (speed < 1 && node.role != Role::kEtcd) add_process_faults(node).speed = speed;
     }
@@ -135,7 +135,7 @@ bool is_testbed_action(FaultAction action) {
 Testbed::Testbed(const Config& config) : parts_(new Parts{config}) {
   if (needs_private_network(config)) parts_->network.emplace(config);
   parts_->add_speed_factors();
-  for (const FaultConfig& fault : config.faults) {
+  for (const FaultConfig& fault : config.scenario.faults) {
     if (!is_preload_action(fault.action)) continue;
     for (const NodeId node : list_possible_targets(config, fault)) {
       parts_->add_process_faults(node);
@@ -183,7 +183,8 @@ void Testbed::end_fault(FaultHandle handle) {
 }
 
 void Testbed::begin_run() {
-  if (!parts_->config.network.cross_traffic.empty()) parts_->cross_traffic.emplace(parts_->config);
+  if (!parts_->config.scenario.network.cross_traffic.empty())
+    parts_->cross_traffic.emplace(parts_->config);
 }
 
 void Testbed::end_run() {

@@ -14,18 +14,18 @@ constexpr Duration kMaxLateness = 1ms;
 }  // namespace
 
 CrossTrafficSender::CrossTrafficSender(const Config& config)
-    : payload_(config.network.mtu - kIpAndUdpHeaderSize) {
+    : payload_(config.scenario.network.mtu - kIpAndUdpHeaderSize) {
   NetworkNamespace::get_launcher_namespace().run_inside([this] {
     socket_ = FileDescriptor(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
     check_system_call(static_cast<bool>(socket_), "create the socket for cross traffic");
   });
   const Time now = get_monotonic_time();
-  for (const CrossTraffic& traffic : config.network.cross_traffic) {
+  for (const CrossTraffic& traffic : config.scenario.network.cross_traffic) {
     if (traffic.rate == 0) continue;
     const Time start_time = now + traffic.at;
     for (const NodeId node : select_nodes(config, traffic.target)) {
       flows_.push_back({make_socket_address(config.nodes.at(node).endpoint.host, kDiscardPort),
-                        std::max(from_seconds(config.network.mtu * 8 / traffic.rate), 1ns),
+                        std::max(from_seconds(config.scenario.network.mtu * 8 / traffic.rate), 1ns),
                         start_time, traffic.length ? start_time + *traffic.length : kNever});
     }
   }

@@ -169,12 +169,13 @@ std::string PrivateNetwork::format_uplink_commands(size_t vertex) const {
       "neighbour replace {3} lladdr {4} dev {0} nud permanent\n"
       "route replace default via {3} dev {0} onlink {5}\n",
       links_[vertex].devices[1].name, format_uplink_mac(vertex),
-      format_device_settings(config_.network.mtu), kGatewayAddress, format_bridge_mac(child.parent),
+      format_device_settings(config_.scenario.network.mtu), kGatewayAddress,
+      format_bridge_mac(child.parent),
       child.is_switch ? "" : "src " + list_addresses(vertex).front());
 }
 
 void PrivateNetwork::configure_switch(size_t vertex) const {
-  const std::string settings = format_device_settings(config_.network.mtu);
+  const std::string settings = format_device_settings(config_.scenario.network.mtu);
   std::string commands =
       fmt::format("{}link add switch address {} type bridge mcast_snooping 0\nlink set switch {}\n",
                   kLoopbackCommands, format_bridge_mac(vertex), settings);
@@ -235,7 +236,7 @@ void PrivateNetwork::set_link_conditions(const std::map<size_t, LinkConditions>&
         const uint64_t queue = is_port && next.rate > 0 ? next.queue : kHostQueueSize;
         qdisc_commands.add_commands(
             device.network_namespace,
-            format_qdisc_command(device.name, next.rate, queue, config_.network.mtu));
+            format_qdisc_command(device.name, next.rate, queue, config_.scenario.network.mtu));
       }
       if (next.loss != previous.loss) {
         loss_commands.add_commands(device.network_namespace,

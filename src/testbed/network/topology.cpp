@@ -9,10 +9,11 @@ namespace talvik {
 namespace {
 
 LinkConditions get_node_conditions(const Config& config, NodeId node) {
-  LinkConditions conditions{config.nodes.at(node).link_rate, config.network.port_queue};
+  LinkConditions conditions{config.scenario.nodes.at(node).link_rate,
+                            config.scenario.network.port_queue};
   if (node.role == Role::kFilter) {
-    conditions.delay = config.network.delay;
-    conditions.loss = config.network.loss;
+    conditions.delay = config.scenario.network.delay;
+    conditions.loss = config.scenario.network.loss;
   }
   return conditions;
 }
@@ -24,7 +25,8 @@ std::set<NodeId> find_nodes_with_own_link(const Config& config) {
     // etcd and its clients do not bind outgoing connections, so only a namespace of their own
     // gives those the source address by which a partition finds them.
     const bool uses_etcd = node.role == Role::kEtcd || node.role == Role::kManager;
-    if (get_node_conditions(config, node) != LinkConditions{.queue = config.network.port_queue} ||
+    if (get_node_conditions(config, node) !=
+            LinkConditions{.queue = config.scenario.network.port_queue} ||
         (has_partition && uses_etcd)) {
       nodes.insert(node);
     }
@@ -32,10 +34,11 @@ std::set<NodeId> find_nodes_with_own_link(const Config& config) {
   const auto add_nodes = [&](const NodeSelector& selector) {
     for (const NodeId node : select_nodes(config, selector)) nodes.insert(node);
   };
-  for (const FaultConfig& fault : config.faults) {
+  for (const FaultConfig& fault : config.scenario.faults) {
     if (fault.action == FaultAction::kThrottle && !fault.uplink) add_nodes(fault.target);
   }
-  for (const CrossTraffic& traffic : config.network.cross_traffic) add_nodes(traffic.target);
+  for (const CrossTraffic& traffic : config.scenario.network.cross_traffic)
+    add_nodes(traffic.target);
   return nodes;
 }
 
@@ -46,9 +49,11 @@ size_t add_vertex(Topology& topology, Vertex vertex) {
 
 void add_racks(const Config& config, Topology& topology) {
   const auto throttles_uplink = [](const FaultConfig& fault) { return fault.uplink; };
-  if (config.network.rack_uplink_rate == 0 && std::ranges::none_of(config.faults, throttles_uplink))
+  if (config.scenario.network.rack_uplink_rate == 0 &&
+      std::ranges::none_of(config.scenario.faults, throttles_uplink))
     return;
-  const LinkConditions conditions{config.network.rack_uplink_rate, config.network.port_queue};
+  const LinkConditions conditions{config.scenario.network.rack_uplink_rate,
+                                  config.scenario.network.port_queue};
   for (size_t rack = 0; rack < config.cluster.racks; ++rack) {
     topology.rack_vertices.push_back(
         add_vertex(topology, {.is_switch = true, .conditions = conditions}));
@@ -75,7 +80,7 @@ void add_hosts(const Config& config, Topology& topology) {
 
 void add_delay_lines(const Config& config, Topology& topology) {
   for (Vertex& vertex : topology.vertices) vertex.has_delay_line = vertex.conditions.delay > 0s;
-  for (const FaultConfig& fault : config.faults) {
+  for (const FaultConfig& fault : config.scenario.faults) {
     if (fault.action != FaultAction::kThrottle || fault.delay == 0s) continue;
     for (const size_t index :
          find_throttled_vertices(topology, fault, select_nodes(config, fault.target))) {
@@ -87,12 +92,12 @@ void add_delay_lines(const Config& config, Topology& topology) {
 }  // namespace
 
 bool has_fault(const Config& config, FaultAction action) {
-  return std::ranges::count(config.faults, action, &FaultConfig::action) > 0;
+  return std::ranges::count(config.scenario.faults, action, &FaultConfig::action) > 0;
 }
 
-bool needs_private_network(const Config& scenario) {
-  return scenario.network.enabled || has_fault(scenario, FaultAction::kPartition) ||
-         has_fault(scenario, FaultAction::kThrottle) || !find_nodes_with_own_link(scenario).empty();
+bool needs_private_network(const Config& config) {
+  return config.scenario.network.enabled || has_fault(config, FaultAction::kPartition) ||
+         has_fault(config, FaultAction::kThrottle) || !find_nodes_with_own_link(config).empty();
 }
 
 std::string get_private_address(NodeId node) {

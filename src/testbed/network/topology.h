@@ -34,9 +34,9 @@ struct Topology {
   std::vector<size_t> rack_vertices;  ///< Empty unless an uplink has a rate or is throttled.
 };
 
-/// True if `scenario` has links, a partition or a throttle. Its nodes then need the addresses of
+/// True if `config` has links, a partition or a throttle. Its nodes then need the addresses of
 /// get_private_address, and are unreachable from outside the launcher's process tree.
-bool needs_private_network(const Config& scenario);
+bool needs_private_network(const Config& config);
 
 /// Returns the address of `node` in the private network, which lies in 127.0.0.0/8.
 std::string get_private_address(NodeId node);

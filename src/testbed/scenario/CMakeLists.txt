@@ -1,1 +1,1 @@
-talvik_add_library(testbed_scenario talvik_testbed_faults)
+talvik_add_library(testbed_scenario talvik_testbed_faults talvik_audit)

@@ -18,8 +18,8 @@ struct RunResult {
   std::optional<std::string> error;
 };
 
-void refuse_disk_faults(const Config& scenario, const std::filesystem::path& directory) {
-  for (const FaultConfig& fault : scenario.faults) {
+void refuse_disk_faults(const Config& config, const std::filesystem::path& directory) {
+  for (const FaultConfig& fault : config.scenario.faults) {
     if (fault.disk == DiskState::kIntact) continue;
     throw InputError(
         fmt::format("{} holds the data of earlier runs, which the fault with target=\"{}\" and "
@@ -52,17 +52,17 @@ RunResult take_runs(const Deployment& deployment, Console& console) {
 }  // namespace
 
 int run_scenario(const RunOptions& options) {
-  const Config scenario = load_config(options.scenario, options.overrides);
+  const Config config = load_config(options.scenario, options.overrides);
   if (!options.report.empty()) check_report_path(options.report, options.data_directory);
   PlacementOptions placement{
-      .check_continuation = [&] { refuse_disk_faults(scenario, options.data_directory); }};
-  if (needs_private_network(scenario)) {
+      .check_continuation = [&] { refuse_disk_faults(config, options.data_directory); }};
+  if (needs_private_network(config)) {
     enter_private_network();
     placement.get_address = get_private_address;
   }
   Console console;
-  const Deployment deployment =
-      deploy_scenario(scenario, options.data_directory, placement, console);
+  Deployment deployment = deploy_scenario(config, options.data_directory, placement, console);
+  deployment.applies_fragment_faults = !config.scenario.faults.empty();
   const RunResult result = take_runs(deployment, console);
 
   console.print_message("auditing " + deployment.data_directory.string());

@@ -28,7 +28,7 @@ void ScenarioRunner::start_cluster() {
 void ScenarioRunner::take_runs() {
   do {
     take_run();
-  } while (runs_.size() < config_.trigger.runs && !signals_.is_stop_requested());
+  } while (runs_.size() < config_.scenario.run_count && !signals_.is_stop_requested());
 }
 
 void ScenarioRunner::add_to_report(nlohmann::json& report) {
@@ -60,7 +60,7 @@ ClusterDriver::Hooks ScenarioRunner::create_hooks() {
 }
 
 void ScenarioRunner::take_run() {
-  const Duration duration = config_.trigger.duration;
+  const Duration duration = config_.scenario.run_duration;
   recorder_.begin_cpu_interval();
   Command command{.kind = Command::kStart, .duration = duration};
   command.force = true;  // A scenario may begin with absent nodes.

@@ -9,12 +9,12 @@ constexpr uint32_t kEthernetHeaderSize = 14;
 }  // namespace
 
 Fabric::Fabric(Simulator& simulator, const Config& config, Duration base_delay)
-    : simulator_(simulator), base_delay_(base_delay), mtu_(config.network.mtu) {
-  const NetworkConfig& network = config.network;
+    : simulator_(simulator), base_delay_(base_delay), mtu_(config.scenario.network.mtu) {
+  const NetworkConfig& network = config.scenario.network;
   const Link uplink{network.rack_uplink_rate, network.port_queue};
   uplinks_.assign(config.cluster.racks, {uplink, uplink});
   for (const auto& [id, node] : config.nodes) {
-    Link outbound{node.link_rate};
+    Link outbound{config.scenario.nodes.at(id).link_rate};
     if (id.role == Role::kFilter) {
       outbound.delay = network.delay;
       outbound.loss = network.loss;

@@ -21,23 +21,23 @@ constexpr Duration kPollInterval = 50ms;
 
 Config load_farm_config(const std::string& path, std::vector<std::string> overrides) {
   overrides.emplace_back(kSeparateAddresses);
-  Config scenario = load_config(path, overrides);
-  const SelectionConfig& selection = scenario.selection;
-  if (!selection.plugin.empty() || !scenario.fragments.plugin.empty() ||
-      !selection.overrides.empty() || !scenario.fragments.overrides.empty() ||
-      !scenario.network.cross_traffic.empty() ||
+  Config config = load_config(path, overrides);
+  const BuiltinSelectionConfig& selection = config.scenario.selection;
+  if (!config.selection.plugin.empty() || !config.fragments.plugin.empty() ||
+      !selection.overrides.empty() || !config.scenario.fragments.overrides.empty() ||
+      !config.scenario.network.cross_traffic.empty() ||
       selection.throw_fraction + selection.crash_fraction + selection.hang_fraction > 0) {
     throw InputError(path +
                      ": the simulator has no model of plug-ins, timed overrides, cross traffic or "
                      "failing selections");
   }
-  return scenario;
+  return config;
 }
 
 Farm::Farm(Config config, const FarmOptions& options)
     : config_(std::move(config)),
       options_(options),
-      simulator_(config_.seed, false),
+      simulator_(config_.scenario.seed, false),
       timeline_(config_.trigger.first_event),
       context_{simulator_, config_, options_.costs, timeline_},
       network_(simulator_, config_, options_.costs),
@@ -52,7 +52,7 @@ Farm::Farm(Config config, const FarmOptions& options)
     const bool coalesces = id.role == Role::kTrigger || id.role == Role::kManager;
     host.process.set_loop_model({options_.costs.wakeup_time,
                                  coalesces ? kControlCoalescingInterval : 0ns,
-                                 options_.costs.cpu_factor / node.speed});
+                                 options_.costs.cpu_factor / config_.scenario.nodes.at(id).speed});
     host.transport = &network_.add_process(host.process);
   }
   for (const auto& [id, host] : hosts_) start_node(id);
@@ -152,7 +152,7 @@ void Farm::start_run() {
     const auto check_result = [this](const CommandResult& result) {
       simulator_.require(result.status == CommandResult::kCommitted, "start: {}", result.message);
     };
-    leader.control->submit_command({.duration = config_.trigger.duration}, check_result, now);
+    leader.control->submit_command({.duration = config_.scenario.run_duration}, check_result, now);
   });
   const bool has_started = simulator_.run_until(
       [this] { return timeline_.run_origin != Duration::max(); }, kStartTimeout);
@@ -162,9 +162,9 @@ void Farm::start_run() {
 ordered_json Farm::take_run() {
   start_run();
   schedule_faults(*this);
-  const Duration duration = config_.trigger.duration;
+  const Duration duration = config_.scenario.run_duration;
   const double max_late_count =
-      2 * kMaxLateFraction * get_sustained_rate(config_.trigger) * to_seconds(duration);
+      2 * kMaxLateFraction * get_sustained_rate(config_.scenario.generator) * to_seconds(duration);
   const bool is_cut_short = simulator_.run_until(
       [&] { return options_.stops_when_late && static_cast<double>(late_count_) > max_late_count; },
       duration, kPollInterval);

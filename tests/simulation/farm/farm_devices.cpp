@@ -10,13 +10,13 @@ namespace {
 
 /// Returns the generator of the properties of `event` that all nodes share.
 Random create_event_random(const Config& config, EventNumber event) {
-  return Random(combine_seeds(config.seed, event));
+  return Random(combine_seeds(config.scenario.seed, event));
 }
 
 /// Must be the first draw of `random`. Returns null for an event in no class.
 const EventClass* draw_event_class(const Config& config, Random& random) {
   double draw = random.draw_uniform();
-  for (const EventClass& event_class : config.fragments.classes) {
+  for (const EventClass& event_class : config.scenario.fragments.classes) {
     if (draw < event_class.fraction) return &event_class;
     draw -= event_class.fraction;
   }
@@ -32,8 +32,8 @@ class Source final : public FragmentSource {
         max_payload_size_(context.config.nodes.at(process.get_id()).max_payload_size),
         sizes_(get_source_sizes(context.config.fragments, source_)),
         source_factors_(sizes_.distribution, sizes_.sigma),
-        event_factors_(Distribution::kLognormal, context.config.fragments.event_sigma),
-        random_(combine_seeds(~context.config.seed, source_)) {}
+        event_factors_(Distribution::kLognormal, context.config.scenario.fragments.event_sigma),
+        random_(combine_seeds(~context.config.scenario.seed, source_)) {}
 
   SourceProperties get_properties() const override { return {.has_flow_control = true}; }
 
@@ -83,9 +83,10 @@ class Selection final : public SelectionModel {
   Selection(const FarmContext& context, Process& process)
       : context_(context),
         settings_(context.config.selection),
+        workload_(context.config.scenario.selection),
         process_(process),
-        speed_(context.config.nodes.at(process.get_id()).speed),
-        time_factors_(settings_.extra_time_distribution, settings_.extra_time_sigma),
+        speed_(context.config.scenario.nodes.at(process.get_id()).speed),
+        time_factors_(workload_.extra_time_distribution, workload_.extra_time_sigma),
         memory_(context.config.filter.memory),
         free_slot_count_(settings_.slots) {}
 
@@ -165,18 +166,18 @@ class Selection final : public SelectionModel {
   EventResult draw_result(const Task& task) const {
     Random event_random = create_event_random(context_.config, task.event);
     const EventClass* event_class = draw_event_class(context_.config, event_random);
-    Random random(combine_seeds(event_random.draw_bits(), context_.config.seed));
+    Random random(combine_seeds(event_random.draw_bits(), context_.config.scenario.seed));
     const double accept_fraction =
-        event_class != nullptr ? event_class->accept_fraction.value_or(settings_.accept_fraction)
-                               : settings_.accept_fraction;
+        event_class != nullptr ? event_class->accept_fraction.value_or(workload_.accept_fraction)
+                               : workload_.accept_fraction;
     const bool is_accepted = random.draw_uniform() < accept_fraction;
     const double mean_seconds = to_seconds(draw_mean_time(random));
     const Duration extra_time =
         std::min(from_seconds(mean_seconds * time_factors_.draw_factor(random) +
-                              to_seconds(settings_.extra_time_per_mb * task.event_size) / 1e6),
-                 settings_.extra_time_max.value_or(Duration::max()));
+                              to_seconds(workload_.extra_time_per_mb * task.event_size) / 1e6),
+                 workload_.extra_time_max.value_or(Duration::max()));
     const Duration sleep_time =
-        settings_.extra_time_mode == ExtraTimeMode::kSleep ? extra_time : 0ns;
+        workload_.extra_time_mode == ExtraTimeMode::kSleep ? extra_time : 0ns;
     const Duration cpu_time = extra_time - sleep_time + context_.costs.slot_overhead +
                               get_byte_time(task.event_size, context_.costs.selection_ns_per_byte);
     const Duration time = sleep_time + from_seconds(to_seconds(cpu_time) / speed_);
@@ -189,15 +190,16 @@ class Selection final : public SelectionModel {
 
   Duration draw_mean_time(Random& random) const {
     double draw = random.draw_uniform();
-    for (const SelectionTail& tail : settings_.tails) {
+    for (const SelectionTail& tail : workload_.tails) {
       if (draw < tail.fraction) return tail.extra_time;
       draw -= tail.fraction;
     }
-    return settings_.extra_time;
+    return workload_.extra_time;
   }
 
   const FarmContext& context_;
   const SelectionConfig& settings_;
+  const BuiltinSelectionConfig& workload_;
   Process& process_;
   double speed_;
   FactorDistribution time_factors_;

@@ -255,7 +255,7 @@ FarmNetwork::FarmNetwork(Simulator& simulator, const Config& config, const CostM
       min_retransmission_timeout_(config.tcp.min_retransmission_timeout > 0ns
                                       ? config.tcp.min_retransmission_timeout
                                       : kLinuxRetransmissionTimeout),
-      mtu_(config.network.mtu),
+      mtu_(config.scenario.network.mtu),
       fabric_(simulator, config, costs.network_delay) {}
 
 FarmNetwork::~FarmNetwork() = default;

@@ -87,8 +87,9 @@ Undo impair_node(Farm& farm, const FaultConfig& fault, NodeId node) {
 void begin_fault(Farm& farm, const FaultConfig& fault) {
   const auto schedule_end = [&](Undo undo) {
     if (fault.action == FaultAction::kKill && !fault.length) return;
-    const Duration default_length =
-        fault.action == FaultAction::kRestart ? 0ns : farm.get_config().trigger.duration - fault.at;
+    const Duration default_length = fault.action == FaultAction::kRestart
+                                        ? 0ns
+                                        : farm.get_config().scenario.run_duration - fault.at;
     farm.get_simulator().schedule(fault.length.value_or(default_length), std::move(undo));
   };
   const std::vector<NodeId> targets = find_targets(farm, fault.target);

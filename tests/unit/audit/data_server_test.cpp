@@ -22,7 +22,7 @@ class DataServerTest : public RecordedRunTest {
     cluster_.security.api_token = "token";
     for (const NodeId node :
          {kTriggerId, kStorage, NodeId{Role::kStorage, 1}, NodeId{Role::kStorage, 2}}) {
-      cluster_.nodes[node].second_port = ports_.emplace_back().get_port();
+      cluster_.nodes[node].http_port = ports_.emplace_back().get_port();
       cluster_.nodes[node].data_directory = directory_ / get_node_directory_name(node);
       servers_.try_emplace(node, cluster_, node);
     }

@@ -100,11 +100,11 @@ TEST(Config, apply_unquoted_overrides) {
                    {"seed=7", "trigger.rate=8kHz", "filter.shaping=false", "fault.0.at=3s",
                     "selection.hang_events=[4,5]", "selection.parameters.label=a \"b\" #c"});
   for (const Config& parsed : {config, parse_config(config.text)}) {
-    EXPECT_EQ(parsed.seed, 7);
+    EXPECT_EQ(parsed.scenario.seed, 7);
     EXPECT_EQ(parsed.trigger.rate, 8000);
     EXPECT_FALSE(parsed.filter.shaping);
-    EXPECT_EQ(parsed.faults.at(0).at, 3s);
-    EXPECT_THAT(parsed.selection.hang_events, ElementsAre(4, 5));
+    EXPECT_EQ(parsed.scenario.faults.at(0).at, 3s);
+    EXPECT_THAT(parsed.scenario.selection.hang_events, ElementsAre(4, 5));
     EXPECT_THAT(parsed.selection.parameters, HasSubstr(R"("a \"b\" #c")"));
   }
 }
@@ -117,7 +117,7 @@ TEST(Config, reject_bad_overrides) {
 }
 
 TEST(Config, accept_byte_order_mark_and_crlf) {
-  EXPECT_EQ(parse_config("\xEF\xBB\xBF# Comment\r\n\r\nseed = 9\r\n").seed, 9);
+  EXPECT_EQ(parse_config("\xEF\xBB\xBF# Comment\r\n\r\nseed = 9\r\n").scenario.seed, 9);
 }
 
 TEST(Config, derive_buffer_sizes) {
@@ -216,7 +216,8 @@ TEST(LocalCluster, assign_distinct_ports_and_directories) {
   for (const auto& [node, settings] : config.nodes) {
     EXPECT_EQ(settings.endpoint.host, "127.0.0.1");
     EXPECT_EQ(settings.data_directory.parent_path(), "/a 'b' \"é\\");
-    ports.insert({settings.endpoint.port, settings.second_port, settings.third_port});
+    ports.insert(
+        {settings.endpoint.port, settings.http_port, settings.peer_port, settings.supervisor_port});
   }
   ports.erase(0);
   EXPECT_EQ(ports.size(), count_ports(config));

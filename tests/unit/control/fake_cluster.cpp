@@ -76,7 +76,7 @@ FakeCluster::FakeCluster()
   for (const NodeId node :
        {kTriggerId, NodeId{Role::kManager, 0}, NodeId{Role::kManager, 1}, NodeId{Role::kManager, 2},
         NodeId{Role::kStorage, 0}, NodeId{Role::kStorage, 1}}) {
-    config_.nodes[node].second_port = reserved_ports_[node].get_port();
+    config_.nodes[node].http_port = reserved_ports_[node].get_port();
   }
 }
 

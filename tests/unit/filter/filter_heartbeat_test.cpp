@@ -2,13 +2,11 @@
 
 #include <gtest/gtest.h>
 
-#include "config/load.h"
-
 namespace talvik {
 namespace {
 
 TEST(FilterHeartbeatTest, defer_only_a_plain_heartbeat_after_other_contact) {
-  FilterHeartbeat heartbeat(parse_config("cluster.filters = 1500"));
+  FilterHeartbeat heartbeat(1500, 90ms);
   const Time start{1h};
   heartbeat.record_status(start);
   heartbeat.record_contact(start + 30ms);

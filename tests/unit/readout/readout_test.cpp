@@ -5,6 +5,8 @@
 #include "support/recording_transport.h"
 #include "unit/readout/queue_source.h"
 
+#include "config/config.h"
+
 namespace talvik {
 namespace {
 
@@ -52,7 +54,7 @@ struct ReadoutFixture {
   RecordingTransport transport;
   Bytes memory = Bytes(128 * kMaxFragment);
   QueueSource source;
-  Readout readout{config, 0, transport, source, memory};
+  Readout readout{ReadoutSettings(config, 0), transport, source, memory};
 };
 
 TEST(ReadoutTest, pass_each_run_transition_to_the_source) {

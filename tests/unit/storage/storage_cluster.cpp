@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 #include <spdlog/spdlog.h>
 
+#include "config/membership.h"
 #include "format/segment_file.h"
 #include "ledger/ledger_state.h"
 #include "roles/common/failure_domains.h"
@@ -174,7 +175,7 @@ void StorageCluster::handle_relocation(const RelocationRequest& request) {
   const Relocation& relocation = request.relocation;
   Host& kept = *hosts_[relocation.kept_node];
   const StorageChange& target = hosts_[relocation.new_node]->change;
-  const FailureDomains domains(config_.nodes);
+  const FailureDomains domains(get_membership(config_));
   EXPECT_FALSE(domains.share_domain(relocation.kept_node, relocation.new_node));
   const bool is_needed = domains.must_replace(relocation.kept_node, relocation.old_node,
                                               !hosts_[relocation.old_node]->change.up);

@@ -10,7 +10,7 @@ namespace talvik {
 namespace {
 
 TriggerSchedule create_schedule(const std::string& keys, RunNumber run = 1) {
-  return {parse_config("[trigger]\n" + keys).trigger, 1, run};
+  return {parse_config("[trigger]\n" + keys).scenario.generator, 1, run};
 }
 
 /// Counts the triggers in [begin, end), and checks that all times increase.

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "config/network_config.h"
+#include "wire/node.h"
+
+namespace talvik {
+
+struct Config;
+
+/// What a filter needs of the cluster file. Its selection pool has settings of its own.
+struct FilterSettings {
+  FilterSettings(const Config& config);
+
+  uint16_t source_count;
+  Membership members;
+  PullConfig pull;
+  Duration hedge_timeout;
+};
+
+}  // namespace talvik

@@ -1,0 +1,14 @@
+#include "roles/readout/readout_settings.h"
+
+#include "config/config.h"
+
+namespace talvik {
+
+ReadoutSettings::ReadoutSettings(const Config& config, SourceId source) {
+  const NodeConfig& node = config.nodes.at({Role::kReadout, source});
+  buffer = {source, node.max_payload_size, node.max_held_events, config.manager.source_timeout,
+            config.readout.gap_timeout};
+  reserve_size = node.reserve_size;
+}
+
+}  // namespace talvik

@@ -1,0 +1,102 @@
+"""Filters and storage nodes join and leave a running cluster."""
+
+import shutil
+import signal
+
+from harness import create_host_network, wait_until
+
+
+def reload(cluster, settings, check=True):
+    return cluster.call("reload", cluster.write_scenario(settings), "--data",
+                        cluster.data_directory, check=check)
+
+
+def test_replace_filter_and_storage_node_during_run(cluster):
+    cluster.up()
+    cluster.control("start")
+    cluster.wait_for_events(300)
+    others = ["trigger:0", "readout:0", "filter:1", "storage:1", "manager:0", "etcd:0"]
+    process_ids = [cluster.find_node(node) for node in others]
+
+    settings = {"cluster.filters": 3, "cluster.storage_nodes": 3}
+    reload(cluster, settings)
+    cluster.wait_for_events(300)
+    result = reload(cluster, {**settings, "cluster.retired": ["filter:0", "storage:0"]})
+    assert "storage:0 has stopped" in result.stderr
+    wait_until(lambda: not cluster.find_node("storage:0") and not cluster.find_node("filter:0"))
+    shutil.rmtree(cluster.data_directory / "storage-0")
+    cluster.control("drain", 1)
+    cluster.wait_for_events(300)
+    cluster.control("undrain", 1)
+    cluster.control("drain", 2)
+    cluster.control("undrain", 2)
+    assert [cluster.find_node(node) for node in others] == process_ids
+
+    # A standby has followed both reloads.
+    status = cluster.wait_for_status(lambda status: not status["alarms"])
+    assert status["filters"][0]["retired"] and status["filters"][2]["decided_events"] > 0
+    cluster.signal_node(f"manager:{status['active_manager']}", signal.SIGKILL)
+    cluster.wait_for_events(300)
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["settled"])
+    cluster.call("audit", "--config", cluster.config_path)
+    cluster.down()
+    cluster.audit()
+    outcomes = cluster.read_outcomes()
+    assert {(row["outcome"], *sorted(row["storage_nodes"].split())) for row in outcomes} == {
+        ("rejected",), ("accepted", "1", "2")}
+
+    report = cluster.run({**settings, "cluster.retired": ["filter:0", "storage:0"]})
+    assert report["incomplete"] == 0 and report["accepted"] > 0
+
+
+def test_add_host_to_running_cluster(cluster):
+    network = create_host_network()
+    hosts = [{"address": f"{network}.{index}", "nodes": nodes,
+              "data_directory": cluster.data_directory / str(index)}
+             for index, nodes in enumerate([["trigger", "manager", "etcd", "storage:0"],
+                                            ["readout", "filter:0-1", "storage:1"],
+                                            ["filter:2", "storage:2"]], 1)]
+    cluster.config_path = path = cluster.write_scenario(
+        {"cluster.base_port": 9100, "host": hosts[:2]})
+    for host in hosts[:2]:
+        cluster.call("up", path, "--host", host["address"])
+    cluster.wait_for_status(lambda status: status["ready"])
+    cluster.control("start")
+
+    cluster.write_scenario({"cluster.base_port": 9100, "host": hosts, "cluster.filters": 3,
+                            "cluster.storage_nodes": 3})
+    cluster.call("up", path, "--host", hosts[2]["address"])
+    cluster.wait_for_status(lambda status: "is not in the cluster file" in str(status["alarms"]))
+    # The old filters work on while the manager offers them a storage node that they do not know.
+    cluster.call("reload", path, "--host", hosts[0]["address"])
+    cluster.wait_for_status(lambda status: status["storage_nodes"][2:] and all(
+        node["up"] for node in status["storage_nodes"]))
+    cluster.wait_for_events(300)
+    cluster.call("reload", path, "--host", hosts[1]["address"])
+    cluster.control("drain", 2)
+    stored_bytes = cluster.wait_for_events()["storage_nodes"][2]["stored_bytes"]
+    cluster.wait_for_events(1000)
+    cluster.control("stop")
+    status = cluster.wait_for_status(lambda status: status["settled"])
+    assert status["storage_nodes"][2]["stored_bytes"] > stored_bytes and status["incomplete"] == 0
+
+
+def test_refuse_reload_that_running_nodes_cannot_follow(cluster):
+    settings = {"cluster.storage_nodes": 4, "restart.policy": "never"}
+    cluster.up(settings)
+    text = cluster.config_path.read_text()
+    for change, expected in [
+            ({"trigger.rate": "1kHz"}, "changes trigger.rate, which needs a restart"),
+            ({"cluster.readouts": 5}, "changes cluster.readouts"),
+            ({"cluster.filters": 1}, "filter:1 cannot be removed"),
+            ({"cluster.retired": "readout:0"}, "expected filters or storage nodes"),
+            ({"cluster.retired": "storage:0-2"}, "must leave one filter and two storage nodes"),
+            ({"cluster.retired": "storage:0-1"}, "retire one storage node at a time")]:
+        result = reload(cluster, {**settings, **change}, check=False)
+        assert result.returncode == 2 and expected in result.stderr
+    cluster.signal_node("storage:3", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: not status["storage_nodes"][3]["connected"])
+    result = reload(cluster, {**settings, "cluster.retired": "storage:0"}, check=False)
+    assert result.returncode == 1 and "storage:3 is absent" in result.stderr
+    assert cluster.config_path.read_text() == text
