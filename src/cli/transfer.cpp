@@ -33,7 +33,7 @@ int run_transfer(Arguments arguments) {
   DataOptions& data = arguments.data;
   TransferOptions& options = arguments.transfer;
   if (arguments.run) options.first_run = options.last_run = *arguments.run;
-  if (!data.directory.empty() && find_lock_holder(data.directory)) {
+  if (!data.directory.empty() && find_launcher(data.directory)) {
     data.cluster_file = get_cluster_file_path(data.directory);
   }
   std::optional<Config> cluster;

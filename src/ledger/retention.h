@@ -19,7 +19,7 @@ struct BlockPrune {
 /// Shares an entry with the RunStart of `run`, so that reading the run needs no earlier file.
 struct RunCheckpoint {
   RunNumber run = 0;
-  Bytes state;  ///< The encoded LedgerState before the entry, without its recent requests.
+  Bytes state;  ///< The encoded LedgerState before the entry, without requests and menus.
   TALVIK_FIELDS(run, state)
 };
 

@@ -164,7 +164,8 @@ def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):
     remote = ["--config", cluster.config_path]
     expected = read_report(cluster, "summary", *remote)
     destination = tmp_path / "tier-0"
-    cluster.call("transfer", destination, *remote, "--prune", "--redundant", "--retire")
+    cluster.call("transfer", destination, "--data", cluster.data_directory,
+                 "--prune", "--redundant", "--retire")
     wait_until(lambda: not list(cluster.data_directory.glob("storage-*/ledger/*/000000000.tvl"))
                and not list(cluster.data_directory.glob("trigger-0/run-00000[12]")))
     assert read_report(cluster, "summary", destination)["latency_ms"] == expected["latency_ms"]

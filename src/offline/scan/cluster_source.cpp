@@ -1,5 +1,8 @@
 #include <fmt/format.h>
 
+#include <atomic>
+
+#include "base/system.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
 #include "service/http/client.h"
@@ -8,6 +11,8 @@ namespace talvik {
 namespace {
 
 constexpr Duration kReadTimeout = 10s;
+/// After a timeout, requests to that node fail at once for this long.
+constexpr Duration kSilentNodeDelay = 30s;
 constexpr Duration kScanTimeout = 30min;
 
 /// The client of one node's DataServer.
@@ -53,7 +58,8 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
           fmt::format("/v1/files/runs/{}/segments/{}?offset={}&size={}", run,
                       format_segment_name(name), fmt::join(offsets, "."), fmt::join(sizes, "."));
       MutableByteView unfilled = buffer.first(request_size);
-      check_result(download_http_body(*cluster_, node_, path, kReadTimeout, unfilled));
+      run_request(
+          [&] { return download_http_body(*cluster_, node_, path, kReadTimeout, unfilled); });
       if (!unfilled.empty()) throw_malformed(path);
       buffer = buffer.subspan(std::exchange(request_size, 0));
       offsets.clear();
@@ -88,10 +94,17 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
 
  private:
   httplib::Result send_request(const std::string& path, Duration timeout) const {
-    return check_result(send_http_request(*cluster_, node_, path, timeout));
+    return run_request([&] { return send_http_request(*cluster_, node_, path, timeout); });
   }
 
-  httplib::Result check_result(httplib::Result result) const {
+  httplib::Result run_request(const std::function<httplib::Result()>& request) const {
+    const Time start_time = get_monotonic_time();
+    httplib::Result result = start_time < retry_time_.load()
+                                 ? httplib::Result(nullptr, httplib::Error::Read)
+                                 : request();
+    if (const Time now = get_monotonic_time(); !result && now - start_time >= kReadTimeout) {
+      retry_time_ = now + kSilentNodeDelay;
+    }
     if (result && (result->status == 200 || result->status == kNoContentStatus)) return result;
     const std::string message = describe_http_failure(*cluster_, node_, result);
     if (result && result->status == 401) throw InputError(message);
@@ -118,6 +131,7 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
 
   std::shared_ptr<const Config> cluster_;
   NodeId node_;
+  mutable std::atomic<Time> retry_time_;
 };
 
 }  // namespace

@@ -1,5 +1,7 @@
 #include "offline/transfer/transfer.h"
 
+#include <fmt/core.h>
+
 #include "offline/transfer/durable_destination.h"
 #include "offline/transfer/run_transfer.h"
 
@@ -38,10 +40,22 @@ class Transfer {
       }
       if (!context_.ledger || !advance_runs()) context_.wait_for_job(next_poll_time_);
     }
-    return !has_failed_;
+    return !has_failed_ && context_.try_step([this] { check_requested_run(); });
   }
 
  private:
+  /// A pruned run is skipped, which must not look like a transfer of the one requested run.
+  void check_requested_run() const {
+    const TransferOptions& options = context_.options;
+    const RunNumber run = options.first_run;
+    if (run != options.last_run || !context_.ledger->get_summary().is_pruned(run)) return;
+    for (const std::filesystem::path& destination : options.destinations) {
+      if (RunDirectory(destination, run).read_block_count()) continue;
+      throw std::runtime_error(fmt::format("run={} is already pruned, and is not complete at {}",
+                                           run, destination.string()));
+    }
+  }
+
   void poll_ledger() {
     const Time start_time = get_monotonic_time();
     auto ledger = std::make_shared<const Ledger>(context_.source);

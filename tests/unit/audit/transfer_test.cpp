@@ -245,6 +245,15 @@ TEST_F(TransferTest, refuse_to_prune_with_one_file_system) {
   EXPECT_FALSE(fs::exists(destination_));
 }
 
+TEST_F(TransferTest, fail_for_requested_run_that_is_pruned_and_not_at_the_destination) {
+  run_.append_entry(RunPrune{1});
+  run_.write_files(directory_);
+  EXPECT_TRUE(transfer_run());
+  options_.last_run = 1;
+  EXPECT_FALSE(transfer_run());
+  EXPECT_THAT(errors_, match_error("already pruned"));
+}
+
 TEST_F(TransferTest, refuse_destination_of_another_cluster) {
   ASSERT_TRUE(transfer_run());
   ++std::get<RunStart>(run_.entries[0].records[0]).unix_time_ns;
