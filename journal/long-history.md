@@ -31,6 +31,17 @@ resumes, and it adopts that file's summary. The chain is still verified forwards
 the manager's entries. The same step passes a file of an earlier run that every node has lost. A file
 of the current run is never declared lost: staged batches would be dropped as losers.
 
+A restarted storage node stops its check at the first ledger file before which everything is pruned.
+Events that are still stored must be checked, so that part grows with them, in the background.
+
+`bench/measure_history.py`, in seconds, with no run pruned:
+
+| Runs | `summary` | `audit` | `copy` | Size of the copy, MB | `up` |
+|--:|--:|--:|--:|--:|--:|
+| 1 | 0.02 | 0.02 | 0.04 | under 0.01 | 0.57 |
+| 100 | 0.03 | 0.03 | 0.05 | 0.15 | 0.47 |
+| 1,000 | 0.03 | 0.04 | 0.10 | 0.40 | 0.88 |
+
 ## Outcomes of single events
 
 With outcomes by event, a reader reorders up to 300,000 of them behind one slow event. `talvik summary`

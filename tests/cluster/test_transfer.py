@@ -2,6 +2,7 @@
 
 import json
 import os
+import resource
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import pytest
 
 from control_api import OPENER, get_active_origin, read_token
 from harness import BINARY, TIMEOUT_SECONDS, create_fault, wait_until
+from selection_support import find_plugin, stop_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -38,11 +40,6 @@ def start_transfer(cluster, tmp_path):
     for process in processes:
         process.kill()
         process.wait()
-
-
-def stop_run(cluster):
-    cluster.control("stop")
-    cluster.wait_for_status(lambda status: status["state"] == "stopped" and status["settled"])
 
 
 def take_run(cluster, event_count=300):
@@ -154,6 +151,66 @@ def test_share_blocks_between_instances_and_read_the_files(cluster, start_transf
     cluster.call("export", stream_directory, "--output", tmp_path / "physics.h5")
     with h5py.File(tmp_path / "physics.h5") as file:
         assert file["events/event"][:].tolist() == [event.number for event in run]
+
+
+def test_keep_only_products_or_some_sources_and_replay_prescales(cluster, start_transfer, tmp_path):
+    cluster.up({"selection.plugin": find_plugin("wide_selection"),
+                "selection.accept_fraction": None, "selection.parameters.path_count": 100,
+                "storage.segment_max_age": "500ms",
+                "selection.path": [{"name": "p0", "streams": ["scouting"]},
+                                   {"name": "p99", "streams": ["calibration"]}],
+                "selection.stream": [{"name": "scouting", "sources": "none"},
+                                     {"name": "calibration", "sources": "1-2"}]})
+    destination = tmp_path / "tier-0"
+    transfer = start_transfer(destination, "--run", 1)
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    cluster.control("prescale", "p0=2.5")
+    cluster.wait_for_events(1000)
+    stop_run(cluster)
+    assert transfer.wait(TIMEOUT_SECONDS) == 0
+
+    stored = {event.number: event for event in talvik.Run(cluster.data_directory, 1)}
+    run = talvik.Run(destination, 1)
+    for stream, path, sources in [("scouting", "p0", []), ("calibration", "p99", [1, 2])]:
+        events = list(run.read_events(stream=stream))
+        assert 0 < len(events) < len(stored)
+        assert [event.number for event in events] == [
+            number for number, event in stored.items() if path in event.paths]
+        for event in events:
+            assert event.reduced and event.products["event"].view("<u8")[0] == event.number
+            assert [kept is not None and kept.tobytes() for kept in event.fragments] == [
+                source in sources and fragment.tobytes()
+                for source, fragment in enumerate(stored[event.number].fragments)]
+    assert " 0 with a different verdict" in cluster.call("replay", destination).stderr
+    cluster.call("export", destination, "--stream", "calibration", "--output", tmp_path / "a.h5")
+    with h5py.File(tmp_path / "a.h5") as file:
+        assert file["events/fragment_size"][0, ::3].tolist() == [-2, -2]
+        assert file["event_paths/path_index"][:2].tolist() == [0, 99]
+        assert list(file.attrs["product_names"]) == ["event", "padding"]
+        assert file["products/data"][:11].tobytes() == (99).to_bytes(8, "little") + b"xxx"
+
+    remote = ["--config", cluster.config_path, "--run", 1]
+    prune = ["transfer", destination, *remote, "--prune", "--redundant"]
+    refused = cluster.call(*prune, check=False)
+    assert refused.returncode == 1 and "--drop-raw-data" in refused.stderr
+    assert "is written" not in cluster.call(*prune, "--drop-raw-data").stdout
+    assert read_report(cluster, "summary", *remote)["runs"][0]["raw_data_dropped"]
+
+
+def test_prune_nothing_while_the_destination_cannot_be_written(cluster, tmp_path):
+    cluster.up()
+    take_run(cluster)
+    remote = ["--config", cluster.config_path, "--run", 1]
+    prune = ["transfer", tmp_path / "tier-0", *remote, "--prune", "--redundant"]
+    # The child inherits that Python ignores SIGXFSZ.
+    result = cluster.call(*prune, check=False, restore_signals=False,
+                          preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (300, 300)))
+    assert result.returncode == 1 and "File too large" in result.stderr
+    assert not list(tmp_path.glob("tier-0/**/*.tvx"))
+    assert read_report(cluster, "summary", *remote)["runs"][0]["pruned_blocks"] == 0
+    cluster.call(*prune)
+    cluster.call("audit", tmp_path / "tier-0")
 
 
 def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):

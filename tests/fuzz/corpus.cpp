@@ -211,6 +211,7 @@ void add_texts(Corpus& corpus) {
 Corpus create_corpus() {
   const SimulatedRun run = simulate_run();
   Corpus corpus = create_etcd_corpus();
+  corpus.merge(create_transfer_corpus());
   add_messages(run, corpus);
   add_lost_source_count(corpus);
   add_files(run, corpus);

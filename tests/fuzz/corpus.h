@@ -14,6 +14,8 @@ using Corpus = std::multimap<std::string, Bytes>;
 Corpus create_corpus();
 /// Returns the inputs of the targets etcd_files and supervisor.
 Corpus create_etcd_corpus();
+/// Returns the inputs of the target transferred_files.
+Corpus create_transfer_corpus();
 
 struct NodeFile {
   NodeId node;

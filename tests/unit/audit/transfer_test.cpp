@@ -96,6 +96,10 @@ TEST_F(TransferTest, write_each_event_once_to_each_of_its_streams_at_each_destin
   }
   EXPECT_EQ(read_contents(destination_, "incomplete").size(), 4);
   EXPECT_EQ(read_contents(destination_, "errors").size(), 1);
+  const BlockManifest manifest = run_directory_.read_manifest(1).value();
+  for (const ManifestFile& file : manifest.files) {
+    EXPECT_EQ(compute_crc32c(read_local_file(get_file(1, file.stream)).value()), file.crc32c);
+  }
   EXPECT_THAT(commands_, IsEmpty());
 }
 

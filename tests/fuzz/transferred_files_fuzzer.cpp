@@ -1,0 +1,48 @@
+// A stream file, a run summary or a block's manifest.
+#include <fstream>
+
+#include "fuzz/fuzz_input.h"
+#include "ledger/run_summary_file.h"
+#include "offline/reader/run_directory.h"
+
+namespace talvik::fuzz {
+namespace {
+
+namespace fs = std::filesystem;
+
+void read_stream_file(const fs::path& path) {
+  const RunReader run(path, 1);
+  run.read_menus();
+  run.read_luminosity_blocks();
+  const std::unique_ptr<EventReader> reader = run.open_events();
+  while (const std::optional<StoredEvent> event = reader->read_event()) {
+    check_invariant(event->fragments.size() == run.get_info().source_count);
+    run.list_event_tags(*event);
+    Bytes contents;  // Copying lets a sanitizer see a span that leaves its buffer.
+    for (const ByteView payload : event->fragments) Encoder(contents).write_bytes(payload);
+    for (const StoredProduct& product : event->products)
+      Encoder(contents).write_bytes(product.data);
+    check_invariant(contents.size() < fs::file_size(path));
+  }
+}
+
+void parse_input(ByteView input) {
+  const std::optional<RunIndex> summary = parse_run_summary(input, 1);
+  check_invariant(!summary || summary->start.run == 1);
+  const RunDirectory directory(fs::temp_directory_path() /
+                               fmt::format("talvik-fuzz-{}", draw_system_random()));
+  const fs::path path = directory.get_manifest_path(0);
+  fs::create_directories(path.parent_path());
+  std::ofstream(path, std::ios::binary) << std::string(input.begin(), input.end());
+  ignore_runtime_error([&] { directory.read_manifest(0); });
+  ignore_runtime_error([&] { read_stream_file(path); });
+  fs::remove_all(directory.get_path());
+}
+
+}  // namespace
+}  // namespace talvik::fuzz
+
+int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  talvik::fuzz::parse_input({data, size});
+  return 0;
+}
