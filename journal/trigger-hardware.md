@@ -32,6 +32,10 @@ Without a record, the filter takes the stamp of most fragments. At first it mark
 missing at once. The race test failed in every seed: a misnumbered fragment had arrived before the true
 one, and the readout, which holds both, cannot choose without a stamp. The filter now asks again with it.
 
+A manager at first kept the records that a dead trigger process had sent, because they are true. One seed
+in 15,000 showed the flaw: the next process had lost them and put their events in an earlier luminosity
+block, while the manager counted and prescaled them in the later one. It now drops them at each claim.
+
 ## The example
 
 A socket buffer holds a few milliseconds at 100 kHz. Credit that small would turn each scheduling delay

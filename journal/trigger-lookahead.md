@@ -49,3 +49,5 @@ and the tick defaults that depended on the cluster's size and addresses, are gon
 - 3 of 1,000 seeds still failed, by 7 to 19 ms. A standby took its run clock from the commit times in
   the ledger. Those are upper bounds, and it used them as lower bounds; a trigger that restarted after
   a failover then ran ahead. The trigger now sends its clock to the standbys.
+- A later seed closed an interrupted run, which has no clock, while some of its triggers were still in
+  the future. Such a trigger process now waits for `trigger.lookahead` first.

@@ -67,7 +67,8 @@ struct TriggerRecords {
   RunNumber run = 0;
   std::optional<Duration> run_time;  ///< Unset if the run clock is lost; all have fired then.
   std::optional<TriggerSpan> span;   ///< Unset for a standby, which keeps only the run clock.
-  TALVIK_FIELDS(run, run_time, span)
+  uint64_t incarnation = 0;
+  TALVIK_FIELDS(run, run_time, span, incarnation)
 };
 
 /// A trigger process's request for its first TriggerReservation of a run.

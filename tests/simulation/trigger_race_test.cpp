@@ -72,7 +72,7 @@ TEST_P(TriggerRace, CountTriggersThatFireWhileStopIsInFlight) {
 TEST_P(TriggerRace, RefuseLateWritesOfReplacedProcess) {
   start_cluster(kFastTrigger, {}, HardwareSettings{});
   execute_command(*cluster, {Command::kPause});
-  simulator.run_for(50ms);
+  simulator.run_for(2s);  // The serial numbers of its writes pass those of the next process.
   cluster->get_hardware()->late_probability = 1;
   execute_command(*cluster, {Command::kResume});
   simulator.run_for(20ms);

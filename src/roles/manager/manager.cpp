@@ -115,6 +115,7 @@ void Manager::handle_role_change(Time now) {
 void Manager::update_timeline(bool is_recent, Time now) {
   const LedgerState& ledger = replica_.get_state();
   if (std::exchange(clock_run_, ledger.run) != ledger.run) clock_ = {};
+  clock_.set_record_owner(ledger.reservation.incarnation);
   clock_.get_timeline().handle_state(ledger.state, is_recent, now);
 }
 

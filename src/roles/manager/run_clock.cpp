@@ -1,6 +1,7 @@
 #include "roles/manager/run_clock.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace talvik {
 
@@ -24,9 +25,17 @@ void RunClock::handle_status(const TriggerStatus& status, Time now) {
 void RunClock::handle_records(TriggerRecords records, EventNumber decided_below, Time now) {
   add_sample(records.run_time, now);
   std::optional<TriggerSpan>& span = records.span;
-  if (!span || span->events.first > std::max(triggers_.get_events().end, decided_below)) return;
+  if (!span || records.incarnation != record_owner_ ||
+      span->events.first > std::max(triggers_.get_events().end, decided_below))
+    return;
   if (!records.run_time) fired_end_ = std::max(fired_end_, span->events.end);
   triggers_.add_span(std::move(*span));
+}
+
+void RunClock::set_record_owner(uint64_t incarnation) {
+  if (std::exchange(record_owner_, incarnation) == incarnation) return;
+  triggers_ = {};
+  fired_end_ = 0;
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {

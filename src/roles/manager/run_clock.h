@@ -17,6 +17,9 @@ class RunClock {
   void add_sample(std::optional<Duration> run_time, Time now) {
     lower_bound_.add_sample(run_time, now);
   }
+  /// Drops the records of any other trigger process, and ignores them from now on. `incarnation`
+  /// may have lost them, and put their events in another luminosity block.
+  void set_record_owner(uint64_t incarnation);
   void release_below(EventNumber event) { triggers_.release_below(event); }
   RunTimeline& get_timeline() { return timeline_; }
 
@@ -29,7 +32,7 @@ class RunClock {
   /// Includes triggers whose time has not come. A lookup is a binary search over a few hundred
   /// spans.
   const TriggerWindow& get_triggers() const { return triggers_; }
-  /// Every lower event has fired, and is decided or in get_triggers(). It never decreases.
+  /// Every lower event has fired, and is decided or in get_triggers().
   EventNumber get_fired_end() const { return fired_end_; }
   void update_fired_end(Time now);
   /// The time at which get_fired_end() can next grow, unless more records arrive.
@@ -42,6 +45,7 @@ class RunClock {
   std::optional<Duration> offset_;  // An upper bound of the run clock minus the manager's clock.
   Time offset_time_;
   RunTimeBound lower_bound_;
+  uint64_t record_owner_ = 0;
   TriggerWindow triggers_;
   EventNumber fired_end_ = 0;
   RunTimeline timeline_;

@@ -11,7 +11,8 @@ DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& devic
       builder_(std::move(origin.builder)),
       was_paused_(origin.is_paused),
       has_record_ended_(origin.ends_run),
-      reading_time_(now) {}
+      reading_time_(now),
+      sequence_(origin.transition_sequence) {}
 
 bool DeviceDriver::has_run_started(const Conditions& conditions) const {
   return has_record_ended_ || builder_.get_counters().time_ns > 0 ||

@@ -16,6 +16,7 @@ class DeviceDriver {
   /// The end of the trigger record, from which the run continues.
   struct Origin {
     ChunkBuilder builder;
+    uint64_t& transition_sequence;  ///< The last one that the device has got, in any run.
     bool is_paused = false;
     bool ends_run = false;
   };
@@ -83,7 +84,7 @@ class DeviceDriver {
   bool is_finished_ = false;
   std::optional<EventNumber> final_count_;
   uint32_t pending_kind_ = 0;
-  uint64_t sequence_ = 0;
+  uint64_t& sequence_;
   std::vector<talvik_trigger_record> records_;
 };
 

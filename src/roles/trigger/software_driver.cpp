@@ -35,9 +35,13 @@ class SoftwareDriver final : public DeviceDriver {
 
  private:
   bool is_ready(const Conditions& conditions, Time now) const {
+    // Without a clock, only waiting shows that the triggers which were scheduled ahead have fired.
+    if (!conditions.previous_clock && has_run_started(conditions)) {
+      return conditions.credit_limit && now >= creation_time_ + settings_.lookahead;
+    }
     if (conditions.credit_limit) return true;
     if (conditions.previous_clock) return now >= creation_time_ + kClockQueryTimeout;
-    return !has_run_started(conditions) && conditions.start_time > 0ns;
+    return conditions.start_time > 0ns;
   }
 
   bool set_mode(uint32_t kind, const Conditions& conditions, Time now) {

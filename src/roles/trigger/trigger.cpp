@@ -164,7 +164,7 @@ void Trigger::create_driver(Time now) {
                    record.get_inactive_time(),
                    {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); },
                     [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); }}),
-      record.ends_in_pause(), run_.has_record_ended};
+      transition_sequence_, record.ends_in_pause(), run_.has_record_ended};
   run_.driver = device_.is_software()
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, std::move(origin),
@@ -281,7 +281,8 @@ void Trigger::send_records(Time now) {
   for (first = std::max(first, triggers_.get_events().first); first < run_.deliverable_end;) {
     const EventNumber end = std::min(run_.deliverable_end, first + kMaxMessageEvents);
     const TriggerRecords records{run_.number, run_.driver->get_run_time(now),
-                                 slice_span(*triggers_.find_span(first), {first, end})};
+                                 slice_span(*triggers_.find_span(first), {first, end}),
+                                 incarnation_};
     manager_.send(records);
     first = records.span->events.end;
   }

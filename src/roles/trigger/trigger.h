@@ -76,6 +76,7 @@ class Trigger final : public Node {
   Recorder recorder_;
   RecordRemover remover_;
   NodeCounters counters_;
+  uint64_t transition_sequence_ = 0;
   Run run_;
   Time poll_time_;
   Time flush_time_;

@@ -67,9 +67,37 @@ talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
   "std::max(recorded_end, previous.issued_end)" "recorded_end"
   "reused number|unbalanced")
 # A restarted trigger continues the record of a disk that was replaced.
-talvik_plant_bug(ignored_lineage roles/trigger/record_recovery.cpp
+talvik_plant_race_bug(ignored_lineage roles/trigger/record_recovery.cpp
   "origin, lineage.confirmed_block_count)" "origin, 999'999)"
-  "wrong time|reused number")
+  IgnoreUnsentTriggersOfReturnedDisk "wrong time|reused number")
+# The trigger reads the hardware's final count without waiting for the acknowledgement of STOP.
+talvik_plant_race_bug(unacknowledged_stop roles/trigger/hardware_driver.cpp
+  "if (mode_ == TALVIK_TRANSITION_STOP)" "if (is_stopping_)"
+  CountTriggersThatFireWhileStopIsInFlight "unbalanced|no outcome")
+# Likewise for the HOLD of a resync.
+talvik_plant_race_bug(unacknowledged_hold roles/trigger/device_driver.cpp
+  "if (mode_ == TALVIK_TRANSITION_HOLD" "if (mode_ != TALVIK_TRANSITION_RESUME"
+  ResetNoCounterBeforeHoldIsAcknowledged "counter reset")
+# All trigger processes of a run have the same fencing token.
+talvik_plant_race_bug(shared_fencing_token ledger/ledger_state.cpp
+  "++trigger.fencing_token" "void()"
+  RefuseLateWritesOfReplacedProcess "unfenced write")
+# The hardware gets credit although a readout has not answered.
+talvik_plant_race_bug(unanswered_credit roles/trigger/broadcaster.cpp
+  "if (!link.down && !link.masked" "if (link.limit && !link.down && !link.masked"
+  GrantNoCreditBeforeEveryReadoutHasStarted "early credit")
+# An outcome commits before the record of its trigger is durable.
+talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp
+  "get_durable_end(ledger_, trigger_.status)" "UINT64_MAX"
+  CommitNoOutcomeBeforeItsRecordIsDurable "unrecorded outcome|unreserved [a-z]+")
+# The trigger declares only the damage that this process has repaired.
+talvik_plant_race_bug(undeclared_loss roles/trigger/synced_record.cpp
+  "if (chunk.time_offsets.empty() &&" "if (false &&"
+  DeclareDamageAfterSecondKill "undeclared loss")
+# Without a trigger's record, the filter compares no stamps.
+talvik_plant_race_bug(no_majority_stamp roles/filter/block_builder.cpp
+  "if (first_stamp != header.trigger_time_ns &&" "if (false &&"
+  ExcludeMinorityStampOfEventWithoutRecord "mixed fragments")
 # The manager releases the events that lie between decided ones.
 talvik_plant_bug(released_hole ledger/ledger_state.cpp
   "released.undecided.push_back({released.below, decided.first})" "void()"
