@@ -32,9 +32,9 @@ def list_incomplete_events(cluster, source):
 
 
 def test_rebuild_events_of_killed_filter(cluster):
-    # Each block takes 250 ms to select, so some filter always holds one.
+    # A block starts every 500 ms and takes 1 s, so some filter always holds 500 undecided events.
     report = run_without_loss(cluster, [create_fault("kill", "filter:busiest", at="1s")], {
-        "trigger.rate": "2kHz", "cluster.filters": 3, "manager.block_events": 250,
+        "trigger.rate": "2kHz", "cluster.filters": 3, "manager.block_events": 1000,
         "manager.flush_timeout": "1s", "selection.extra_time": "1ms",
         "selection.extra_time_distribution": "fixed", "selection.extra_time_mode": "sleep"})
     assert report["reassigned"] >= 200

@@ -65,6 +65,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   filters_.handle_progress(filter, report, attempt == nullptr ? 0 : attempt->estimated_bytes,
                            ledger_.source_count);
   if (attempt == nullptr) return;
+  if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
   attempts_.mark_built(filter, *attempt);
   for (const uint32_t index : report.storing_indices) {
     attempts_.advance_event(filter, *attempt, index, EventStage::kStoring);
@@ -214,7 +215,10 @@ bool Scheduler::is_stalled(uint16_t filter, const Attempt& attempt,
   const FilterPool::Filter& state = filters_.get_filter(filter);
   if (state.is_silent) return true;
   const int backoff = 1 << std::min(attempt.assignment_count - 1, kMaxBackoffExponent);
-  const Duration age = (now - attempt.start_time) / backoff;
+  // A build ages as later ones overtake it, so a brief stall of the whole farm causes no hedge.
+  const Time progress_time =
+      attempt.is_built ? now : std::max(built_start_time_, now - kLatencyLimit);
+  const Duration age = (progress_time - attempt.start_time) / backoff;
   if (age <= config_.hedge_timeout) return false;
   if (const std::optional<NodeId> peer = state.status.blocked_on) {
     if (peer->role == Role::kReadout && !attempt.is_built) return is_responsive(*peer);

@@ -191,6 +191,18 @@ TEST_F(SchedulerTest, hedge_a_blocked_build_only_if_the_readout_answers_others) 
   EXPECT_EQ(assign_below(4).at(0).filter, 1);
 }
 
+TEST_F(SchedulerTest, hedge_a_slow_build_once_a_later_one_overtakes_it) {
+  connect_filter(0);
+  reject_events(assign_below(4).at(0), {0, 1, 2, 3});
+  assign_below(8);
+  now += 2 * config.hedge_timeout;
+  for (const uint16_t filter : {0, 1}) connect_filter(filter);
+  const std::vector<Sent> later = assign_below(12);
+  ASSERT_THAT(list_ranges(later), ElementsAre(EventRange{8, 4}));
+  reject_events(later[0], {});
+  EXPECT_THAT(list_ranges(assign_below(12)), ElementsAre(EventRange{4, 4}));
+}
+
 TEST_F(SchedulerTest, adopt_held_events_and_assign_the_holes) {
   commit_records({BlockOutcome{1, 1, 1}});
   connect_filter(0);
