@@ -30,7 +30,9 @@ groups:
           summary: The run makes no progress. `talvik status` names the node.
 
       - alert: TalvikDeadTime
-        expr: sum by (job) (rate(talvik_dead_time_seconds_total[1m])) > 0.01
+        expr: >
+          sum by (job) (rate(talvik_dead_time_seconds_total[1m]))
+          / sum by (job) (rate(talvik_active_time_seconds_total[1m])) > 0.01
         for: 1m
         labels: {severity: warning}
         annotations:
@@ -48,6 +50,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Events are being stored incomplete.
+
+      - alert: TalvikBadData
+        expr: >
+          max by (job, code) (talvik_alarm{
+          code=~"fragments_missing|readout_desynchronized|selection_errors|filter_failing|path_.*"})
+        for: 10s
+        labels: {severity: warning}
+        annotations:
+          summary: The alarm {{ $labels.code }} is raised. `talvik status` names the cause.
+
+      - alert: TalvikDataLoss
+        expr: max by (job, code) (talvik_alarm{code=~"data_loss|ledger_loss"})
+        labels: {severity: critical}
+        annotations:
+          summary: No storage node has a copy of some data. `talvik status` says which.
 
       - alert: TalvikReadoutDown
         expr: max by (job) (talvik_nodes{role="readout", state="down"}) > 0

@@ -8,7 +8,9 @@ rule_files:
 
 scrape_configs:
   - job_name: talvik
-    # Remove this setting for a cluster without security.api_token_file.
+    # Remove these three settings for a cluster without a [security] table.
+    scheme: https
+    tls_config: {ca_file: ca.crt, server_name: talvik-api}
     authorization:
       credentials_file: api_token
     static_configs:

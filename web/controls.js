@@ -9,7 +9,6 @@ const ALLOWED_STATES = {
   resume: ["paused"],
   stop: ["running", "paused"],
   resync: ["running", "paused"],
-  configure: ["ready", "stopped"],
 };
 // The tab stays open from shift to shift, so it must forget who used it.
 const NAME_LIFETIME_MS = 5 * 60 * 1000;
@@ -70,7 +69,8 @@ async function prepareCommand(spec, argumentInput) {
 
 async function executeCommand(command) {
   const label = getElement("command-title").textContent;
-  getElement("controls").disabled = true;
+  // Stop must stay available while the filters prepare a selection, which can take minutes.
+  getElement("controls").disabled = command.command !== "configure";
   setNote("command-result", `${label}: sending…`);
   try {
     const result = await submitCommand(command);

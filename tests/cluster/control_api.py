@@ -1,6 +1,7 @@
 """Direct requests to a cluster's HTTP API."""
 
 import json
+import ssl
 import urllib.error
 import urllib.request
 
@@ -19,6 +20,11 @@ def get_json(url):
 def request_from_active_manager(cluster, path, command=None):
     """Returns the response body, after repeating the request through any failover."""
     token = read_token(cluster)
+    opener = OPENER
+    if (authority := cluster.directory / "ca.crt").exists():
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}),
+            urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=authority)))
 
     def send_request():
         request = urllib.request.Request(
@@ -26,7 +32,7 @@ def request_from_active_manager(cluster, path, command=None):
             command and json.dumps(command).encode(),
             {"Content-Type": "application/json", "Authorization": f"Bearer {token}"})
         try:
-            with OPENER.open(request, timeout=30) as response:
+            with opener.open(request, timeout=30) as response:
                 return response.read().decode()
         except urllib.error.HTTPError as error:
             assert error.code in (307, 502, 503), error.read()

@@ -15,7 +15,9 @@ from harness import REPOSITORY, wait_until
 @pytest.fixture
 def prometheus(cluster):
     """Starts the cluster and a Prometheus with the example configuration; returns its API's URL."""
-    cluster.up({**write_token(cluster), "manager.source_timeout": "3s"})
+    cluster.call("credentials", cluster.directory)
+    cluster.up({**write_token(cluster), "security.tls_directory": cluster.directory,
+                "manager.source_timeout": "3s"})
     targets = [urllib.parse.urlsplit(origin).netloc
                for origin in cluster.wait_for_status(bool)["managers"]]
     text = (REPOSITORY / "monitoring/prometheus.yml").read_text().replace(": 5s", ": 500ms")
