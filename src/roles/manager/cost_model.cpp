@@ -20,7 +20,9 @@ constexpr double kRefillMargin = 2;
 constexpr double kStartShare = 0.25;
 constexpr double kStartBlockSize = 2;
 // The factor by which each slower transfer raises the estimate of the fastest.
-constexpr double kByteCostDrift = 1.01;
+constexpr double kByteCostDrift = 1.002;
+// A transfer that is slower than this multiple of the estimate disproves the estimate.
+constexpr double kMaxContention = 3;
 constexpr Duration kRequestCost = 15us;
 // Where processors limit a transfer, one request costs as much as this many bytes. Where the link
 // does, it costs almost nothing, so at most kMaxRequestTime of a transfer is charged to it.
@@ -42,7 +44,9 @@ void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_
   const double seconds = to_seconds(times.transfer);
   const double sample = std::max(seconds / (bytes + request_count * kRequestBytes),
                                  (seconds - request_count * to_seconds(kMaxRequestTime)) / bytes);
-  byte_seconds_ = byte_seconds_ > 0 ? std::min(sample, byte_seconds_ * kByteCostDrift) : sample;
+  byte_seconds_ = byte_seconds_ > 0
+                      ? std::clamp(byte_seconds_ * kByteCostDrift, sample / kMaxContention, sample)
+                      : sample;
 }
 
 void CostModel::add_selections(const SelectionTimes& times) {

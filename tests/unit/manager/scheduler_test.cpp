@@ -259,7 +259,7 @@ TEST(CostModelTest, keep_the_block_size_under_contention) {
   costs.add_selections(create_times(100, 1us));
   costs.add_build({400ms, 400ms}, 400, 400 * kEventBytes, 4);
   const double size = compute_block_size(costs, 1);
-  for (int index = 0; index < 10; ++index) costs.add_build({1s, 1s}, 10, 10 * kEventBytes, 4);
+  for (int index = 0; index < 10; ++index) costs.add_build({29ms, 29ms}, 10, 10 * kEventBytes, 4);
   EXPECT_GT(compute_block_size(costs, 1), 0.8 * size);
 }
 
