@@ -157,7 +157,8 @@ void run_datagram_receiver(const Options& options, std::span<const int> senders,
           rest = rest.subspan(datagram.size());
           const Header header = read_header(datagram);
           const auto unit = memory.get_bytes().subspan(header.sender * unit_size, unit_size);
-          std::ranges::copy(datagram.subspan(sizeof header), &unit[header.offset]);
+          std::memcpy(&unit[header.offset], &datagram[sizeof header],
+                      datagram.size() - sizeof header);
           if ((received_sizes[header.sender] += datagram.size() - sizeof header) < unit_size)
             continue;
           if (compute_crc32c(unit) != kChecksumResidue) throw std::runtime_error("bad checksum");

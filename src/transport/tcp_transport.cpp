@@ -379,7 +379,9 @@ bool TcpTransport::has_datagrams(NodeId peer) const {
 void TcpTransport::handle_datagram(const Frame& frame, ByteView payload, Time now) {
   const PayloadTarget target = payload.empty() ? PayloadTarget{PayloadTarget::kDiscard}
                                                : node_->get_payload_target(frame, now);
-  if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload, target.buffer);
+  // GCC 12 compiles std::ranges::copy of constant bytes to a loop over single bytes.
+  if (target.action == PayloadTarget::kReceive)
+    std::memcpy(target.buffer, payload.data(), payload.size());
   if (target.action == PayloadTarget::kReject || !node_->handle_message(frame, now)) {
     if (Connection* connection = find_connection(frame.peer))
       connection->reject("a malformed datagram");

@@ -79,7 +79,8 @@ class FarmNetwork::Channel final : public TcpStream {
                                        : node.get_payload_target(frame, process_.get_local_time());
       is_deferred_ = target.action == PayloadTarget::kDefer;
       if (is_deferred_ || is_closed()) return;
-      if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload, target.buffer);
+      if (target.action == PayloadTarget::kReceive)
+        std::memcpy(target.buffer, payload.data(), payload.size());
       process_.consume_cpu(costs.receive_time +
                            get_byte_time(message.bytes.size(), costs.receive_ns_per_byte));
       if (target.action == PayloadTarget::kReject ||
