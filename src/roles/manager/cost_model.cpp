@@ -19,8 +19,9 @@ constexpr double kRefillMargin = 2;
 // Until the costs are known, a block is at most this share of the events built so far.
 constexpr double kStartShare = 0.25;
 constexpr double kStartBlockSize = 2;
-// The factor by which each slower transfer raises the estimate of the fastest.
-constexpr double kByteCostDrift = 1.002;
+// The limits of one step of the estimate, with which it follows the fastest few transfers in 100.
+constexpr double kByteCostFall = 0.8;
+constexpr double kByteCostRise = 1.005;
 // A transfer that is slower than this multiple of the estimate disproves the estimate.
 constexpr double kMaxContention = 3;
 constexpr Duration kRequestCost = 15us;
@@ -44,9 +45,10 @@ void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_
   const double seconds = to_seconds(times.transfer);
   const double sample = std::max(seconds / (bytes + request_count * kRequestBytes),
                                  (seconds - request_count * to_seconds(kMaxRequestTime)) / bytes);
-  byte_seconds_ = byte_seconds_ > 0
-                      ? std::clamp(byte_seconds_ * kByteCostDrift, sample / kMaxContention, sample)
-                      : sample;
+  if (byte_seconds_ == 0) byte_seconds_ = sample;
+  byte_seconds_ =
+      std::max(std::clamp(sample, byte_seconds_ * kByteCostFall, byte_seconds_ * kByteCostRise),
+               sample / kMaxContention);
 }
 
 void CostModel::add_selections(const SelectionTimes& times) {
