@@ -98,7 +98,8 @@ class EmulatedTrigger final : public EmulatedNode {
         span.times.push_back(from_seconds(static_cast<double>(event) / config_.trigger.rate));
       }
       emulation_.sent_end = span.events.end;
-      if (span.is_valid()) manager_.send(TriggerRecords{manager.run, status.run_time, span});
+      if (span.is_valid())
+        manager_.send(TriggerRecords{manager.run, status.run_time, span, kIncarnation});
     } else {
       status.claim.emplace();
     }

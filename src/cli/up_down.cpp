@@ -2,7 +2,7 @@
 #include "config/units.h"
 #include "deploy/service.h"
 #include "deploy/signals.h"
-#include "testbed/network/topology.h"
+#include "testbed/faults/testbed.h"
 
 namespace talvik {
 namespace {
@@ -23,16 +23,15 @@ int start_cluster(ServiceOptions options) {
         "[network], partition and throttle need a private network, which no operator could reach; "
         "use talvik run");
   }
-  if (std::ranges::any_of(config.scenario.nodes,
-                          [](const auto& node) { return node.second.speed != 1; })) {
-    throw InputError("node.speed belongs to a scenario; use talvik run");
-  }
   if (!config.scenario.faults.empty() && !config.hosts.empty()) {
     throw InputError("[[fault]] belongs to a scenario, not to a cluster file with [[host]] tables");
   }
   options.applies_fragment_faults = !config.scenario.faults.empty();
   if (options.applies_fragment_faults)
     std::cerr << "only the fragment faults of [[fault]] apply; the rest need talvik run\n";
+  options.create_environment = [](const Config& cluster) {
+    return std::bind_front(&Testbed::get_process_environment, std::make_shared<Testbed>(cluster));
+  };
   return start_service(config, options);
 }
 

@@ -1,7 +1,7 @@
 // A long-lived cluster: `talvik up`, `talvik reload` and `talvik down`.
 #pragma once
 
-#include "config/config.h"
+#include "deploy/local_cluster.h"
 
 namespace talvik {
 
@@ -12,6 +12,9 @@ struct ServiceOptions {
   std::vector<std::string> overrides;
   bool foreground = false;
   bool applies_fragment_faults = false;
+  /// If set, the supervisor calls it once with the deployed configuration, which outlives the
+  /// result.
+  std::function<LocalCluster::EnvironmentSource(const Config&)> create_environment;
   bool force = false;  ///< See SupervisorRequest.
   std::optional<Duration> timeout;
 };

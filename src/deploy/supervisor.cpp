@@ -37,7 +37,10 @@ Supervisor::Supervisor(Config source, ServiceOptions options, Deployment& deploy
       options_(std::move(options)),
       deployment_(deployment),
       console_(console),
-      driver_(deployment, signals_, console) {}
+      driver_(deployment, signals_, console,
+              {.get_environment = options_.create_environment
+                                      ? options_.create_environment(deployment.config)
+                                      : nullptr}) {}
 
 void Supervisor::start_nodes() {
   driver_.start_nodes();

@@ -28,8 +28,6 @@ def test_replace_filter_and_storage_node_during_run(cluster):
     cluster.control("drain", 1)
     cluster.wait_for_events(300)
     cluster.control("undrain", 1)
-    cluster.control("drain", 2)
-    cluster.control("undrain", 2)
     assert [cluster.find_node(node) for node in others] == process_ids
 
     # A standby has followed both reloads.

@@ -99,7 +99,8 @@ def test_up_with_every_filter_drained(cluster):
     cluster.down()
     cluster.up()
     cluster.wait_for_status(lambda status: any(
-        "drain" in alarm["message"] and alarm["severity"] != "notice" for alarm in status["alarms"]))
+        "drain" in alarm["message"] and alarm["severity"] != "notice"
+        for alarm in status["alarms"]))
     cluster.down()
 
 
@@ -160,3 +161,10 @@ def test_show_error_of_etcd_that_cannot_start(cluster):
     program = write_etcd_program(cluster, "3.4.23", "echo 'cannot map the database' >&2; exit 1")
     assert cluster.start_run({"etcd.program": program}).wait(TIMEOUT_SECONDS) == 1
     assert "cannot map the database" in cluster.output_path.read_text()
+
+
+def test_up_refuses_fault_in_cluster_file(cluster):
+    hosts = [{"nodes": ["trigger", "readout", "manager", "filter", "storage", "etcd"]}]
+    path = cluster.write_scenario({"host": hosts}, [create_fault("drop_fragments", "readout:0")])
+    result = cluster.call("up", path, "--data", cluster.data_directory, check=False)
+    assert result.returncode == 2 and "belongs to a scenario" in result.stderr

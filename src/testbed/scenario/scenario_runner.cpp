@@ -61,6 +61,11 @@ ClusterDriver::Hooks ScenarioRunner::create_hooks() {
 
 void ScenarioRunner::take_run() {
   const Duration duration = config_.scenario.run_duration;
+  // The start is forced, and a run without its trigger hardware could not be stopped.
+  if (const ClusterStatus* status = driver_.get_status();
+      status != nullptr && !status->trigger.status.device_error.empty()) {
+    throw std::runtime_error("the run did not start: " + status->trigger.status.device_error);
+  }
   recorder_.begin_cpu_interval();
   Command command{.kind = Command::kStart, .duration = duration};
   command.force = true;  // A scenario may begin with absent nodes.
