@@ -25,9 +25,12 @@ class FilterHeartbeat {
     return std::min(status_time_ + kIdleInterval,
                     holds_block ? contact_time_ + busy_interval_ : kNever);
   }
+  /// True if the idle heartbeat is due soon, so that a filter which is awake anyway should send it.
+  bool is_due_soon(Time now) const { return now >= status_time_ + kIdleInterval / 2; }
 
  private:
-  static constexpr Duration kIdleInterval = 1s;
+  // Longer than the interval of the ManagerStatus messages, which the heartbeat then answers.
+  static constexpr Duration kIdleInterval = 1250ms;
 
   Duration busy_interval_;
   Time status_time_;

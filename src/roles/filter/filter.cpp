@@ -97,7 +97,10 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   sender_.release_reports(status.released);
   puller_.handle_status(status);
   writer_.handle_status(status);
-  if (result != ManagerFollower::kNewManager) return;
+  if (result != ManagerFollower::kNewManager) {
+    if (heartbeat_.is_due_soon(now)) send_status(now);
+    return;
+  }
   menus_.send_status();
   send_status(now);
   send_held_blocks();

@@ -44,7 +44,7 @@ TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus
 }  // namespace
 
 std::optional<NodeId> ActiveManager::find_outage(Time now) const {
-  if (now - replica_.get_write_time() > kLogStallTime)
+  if (replica_.get_write_age(now) > kLogStallTime)
     return NodeId{Role::kEtcd, limiting_etcd_member_};
   const bool is_trigger_silent = now - start_time_ > kTriggerSilenceTime &&
                                  !trigger_.has_reported_within(kTriggerSilenceTime, now);
@@ -101,7 +101,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.oldest_event_age = clock_.get_event_age(ledger_.decided_below, now);
   status.mean_latency = previous_latency_.sum / std::max<int64_t>(previous_latency_.count, 1);
   status.max_latency = previous_latency_.max;
-  status.commit_age = now - replica_.get_write_time();
+  status.commit_age = replica_.get_write_age(now);
   status.epoch_age = now - start_time_;
   status.resync_count = ledger_.trigger.resync_count;
   status.is_resyncing = ledger_.trigger.is_resync_requested;

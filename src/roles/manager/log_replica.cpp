@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kHeartbeatInterval = 20ms;
+// Between runs, no event waits for a takeover. The intervals and the failover timeout are this many
+// times longer then, because etcd would be most of an idle cluster's load.
+constexpr int kIdleTimeFactor = 4;
 constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCheckpointInterval = 1s;
 // A slow read shows that the store is stalled, not that the active manager is.
@@ -39,7 +42,8 @@ void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) 
 // A connection also closes when only the path between two managers fails. That costs at most one
 // needless takeover, because the claim is a compare-and-swap like any other write.
 void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
-  if (manager == head_.manager) suspicion_end_ = now + settings_.failover_timeout;
+  if (manager == head_.manager)
+    suspicion_end_ = now + get_time_factor() * settings_.failover_timeout;
 }
 
 Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
@@ -60,7 +64,8 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
     return kNever;
   }
   const bool is_behind = read_time_ && *read_time_ >= operation_time_ && !is_current_;
-  if (now < operation_time_ + kPollInterval && !is_behind) return operation_time_ + kPollInterval;
+  const Time poll_time = operation_time_ + (is_vacant ? 1 : get_time_factor()) * kPollInterval;
+  if (now < poll_time && !is_behind) return poll_time;
 
   has_operation_ = true;
   operation_time_ = now;
@@ -83,7 +88,19 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
 Duration LogReplica::get_failover_timeout(Time now) const {
   const auto recent_count =
       std::ranges::count_if(epoch_times_, [&](Time time) { return now - time < kRecentEpochTime; });
-  return settings_.failover_timeout * (1 << std::max<ptrdiff_t>(recent_count - 1, 0));
+  return settings_.failover_timeout *
+         std::max(get_time_factor(), 1 << std::max<ptrdiff_t>(recent_count - 1, 0));
+}
+
+// A write in flight may start a run.
+int LogReplica::get_time_factor() const {
+  const bool is_idle =
+      head_.epoch > 0 && !get_state().is_run_open() && !(write_ && !write_->entry.empty());
+  return is_idle ? kIdleTimeFactor : 1;
+}
+
+Duration LogReplica::get_write_age(Time now) const {
+  return std::max(now - write_time_ - (get_time_factor() - 1) * settings_.failover_timeout, 0ns);
 }
 
 void LogReplica::set_head(const LogHead& head, Time now) {
@@ -97,7 +114,7 @@ void LogReplica::set_head(const LogHead& head, Time now) {
 
 void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
   if (read_time_ && snapshot.head == head_) {
-    idle_time_ += std::min(now - *read_time_, kMaxIdleStep);
+    idle_time_ += std::min(now - *read_time_, get_time_factor() * kMaxIdleStep);
   } else {
     has_seen_writer_ |= read_time_.has_value();
     idle_time_ = {};
@@ -176,7 +193,8 @@ void LogReplica::resign(Time now) {
 
 Time LogReplica::advance_writes(Time now) {
   if (has_operation_) return kNever;
-  const Time write_time = operation_time_ + (write_ ? kRetryInterval : kHeartbeatInterval);
+  const Time write_time =
+      operation_time_ + (write_ ? kRetryInterval : get_time_factor() * kHeartbeatInterval);
   if (now < write_time) {
     const Time entry_time = entry_time_ + settings_.commit_interval;
     return now < entry_time ? std::min(write_time, entry_time) : write_time;

@@ -30,8 +30,9 @@ class LogReplica {
   const LedgerTail& get_tail() const { return tail_; }
   const LedgerState& get_state() const { return tail_.get_state(); }
   const std::string& get_refusal() const { return refusal_; }
-  /// When the last write of this replica was confirmed.
-  Time get_write_time() const { return write_time_; }
+  /// The time since the last write of this replica was confirmed. A standby can take over when it
+  /// reaches `manager.failover_timeout`; the longer wait between runs is subtracted.
+  Duration get_write_age(Time now) const;
 
   void handle_witness(NodeId peer, LedgerPosition position, Time now);
   /// Standby: if `manager` is the active one, it has probably exited, so no timeout is awaited.
@@ -51,6 +52,7 @@ class LogReplica {
   Time advance_writes(Time now);
 
  private:
+  int get_time_factor() const;
   Duration get_failover_timeout(Time now) const;
   void set_head(const LogHead& head, Time now);
   void handle_snapshot(LogSnapshot snapshot, Time now);

@@ -12,9 +12,9 @@ TEST(FilterHeartbeatTest, defer_only_a_plain_heartbeat_after_other_contact) {
   heartbeat.record_contact(start + 30ms);
   EXPECT_EQ(heartbeat.get_due_time(true, false), start + 75ms);
   EXPECT_EQ(heartbeat.get_due_time(true, true), start + 45ms);
-  EXPECT_EQ(heartbeat.get_due_time(false, false), start + 1s);
-  heartbeat.record_contact(start + 990ms);
-  EXPECT_EQ(heartbeat.get_due_time(true, false), start + 1s);
+  EXPECT_EQ(heartbeat.get_due_time(false, false), start + 1250ms);
+  heartbeat.record_contact(start + 1240ms);
+  EXPECT_EQ(heartbeat.get_due_time(true, false), start + 1250ms);
 }
 
 }  // namespace

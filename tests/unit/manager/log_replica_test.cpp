@@ -15,7 +15,9 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   void run_for(Duration duration) {
     for (const Time end = now_ + duration; now_ < end && claims_.empty(); now_ += 1ms) {
       head_.write_count += is_writer_alive_ ? 1 : 0;
-      if (read_callback_) std::exchange(read_callback_, {})(LogSnapshot{head_}, now_);
+      if (read_callback_)
+        std::exchange(read_callback_, {})(
+            LogSnapshot{.head = head_, .entries = std::exchange(entries_, {})}, now_);
       replica_.advance_as_standby(true, now_);
     }
   }
@@ -32,6 +34,7 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   ManagerSettings settings_ = parse_config("cluster.managers = 3");
   Time now_{1h};
   LogHead head_{.epoch = 1};
+  std::vector<Bytes> entries_;
   bool is_writer_alive_ = true;
   ReadCallback read_callback_;
   std::vector<LogHead> claims_;
@@ -47,11 +50,22 @@ TEST_F(LogReplicaTest, claim_next_epoch_at_once_when_active_manager_disconnects)
 }
 
 TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnects) {
+  entries_ = {encode(LedgerEntry{.epoch = 1, .records = {RunStart{.run = 1}}})};
+  head_.position = advance_position({}, entries_[0]);
+  run_for(200ms);
   is_writer_alive_ = false;
   replica_.handle_manager_disconnect(2, now_);
   run_for(settings_.failover_timeout - 1ms);
   EXPECT_TRUE(claims_.empty());
   run_for(50ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
+TEST_F(LogReplicaTest, wait_four_times_as_long_between_runs) {
+  is_writer_alive_ = false;
+  run_for(4 * settings_.failover_timeout - 1ms);
+  EXPECT_TRUE(claims_.empty());
+  run_for(200ms);
   EXPECT_EQ(claims_.size(), 1);
 }
 
