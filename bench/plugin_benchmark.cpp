@@ -8,7 +8,6 @@
 #include <future>
 
 #include "config/load.h"
-#include "plugin/loader.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_source.h"
 #include "plugin/selection/menu_setup.h"

@@ -22,7 +22,7 @@ void check_named_files(const Config& config) {
   check_selection_library(config);
   check_trigger_library(config.trigger.plugin);
   for (SourceId source = 0; source < config.cluster.readouts; ++source)
-    identify_source_plugin(config, source);
+    describe_source_plugin(config, source);
   find_tls_files(config, TlsIdentity::kClient);
 }
 

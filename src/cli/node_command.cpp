@@ -1,8 +1,8 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
 #include "node/run_node.h"
-#include "plugin/fragment_faults.h"
 #include "runtime/node_log.h"
+#include "testbed/faults/faulty_source.h"
 
 namespace talvik {
 namespace {

@@ -18,7 +18,6 @@
 #include "etcd/etcd_supervisor.h"
 #include "node/disk_identity.h"
 #include "node/source_watcher.h"
-#include "plugin/loader.h"
 #include "plugin/plugin_source.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/trigger/loader.h"
@@ -101,7 +100,7 @@ class NodeProcess {
     const auto log = create_etcd_log(config_, loop_);
     ManagerSettings settings(config_);
     settings.menu = load_menu_request(config_);
-    Manager manager(std::move(settings), id_.index, describe_plugins(config_), transport_, *log);
+    Manager manager(std::move(settings), id_.index, transport_, *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
     });

@@ -1,13 +1,12 @@
-// The [[fault]] actions on fragments. They are applied between the source plug-in and the readout,
-// which sees only a faulty source.
+// The [[fault]] actions on fragments. The testbed applies them, and the audit recomputes them.
 #pragma once
 
-#include <memory>
-
 #include "config/config.h"
-#include "plugin/interface/fragment_source.h"
+#include "format/fragment.h"
 
 namespace talvik {
+
+bool is_fragment_fault(const FaultConfig& fault);
 
 /// The faults that affect one fragment.
 struct FragmentFaults {
@@ -44,9 +43,5 @@ class FragmentFaultSchedule {
 
 /// Changes the bytes of `fragment` as `faults` demands.
 void damage_fragment(FragmentHeader& fragment, const FragmentFaults& faults);
-
-/// Wraps `plugin`, the source of readout `source`, if `config` has a fragment fault.
-std::unique_ptr<FragmentSource> add_fragment_faults(std::unique_ptr<FragmentSource> plugin,
-                                                    const Config& config, SourceId source);
 
 }  // namespace talvik

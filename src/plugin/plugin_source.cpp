@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_table.h"
 
@@ -139,9 +141,12 @@ std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, Sourc
                             set_fragment_checksum});
 }
 
-std::pair<std::string, std::string> identify_source_plugin(const Config& config, SourceId source) {
-  return std::visit([](const auto& plugin) { return std::pair(plugin.name, plugin.version); },
-                    open_table(get_source_library_path(config, source)));
+std::string describe_source_plugin(const Config& config, SourceId source) {
+  const auto [name, version] =
+      std::visit([](const auto& plugin) { return std::pair(plugin.name, plugin.version); },
+                 open_table(get_source_library_path(config, source)));
+  const nlohmann::json description{{"source", {{"name", name}, {"version", version}}}};
+  return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 }  // namespace talvik

@@ -12,7 +12,7 @@ namespace talvik {
 /// Creates the instance of readout `source`. Also throws if the plug-in's `create` fails.
 std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, SourceId source);
 
-/// Returns the name and version of the plug-in of `source`. It creates no instance.
-std::pair<std::string, std::string> identify_source_plugin(const Config& config, SourceId source);
+/// Returns {"source": {"name", "version"}} for the plug-in of `source`. It creates no instance.
+std::string describe_source_plugin(const Config& config, SourceId source);
 
 }  // namespace talvik

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/load.h"
-#include "plugin/loader.h"
+#include "plugin/plugin_source.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/menu_setup.h"
 
@@ -53,7 +53,7 @@ uint64_t apply_run_prescales(uint64_t fired, const RunMenu& menus, RunNumber run
 
 RecomputationScope find_recomputation_scope(const Config& config, const RunIndex& run) {
   using nlohmann::json;
-  json builtin = json::parse(describe_plugins(parse_config("")));
+  json builtin = json::parse(describe_source_plugin(parse_config(""), 0));
   builtin["selection"]["version"] =
       SelectionPlugin(get_selection_library_path({})).description.version;
   const json recorded = json::parse(run.start.plugins, nullptr, /*allow_exceptions=*/false);

@@ -171,6 +171,7 @@ FragmentHeader* BlockBuilder::get_header(FragmentLocation location) const {
 void BlockBuilder::accept_fragment(FragmentLocation& location, const FragmentHeader& header,
                                    uint32_t index) {
   const ptrdiff_t offset = reinterpret_cast<const uint8_t*>(&header) - memory_.get_base();
+  TALVIK_ASSERT(offset >= 0 && offset / 8 < FragmentLocation::kAbsent, "offset={}", offset);
   location = {static_cast<uint32_t>(offset / 8), header.payload_size};
   payload_bytes_ += header.payload_size;
   std::optional<int64_t>& first_stamp = first_stamps_[index];

@@ -25,8 +25,8 @@ constexpr Duration kMinEpochDuration = 1s;
 
 }  // namespace
 
-ActiveManager::ActiveManager(const ManagerSettings& settings, const std::string& plugins,
-                             Transport& transport, LogReplica& replica, RunClock& clock, Time now)
+ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transport,
+                             LogReplica& replica, RunClock& clock, Time now)
     : settings_(settings),
       transport_(transport),
       replica_(replica),
@@ -38,7 +38,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, const std::string&
                  replica.get_head().epoch),
       menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
              now),
-      commands_(settings_, plugins, ledger_, menus_),
+      commands_(settings_, sources_, ledger_, menus_),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}

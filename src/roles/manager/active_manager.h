@@ -17,8 +17,8 @@ namespace talvik {
 class ActiveManager {
  public:
   /// All arguments must outlive it.
-  ActiveManager(const ManagerSettings& settings, const std::string& plugins, Transport& transport,
-                LogReplica& replica, RunClock& clock, Time now);
+  ActiveManager(const ManagerSettings& settings, Transport& transport, LogReplica& replica,
+                RunClock& clock, Time now);
 
   void handle_connect(NodeId peer, Time now);
   void handle_disconnect(NodeId peer, Time now);

@@ -16,9 +16,9 @@ constexpr size_t kMaxDeferredCount = 16;
 
 }  // namespace
 
-CommandQueue::CommandQueue(const ManagerSettings& settings, const std::string& plugins,
+CommandQueue::CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
                            const LedgerState& ledger, MenuController& menus)
-    : settings_(settings), plugins_(plugins), ledger_(ledger), menus_(menus) {}
+    : settings_(settings), sources_(sources), ledger_(ledger), menus_(menus) {}
 
 void CommandQueue::submit(const Command& command, Callback callback) {
   if (pending_.size() >= kMaxPendingCount) {
@@ -118,7 +118,7 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
       if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
       return menus_.translate_start({ledger_.run + 1, settings_.first_event, settings_.source_count,
                                      command.unix_time_ns, command.duration,
-                                     settings_.configuration_text, plugins_});
+                                     settings_.configuration_text, sources_.describe_plugins()});
     case Command::kConfigure:
       return menus_.translate_configure(command);
     case Command::kPrescale:

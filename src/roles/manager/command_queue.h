@@ -6,6 +6,7 @@
 #include "ledger/ledger_state.h"
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/menu_controller.h"
+#include "roles/manager/source_monitor.h"
 #include "wire/command.h"
 
 namespace talvik {
@@ -15,8 +16,8 @@ class CommandQueue {
  public:
   using Callback = std::function<void(CommandResult)>;
 
-  /// `plugins` is the description for RunStart; it must outlive the queue.
-  CommandQueue(const ManagerSettings& settings, const std::string& plugins,
+  /// The references must outlive the queue.
+  CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
                const LedgerState& ledger, MenuController& menus);
 
   void submit(const Command& command, Callback callback);
@@ -45,7 +46,7 @@ class CommandQueue {
   void answer_first(const CommandResult& result);
 
   const ManagerSettings& settings_;
-  const std::string& plugins_;
+  const SourceMonitor& sources_;
   const LedgerState& ledger_;
   MenuController& menus_;
   std::deque<Pending> pending_;

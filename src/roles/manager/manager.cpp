@@ -5,10 +5,8 @@
 
 namespace talvik {
 
-Manager::Manager(ManagerSettings settings, uint16_t index, std::string plugins,
-                 Transport& transport, OutcomeLog& log)
+Manager::Manager(ManagerSettings settings, uint16_t index, Transport& transport, OutcomeLog& log)
     : settings_(std::move(settings)),
-      plugins_(std::move(plugins)),
       transport_(transport),
       replica_(settings_, index, log, *this),
       connected_managers_{index} {}
@@ -105,8 +103,7 @@ void Manager::submit_command(const Command& command, std::function<void(CommandR
 void Manager::handle_role_change(Time now) {
   if (replica_.is_active()) {
     update_timeline(false, now);
-    active_ =
-        std::make_unique<ActiveManager>(settings_, plugins_, transport_, replica_, clock_, now);
+    active_ = std::make_unique<ActiveManager>(settings_, transport_, replica_, clock_, now);
   } else {
     std::exchange(active_, nullptr)->get_commands().abandon_commands();
   }

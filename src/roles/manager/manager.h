@@ -9,9 +9,8 @@ namespace talvik {
 /// One manager process: a standby until its LogReplica wins an epoch.
 class Manager final : public Node, public ControlTarget, private LogReplica::Listener {
  public:
-  /// `plugins` is recorded in each RunStart. The references must outlive the manager.
-  Manager(ManagerSettings settings, uint16_t index, std::string plugins, Transport& transport,
-          OutcomeLog& log);
+  /// The references must outlive the manager.
+  Manager(ManagerSettings settings, uint16_t index, Transport& transport, OutcomeLog& log);
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
@@ -31,7 +30,6 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   void update_timeline(bool is_recent, Time now);
 
   ManagerSettings settings_;
-  std::string plugins_;
   Transport& transport_;
   LogReplica replica_;
   RunClock clock_;

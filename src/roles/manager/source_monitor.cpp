@@ -1,6 +1,9 @@
 #include "roles/manager/source_monitor.h"
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "config/node_selector.h"
 
 namespace talvik {
 namespace {
@@ -85,6 +88,25 @@ EventNumber SourceMonitor::get_assignable_below(SourceId source, const TriggerSt
                              state.has_reported_within(kRecentTime, now) &&
                              !std::ranges::binary_search(trigger.silent_sources, source);
   return std::max(get_resolved_below(source), is_in_contact ? state.status.room_below : 0);
+}
+
+std::string SourceMonitor::describe_plugins() const {
+  nlohmann::json description = nlohmann::json::object();
+  std::map<std::pair<std::string, std::string>, IndexList> sources_by_plugin;
+  for (SourceId source = 0; source < settings_.source_count; ++source) {
+    if (!sources_[source].status_time) continue;
+    const ReadoutStatus& status = sources_[source].status;
+    if (sources_by_plugin.empty()) {
+      description["source"] = {{"name", status.plugin_name}, {"version", status.plugin_version}};
+    }
+    sources_by_plugin[{status.plugin_name, status.plugin_version}].push_back(source);
+  }
+  for (const auto& [plugin, sources] : sources_by_plugin) {
+    description["sources"].push_back({{"sources", format_index_list(sources)},
+                                      {"name", plugin.first},
+                                      {"version", plugin.second}});
+  }
+  return description.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
 }
 
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,

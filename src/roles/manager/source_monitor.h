@@ -43,6 +43,10 @@ class SourceMonitor {
   EventNumber get_resolved_below(SourceId source) const;
   /// The same, advanced by the events that have fired since its report, if that is recent.
   EventNumber estimate_resolved_below(SourceId source, Time now) const;
+  /// Returns the sources' part of RunStart::plugins, from the readouts' reports:
+  ///   {"source": {"name", "version"}, "sources": [{"sources": "0-7", "name", "version"}]}
+  /// "source" is that of the lowest readout. A readout that has not reported is left out.
+  std::string describe_plugins() const;
 
  private:
   struct Source : PeerState<ReadoutStatus> {

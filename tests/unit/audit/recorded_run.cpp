@@ -8,7 +8,7 @@
 #include "offline/reader/node_files.h"
 #include "offline/reader/segment_reader.h"
 #include "offline/scan/parallel.h"
-#include "plugin/loader.h"
+#include "plugin/plugin_source.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/menu_setup.h"
 
@@ -126,7 +126,7 @@ RecordedRun::RecordedRun(RunShape shape)
                         .first_event = first_event,
                         .source_count = config.cluster.readouts,
                         .configuration = config.text,
-                        .plugins = describe_plugins(config)});
+                        .plugins = describe_source_plugin(config, 0)});
   entries.back().records.emplace_back(MenuRecord{kRun, {}, create_menu(config)});
   const std::vector<TriggerInterval> intervals = record_triggers();
   auto interval = intervals.begin();

@@ -1,4 +1,3 @@
-#include "plugin/loader.h"
 #include "plugin/plugin_source.h"
 
 #include <gmock/gmock.h>
@@ -16,7 +15,7 @@ std::string get_load_error(const Config& config) {
   try {
     create_plugin_source(config, 0);
     check_selection_library(config);
-    return "no error: " + describe_plugins(config);
+    return "no error: " + describe_source_plugin(config, 0);
   } catch (const InputError& error) {
     return error.what();
   }

@@ -6,10 +6,10 @@
 #include "base/random.h"
 #include "config/load.h"
 #include "noise_kernels.h"
-#include "plugin/fragment_faults.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_source.h"
 #include "plugin/synthetic_oracle.h"
+#include "testbed/faults/faulty_source.h"
 
 namespace talvik {
 namespace {
