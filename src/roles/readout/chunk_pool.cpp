@@ -102,7 +102,7 @@ void ChunkPool::compact_chunks(FragmentIndex& index, bool needs_slot) {
   if (!lent_chunks_.empty() && chunk_size_ - lent_chunks_.front()->used_size < max_fragment_size_) {
     close_first_lent_chunk();
   }
-  while (gap_bytes_ > chunks_.size() * chunk_size_ / kMaxGapDivisor ||
+  while (gap_bytes_ > get_capacity_bytes() / kMaxGapDivisor ||
          (needs_slot && lent_chunks_.empty() && free_chunks_.empty())) {
     Chunk& emptiest = *std::ranges::min_element(
         chunks_, {}, [](const Chunk& chunk) { return chunk.is_full ? chunk.held_size : SIZE_MAX; });
@@ -126,7 +126,7 @@ bool ChunkPool::spill_fragment(FragmentIndex& index, EventNumber event) {
 
 ChunkPool::Chunk& ChunkPool::find_chunk(ByteView fragment) {
   const auto offset = static_cast<size_t>(fragment.data() - chunks_.front().data);
-  TALVIK_ASSERT(offset < chunks_.size() * chunk_size_, "offset={} is outside the pool", offset);
+  TALVIK_ASSERT(offset < get_capacity_bytes(), "offset={} is outside the pool", offset);
   return chunks_[offset / chunk_size_];
 }
 

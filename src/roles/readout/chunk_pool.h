@@ -15,6 +15,7 @@ class ChunkPool {
   /// `memory` is 8-byte aligned, and holds at least two fragments of `max_fragment_size` bytes.
   ChunkPool(MutableByteView memory, size_t max_fragment_size);
 
+  size_t get_capacity_bytes() const { return chunks_.size() * chunk_size_; }
   size_t get_max_fragment_size() const { return max_fragment_size_; }
   /// The number of fragments of the maximum size that fit now.
   size_t get_free_slot_count() const;

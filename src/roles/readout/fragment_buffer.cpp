@@ -95,6 +95,7 @@ bool FragmentBuffer::skip_to(EventNumber event) {
 }
 
 void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
+  requested_end_ = std::max(requested_end_, end_event);
   if (!properties_.needs_triggers) start_timeouts(end_event, now);
 }
 
@@ -111,12 +112,15 @@ void FragmentBuffer::set_excluded(bool is_excluded, Time now) {
 FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration> run_time,
                                                           Time now) {
   timeouts_.advance_clock(!is_full_, now);
-  if (now < expected_gap_time_)
-    expected_gap_end_ = std::max(accepted_below_, timeouts_.get_triggered_end());
+  is_gap_expected_ = now < expected_gap_time_;
+  if (is_gap_expected_) {
+    expected_gap_end_ =
+        std::max({accepted_below_, timeouts_.get_triggered_end(), index_.get_end_event()});
+  }
   ReadResult result;
   std::array<FragmentHeader*, kBatchSize> fragments;  // NOLINT(*-member-init): an output.
   for (size_t count = 1; count > 0;) {
-    if (is_full_) make_room_for_gap(now);
+    if (is_full_) make_room_for_request(now);
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
     if (is_full_ || result.has_more_input) return result;
     blocked_time_.reset();
@@ -144,6 +148,13 @@ void FragmentBuffer::release_events(std::span<const EventInterval> events, Time 
   timeouts_.advance_clock(!is_full_, now);
   for (const EventInterval interval : events) remove_fragments(interval);
   resolve_below(resolved_below_);
+}
+
+// An earlier process may have granted credit for as many fragments as the memory can hold at all.
+EventNumber FragmentBuffer::get_plausible_end() const {
+  const uint64_t max_count =
+      std::min(settings_.max_held_events, pool_.get_capacity_bytes() / sizeof(FragmentHeader));
+  return accepted_below_ + (is_gap_expected_ ? max_count : 0);
 }
 
 // Returns the number of discarded fragments.
@@ -177,7 +188,7 @@ bool FragmentBuffer::store_fragment(FragmentHeader* header) {
   if (is_closed_ || header->run != run_) return false;
   if (header->source != settings_.source || header->flags != 0) return false;
   const EventNumber event = header->event;
-  if (event >= accepted_below_ || event < first_stamp_event_) return false;
+  if (event >= get_plausible_end() || event < first_stamp_event_) return false;
   const bool is_verified = event < get_announced_end();
   if (is_verified && header->trigger_time_ns != stamps_[event - first_stamp_event_]) return false;
 
@@ -265,17 +276,18 @@ void FragmentBuffer::find_overtaken_events() {
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
 }
 
-// With credit by mean size, later fragments can take the room of a missing one. Their release may
-// depend on a request that waits for it, so the source must still be read.
-void FragmentBuffer::make_room_for_gap(Time now) {
-  if (early_count_ == 0 || !has_pending_events()) return;
-  for (EventNumber event = index_.get_end_event(); is_full_ && event-- > resolved_below_;) {
+// A request can wait for an event that has no room: later fragments have taken it, or the block was
+// assigned while the source was down. The next release may depend on that request.
+void FragmentBuffer::make_room_for_request(Time now) {
+  if (requested_end_ <= resolved_below_) return;
+  const EventNumber lowest = count_events(kMaxBlockEvents, resolved_below_);
+  for (EventNumber event = index_.get_end_event(); is_full_ && event-- > lowest;) {
     if (!pool_.spill_fragment(index_, event)) break;
     pool_.compact_chunks(index_, true);
     is_full_ = pool_.get_free_slot_count() == 0;
   }
   if (!blocked_time_) blocked_time_ = now;
-  if (!is_full_ || now - *blocked_time_ < settings_.source_timeout) return;
+  if (!is_full_ || early_count_ == 0 || now - *blocked_time_ < settings_.source_timeout) return;
   blocked_time_.reset();
   EventNumber gap_end = resolved_below_;
   while (index_.find_fragment(gap_end).empty()) ++gap_end;
@@ -286,6 +298,14 @@ void FragmentBuffer::expire_below(EventNumber event) {
   EventNumber end = std::min(event, expected_gap_end_);
   while (end > resolved_below_ && !index_.find_fragment(end - 1).empty()) --end;
   if (end > resolved_below_) gap_end_ = end;
+  // The trigger does not wait for the start of a source that is masked at that moment.
+  if (!properties_.needs_triggers && initial_gap_end_ == resolved_below_ &&
+      event > resolved_below_) {
+    while (initial_gap_end_ < std::min(event, accepted_below_) &&
+           index_.find_fragment(initial_gap_end_).empty())
+      ++initial_gap_end_;
+    gap_end_ = std::max(gap_end_, initial_gap_end_);
+  }
   resolve_below(event);
 }
 

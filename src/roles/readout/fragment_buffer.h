@@ -41,7 +41,8 @@ class FragmentBuffer {
   RunNumber get_run() const { return run_; }
   /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
-  /// After the highest lost event to which expect_gaps applies, or 0.
+  /// After the highest lost event that precedes all fragments, or to which expect_gaps applies. 0
+  /// if there is none.
   EventNumber get_gap_end() const { return gap_end_; }
   /// There is room for each lower event, whatever its size. It never decreases.
   EventNumber get_room_below() const { return room_below_; }
@@ -81,6 +82,7 @@ class FragmentBuffer {
 
  private:
   EventNumber get_announced_end() const { return first_stamp_event_ + stamps_.size(); }
+  EventNumber get_plausible_end() const;
   size_t store_batch(std::span<FragmentHeader* const> fragments);
   bool store_fragment(FragmentHeader* header);
   bool store_conflicting_fragment(ByteView fragment);
@@ -90,7 +92,7 @@ class FragmentBuffer {
   uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
-  void make_room_for_gap(Time now);
+  void make_room_for_request(Time now);
   void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
   void update_limits();
@@ -110,9 +112,12 @@ class FragmentBuffer {
   EventNumber room_below_;
   EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
   EventNumber credit_limit_;
+  EventNumber requested_end_ = 0;
+  EventNumber initial_gap_end_ = resolved_below_;  // No lower event got a fragment.
   EventNumber gap_end_ = 0;
   EventNumber expected_gap_end_ = 0;  // It follows the credit until `expected_gap_time_`.
   Time expected_gap_time_;
+  bool is_gap_expected_ = false;  // As of the current read.
   bool is_excluded_ = false;
   bool is_closed_ = run_ == 0;
   bool is_full_ = false;

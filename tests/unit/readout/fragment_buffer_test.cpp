@@ -193,9 +193,9 @@ TEST(FragmentBufferTest, grant_credit_by_mean_size_and_stop_timeouts_while_full)
 }
 
 TEST(FragmentBufferTest, count_neither_a_full_buffer_nor_a_pause_toward_the_timeout) {
-  BufferFixture fixture(kFlowControlled);
+  BufferFixture fixture({.has_flow_control = true});
   fixture.source.add_fragments(0, 128, kMaxPayload);
-  fixture.buffer.mark_triggered(200, fixture.now);
+  fixture.add_triggers(0, 200);
   fixture.run_for(2 * kSourceTimeout);
   ASSERT_TRUE(fixture.buffer.is_full());
   fixture.release_events({128});
@@ -219,6 +219,17 @@ TEST(FragmentBufferTest, read_on_when_later_fragments_take_the_room_of_a_missing
   EXPECT_EQ(fixture.buffer.get_credit_limit(), limit);
   fixture.release_events({200});
   EXPECT_EQ(fixture.pool.get_held_bytes(), 0);
+}
+
+TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_process) {
+  BufferFixture fixture(kFlowControlled);
+  fixture.buffer.expect_gaps(fixture.now);
+  fixture.source.add_fragments(150, 300, kMaxPayload);
+  fixture.buffer.mark_triggered(300, fixture.now);
+  fixture.run_for(2 * kGapTimeout);
+  EXPECT_EQ(fixture.buffer.get_gap_end(), 150);
+  for (EventNumber event = 150; event < 300; ++event)
+    ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
 }
 
 TEST(FragmentBufferTest, discard_invalid_and_repeated_fragments) {
