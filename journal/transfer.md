@@ -72,3 +72,6 @@ allocation. Of what is left, the largest part is the HTTP library's `poll` and `
 which is compiled into Debian's build. The wall time is bound by the disk, which moves each byte three
 times here. HTTPS cost 14.8 s instead of 8.3 s; each request opens a connection, and connection reuse
 was not tried.
+
+Four times larger reads, to save handshakes, gave 10.5 instead of 12.1 CPU seconds with HTTPS, but 6.3
+instead of 5.5 without, and twice the memory. They were not kept.

@@ -102,8 +102,10 @@ def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
     start_with_small_disks(cluster, settings, [LOSSY_SOURCE], capacity)
     destination = tmp_path / "tier-0"
     arguments = [destination, "--run", 1, "--prune", "--redundant"]
-    transfer = start_transfer(*arguments)
     cluster.control("start")
+    cluster.wait_for_status(lambda status: status["accepted"] > 0
+                            and sum(node["writable"] for node in status["storage_nodes"]) < 2)
+    transfer = start_transfer(*arguments)
     for multiple in (1, 2, 3, 4, 5):
         # The nodes store each event twice, and no event is in more than three streams.
         wait_until(lambda: sum_transferred_bytes(destination) * 2 / 3 >= multiple * 3 * capacity)

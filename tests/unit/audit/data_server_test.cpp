@@ -99,7 +99,9 @@ TEST_F(DataServerTest, answer_for_events_in_any_ledger_file) {
 TEST_F(DataServerTest, refuse_to_answer_until_archive_has_caught_up) {
   const uint64_t sequence = run_.entries.size();
   const std::string event_path = get_event_path(kFirstEvent + 399, sequence);
+  servers_.erase(kStorage);  // An archive gets shorter only while its node is down.
   write_archive(directory_ / "storage-0", {run_.entries.begin(), run_.entries.begin() + 20});
+  servers_.try_emplace(kStorage, cluster_, kStorage);
   EXPECT_EQ(get_status(event_path), 503);
   const json early = get_json("/v1/runs/1/summary?min_sequence=20");
   EXPECT_EQ(early["state"], "running");
