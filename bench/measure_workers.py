@@ -30,6 +30,7 @@ WORKLOADS = {
 
 def list_variants(binary: str) -> dict[str, dict[str, str]]:
     wide = Path(binary).resolve().parents[1] / "lib/talvik/tests/libwide_selection.so"
+    prescaled_paths = ",".join(f'{{name="p{path}",prescale=5000}}' for path in range(50))
     return {
         "cost": {
             f"{name}, {kind}":
@@ -40,12 +41,18 @@ def list_variants(binary: str) -> dict[str, dict[str, str]]:
             "fork": "",
             **{f"{count} spares": f"selection.worker_start=spawn selection.spare_workers={count}"
                for count in (0, 2, 16)},
-            "threads": "selection.worker_threads=8 selection.spare_workers=0"},
+            # The eight instances of a process start one after the other.
+            "threads": "selection.worker_threads=8 selection.spare_workers=0"
+                       " selection.create_time=7500ms"},
         "menus": {
             f"{count} paths": f"{FAST} selection.slots=1 selection.plugin={wide}"
                               f" selection.parameters.path_count={count}"
                               f" selection.parameters.period=100"
-            for count in (3, 4096)},
+            for count in (3, 4096)} | {
+            "50 prescaled paths in each event":
+                f"{FAST} selection.slots=1 selection.plugin={wide}"
+                f" selection.parameters.fired_count=50 selection.parameters.stride=0"
+                f" selection.path=[{prescaled_paths}]"},
     }
 
 

@@ -1,7 +1,6 @@
-// A selection of ABI 2 with the paths "p0" to "p<path_count - 1>". Every event fires p0, and event
-// N also fires the path N * `stride` modulo `path_count`. Its products are "event", the event
-// number, and "padding", which has `padding_size` bytes. `product_name` replaces the second name.
-// With `period`, only the multiples of that number fire.
+// A selection of ABI 2 with the paths "p0" to "p<path_count - 1>". Event N, if it is a multiple of
+// `period`, fires the first `fired_count` paths, and the path N * `stride` modulo `path_count`. Its
+// products are "event", the event number, and `product_name`, which has `padding_size` bytes.
 #include <nlohmann/json.hpp>
 
 #include "talvik/selection.hpp"
@@ -13,6 +12,7 @@ class WideSelection {
   explicit WideSelection(const talvik_selection_context& context) {
     const auto parameters = nlohmann::json::parse(context.parameters);
     period_ = parameters.value("period", 1);
+    fired_count_ = parameters.value("fired_count", 1);
     stride_ = parameters.value("stride", 1);
     product_name_ = parameters.value("product_name", "padding");
     padding_.assign(parameters.value("padding_size", size_t{3}), 'x');
@@ -30,7 +30,7 @@ class WideSelection {
 
   void select_event(const talvik_event& event, talvik::SelectionOutput output) const {
     if (event.event % period_ != 0) return;
-    output.fire_path(0);
+    for (uint32_t path = 0; path < fired_count_; ++path) output.fire_path(path);
     output.fire_path(event.event * stride_ % names_.size());
     output.add_product("event", std::array{event.event});
     output.add_product(product_name_.c_str(), padding_);
@@ -38,6 +38,7 @@ class WideSelection {
 
  private:
   uint64_t period_ = 1;
+  uint32_t fired_count_ = 1;
   uint64_t stride_ = 1;
   std::string product_name_;
   std::string padding_;
