@@ -146,11 +146,7 @@ void WorkerGroup::fill_slots() {
       vacant_slots_.pop_back();
       if (!process.send_message({WorkerMessage::kRunSlots, process.slots.first}))
         process.kill_process();
-    } else if (!has_filled_slots_) {
-      if (process.send_message(
-              {WorkerMessage::kForkSlots, 0, static_cast<SlotIndex>(settings_.slots)}))
-        vacant_slots_.clear();
-    } else {
+    } else if (has_filled_slots_) {
       for (; !vacant_slots_.empty() && remaining_fork_count_ > 0 &&
              process.send_message({WorkerMessage::kForkSlots, vacant_slots_.back(), 1});
            --remaining_fork_count_) {
@@ -166,6 +162,10 @@ void WorkerGroup::handle_messages(Process& process, bool has_exited) {
   has_exited |= !process.read_messages(messages);
   for (const WorkerMessage& message : messages) {
     if (message.kind == WorkerMessage::kStartReport) handle_start_report(process);
+    if (message.kind == WorkerMessage::kSlotsForked) {
+      vacant_slots_.clear();
+      has_filled_slots_ = true;
+    }
     if (message.kind == WorkerMessage::kMemory) process.memory_size = message.value;
     if (message.kind == WorkerMessage::kSlotEnded && message.first_slot < settings_.slots) {
       handle_lost_worker({message.first_slot, 1},
@@ -194,11 +194,15 @@ void WorkerGroup::handle_start_report(Process& process) {
   scheduler_->set_path_count(description_.path_names.size());
   error_.clear();
   retry_interval_ = {};
-  if (start_method_ != WorkerStart::kAuto) return;
-  start_method_ = report.fork_obstacle.empty() ? WorkerStart::kFork : WorkerStart::kSpawn;
-  if (start_method_ == WorkerStart::kFork) return;
-  spdlog::info("each worker runs create, with {} spares, because plug-in {} cannot be forked: {}",
-               settings_.spare_workers, description_.name, report.fork_obstacle);
+  if (start_method_ == WorkerStart::kAuto && !report.fork_obstacle.empty()) {
+    start_method_ = WorkerStart::kSpawn;
+    spdlog::info("each worker runs create, with {} spares, because plug-in {} cannot be forked: {}",
+                 settings_.spare_workers, description_.name, report.fork_obstacle);
+  }
+  if (start_method_ == WorkerStart::kSpawn) return;
+  start_method_ = WorkerStart::kFork;
+  const auto slot_count = static_cast<SlotIndex>(settings_.slots);
+  if (!process.send_message({WorkerMessage::kForkSlots, 0, slot_count})) process.kill_process();
 }
 
 void WorkerGroup::handle_exit(Process& process) {

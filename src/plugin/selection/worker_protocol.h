@@ -41,8 +41,9 @@ struct WorkerMessage {
     kKillSlot,   ///< Kill the process of `first_slot`.
     // From the worker.
     kStartReport,
-    kSlotEnded,  ///< The process of `first_slot` has ended with the wait status `value`.
-    kMemory,     ///< It and its forked processes use `value` bytes.
+    kSlotsForked,  ///< It has carried out its first kForkSlots.
+    kSlotEnded,    ///< The process of `first_slot` has ended with the wait status `value`.
+    kMemory,       ///< It and its forked processes use `value` bytes.
   };
   Kind kind = kStartReport;
   SlotIndex first_slot = 0;

@@ -108,11 +108,11 @@ class ForkServer {
 void run_fork_server(const WorkerMessage& first_command,
                      const std::function<void(SlotIndex)>& run_slot) {
   ForkServer server(run_slot);
-  WorkerMessage command = first_command;
-  do {
+  server.handle_command(first_command);
+  send_worker_message(kSocketDescriptor, {WorkerMessage::kSlotsForked});
+  server.wait_for_command();
+  for (WorkerMessage command; read_command(command); server.wait_for_command())
     server.handle_command(command);
-    server.wait_for_command();
-  } while (read_command(command));
   server.end_workers();
 }
 
