@@ -1,61 +1,101 @@
 # The selection pool
 
-**Problem.** A selection is user code. One event may crash or hang it, and that event alone must be
-stored with `selection_error`. The filter must not copy events or make a system call per event, and
-580 filters with 32 slots each must start on one host.
+**Problem.** A selection is user code that may take a minute to start, and one event may crash or hang
+it. That event alone must be stored with `selection_error`. The filter must not copy events or make a
+system call for each, and 1,500 filters with 8 slots must start on one host.
 
-## Structure
+Commit cbf6d5c ran one worker process with a thread for each slot. A crash ended all slots and repeated
+`create`: with a `create` of 8 s, one crash gave 9 s of dead time on a nearly idle farm. A selection
+whose first call took 1.5 s never decided an event, because each timeout brought a new process.
+The last commit with that design is the parent of 2748fad.
+
+All figures below are single runs on a 32-vCPU virtual machine that other work kept at a load of 50 to
+100. CPU times are good to about 10%, and to 40% below 5 kHz, where idle wake-ups dominate. Latency
+tails are upper bounds.
+
+## Replacing a worker
+
+`bench/measure_workers.py failures`: 8 filters with 8 slots of 80 ms at 500 Hz (0.62 of the ceiling),
+a start-up of 60 s, and one crashing event a second, for 60 s.
+
+| Option | Dead time | Other events over 250 ms | p99.9 | Instances in a filter |
+|---|---|---|---|---|
+| Threads in one process | 87% | 2,084 of 3,710 | 120 s | 8 |
+| A process for each slot, each with its own `create` | 16% | 11,300 of 25,287 | 7.2 s | 8 |
+| The same with 2 spares | 4.8% | 11,036 of 28,324 | 5.4 s | 10 |
+| The same with 16 spares | 0 | 18 of 29,871 | 228 ms | 24 |
+| **Fork after one `create`** | 0 | 4 of 30,256 | 215 ms | 1, shared |
+
+Spares cover a burst, but a steady crash rate needs rate x start-up time of them, here 7.5 on average.
+Fork has no such limit. From a crash to the same event's start in the new worker took 1.9 ms with a
+selection of 1 MB, and 70 ms with one of 500 MB (medians of 17): the kernel frees one set of page tables
+and copies another. The first version advertised its slots when it asked for the forks, which for 192
+such slots is seconds too early. It now waits for them.
+
+So fork is the default, and spares serve the selections that cannot be forked. A crash is retried once,
+because an earlier event may have damaged the heap. With spares that would cost a second worker, so the
+retry needs a spare of its own.
+
+### Which selections can be forked
 
 | Option | Result |
 |---|---|
-| Threads in the filter | A hung thread cannot be killed, and a crash loses every block of the filter |
-| A process per slot | Attribution is trivial, but 580 x 32 = 18,560 processes each need page tables for the event memory. Not built |
-| Jobs and results over a socket | The verdicts of an unfinished job die with the worker, so each crash repeats the whole block, throwing events included. Not built |
-| **One process per filter, with a ring of per-event tasks in shared memory** | Verdicts survive the worker. A group of up to 512 events costs one futex wake and one socket byte |
+| A flag in the plug-in's table | ABI 1 has none, so its plug-ins would never be forked. An author rarely knows what the libraries below do. Not built |
+| Always fork | A lost thread is a deadlock; a shared socket or file offset is a wrong answer. Not built |
+| **Inspect the process after `create`** | Threads, children, timers, descriptors and shared mappings are all in `/proc/self` |
 
-The worker began as a hidden subcommand of `talvik` on paper. `talvik` links gRPC, so it needs 27 ms
-to start and exit, against 4.7 ms for a program of its own (medians of 20, on a loaded machine).
-Each crashing event costs two starts, so the worker is `talvik-selection-worker`. With 32 slots and
-the built-in selection it has 1.2 MB of private memory. A unit test that sends 50 events, one of
-which crashes twice, takes 14 to 27 ms in all.
+A read-only file, such as a calibration, is the commonest thing to stay open. Each worker reopens it at
+the same offset, so it is no obstacle. Neither is a log with `O_APPEND`.
 
-All threads start with the worker. Starting them on demand would save little, because one block
-occupies all slots, and would move a failure in `create` into the run.
+The fork parent, not the filter, waits for the workers, so no process id is used after its end. Killing
+the parent costs a whole start-up. Its workers die a moment after it, and could still write a result, so
+the new ones get a new queue. Making the filter a subreaper would keep them alive, but needs two forks
+for each worker and makes the filter inherit the plug-in's orphans. Not built.
 
-## Attribution
+## Processes against threads
 
-With 32 slots, 32 events are running when the worker dies.
+The earlier guess was that a process for each slot would cost too much in page tables. It does not.
 
-- Running each of them alone is exact, but at 20 ms an event it takes 640 ms. So a signal handler
-  marks the task of the crashing thread, and only that event runs alone. It gets that second attempt
-  because a neighbour may have corrupted the heap.
-- `_exit` and stack overflows bypass the handler. Then all running events run alone. This needs no
-  alternate signal stack and no exit hook.
-- SIGKILL says nothing about the event, so it blames none. An event that exhausts memory would then
-  loop forever. Hence any event's third attempt runs alone and is its last.
+| `bench/measure_workers.py cost`: filter CPU for one event | Processes | Threads |
+|---|---|---|
+| 8 slots of 80 ms (sleeping), 500 Hz | 300 us | 414 us |
+| 192 slots of 80 ms, 64 kB events, 3 kHz | 72 us | 127 us |
+| 8 slots of 50 us (spinning), 30 kHz | 57.4 us | 58.8 us |
+| 1,500 x 8 slots: private memory and page tables of all workers | 1.9 GB | 0.8 GB |
+| The same: start of the cluster, at a load above 100 | 26 s | 17 s |
+
+Processes are no slower; their lead in the first two rows is within the noise. They also make a library
+that is not thread-safe, such as a default build of FastJet, safe with many slots. `selection.worker_threads`
+keeps threads for slots that must share a device. There a signal handler marks the task that crashed,
+and an event's last attempt takes a lock that keeps the other threads idle.
+
+## The queue
+
+Workers take events from a shared queue, so a 50 us selection needs no round trip to the filter. A
+worker can die at any instruction, so one compare-and-swap both claims a position and records the slot.
+Tasks live outside the ring; in the old ring a slow event blocked the reuse of all later entries.
+
+`plugin_benchmark selection`, one slot, tiny events, medians of 3:
+
+| Notification | Empty selection | 50 us selection |
+|---|---|---|
+| Once for each block (cbf6d5c), so each event waits for its block | 0.47 us | 54.2 us |
+| For each verdict, unless one is pending | 1.56 us | 61.1 us |
+| **The same, but the filter polls every 1 ms while verdicts come faster** | 0.58 us | 53.4 us |
+
+Products go through a sparse memfd with `pwrite` and `pread`, not through the mapping. Only events that
+fire a path pay for that, and no worker needs page tables for it.
 
 ## Timeouts
 
-A deadline on the clock would blame every running event after a paused node resumes. The filter
-instead counts the expirations of a timer (about 50 ms, armed only while jobs exist) at which it
-sees the task running, and a late expiration counts once. The same check uses `waitid` to find a
-stopped worker, which is replaced without blame.
+A deadline on the clock would blame every running event after a paused node resumes. The filter counts
+the checks (about 50 ms apart) at which it sees a task running, and a late check counts once.
 
-Killing the worker at the timeout would restart its other running events, and a second hung event
-would then start its timeout again. So the filter first withdraws the queued tasks, and kills the
-worker when only timed-out tasks remain. Queued events wait for the longest running neighbour.
+A worker's first event gets twice the longest first event seen so far on top of the timeout, and 10 s
+until one has succeeded. A constant allowance would make a series of hangs cost 10 s each, since every
+hang brings a new worker. Initialization that only a later event triggers is not covered; it belongs in
+`create`.
 
-## Three attempts in the whole farm
-
-The limit held for one filter. A block whose selection hangs is late, so it was hedged repeatedly:
-with 8 filters and a 5 s timeout, the plug-in was called 4 and 5 times for one event in two runs.
-
-| Option | Result |
-|---|---|
-| Never hedge a live filter's block | Blocks that queue behind the hung event would wait for the whole timeout. Not built |
-| Allow two attempts on a filter, by running every interrupted event alone | One crash would serialize all running events, for 19 s with 64 slots of 300 ms. Not built |
-| One hedge, which starts each event once and returns the block if one needs a retry | Chosen: 2 + 1 calls for a crash, 1 + 1 for a hang. A new manager does not hedge adopted blocks for lateness |
-
-With a single hedge, 14 of 10,000 simulator seeds stalled. Repeated hedges had been covering for a
-filter that waits for a storage node that it alone cannot reach. The filter now reports a node that
-has been silent for 1 s, and such hedges are not limited.
+SIGKILL says nothing about the event, so it is retried. An event that exhausts memory would then loop
+forever, so the third interruption is its last. A live filter is not hedged for a running selection, and
+never returns an event that has had an attempt, so these limits hold for the whole farm.
