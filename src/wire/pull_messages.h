@@ -25,6 +25,9 @@ struct FragmentRequest {
   TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times)
 };
 
+/// Of a kTruncated response: enough for the filter to see whether its port drops packets.
+inline constexpr size_t kTruncatedPayloadSize = 16'000;
+
 /// Readout to filter, one for each request that arrives.
 struct FragmentResponse {
   static constexpr MessageType kType = MessageType::kFragmentResponse;

@@ -271,7 +271,9 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
                   : prefers_datagram(estimate_response_bytes(), fragment_bytes, now)) &&
       transport_.check_datagram_path({Role::kReadout, pull.source}, now);
   if (is_datagram) max_bytes = std::min<uint32_t>(max_bytes, kMaxDatagramPayloadSize);
-  const size_t response_bytes = estimate_response_bytes();
+  const size_t response_bytes = is_datagram && fragment_bytes > kMaxDatagramPayloadSize
+                                    ? kTruncatedPayloadSize
+                                    : estimate_response_bytes();
 
   PullRequest request{attempt, pull, assignment.run, events, is_datagram, is_awaited};
   if (!is_awaited) {

@@ -52,7 +52,7 @@ std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time no
     pacing_time_ = std::max(pacing_time_, now - burst_time) + get_send_time(std::min(bytes, size_));
   }
   held_bytes_ += bytes;
-  return Share{bytes, size_, true, held_bytes_ > size_ / 2};
+  return Share{bytes, size_, received_bytes_, true, held_bytes_ > size_ / 2};
 }
 
 void PullWindow::release_share(Share& share) {
@@ -61,7 +61,9 @@ void PullWindow::release_share(Share& share) {
   held_bytes_ -= share.bytes;
 }
 
-void PullWindow::handle_response(const Share& share, Duration response_time, Time now) {
+void PullWindow::handle_response(const Share& share, size_t bytes, Duration response_time,
+                                 Time now) {
+  received_bytes_ += bytes;
   if (is_fixed_ || !share.is_held) return;
   if (now >= base_expiry_) {
     base_time_ = response_time;
@@ -71,8 +73,10 @@ void PullWindow::handle_response(const Share& share, Duration response_time, Tim
   const bool is_holding = loss_time_ && now - *loss_time_ < kHoldTime;
   const Duration max_delay =
       is_holding ? std::min(base_time_ / 4, kMaxUnqueuedDelay) : kMaxQueueDelay;
-  if (!share.fills_window || response_time > base_time_ + max_delay) return;
-  size_ = std::min(size_ + share.bytes / (loss_time_ ? kGrowthDivisor : 1), kMaxSize);
+  if (received_bytes_ - share.received_bytes <= share.window_size / 2 ||
+      response_time > base_time_ + max_delay)
+    return;
+  size_ = std::min(size_ + bytes / (loss_time_ ? kGrowthDivisor : 1), kMaxSize);
 }
 
 void PullWindow::handle_loss(const Share& share, size_t lost_bytes, Time now) {

@@ -9,20 +9,21 @@ namespace talvik {
 /// Limits the response bytes that a filter has requested and not yet received, so that they fit in
 /// the path and in the queue of its narrowest port.
 ///
-/// The window grows only while more than half of it is in use, and only by responses that were
-/// queued for at most 5 ms. Until the first loss, it grows by each byte received. Lost bytes are
-/// the bytes that did not fit, so it shrinks by as many, but to no less than half its size at the
-/// time of the request. After a loss it grows by a twentieth of the bytes received: for one second
-/// only of the responses that met no queue, and then of all. Response times never shrink it,
-/// because busy processors delay responses more than a port does.
+/// A response enlarges the window if more than half a window arrived while it was outstanding, and
+/// it took at most 5 ms longer than the fastest. Until the first loss it adds its size, and later a
+/// twentieth of that; for one second after a loss, only if it met no queue at all. Lost bytes are
+/// the bytes that did not fit, so the window shrinks by as many, but to no less than half its size
+/// at the time of the request. Response times never shrink it, because busy processors delay
+/// responses more than a port does.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
   struct Share {
     size_t bytes = 0;
     size_t window_size = 0;
+    uint64_t received_bytes = 0;  ///< By the filter before the request.
     bool is_held = false;
-    bool fills_window = false;
+    bool fills_window = false;  ///< More than half of the window was in use.
   };
 
   /// With `fixed_size`, the window never changes.
@@ -45,13 +46,14 @@ class PullWindow {
   void release_share(Share& share);
 
   /// Call it before `release_share`.
-  void handle_response(const Share& share, Duration response_time, Time now);
+  void handle_response(const Share& share, size_t bytes, Duration response_time, Time now);
   void handle_loss(const Share& share, size_t lost_bytes, Time now);
 
  private:
   bool is_fixed_;
   size_t size_;
   size_t held_bytes_ = 0;
+  uint64_t received_bytes_ = 0;
   Duration base_time_{};  // The shortest response time since `base_expiry_` was set.
   Time base_expiry_;
   Time pacing_time_;

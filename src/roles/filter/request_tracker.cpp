@@ -167,7 +167,9 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   }
   const Duration response_time = now - entry->send_time;
   if (response.status != FragmentResponse::kNotYet) {
-    window_.handle_response(entry->request.share, response_time, now);
+    window_.handle_response(entry->request.share,
+                            frame.datagram ? entry->received_size : frame.payload_size,
+                            response_time, now);
     latency_.add_sample(frame.peer.index, response_time, response.has_waited);
   }
   listener_.handle_answer(remove_entry(link, entry - link.entries.data()).request, response, now);

@@ -5,8 +5,6 @@ namespace {
 
 constexpr size_t kMaxWaitingCount = 65536;
 constexpr size_t kMaxResponseSize = 16 << 20;
-// Enough for the filter to see whether its port drops packets.
-constexpr size_t kTruncatedSize = 16'000;
 
 }  // namespace
 
@@ -107,7 +105,7 @@ std::optional<EventNumber> RequestServer::collect_fragments(const Request& reque
     }
     if (request.is_datagram && size > limit) {
       response.status = FragmentResponse::kTruncated;
-      response_parts_.push_back(fragment.first(kTruncatedSize));
+      response_parts_.push_back(fragment.first(kTruncatedPayloadSize));
       break;
     }
     ByteView* last = response_parts_.empty() ? nullptr : &response_parts_.back();

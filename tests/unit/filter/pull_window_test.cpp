@@ -18,7 +18,7 @@ std::vector<PullWindow::Share> fill_window(PullWindow& window) {
 
 void deliver_window(PullWindow& window, Duration response_time, Time now) {
   for (PullWindow::Share& share : fill_window(window)) {
-    window.handle_response(share, response_time, now);
+    window.handle_response(share, share.bytes, response_time, now);
     window.release_share(share);
   }
 }
@@ -27,7 +27,7 @@ TEST(PullWindowTest, grow_only_while_in_use) {
   PullWindow window(std::nullopt);
   const size_t initial_size = window.get_size();
   PullWindow::Share share = window.acquire_share(kResponseBytes, kStartTime).value();
-  window.handle_response(share, 100us, kStartTime);
+  window.handle_response(share, share.bytes, 100us, kStartTime);
   window.release_share(share);
   EXPECT_EQ(window.get_size(), initial_size);
   deliver_window(window, 100us, kStartTime);
