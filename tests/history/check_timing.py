@@ -68,7 +68,11 @@ def check_run_origin(history, run):
     history.statistics["runs_on_wall_clock"] += 1
     was_killed = any(start <= 0 <= end + delay for start, end
                      in list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS))
-    if delay > WALL_CLOCK_TOLERANCE_S + (0 if was_killed else MAX_START_TIME_S):
+    # Until a trigger has reported, only the managers know when the run was started.
+    first_sequence = next((record["sequence"] for record in run.reservations
+                           if record["issued_end"] > run.start["first_event"]), 0)
+    epochs = {entry["epoch"] for entry in history.ledger[run.start["sequence"] - 1:first_sequence]}
+    if delay > WALL_CLOCK_TOLERANCE_S + MAX_START_TIME_S * (not was_killed or len(epochs) > 1):
         history.report("wall_clock", f"the clock of run={run.number} omits {delay:.3f} s")
 
 
