@@ -88,6 +88,21 @@ def test_paused_control_nodes_are_charged(cluster, nodes):
     assert get_main_cause(cluster.wait_for_events(500)) in nodes
 
 
+def test_short_log_stall_does_not_hide_a_paused_readout(cluster):
+    cluster.up({"cluster.managers": 1, "cluster.etcd_members": 1, "trigger.rate": "2kHz",
+                "readout.buffer_size": "40MB",
+                "node": [{"target": "readout:0", "buffer_size": "4MB"}]})
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:3", signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: status["in_flight"] > 3000)
+    cluster.signal_node("etcd:0", signal.SIGSTOP)
+    cluster.wait_for_status(lambda status: status["commit_age_s"] > 0.5)
+    cluster.signal_node("etcd:0", signal.SIGCONT)
+    status = cluster.wait_for_status(lambda status: status["busy_cause"] == "readout:3")
+    assert not status["readouts"][3]["down"]
+
+
 def test_corrupt_fragments_raise_an_alarm(cluster):
     cluster.up(faults=[create_fault("corrupt_fragments", "readout:2", length="1h")])
     cluster.control("start")

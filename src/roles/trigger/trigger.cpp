@@ -241,21 +241,13 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
 // A full buffer is usually a symptom; the manager knows what keeps it from draining.
 NodeId Trigger::find_busy_cause(const Broadcaster::Limit& limit, Time now) {
   if (now < run_.recovery_end_time || recorder_.get_wait_time(now) > kSlowDiskTime) {
-    return run_.stall_cause.emplace(kTriggerId);
+    return kTriggerId;
   }
   if (limit.source && (!limit.end_event || broadcaster_.is_silent(*limit.source, now))) {
     return {Role::kReadout, *limit.source};
   }
-  const NodeId cause = now - manager_.get_status_time() > kStallTimeout
-                           ? manager_.get_manager()
-                           : manager_.get_status().bottleneck;
-  if (cause.role == Role::kManager || cause.role == Role::kEtcd) {
-    run_.stall_cause = cause;
-  } else if (limit.end_event > run_.extended_limit) {
-    run_.stall_cause.reset();
-  }
-  // After a stall, every readout lags until it has taken the triggers that waited.
-  return cause.role == Role::kReadout ? run_.stall_cause.value_or(cause) : cause;
+  return now - manager_.get_status_time() > kStallTimeout ? manager_.get_manager()
+                                                          : manager_.get_status().bottleneck;
 }
 
 void Trigger::update_progress(Time now) {

@@ -40,11 +40,10 @@ class Trigger final : public Node {
     bool is_replaced = false;              // Another process has taken the reservation.
     std::unique_ptr<DeviceDriver> driver;  // Set once the ledger names this process.
     std::deque<std::pair<Time, EventNumber>> delayed_limits;
-    EventNumber deliverable_end = 0;    // The manager may get the lower events.
-    EventNumber delivered_end = 0;      // On the present connection to the manager.
-    EventNumber extended_limit = 0;     // Outlasts a stall, while the credit catches up.
-    Time recovery_end_time;             // Until then, dead time is the result of its own outage.
-    std::optional<NodeId> stall_cause;  // Until the credit has caught up.
+    EventNumber deliverable_end = 0;  // The manager may get the lower events.
+    EventNumber delivered_end = 0;    // On the present connection to the manager.
+    EventNumber extended_limit = 0;   // Outlasts a stall, while the credit catches up.
+    Time recovery_end_time;           // Until then, dead time is the result of its own outage.
     std::optional<NodeId> busy_cause;
   };
 

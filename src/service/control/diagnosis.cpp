@@ -71,7 +71,7 @@ Explanation explain_storage(const ClusterStatus& status, const StorageReport& st
                                  : "";
   if (state == "unwritable") {
     return {"has a full or failing disk" + suffix,
-            "Move finished runs off and prune them, or replace the disk."};
+            "Free space with `talvik transfer --prune`, or replace the disk."};
   }
   if (state != "ok") return {"does not respond" + suffix, "Restart it or restore its network."};
   return {"cannot write the kept events fast enough" + suffix,

@@ -20,7 +20,7 @@ void check_presence(AlarmList& alarms) {
                    "Restart or replace it; an empty disk is fine.");
   alarms.add_group(Severity::kCritical, "disk_unwritable", Role::kStorage,
                    find_nodes(nodes, "unwritable"), "cannot write: its disk is full or failing",
-                   "Move finished runs off and prune them, or replace the disk.");
+                   "Free space with `talvik transfer --prune`, or replace the disk.");
 }
 
 void check_data_loss(AlarmList& alarms) {
@@ -107,7 +107,7 @@ void check_disk_space(AlarmList& alarms) {
   alarms.add_group(
       Severity::kWarning, "disk_filling", Role::kStorage, indices,
       fmt::format("filling up: {:.1f} GB free", static_cast<double>(least_free_bytes) / 1e9),
-      "Move finished runs off and prune them.");
+      "Free space with `talvik transfer --prune`.");
 }
 
 }  // namespace

@@ -31,7 +31,7 @@ void check_trigger(AlarmList& alarms) {
              free_bytes && (*free_bytes < kMinFreeBytes ||
                             is_full_soon(*free_bytes, alarms.activity.get_fill_rate(kTriggerId)))) {
     add_alarm(Severity::kWarning, "trigger_disk_filling",
-              fmt::format("filling up: {:.0f} MB free", static_cast<double>(*free_bytes) / 1e6),
+              fmt::format("filling up: {:.2f} GB free", static_cast<double>(*free_bytes) / 1e9),
               "Free space on its disk. Triggers stop when it is full.");
   }
 }
