@@ -3,7 +3,6 @@
 
 Example:
     bench/measure_network.py 'incast/.*' 'straggler/.*' --straggler-rate 20kHz
-    bench/plot_network.py
 """
 
 import argparse
@@ -18,29 +17,17 @@ from typing import Any, Iterator
 from compare_settings import take_run
 
 ROOT = Path(__file__).resolve().parent.parent
-RESULTS_PATH = ROOT / "bench/results/network.jsonl"
+RESULTS_PATH = ROOT / "build/network.jsonl"
 REPORT_KEYS = ["built_gb_per_s", "link_drops", "dead_time_fraction", "latency_ms", "incomplete",
                "reassigned", "peak_filter_bytes"]
 FAN_INS = [4, 12, 25, 50, 100, 200, 400]
 PATHS = {"shallow": ("64kB", "0s"), "deep": ("1MB", "0s"), "long": ("128kB", "1ms")}
-# Shaping with every mechanism off, but a window that the case sets.
-BARE = ("pull.rotation=false pull.pacing=false pull.split_requests=false"
-        " tcp.min_retransmission_timeout=0s tcp.congestion_control=bbr")
-UNSHAPED = "filter.shaping=false tcp.congestion_control=bbr"
 MECHANISMS = {
-    "none": UNSHAPED,
-    "only_rotation": f"{UNSHAPED} pull.rotation=true",
-    "only_low_timeout": f"{UNSHAPED} tcp.min_retransmission_timeout=10ms",
-    "only_reno": f"{UNSHAPED} tcp.congestion_control=reno",
-    "only_window_64kB": f"{BARE} pull.window=64kB",
-    "only_window_320kB": f"{BARE} pull.window=320kB",
-    "only_adaptive_window": BARE,
+    "none": "filter.shaping=false",
     "default": "",
-    "without_rotation": "pull.rotation=false",
-    "without_pacing": "pull.pacing=false",
-    "without_splitting": "pull.split_requests=false",
-    "without_low_timeout": "tcp.min_retransmission_timeout=0s",
-    "without_reno": "tcp.congestion_control=bbr",
+    "window_64kB": "pull.window=64kB",
+    "window_320kB": "pull.window=320kB",
+    "tcp_window_64kB": "pull.window=64kB pull.max_datagram_response=0B",
 }
 STORAGE = ("cluster.readouts=40 cluster.filters=32 cluster.storage_nodes=4 fragments.mean_size=25kB"
            " network.filter_link_rate=0bit network.storage_link_rate=1Gbit trigger.duration=8s"
@@ -77,8 +64,7 @@ def list_incast_cases() -> Iterator[Case]:
     yield Case("incast/queue_1MB", "network.port_queue=1MB")
     yield Case("incast/large_sources", tables=large_sources)
     yield Case("incast/load_80_percent", "trigger.rate=400Hz")
-    yield Case("incast/load_80_percent_system_timeout",
-               "trigger.rate=400Hz tcp.min_retransmission_timeout=0s")
+    yield Case("incast/mtu_1500", "network.mtu=1500")
     for path, (queue, delay) in PATHS.items():
         for name, settings in MECHANISMS.items():
             yield create_throttled_case(
@@ -100,14 +86,7 @@ def list_straggler_cases(rate: str) -> Iterator[Case]:
                     "straggler", faults, removed_lines=r"(?s)\[\[fault\]\].*")
 
     yield Case("straggler/default", f"trigger.rate={rate}", "straggler")
-    yield Case("straggler/unmitigated", f"trigger.rate={rate} filter.straggler_mitigation=false",
-               "straggler")
     yield create_case("no_fault", "")
-    for mitigation in ("true", "false"):
-        yield create_case(
-            f"few_credits/{mitigation}",
-            format_fault("delay_responses", "readout:17", delay="50ms"),
-            f"cluster.filters=12 filter.blocks=1 filter.straggler_mitigation={mitigation}")
     yield create_case("several", format_fault("delay_responses", "readout:40-47", delay="50ms"))
     yield create_case("moving", "".join(
         format_fault("delay_responses", f"readout:{30 * second}", f"{second}s", length="1s",

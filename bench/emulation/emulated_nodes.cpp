@@ -220,7 +220,11 @@ class EmulatedFilter final : public EmulatedNode {
     block.menu_id = assignment.menu_id;
     credit_time_ = now + emulation_.block_interval;
     if (!emulation_.pulls_fragments) return start_selection(block, now);
-    transport_.send({Role::kReadout, 0}, FragmentRequest{assignment.run, events, UINT32_MAX});
+    const NodeId readout{Role::kReadout, 0};
+    const bool is_datagram = assignment.estimated_bytes <= config_.pull.max_datagram_response &&
+                             transport_.check_datagram_path(readout, now);
+    transport_.send(readout, FragmentRequest{assignment.run, events, UINT32_MAX}, {},
+                    is_datagram ? Delivery::kDatagram : Delivery::kCopy);
   }
 
   ProgressReport& get_progress(const Block& block) {

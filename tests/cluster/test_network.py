@@ -59,7 +59,7 @@ def test_decide_events_while_readout_answers_seconds_late(cluster):
 
 
 def test_build_elsewhere_while_filter_is_cut_off_from_some_readouts(cluster):
-    report = cluster.run({"trigger.duration": "9s", "trigger.rate": "120Hz", "cluster.filters": 3,
+    report = cluster.run({"trigger.duration": "9s", "trigger.rate": "200Hz", "cluster.filters": 3,
                           "selection.slots": 8, "selection.extra_time": "80ms",
                           "selection.extra_time_mode": "sleep"},
                          [create_fault("partition", "readout:0", length="8s", peers="filter:1",

@@ -163,7 +163,9 @@ bool Filter::has_urgent_status() const {
 
 Time Filter::get_status_time() {
   heartbeat_.record_contact(sender_.get_report_time());
-  return heartbeat_.get_due_time(!attempts_.empty(), status_.waiting_block_count > 0);
+  return heartbeat_.get_due_time(
+      !attempts_.empty(), status_.waiting_block_count > 0 ||
+                              status_.slowest_source != puller_.get_latency().find_slowest());
 }
 
 void Filter::send_status(Time now) {
