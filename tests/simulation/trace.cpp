@@ -5,6 +5,7 @@
 #include "roles/storage/peer_messages.h"
 #include "wire/filter_messages.h"
 #include "wire/manager_messages.h"
+#include "wire/menu_messages.h"
 #include "wire/pull_messages.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -72,11 +73,12 @@ std::string describe_message(const Message& message) {
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
                     TriggerRecords, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
                     FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
-                    Assignment, Cancellation, OutcomeReport, ProgressReport, HeldBlock, BlockReturn,
-                    BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
-                    BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
-                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
-                    CopyResponse>(message));
+                    Assignment, Cancellation, OutcomeReport, ProgressReport, HeldBlock,
+                    SelectionRequest, SelectionStatus, DescriptionRequest, DescriptionResponse,
+                    MenuAnnouncement, BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit,
+                    WriteCreditReturn, BatchWriteResult, StorageStatus, LedgerEntries,
+                    RelocationRequest, LedgerFileRequest, LedgerFileResponse, FetchRequest,
+                    FetchResponse, CopyRequest, CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {
