@@ -13,7 +13,7 @@ target_link_libraries(talvik_fuzz_corpus PRIVATE talvik_fuzz_support)
 add_custom_target(talvik_fuzzers DEPENDS talvik_fuzz_corpus)
 
 foreach(name wire node event_file ledger trigger_record lineage dataset
-    etcd_files supervisor transferred_files command menu config)
+    etcd_files supervisor transferred_files http command menu config)
   add_executable(talvik_fuzz_${name} ${name}_fuzzer.cpp)
   target_link_libraries(talvik_fuzz_${name} PRIVATE talvik_fuzz_support)
   add_dependencies(talvik_fuzzers talvik_fuzz_${name})

@@ -247,7 +247,7 @@ TEST_P(Race, ChargeLongLogOutageToEtcd) {
 }
 
 TEST_P(Race, IgnoreRepeatedCommandBehindLongQueue) {
-  start_cluster({"cluster.managers=1"});  // A failover would empty the queue.
+  start_cluster();
   // The client repeats each unanswered command, so repetitions queue up behind all the others.
   set_log_fault(LogFault::kLoseRequest);
   for (int index = 0; index < 100; ++index) {

@@ -21,8 +21,13 @@ CommandQueue::CommandQueue(const ManagerSettings& settings, const SourceMonitor&
     : settings_(settings), sources_(sources), ledger_(ledger), menus_(menus) {}
 
 void CommandQueue::submit(const Command& command, Callback callback) {
+  // A client repeats a command once it has stopped waiting for the earlier request.
+  if (Pending* earlier = find_request(command.request_id)) {
+    std::swap(earlier->callback, callback);
+    return callback({CommandResult::kNotActive, "a repetition has replaced this request"});
+  }
   if (pending_.size() >= kMaxPendingCount) {
-    return callback({CommandResult::kRefused,
+    return callback({CommandResult::kNotActive,
                      fmt::format("{} commands are waiting for the outcome log", pending_.size())});
   }
   pending_.push_back({command, std::move(callback)});
@@ -65,17 +70,19 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
   return false;
 }
 
-// A client repeats a command once it has stopped waiting for the earlier request.
+CommandQueue::Pending* CommandQueue::find_request(uint64_t request_id) {
+  if (request_id == 0) return nullptr;
+  const auto get_id = [](const Pending& pending) { return pending.command.request_id; };
+  const auto queued = std::ranges::find(pending_, request_id, get_id);
+  if (queued != pending_.end()) return &*queued;
+  const auto deferred = std::ranges::find(deferred_, request_id, get_id);
+  return deferred != deferred_.end() ? &*deferred : nullptr;
+}
+
 void CommandQueue::defer_first() {
-  const uint64_t request_id = pending_.front().command.request_id;
-  const auto earlier = std::ranges::find(
-      deferred_, request_id, [](const Pending& pending) { return pending.command.request_id; });
-  if (request_id != 0 && earlier != deferred_.end()) {
-    std::swap(earlier->callback, pending_.front().callback);
-    answer_first({CommandResult::kNotActive, "a repetition has replaced this request"});
-  } else if (deferred_.size() >= kMaxDeferredCount) {
+  if (deferred_.size() >= kMaxDeferredCount) {
     answer_first(
-        {CommandResult::kRefused,
+        {CommandResult::kNotActive,
          fmt::format("{} commands are waiting for the filters or the trigger", deferred_.size())});
   } else {
     deferred_.push_back(std::move(pending_.front()));

@@ -42,6 +42,7 @@ class CommandQueue {
   Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
   Translation change_mask(const Command& command, EventNumber triggered_end) const;
   Translation change_drain(const Command& command) const;
+  Pending* find_request(uint64_t request_id);
   void defer_first();
   void answer_first(const CommandResult& result);
 

@@ -207,7 +207,8 @@ class ControlServer::Implementation {
     const std::optional<CommandResult> result = proxy_.submit_command(command);
     if (!result) throw HttpError(503, "the command is not committed yet; it may still take effect");
     if (result->status == CommandResult::kNotActive) {
-      redirect_to_active(get_status(), request, response);
+      get_active_status(request, response);
+      throw HttpError(503, result->message);
     }
     if (result->status == CommandResult::kRefused) throw HttpError(409, result->message);
     set_json_body(response,
