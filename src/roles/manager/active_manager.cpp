@@ -39,6 +39,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
              now),
       commands_(settings_, sources_, ledger_, menus_),
+      last_outage_({Role::kManager, replica.get_head().manager}, now),
       start_time_(now),
       check_time_(now),
       commit_time_(now) {}
@@ -227,6 +228,7 @@ void ActiveManager::run_periodic_checks(Time now) {
     };
     scheduler_.check_attempts(is_responsive, now);
   }
+  if (const std::optional<NodeId> outage = find_outage(now)) last_outage_ = {*outage, now};
   quality_.update_exclusions(scheduler_.get_next_event(), now);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;

@@ -56,6 +56,7 @@ class ActiveManager {
 
   // In cluster_status.cpp.
   std::optional<NodeId> find_outage(Time now) const;
+  NodeId find_source_limit(Time now) const;
   NodeId find_storage_limit() const;
   WaitState get_wait_state(Time now) const;
   void fill_node_reports(ClusterStatus& status, Time now) const;
@@ -74,6 +75,7 @@ class ActiveManager {
   CommandQueue commands_;
   uint64_t other_run_messages_ = 0;
   uint16_t limiting_etcd_member_ = 0;
+  std::pair<NodeId, Time> last_outage_;  // Its cause and its end. The first is the failover.
 
   Time start_time_;
   Time check_time_;

@@ -9,7 +9,8 @@ namespace talvik {
 namespace {
 
 constexpr Duration kLogStallTime = 150ms;
-constexpr Duration kTriggerSilenceTime = 500ms;
+constexpr Duration kSilenceTime = 500ms;
+constexpr Duration kRecoveryTime = 500ms;
 
 /// The lag of the median readout comes from the ticks and the load, not from any one source.
 void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
@@ -46,8 +47,8 @@ TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus
 std::optional<NodeId> ActiveManager::find_outage(Time now) const {
   if (replica_.get_write_age(now) > kLogStallTime)
     return NodeId{Role::kEtcd, limiting_etcd_member_};
-  const bool is_trigger_silent = now - start_time_ > kTriggerSilenceTime &&
-                                 !trigger_.has_reported_within(kTriggerSilenceTime, now);
+  const bool is_trigger_silent =
+      now - start_time_ > kSilenceTime && !trigger_.has_reported_within(kSilenceTime, now);
   if (is_trigger_silent || !trigger_.status.disk_error.empty()) return kTriggerId;
   const std::vector<uint16_t> writable = storage_.get_writable_nodes(now);
   if (writable.size() >= 2) return std::nullopt;
@@ -58,6 +59,15 @@ std::optional<NodeId> ActiveManager::find_outage(Time now) const {
   }
   return NodeId{Role::kStorage,
                 static_cast<uint16_t>(!writable.empty() && writable[0] == 0 ? 1 : 0)};
+}
+
+// After an outage, every readout lags until it has taken the triggers that waited.
+NodeId ActiveManager::find_source_limit(Time now) const {
+  const SourceId source = progress_.slowest_source;
+  const Time report_time = sources_.get_peer(source).status_time.value_or(start_time_);
+  const auto& [outage_cause, outage_end] = last_outage_;
+  const bool is_catching_up = now - outage_end < kRecoveryTime && now - report_time < kSilenceTime;
+  return is_catching_up ? outage_cause : NodeId{Role::kReadout, source};
 }
 
 NodeId ActiveManager::find_storage_limit() const {
@@ -81,7 +91,7 @@ WaitState ActiveManager::get_wait_state(Time now) const {
   const EventNumber available_end = std::max(progress_.available_below, next_event);
   return {.filters = scheduler_.get_filters(),
           .outage = find_outage(now),
-          .slowest_source = {Role::kReadout, progress_.slowest_source},
+          .slowest_source = find_source_limit(now),
           .storage_limit = find_storage_limit(),
           .unavailable_count = std::max(clock_.get_fired_end(), available_end) - available_end,
           .unassigned_count = available_end - next_event};
