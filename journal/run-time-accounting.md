@@ -28,4 +28,5 @@ it charges itself with the dead time in the gap and in the next 300 ms, in which
 
 **A claim declares every lost record, not just those that it found.** A trigger that repaired a damaged
 record and died before its claim left a record that looked intact to the next process. The declaration
-is now derived from the record itself: every uncommitted event without a time. Readers drop repeats.
+is now derived from the record itself: every uncommitted event without a time. That missed a damaged
+chunk that held only vetoes, so a replacement chunk is also marked as one.

@@ -49,5 +49,7 @@ and the tick defaults that depended on the cluster's size and addresses, are gon
 - 3 of 1,000 seeds still failed, by 7 to 19 ms. A standby took its run clock from the commit times in
   the ledger. Those are upper bounds, and it used them as lower bounds; a trigger that restarted after
   a failover then ran ahead. The trigger now sends its clock to the standbys.
-- A later seed closed an interrupted run, which has no clock, while some of its triggers were still in
-  the future. Such a trigger process now waits for `trigger.lookahead` first.
+- Later seeds found two ways to lose track of triggers that are still in the future: an interrupted run
+  has no clock, and a lost disk has no times. For the second I had vetoed new triggers for the length of
+  the lookahead, but a second kill forgot that, and new triggers preceded lost ones. In both cases the
+  process now waits for `trigger.lookahead` before it does anything.

@@ -7,26 +7,30 @@
 namespace talvik {
 namespace {
 
-constexpr RecordFormat kTypedRecordFormat{kTriggerRecordFormat.magic, 2};
+constexpr RecordFormat kExtendedRecordFormat{kTriggerRecordFormat.magic, 2};
 
 }  // namespace
 
 void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk) {
   Bytes body = encode(chunk);
-  if (!chunk.types.empty()) Encoder(body).write(chunk.types);
-  append_record(output, chunk.types.empty() ? kTriggerRecordFormat : kTypedRecordFormat, body);
+  const bool is_extended = !chunk.types.empty() || chunk.replaces_damage;
+  if (is_extended) {
+    Encoder(body).write(chunk.types);
+    Encoder(body).write(chunk.replaces_damage);
+  }
+  append_record(output, is_extended ? kExtendedRecordFormat : kTriggerRecordFormat, body);
 }
 
 std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
   ByteView rest = input;
-  const std::optional<ByteView> typed_body = read_record(rest, kTypedRecordFormat);
-  const auto body = typed_body ? typed_body : read_record(rest, kTriggerRecordFormat);
+  const std::optional<ByteView> extended_body = read_record(rest, kExtendedRecordFormat);
+  const auto body = extended_body ? extended_body : read_record(rest, kTriggerRecordFormat);
   Decoder decoder(body.value_or(ByteView()));
   TriggerChunk chunk;
   if (!decoder.read(chunk) ||
-      (typed_body &&
-       (!decoder.read(chunk.types) || chunk.types.size() != chunk.time_offsets.size())) ||
-      !decoder.get_remaining().empty()) {
+      (extended_body && !(decoder.read(chunk.types) && decoder.read(chunk.replaces_damage))) ||
+      !decoder.get_remaining().empty() ||
+      (!chunk.types.empty() && chunk.types.size() != chunk.time_offsets.size())) {
     return std::nullopt;
   }
   input = rest;

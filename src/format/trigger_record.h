@@ -48,9 +48,9 @@ struct TriggerChunk {
   bool ends_luminosity_block = false;
   bool ends_run = false;
   TALVIK_FIELDS(run, interval, time_offsets, ends_luminosity_block, ends_run)
-  /// One for each of `time_offsets`, or none if all are 0. They follow the other fields in a record
-  /// of version 2; a chunk without them is stored as version 1.
-  std::vector<uint16_t> types;
+  // Version 2 adds the following fields. A chunk in which both have their defaults has version 1.
+  std::vector<uint16_t> types;   ///< One for each of `time_offsets`, or none if all are 0.
+  bool replaces_damage = false;  ///< It stands for chunks that were unreadable.
 };
 
 void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk);

@@ -456,8 +456,8 @@ void EventChecker::check_trigger_times(const MemoryFileSystem& disk) {
                                      : run.luminosity_block_count + files.size();
     for (uint32_t block = 0; block < block_count; ++block) {
       ByteView input = read_file(get_trigger_record_path(number, block));
-      while (const auto body = read_record(input, kTriggerRecordFormat)) {
-        check_chunk_times(decode<TriggerChunk>(*body).value());
+      while (const auto chunk = read_trigger_chunk(input)) {
+        check_chunk_times(*chunk);
       }
     }
   }

@@ -178,7 +178,10 @@ TEST_P(TriggerRace, GrantNoCreditBeforeEveryReadoutHasStarted) {
 }
 
 TEST_P(TriggerRace, DeclareDamageAfterSecondKill) {
-  start_cluster({"trigger.luminosity_block=10s", "manager.source_timeout=5s"});
+  const bool has_events = GetParam() % 2 == 0;  // In the first chunk.
+  start_cluster({"trigger.luminosity_block=10s", "manager.source_timeout=5s",
+                 has_events ? "trigger.rate=300Hz" : "trigger.rate=0Hz",
+                 "trigger.step=[{at='300ms', rate='300Hz'}]"});
   wait_for_events(100);
   cluster->stop_node(kTriggerId, StopMode::kKill);
   cluster->get_checker().get_events().observe_record_loss();
@@ -197,8 +200,9 @@ TEST_P(TriggerRace, DeclareDamageAfterSecondKill) {
   restart_node(kTriggerId, StopMode::kKill);
   EXPECT_TRUE(get_records<TriggerRestart>().empty());
   const RunHistory& run = finish_test();
-  simulator.require(run.trigger_restarts.size() == 1 && run.trigger_restarts[0].known_end > 0,
-                    "undeclared loss: the ledger has {} declarations", run.trigger_restarts.size());
+  simulator.require(
+      run.trigger_restarts.size() == 1 && (run.trigger_restarts[0].known_end > 0) == has_events,
+      "undeclared loss: the ledger has {} declarations", run.trigger_restarts.size());
 }
 
 TEST_P(TriggerRace, CountLateResumeOfGeneratorAsDeadTime) {

@@ -44,13 +44,14 @@ TriggerChunk create_gap_chunk(RunNumber run, TriggerInterval position,
   position.end_time = next.start_time;
   add_dead_time(position.dead_times, kTriggerId, position.end_time - position.start_time);
   const bool ends_luminosity_block = position.luminosity_block < next.luminosity_block;
-  return {run, std::move(position), {}, ends_luminosity_block};
+  return {.run = run,
+          .interval = std::move(position),
+          .ends_luminosity_block = ends_luminosity_block,
+          .replaces_damage = true};
 }
 
-/// Inserts chunks where `files` have a gap, and returns the span of the gaps.
-std::optional<EventInterval> fill_gaps(RunNumber run, TriggerInterval position,
-                                       std::map<uint32_t, RecordFile>& files) {
-  std::optional<EventInterval> gaps;
+/// Inserts chunks where `files` have a gap.
+void fill_gaps(RunNumber run, TriggerInterval position, std::map<uint32_t, RecordFile>& files) {
   for (auto& [block, file] : files) {
     for (TriggerChunk& chunk : std::exchange(file.chunks, {})) {
       const TriggerInterval& interval = chunk.interval;
@@ -58,7 +59,6 @@ std::optional<EventInterval> fill_gaps(RunNumber run, TriggerInterval position,
       if (interval.luminosity_block == block && is_at_or_after(interval, position)) {
         while (position.luminosity_block < block || position.end_event < interval.first_event ||
                position.end_time < interval.start_time) {
-          gaps = {gaps ? gaps->first : position.end_event, interval.first_event};
           const TriggerChunk gap = create_gap_chunk(run, position, interval);
           files.at(position.luminosity_block).chunks.push_back(gap);
           position = gap.interval.start_next(gap.ends_luminosity_block);
@@ -68,7 +68,6 @@ std::optional<EventInterval> fill_gaps(RunNumber run, TriggerInterval position,
       file.chunks.push_back(std::move(chunk));
     }
   }
-  return gaps;
 }
 
 void write_contents(FileSystem& file_system, const std::string& path, ByteView contents) {
@@ -151,7 +150,7 @@ RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& orig
       break;
     }
   }
-  record.damaged_events = fill_gaps(run, origin.interval, files);
+  fill_gaps(run, origin.interval, files);
   for (auto& [block, file] : files) {
     record.file_sizes[block] = write_file(file_system, get_trigger_record_path(run, block), file);
     std::ranges::move(file.chunks, std::back_inserter(record.chunks));

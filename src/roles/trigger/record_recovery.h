@@ -20,9 +20,8 @@ struct RecordOrigin {
 
 struct RecoveredRecord {
   /// The chunks from the last committed luminosity block on, which shows whether the run has ended.
+  /// Damaged chunks that intact ones follow are replaced by chunks without times.
   std::vector<TriggerChunk> chunks;
-  /// Spans the damaged chunks that intact ones follow. Chunks without times have replaced them.
-  std::optional<EventInterval> damaged_events;
   bool is_new = false;  ///< The previous process has not opened the run on this disk.
   TriggerLineage lineage;
   std::map<uint32_t, uint64_t> file_sizes;  ///< By uncommitted luminosity block.

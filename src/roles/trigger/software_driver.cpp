@@ -35,13 +35,18 @@ class SoftwareDriver final : public DeviceDriver {
 
  private:
   bool is_ready(const Conditions& conditions, Time now) const {
-    // Without a clock, only waiting shows that the triggers which were scheduled ahead have fired.
-    if (!conditions.previous_clock && has_run_started(conditions)) {
-      return conditions.credit_limit && now >= creation_time_ + settings_.lookahead;
+    // Without the clock, or the times of the last triggers, only waiting shows that they have
+    // fired.
+    const bool has_started = has_run_started(conditions);
+    const bool has_last_times =
+        conditions.control.state.lost_record_end < conditions.control.issued_end;
+    if (has_started && !(conditions.previous_clock && has_last_times) &&
+        now < creation_time_ + settings_.lookahead) {
+      return false;
     }
     if (conditions.credit_limit) return true;
     if (conditions.previous_clock) return now >= creation_time_ + kClockQueryTimeout;
-    return conditions.start_time > 0ns;
+    return !has_started && conditions.start_time > 0ns;
   }
 
   bool set_mode(uint32_t kind, const Conditions& conditions, Time now) {
@@ -57,10 +62,7 @@ class SoftwareDriver final : public DeviceDriver {
                                        get_horizon() - settings_.lookahead);
     outage_end_ = run_time;
     outage_cause_ = conditions.previous_clock ? kTriggerId : conditions.busy_cause;
-    if (conditions.control.issued_end > get_next_event()) {
-      outage_end_ += settings_.lookahead;  // The lost triggers may be scheduled up to that time.
-      builder_.add_lost_events(conditions.control.issued_end, outage_end_);
-    }
+    builder_.add_lost_events(conditions.control.issued_end, run_time);
     // A clock that resumed at the end of the record would understate every later commit time.
     if (has_started && !conditions.previous_clock) {
       if (!has_record_ended_) {

@@ -18,7 +18,8 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
       interval.first_event != open_block_.end_event) {
     return false;
   }
-  if (chunk.time_offsets.empty() && interval.first_event < interval.end_event) {
+  if (chunk.time_offsets.empty() &&
+      (interval.first_event < interval.end_event || chunk.replaces_damage)) {
     if (lost_records_.empty() || lost_records_.back().end != interval.first_event) {
       lost_records_.push_back({interval.first_event});
     }
@@ -34,10 +35,6 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
     open_block_ = open_block_.start_next(true);
   }
   return true;
-}
-
-void SyncedRecord::add_damage(EventInterval events) {
-  if (lost_records_.empty()) lost_records_.push_back({events.first, events.first});
 }
 
 void SyncedRecord::release_committed(const TriggerControl& control) {

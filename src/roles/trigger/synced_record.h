@@ -16,8 +16,6 @@ class SyncedRecord {
 
   /// Returns false, and ignores `chunk`, unless it starts at the end of the record.
   bool add_chunk(const TriggerChunk& chunk);
-  /// Notes damage that recovery has repaired. It is declared even if it covers no event.
-  void add_damage(EventInterval events);
   /// Forgets what `control` states as committed. It must name this process.
   void release_committed(const TriggerControl& control);
   /// Sets the fields of `status` that describe the record.

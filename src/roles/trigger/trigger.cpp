@@ -151,7 +151,6 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
     }
     run_.has_record_ended |= chunk.ends_run;
   }
-  if (record.damaged_events) run_.record.add_damage(*record.damaged_events);
   run_.is_read = true;
   send_status(now);
 }

@@ -90,7 +90,7 @@ talvik_plant_race_bug(unanswered_credit roles/trigger/broadcaster.cpp
 talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp
   "get_durable_end(ledger_, trigger_.status)" "UINT64_MAX"
   CommitNoOutcomeBeforeItsRecordIsDurable "unrecorded outcome|unreserved [a-z]+")
-# The trigger declares only the damage that this process has repaired.
+# The trigger does not declare the damage that it finds repaired.
 talvik_plant_race_bug(undeclared_loss roles/trigger/synced_record.cpp
   "if (chunk.time_offsets.empty() &&" "if (false &&"
   DeclareDamageAfterSecondKill "undeclared loss")

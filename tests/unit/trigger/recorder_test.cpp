@@ -69,10 +69,10 @@ TEST_F(RecorderTest, keep_every_chunk_after_a_damaged_one) {
       expected[damaged].time_offsets.clear();
       expected[damaged].interval.dead_times = {{kTriggerId, 10ms}};
 
-      EXPECT_EQ(encode(open_run().damaged_events),
-                encode(std::optional(EventInterval{2ULL * damaged, 2ULL * damaged + 2})));
+      EXPECT_TRUE(open_run().chunks.at(damaged).replaces_damage);
       write_chunks(kCount, kCount + 1);
       EXPECT_EQ(encode(open_run().chunks), encode(expected)) << damaged << " " << offset;
+      EXPECT_TRUE(open_run().chunks.at(damaged).replaces_damage);
     }
   }
 }
@@ -83,7 +83,7 @@ TEST_F(RecorderTest, cut_off_a_torn_last_chunk) {
   damage_chunk(2);
   const RecoveredRecord record = open_run();
   EXPECT_EQ(record.chunks.size(), 2);
-  EXPECT_FALSE(record.damaged_events);
+  EXPECT_TRUE(std::ranges::none_of(record.chunks, &TriggerChunk::replaces_damage));
   write_chunks(2, 3);
   EXPECT_EQ(open_run().chunks.size(), 3);
 }
@@ -95,7 +95,7 @@ TEST_F(RecorderTest, leave_a_committed_block_unchanged) {
   const Bytes contents = disk.get_files().at(get_trigger_record_path(1, 0))->contents;
   const RecoveredRecord record = open_run(create_chunk(3).interval.start_next(true));
   EXPECT_EQ(record.chunks.size(), 5);
-  EXPECT_FALSE(record.damaged_events);
+  EXPECT_TRUE(std::ranges::none_of(record.chunks, &TriggerChunk::replaces_damage));
   EXPECT_EQ(disk.get_files().at(get_trigger_record_path(1, 0))->contents, contents);
 }
 
