@@ -46,7 +46,7 @@ have stopped another cluster's run. Clients now send a hash of the cluster name.
 | Behaviour of the library | Consequence | Handling |
 |---|---|---|
 | Listens with `SO_REUSEPORT` and a backlog of 5 | Two clusters would share a port silently | `SO_REUSEADDR`, and a second `listen` |
-| No limit on the headers or on a chunked body; timeouts per read only | Unbounded memory and time | `BoundedStream` |
+| No limit on the headers or on a chunked body; timeouts per read only | Unbounded memory and time | `HttpConnection`; see [api-security.md](api-security.md) |
 | A request refused before routing leaves its body unread, with keep-alive | The body of a cross-origin request would be parsed as a new request without `Origin` | One request per connection |
 | Compresses with Brotli when a browser offers it | 6.2 ms instead of 1.4 ms for 21 kB; 24 ms instead of 2.4 ms for 456 kB (uniform test data) | `Accept-Encoding` is dropped |
 | Percent-decodes header values | A token containing `%41` never matched; a test showed it | The expected token is decoded too |
