@@ -1,6 +1,7 @@
 #include "roles/manager/cost_model.h"
 
 #include <cmath>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -16,14 +17,11 @@ constexpr Duration kMinBlockBudget = 10ms;
 constexpr double kFreeSlotShare = 0.5;
 // Slot credits cover this multiple of the mean time that a further block takes to arrive.
 constexpr double kRefillMargin = 2;
-// Until the costs are known, a block is at most this share of the events built so far.
-constexpr double kStartShare = 0.25;
+// A transfer justifies blocks of at most this multiple of its own size.
+constexpr double kMaxExtrapolation = 3;
 constexpr double kStartBlockSize = 2;
-// The limits of one step of the estimate, with which it follows the fastest few transfers in 100.
-constexpr double kByteCostFall = 0.8;
-constexpr double kByteCostRise = 1.005;
-// A transfer that is slower than this multiple of the estimate disproves the estimate.
-constexpr double kMaxContention = 3;
+// Without a faster transfer, the cost of a byte doubles in this time.
+constexpr Duration kByteCostDoublingTime = 20s;
 constexpr Duration kRequestCost = 15us;
 // Where processors limit a transfer, one request costs as much as this many bytes. Where the link
 // does, it costs almost nothing, so at most kMaxRequestTime of a transfer is charged to it.
@@ -34,8 +32,7 @@ constexpr double kMaxRequestLoad = 0.5;
 }  // namespace
 
 void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count,
-                          size_t source_count) {
-  built_event_count_ += event_count;
+                          size_t source_count, Time now) {
   // A build that outlasted an outage says little about the next one.
   build_seconds_.add_sample(to_seconds(std::min(times.total, kLatencyLimit)));
   event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
@@ -43,12 +40,15 @@ void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_
   const auto bytes = static_cast<double>(byte_count);
   const auto request_count = static_cast<double>(source_count);
   const double seconds = to_seconds(times.transfer);
-  const double sample = std::max(seconds / (bytes + request_count * kRequestBytes),
-                                 (seconds - request_count * to_seconds(kMaxRequestTime)) / bytes);
-  if (byte_seconds_ == 0) byte_seconds_ = sample;
+  const double sample =
+      std::max({seconds * bytes / (bytes + request_count * kRequestBytes),
+                seconds - request_count * to_seconds(kMaxRequestTime),
+                to_seconds(get_block_budget()) / kBuildCredits / kMaxExtrapolation}) /
+      bytes;
+  const double doubling_count =
+      to_seconds(now - std::exchange(build_time_, now)) / to_seconds(kByteCostDoublingTime);
   byte_seconds_ =
-      std::max(std::clamp(sample, byte_seconds_ * kByteCostFall, byte_seconds_ * kByteCostRise),
-               sample / kMaxContention);
+      byte_seconds_ > 0 ? std::min(sample, byte_seconds_ * std::exp2(doubling_count)) : sample;
 }
 
 void CostModel::add_selections(const SelectionTimes& times) {
@@ -78,15 +78,15 @@ Duration CostModel::get_block_budget() const {
 }
 
 double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes) const {
+  if (byte_seconds_ == 0) return kStartBlockSize;
   // A block shares the link with the filter's other builds.
   const double transfer_seconds =
       std::max(kBuildCredits * byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
   const double wait_seconds = selection_seconds_.get_value() / slot_count;
   const double free_slot_count = std::max(kFreeSlotShare * slot_count, 1.0);
   return std::min(
-      {to_seconds(budget) / transfer_seconds,
-       (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds),
-       kStartBlockSize + kStartShare * built_event_count_});
+      to_seconds(budget) / transfer_seconds,
+      (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds));
 }
 
 double get_min_block_size(double event_rate, size_t source_count, size_t filter_count) {

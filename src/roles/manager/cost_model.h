@@ -9,7 +9,7 @@ namespace talvik {
 class CostModel {
  public:
   void add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count,
-                 size_t source_count);
+                 size_t source_count, Time now);
   void add_selections(const SelectionTimes& times);
 
   bool has_builds() const { return build_seconds_.has_samples(); }
@@ -32,7 +32,7 @@ class CostModel {
   MovingAverage capped_square_seconds_{kEventWindow};
   MovingAverage build_seconds_{kBuildWindow};
   MovingAverage event_transfer_seconds_{kBuildWindow};
-  double built_event_count_ = 0;
+  Time build_time_;          // Of the last sample of `byte_seconds_`.
   double byte_seconds_ = 0;  // Of the fastest recent transfer: contention does not shrink blocks.
 };
 

@@ -63,7 +63,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
   filters_.record_contact(filter, now);
   filters_.handle_progress(filter, report, attempt == nullptr ? 0 : attempt->estimated_bytes,
-                           ledger_.source_count);
+                           ledger_.source_count, now);
   if (attempt == nullptr) return;
   if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
   attempts_.mark_built(filter, *attempt);
@@ -98,7 +98,9 @@ void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) 
     }
     outcomes_.add_stored(std::move(report), now);
   }
-  if (attempt != nullptr) attempts_.end_events(filter, *attempt, events);
+  if (attempt == nullptr) return;
+  stored_start_time_ = std::max(stored_start_time_, attempt->start_time);
+  attempts_.end_events(filter, *attempt, events);
   attempts_.erase_ended_attempts(filter);
 }
 
@@ -224,7 +226,9 @@ bool Scheduler::is_stalled(uint16_t filter, const Attempt& attempt,
     if (peer->role == Role::kReadout && !attempt.is_built) return is_responsive(*peer);
     if (std::ranges::count(attempt.stages, EventStage::kStoring) > 0) {
       // The status names one node, so a readout may hide a storage node.
-      return (peer->role == Role::kStorage || age > kLatencyLimit) && is_responsive(*peer);
+      return (peer->role == Role::kStorage || age > kLatencyLimit) &&
+             (is_responsive(*peer) ||
+              stored_start_time_ > attempt.start_time + backoff * kLatencyLimit);
     }
   }
   const CostModel& costs = filters_.get_farm_costs();

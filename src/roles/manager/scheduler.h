@@ -84,7 +84,8 @@ class Scheduler {
   MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
   uint64_t event_bytes_ = 0;
   std::optional<Time> check_time_;
-  Time built_start_time_;  // Of the latest attempt that is known to be built.
+  Time stored_start_time_;  // Of the latest attempt that has stored a batch.
+  Time built_start_time_;   // Of the latest attempt that is known to be built.
   size_t usable_filter_count_;
   int64_t hedge_budget_ = 0;  // In events.
   uint64_t hedge_count_ = 0;
