@@ -3,8 +3,6 @@
 
 #include <map>
 
-#include <map>
-
 #include "ledger/records.h"
 
 namespace talvik {

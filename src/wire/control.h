@@ -86,6 +86,10 @@ struct MenuReport {
       false;  ///< The manager's has a newer selection, but most filters' not.
 };
 
+inline bool is_writable(const StorageReport& storage) {
+  return is_reporting(storage) && storage.up && storage.status.writable;
+}
+
 /// One trigger path, with its committed counts of this run before and after the prescale.
 struct PathReport {
   std::string name;
@@ -136,6 +140,7 @@ struct ClusterStatus {
   std::vector<ReadoutReport> readouts;
   std::vector<FilterReport> filters;
   std::vector<StorageReport> storage_nodes;
+  bool has_storage_pair = true;  ///< Two storage nodes in different failure domains can write.
   std::vector<PathReport> paths;
   uint64_t selected_events = 0;  ///< The events of this run from which `paths` are counted.
   uint16_t manager_count = 0;

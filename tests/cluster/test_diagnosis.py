@@ -191,11 +191,13 @@ def test_etcd_at_its_quota_is_named(cluster):
 
 
 def test_start_on_unhealthy_nodes_needs_force(cluster):
-    cluster.up({"restart.budget": 0})
+    cluster.up({"restart.budget": 0, "cluster.storage_nodes": 3,
+                "node": [{"target": "storage:0,2", "failure_domain": "a"},
+                         {"target": "storage:1", "failure_domain": "b"}]})
     for node in ("readout:2", "readout:3", "storage:1"):
         cluster.signal_node(node, signal.SIGKILL)
     cluster.wait_for_status(lambda status: status["node_counts"]["readouts"]["ok"] == 2
-                            and status["node_counts"]["storage_nodes"]["ok"] == 1)
+                            and status["node_counts"]["storage_nodes"]["ok"] == 2)
     result = cluster.control("start", "--timeout", "2min", check=False)
     assert result.returncode == 1
     for text in ("readout:2-3 not reporting", "storage:1 not writable", "--force"):

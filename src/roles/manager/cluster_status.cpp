@@ -42,6 +42,11 @@ TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus
   return totals;
 }
 
+bool spans_domains(const std::vector<uint16_t>& nodes, const FailureDomains& domains) {
+  return std::ranges::any_of(
+      nodes, [&](uint16_t node) { return !domains.share_domain(node, nodes.front()); });
+}
+
 }  // namespace
 
 std::optional<NodeId> ActiveManager::find_outage(Time now) const {
@@ -51,7 +56,7 @@ std::optional<NodeId> ActiveManager::find_outage(Time now) const {
       now - start_time_ > kSilenceTime && !trigger_.has_reported_within(kSilenceTime, now);
   if (is_trigger_silent || !trigger_.status.disk_error.empty()) return kTriggerId;
   const std::vector<uint16_t> writable = storage_.get_writable_nodes(now);
-  if (writable.size() >= 2) return std::nullopt;
+  if (spans_domains(writable, storage_.get_domains())) return std::nullopt;
   for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     if (!std::ranges::binary_search(writable, node) && ledger_.get_storage(node).up) {
       return NodeId{Role::kStorage, node};  // It failed after those that are down already.
@@ -124,6 +129,9 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   menus_.fill_cluster_status(status);
   quality_.fill_reports(status);
 
+  // By the reports, whose timeout is longer, so that a short delay does not refuse a start.
+  const std::vector<uint16_t> usable = find_nodes_if(status.storage_nodes, is_writable);
+  status.has_storage_pair = spans_domains(usable, storage_.get_domains());
   status.start_obstacles = find_start_obstacles(status);
   status.ready = std::ranges::none_of(status.filters, &FilterReport::preparing) &&
                  status.start_obstacles.empty() &&

@@ -30,11 +30,9 @@ std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
   } else if (!status.menu.is_next_run_prepared) {
     obstacles.emplace_back("the filters are still starting the selection");
   }
-  const IndexList unwritable = find_nodes_if(status.storage_nodes, [](const StorageReport& node) {
-    return !is_reporting(node) || !node.up || !node.status.writable;
-  });
-  if (status.storage_nodes.size() < unwritable.size() + 2) {
-    add_obstacle(Role::kStorage, unwritable, "not writable, which leaves fewer than two nodes");
+  if (!status.has_storage_pair) {
+    add_obstacle(Role::kStorage, find_nodes_if(status.storage_nodes, std::not_fn(is_writable)),
+                 "not writable, which leaves fewer than two failure domains");
   }
   return obstacles;
 }

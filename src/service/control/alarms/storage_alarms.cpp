@@ -10,8 +10,8 @@ constexpr size_t kMaxListedRuns = 4;
 
 void check_presence(AlarmList& alarms) {
   const std::vector<StorageReport>& nodes = alarms.status.storage_nodes;
-  const bool has_pair = find_nodes(nodes, "ok").size() >= 2;
-  const Severity severity = has_pair ? Severity::kWarning : alarms.get_outage_severity();
+  const Severity severity =
+      alarms.status.has_storage_pair ? Severity::kWarning : alarms.get_outage_severity();
   alarms.add_group(severity, "storage_unreachable", Role::kStorage,
                    find_nodes(nodes, "unreachable"),
                    "not reporting: its events have at most one reachable copy",
