@@ -239,7 +239,8 @@ class EmulatedFilter final : public EmulatedNode {
 
   void start_selection(Block& block, Time now) {
     block.is_built = true;
-    get_progress(block).build = BuildTimes{now - block.start_time, now - block.start_time};
+    get_progress(block).build =
+        BuildTimes{now - block.start_time, now - block.start_time, block.estimated_bytes};
     for (uint32_t index = 0; index < block.events.count; ++index) {
       Time& slot_time = *std::ranges::min_element(slot_times_);
       slot_time = std::max(slot_time, now) +

@@ -85,9 +85,10 @@ struct HeldBlock {
 };
 
 struct BuildTimes {
-  Duration total{};     ///< From the arrival of the assignment.
-  Duration transfer{};  ///< Without the wait for memory and for slow sources.
-  TALVIK_FIELDS(total, transfer)
+  Duration total{};         ///< From the arrival of the assignment.
+  Duration transfer{};      ///< Without the wait for memory and for slow sources.
+  uint64_t byte_count = 0;  ///< Transferred, with the fragment headers.
+  TALVIK_FIELDS(total, transfer, byte_count)
 };
 
 /// Sums over the events that a filter has selected since its previous report.

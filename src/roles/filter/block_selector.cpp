@@ -59,9 +59,10 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
                                 .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
                                 .stages = std::vector(job.event_count, EventStage::kUnselected),
                                 .held_count = job.event_count};
-  get_progress(block).build = {now - attempt->start_time, attempt->phase == Attempt::kPulling
-                                                              ? now - attempt->phase_time
-                                                              : 0ns};
+  get_progress(block).build = {
+      now - attempt->start_time,
+      attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
+      built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader)};
   ++unreported_build_count_;
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);

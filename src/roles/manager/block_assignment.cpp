@@ -14,7 +14,7 @@ constexpr int kMaxAssignmentsPerCall = 256;
 }  // namespace
 
 Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now) {
-  event_bytes_ = event_bytes;
+  if (event_bytes > 0) event_bytes_ = event_bytes;
   track_available_events(available_below, now);
   for (int index = 0; index < kMaxAssignmentsPerCall; ++index) {
     if (assign_retry(attempts_.get_orphans(), false, now)) continue;

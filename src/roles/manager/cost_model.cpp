@@ -31,13 +31,13 @@ constexpr double kMaxRequestLoad = 0.5;
 
 }  // namespace
 
-void CostModel::add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count,
-                          size_t source_count, Time now) {
+void CostModel::add_build(const BuildTimes& times, uint32_t event_count, size_t source_count,
+                          Time now) {
   // A build that outlasted an outage says little about the next one.
   build_seconds_.add_sample(to_seconds(std::min(times.total, kLatencyLimit)));
   event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
-  if (byte_count == 0 || times.transfer == 0ns) return;
-  const auto bytes = static_cast<double>(byte_count);
+  if (times.byte_count == 0 || times.transfer == 0ns) return;
+  const auto bytes = static_cast<double>(times.byte_count);
   const auto request_count = static_cast<double>(source_count);
   const double seconds = to_seconds(times.transfer);
   const double sample =

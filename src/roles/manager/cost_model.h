@@ -8,8 +8,7 @@ namespace talvik {
 /// What a block costs one filter, learnt from its reports (docs/scheduling.md).
 class CostModel {
  public:
-  void add_build(const BuildTimes& times, uint32_t event_count, uint64_t byte_count,
-                 size_t source_count, Time now);
+  void add_build(const BuildTimes& times, uint32_t event_count, size_t source_count, Time now);
   void add_selections(const SelectionTimes& times);
 
   bool has_builds() const { return build_seconds_.has_samples(); }

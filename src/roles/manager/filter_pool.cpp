@@ -36,14 +36,13 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
   filter.is_silent = false;
 }
 
-void FilterPool::handle_progress(uint16_t index, const ProgressReport& report, uint64_t byte_count,
-                                 size_t source_count, Time now) {
+void FilterPool::handle_progress(uint16_t index, const ProgressReport& report, size_t source_count,
+                                 Time now) {
   Filter& filter = modify_filter(index);
   filter.is_silent = false;
   if (!filter.costs && report.times.event_count > 0) filter.costs = farm_costs_;
   const auto add_samples = [&](CostModel& costs) {
-    if (report.build)
-      costs.add_build(*report.build, report.events.count, byte_count, source_count, now);
+    if (report.build) costs.add_build(*report.build, report.events.count, source_count, now);
     costs.add_selections(report.times);
   };
   add_samples(farm_costs_);

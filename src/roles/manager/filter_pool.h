@@ -50,9 +50,7 @@ class FilterPool {
   const CostModel& get_farm_costs() const { return farm_costs_; }
 
   void handle_status(uint16_t index, FilterStatus status, Time now);
-  /// `byte_count` is the size of the report's block, or 0 if that is unknown.
-  void handle_progress(uint16_t index, const ProgressReport& report, uint64_t byte_count,
-                       size_t source_count, Time now);
+  void handle_progress(uint16_t index, const ProgressReport& report, size_t source_count, Time now);
   void handle_disconnect(uint16_t index);
   void record_contact(uint16_t index, Time now) { filters_[index].contact_time = now; }
   void mark_silent(uint16_t index);

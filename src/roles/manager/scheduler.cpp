@@ -53,6 +53,10 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
                            now);
   }
   if (report.build) {
+    if (event_bytes_ == 0) {
+      event_bytes_ =
+          std::min<uint64_t>(report.build->byte_count / report.events.count, kMaxPayloadSize);
+    }
     statistics_.add_events(FarmStatistics::kBuild, report.events.count,
                            report.build->total * static_cast<double>(report.events.count));
   }
@@ -62,8 +66,7 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
 
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
   filters_.record_contact(filter, now);
-  filters_.handle_progress(filter, report, attempt == nullptr ? 0 : attempt->estimated_bytes,
-                           ledger_.source_count, now);
+  filters_.handle_progress(filter, report, ledger_.source_count, now);
   if (attempt == nullptr) return;
   if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
   attempts_.mark_built(filter, *attempt);

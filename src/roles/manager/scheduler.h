@@ -82,7 +82,7 @@ class Scheduler {
   std::deque<std::pair<EventNumber, Time>> available_times_;
   std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
   MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
-  uint64_t event_bytes_ = 0;
+  uint64_t event_bytes_ = 0;  // From the first build, until the readouts report a size.
   std::optional<Time> check_time_;
   Time stored_start_time_;  // Of the latest attempt that has stored a batch.
   Time built_start_time_;   // Of the latest attempt that is known to be built.

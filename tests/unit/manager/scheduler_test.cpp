@@ -238,7 +238,7 @@ double compute_block_size(const CostModel& costs, uint32_t slot_count) {
 
 TEST(CostModelTest, size_blocks_by_slots_for_a_slow_selection_and_by_transfer_for_a_fast_one) {
   CostModel slow;
-  slow.add_build({200ms, 200ms}, 400, 400 * kEventBytes, 4, {});
+  slow.add_build({200ms, 200ms, 400 * kEventBytes}, 400, 4, {});
   CostModel fast = slow;
   for (const Duration time : {50ms, 110ms}) slow.add_selections(create_times(100, time));
   fast.add_selections(create_times(100, 1us));
@@ -252,7 +252,7 @@ TEST(CostModelTest, grow_blocks_whose_transfer_is_mostly_the_cost_of_requests) {
   for (const Duration time : {50ms, 110ms}) costs.add_selections(create_times(100, time));
   for (int index = 0; index < 100; ++index) {
     const auto size = static_cast<uint32_t>(compute_block_size(costs, kSlotCount));
-    costs.add_build({10ms, 10ms}, size, size * kEventBytes, 400, {});
+    costs.add_build({10ms, 10ms, size * kEventBytes}, size, 400, {});
   }
   EXPECT_GE(compute_block_size(costs, kSlotCount), 4);
 }
@@ -260,9 +260,9 @@ TEST(CostModelTest, grow_blocks_whose_transfer_is_mostly_the_cost_of_requests) {
 TEST(CostModelTest, keep_the_block_size_under_contention) {
   CostModel costs;
   costs.add_selections(create_times(100, 1us));
-  costs.add_build({400ms, 400ms}, 400, 400 * kEventBytes, 4, {});
+  costs.add_build({400ms, 400ms, 400 * kEventBytes}, 400, 4, {});
   const double size = compute_block_size(costs, 1);
-  for (int index = 0; index < 10; ++index) costs.add_build({1s, 1s}, 10, 10 * kEventBytes, 4, {});
+  for (int index = 0; index < 10; ++index) costs.add_build({1s, 1s, 10 * kEventBytes}, 10, 4, {});
   EXPECT_GT(compute_block_size(costs, 1), 0.8 * size);
 }
 
