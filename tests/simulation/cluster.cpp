@@ -161,8 +161,7 @@ void Cluster::probe_readout(NodeId readout) {
   if (!run.events[index].trigger_time_ns) return;
   const FragmentRequest request{checker_.get_events().get_run(), {run.first_event + index, 1}, 1};
   // No request of a real filter may wait behind it.
-  network_.probe_node(
-      {{Role::kFilter, UINT16_MAX}, readout, FragmentRequest::kType, encode(request)});
+  network_.probe_node({Network::kProbeId, readout, FragmentRequest::kType, encode(request)});
 }
 
 void Cluster::sample_outages() {

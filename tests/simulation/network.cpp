@@ -104,8 +104,8 @@ Network::Network(Simulator& simulator, Duration max_delay)
 Network::~Network() = default;
 
 Transport& Network::add_process(Process& process) {
-  if (process.get_id().index >= kMaxRoleSize) {
-    throw InputError(fmt::format("the simulator supports {} nodes per role", kMaxRoleSize));
+  if (process.get_id().index >= kProbeId.index) {
+    throw InputError(fmt::format("the simulator supports {} nodes per role", kProbeId.index));
   }
   nodes_.push_back(process.get_id());
   return *(ports_[get_index(process.get_id())] = std::make_unique<Port>(*this, process));

@@ -24,6 +24,9 @@ struct Message {
 
 class Network {
  public:
+  /// The sender of probes. The indices of all real nodes are lower.
+  static constexpr NodeId kProbeId{Role::kFilter, 7};
+
   /// Each message takes up to `max_delay`.
   Network(Simulator& simulator, Duration max_delay);
   ~Network();
@@ -100,7 +103,7 @@ class Network {
     Duration extra_delay{};
   };
 
-  static constexpr size_t kMaxRoleSize = 8;
+  static constexpr size_t kMaxRoleSize = kProbeId.index + 1;
   static constexpr size_t kMaxNodeCount = kMaxRoleSize * kRoleCount;
   static size_t get_index(NodeId node) {
     return static_cast<size_t>(node.role) * kMaxRoleSize + node.index;
