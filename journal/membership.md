@@ -29,6 +29,10 @@ batch only when it reads the committed relocation. Each event is on two disks th
 The supervisor stops the node when the node itself reports that it stores nothing. The other nodes'
 count of single copies is not enough: it is also 0 before they have read the record.
 
+At first no node dialed a retired one. A test that killed the retiring node then never ended: the node
+had fallen behind the manager's ledger tail, and could fetch the gap only from peers that no longer
+dialed it. Now only filters stop dialing.
+
 Two nodes that are both down cannot repair a batch that only they hold, so a reload retires one at a
 time, and only while the others are complete.
 
