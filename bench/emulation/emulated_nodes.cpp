@@ -82,8 +82,9 @@ class EmulatedTrigger final : public EmulatedNode {
   }
 
  private:
-  void handle_status(bool /*is_new_manager*/, Time now) override {
+  void handle_status(bool is_new_manager, Time now) override {
     const ManagerStatus& manager = manager_.get_status();
+    if (is_new_manager) emulation_.sent_end = manager.decided_below;
     const bool has_reservation = manager.trigger && manager.trigger->incarnation == kIncarnation;
     if (has_reservation && emulation_.run_start.load() == kNever) emulation_.run_start = now;
     TriggerStatus status{.run = manager.run,

@@ -159,3 +159,7 @@ talvik_plant_race_bug(no_last_timeout roles/readout/fragment_timeouts.cpp
 talvik_plant_race_bug(timeout_while_full roles/readout/fragment_timeouts.cpp
   "if (was_reading)" "if (was_reading || clock_time_)"
   StopTimeoutWhileSourceIsHeldBack "unjustified loss|unjustified down")
+# A readout sends even the repetition of a bad fragment from memory that it may reuse.
+talvik_plant_bug(repetition_by_reference roles/readout/request_server.cpp
+  "message.needs_copy ?" "false ?"
+  "unjustified loss")
