@@ -7,6 +7,8 @@
 #include <cstdlib>
 #include <sstream>
 
+#include "base/file_replacement.h"
+#include "base/posix_file_system.h"
 #include "base/system.h"
 
 namespace talvik {
@@ -48,19 +50,8 @@ std::optional<std::string> read_file_if_exists(const std::filesystem::path& path
 }
 
 void replace_file(const std::filesystem::path& path, std::string_view contents) {
-  const std::string temporary_path = path.string() + ".tmp";
-  const std::string operation = "write " + temporary_path;
-  const FileDescriptor file(
-      open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-  check_system_call(static_cast<bool>(file), operation);
-  while (!contents.empty()) {
-    const ssize_t size = write(file.get(), contents.data(), contents.size());
-    check_system_call(size > 0, operation);
-    contents.remove_prefix(size);
-  }
-  check_system_call(fsync(file.get()) == 0, operation);
-  std::filesystem::rename(temporary_path, path);
-  sync_path(std::filesystem::absolute(path).parent_path());
+  replace_file(*create_file_system(std::filesystem::absolute(path).parent_path()), path.filename(),
+               view_text(contents));
 }
 
 std::optional<std::string> find_executable(const std::string& program) {

@@ -1,6 +1,6 @@
 // Reads the files of a stopped etcd member without changing them. `etcd --force-new-cluster` is no
 // substitute: it discards the entries above the stored commit index, which lags behind
-// acknowledged writes. See journal/etcd-recovery.md.
+// acknowledged writes.
 #pragma once
 
 #include <filesystem>

@@ -298,7 +298,8 @@ TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId s
 
 void TcpTransport::set_members(const Config& members) {
   admission_.set_members(members.nodes);
-  retired_nodes_ = members.retired_nodes;
+  // A retired storage node may still need ledger files from its peers before it can empty itself.
+  if (self_.role == Role::kFilter) retired_nodes_ = members.retired_nodes;
   for (const auto& [id, node] : members.nodes) {
     if (find_peer(id) == nullptr && should_dial(self_, id)) dial_times_.emplace(Time{}, id);
     add_peer(id);

@@ -28,7 +28,7 @@ class TcpTransport final : public Transport {
   void attach(Node& node);
 
   /// Admits and dials the nodes of `members`, which has at least the present ones, and must stay
-  /// valid until the next call. A retired node keeps its connection, but is not dialed again.
+  /// valid until the next call. A filter does not dial a retired storage node again.
   void set_members(const Config& members);
 
   /// Lets send_frame_by_reference avoid the copy of large payloads that lie in `memory`.

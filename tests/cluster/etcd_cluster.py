@@ -153,7 +153,8 @@ class EtcdCluster:
         self.config_path.write_text(
             f'{settings}\n[cluster]\netcd_members = {len(self.members)}\ndata_directory = "."\n'
             f'base_port = {CLIENT_PORT}\n{hosts}'
-            '[[host]]\nnodes = ["trigger", "readout", "manager", "filter", "storage"]\n')
+            '[[host]]\nnodes = ["trigger", "readout", "manager", "filter", "storage"]\n'
+            '[[node]]\ntarget = "storage:1"\nfailure_domain = "other"\n')
 
     def generate_credentials(self, name="credentials"):
         """Returns the [security] table."""
@@ -219,7 +220,7 @@ class EtcdCluster:
 
     def wait_for_voters(self):
         def has_quorum(member):
-            state = self.read_supervisor_log(member).rpartition("] member ")[2]
+            state = self.read_supervisor_log(member).rpartition("info: member ")[2]
             return state.startswith("is a voter with a quorum")
         wait_until(lambda: all(map(has_quorum, self.supervisors)))
 

@@ -3,7 +3,10 @@
 import shutil
 import signal
 
-from harness import create_host_network, wait_until
+from harness import TIMEOUT_SECONDS, create_host_network, wait_until
+
+# A retirement ends only after the other nodes have closed their open segments.
+SHORT_SEGMENTS = {"storage.segment_max_age": "1s"}
 
 
 def reload(cluster, settings, check=True):
@@ -12,13 +15,13 @@ def reload(cluster, settings, check=True):
 
 
 def test_replace_filter_and_storage_node_during_run(cluster):
-    cluster.up()
+    cluster.up(SHORT_SEGMENTS)
     cluster.control("start")
     cluster.wait_for_events(300)
     others = ["trigger:0", "readout:0", "filter:1", "storage:1", "manager:0", "etcd:0"]
     process_ids = [cluster.find_node(node) for node in others]
 
-    settings = {"cluster.filters": 3, "cluster.storage_nodes": 3}
+    settings = {**SHORT_SEGMENTS, "cluster.filters": 3, "cluster.storage_nodes": 3}
     reload(cluster, settings)
     cluster.wait_for_events(300)
     result = reload(cluster, {**settings, "cluster.retired": ["filter:0", "storage:0"]})
@@ -46,6 +49,26 @@ def test_replace_filter_and_storage_node_during_run(cluster):
 
     report = cluster.run({**settings, "cluster.retired": ["filter:0", "storage:0"]})
     assert report["incomplete"] == 0 and report["accepted"] > 0
+
+
+def test_finish_retirement_after_crashes(cluster):
+    settings = {**SHORT_SEGMENTS, "cluster.storage_nodes": 3}
+    cluster.up(settings)
+    cluster.control("start")
+    cluster.wait_for_events(500)
+    cluster.signal_node("storage:0", signal.SIGSTOP)
+    path = cluster.write_scenario({**settings, "cluster.retired": "storage:0"})
+    command = cluster.spawn("reload", path, "--data", cluster.data_directory)
+    status = cluster.wait_for_status(lambda status: status["storage_nodes"][0]["retired"])
+    assert command.poll() is None
+    for node in (f"manager:{status['active_manager']}", "storage:0", "storage:1"):
+        cluster.signal_node(node, signal.SIGKILL)
+    assert command.wait(TIMEOUT_SECONDS) == 0
+    assert not list(cluster.data_directory.glob("storage-0/events/**/*.tve"))
+    cluster.down()
+    cluster.audit()
+    assert {" ".join(sorted(row["storage_nodes"].split()))
+            for row in cluster.read_outcomes()} == {"", "1 2"}
 
 
 def test_add_host_to_running_cluster(cluster):

@@ -14,7 +14,6 @@ constexpr uint8_t kMaxLossCount = 4;
 constexpr Duration kRetryInterval = 10ms;
 // Of the requests for one window, at least this many are datagrams, whose losses show.
 constexpr size_t kSamplesPerWindow = 4;
-constexpr float kMeanSizeWindow = 16;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
@@ -111,10 +110,9 @@ void FragmentPuller::handle_answer(const PullRequest& request, const FragmentRes
 bool FragmentPuller::add_fragments(Attempt& attempt, const PullRequest& request,
                                    const FragmentResponse& response) {
   const SourceId source = request.pull.source;
-  float& mean = sources_[source].mean_fragment_bytes;
-  const auto count = static_cast<float>(response.events.count);
-  mean += (static_cast<float>(request.payload.size()) - count * mean) /
-          (count + (mean > 0 ? kMeanSizeWindow : 0));
+  const auto count = static_cast<double>(response.events.count);
+  sources_[source].mean_fragment_bytes.add_sample(
+      static_cast<double>(request.payload.size()) / count, count);
   if (response.gap_end > response.events.first) {
     attempt.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
   }
@@ -255,7 +253,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
                                   bool is_awaited, Time now) {
   const Assignment& assignment = attempt->assignment;
   const EventRange events = attempt->builder->get_unresolved_events(pull.source);
-  auto fragment_bytes = static_cast<size_t>(sources_[pull.source].mean_fragment_bytes);
+  auto fragment_bytes = static_cast<size_t>(sources_[pull.source].mean_fragment_bytes.get_value());
   if (fragment_bytes == 0) {
     fragment_bytes = std::clamp<size_t>(
         assignment.estimated_bytes / assignment.events.count / attempt->builder->get_source_count(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/moving_average.h"
 #include "base/random.h"
 #include "config/network_config.h"
 #include "roles/filter/request_tracker.h"
@@ -45,7 +46,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   struct Source {
     bool is_down = false;
     bool is_masked = false;
-    float mean_fragment_bytes = 0;
+    MovingAverage mean_fragment_bytes{16};
   };
 
   void handle_answer(const PullRequest& request, const FragmentResponse& response,

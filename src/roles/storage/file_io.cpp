@@ -17,19 +17,7 @@ Bytes read_ledger_file(FileSystem& disk, uint64_t file_index) {
 }
 
 void replace_ledger_file(FileSystem& disk, uint64_t file_index, ByteView contents) {
-  replace_file(disk, get_ledger_directory(file_index), get_ledger_file_path(file_index), contents);
-}
-
-void replace_file(FileSystem& disk, const std::string& directory, const std::string& path,
-                  ByteView contents) {
-  const std::string temporary_path = directory + "/replacement.tmp";
-  disk.create_directories(directory);
-  disk.remove_file(temporary_path);
-  const std::unique_ptr<File> file = disk.open_file(temporary_path);
-  file->write(0, contents);
-  file->sync();
-  disk.rename_file(temporary_path, path);
-  disk.sync_directory(directory);
+  replace_file(disk, get_ledger_file_path(file_index), contents);
 }
 
 }  // namespace talvik::storage

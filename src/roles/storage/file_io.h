@@ -3,7 +3,7 @@
 
 #include <optional>
 
-#include "base/disk.h"
+#include "base/file_replacement.h"
 #include "ledger/ledger_file.h"
 
 namespace talvik::storage {
@@ -13,10 +13,6 @@ std::unique_ptr<File> open_existing_file(FileSystem& disk, const std::string& pa
 
 /// Returns the contents of a ledger file, or nothing if it does not exist.
 Bytes read_ledger_file(FileSystem& disk, uint64_t file_index);
-/// Creates or replaces `path`, a file in `directory`, atomically and durably. Only one queue may
-/// call this for a directory.
-void replace_file(FileSystem& disk, const std::string& directory, const std::string& path,
-                  ByteView contents);
 
 /// Creates or replaces a ledger file atomically and durably. Only one queue may call this.
 void replace_ledger_file(FileSystem& disk, uint64_t file_index, ByteView contents);

@@ -38,7 +38,7 @@ bool remove_ledger_files(FileSystem& disk, uint64_t end_index) {
 }
 
 void write_summary(FileSystem& disk, RunNumber run, ByteView contents) {
-  replace_file(disk, kRunSummaryDirectory, get_run_summary_path(run), contents);
+  replace_file(disk, get_run_summary_path(run), contents);
 }
 
 struct SummaryStep {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/file_replacement.h"
+
 namespace talvik {
 namespace {
 
@@ -75,11 +77,6 @@ void write_contents(FileSystem& file_system, const std::string& path, ByteView c
   file->write(0, contents);
   file->truncate(contents.size());
   file->sync();
-}
-
-void replace_file(FileSystem& file_system, const std::string& path, ByteView contents) {
-  write_contents(file_system, path + ".tmp", contents);
-  file_system.rename_file(path + ".tmp", path);
 }
 
 // Valid records may be only in the page cache, even after a failed sync, so all are written again.

@@ -5,8 +5,8 @@
 #include <algorithm>
 
 #include "base/paths.h"
+#include "base/posix_file_system.h"
 #include "base/system.h"
-#include "runtime/posix_disk.h"
 
 namespace talvik {
 namespace {

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "base/disk.h"
+
+namespace talvik {
+
+/// Gives `path` the `contents`, durably, and creates its directory if necessary. After a crash the
+/// file has either these or its earlier contents. It writes PATH.tmp first.
+void replace_file(FileSystem& disk, const std::string& path, ByteView contents);
+
+}  // namespace talvik
