@@ -72,4 +72,5 @@ command. It leaves the log as a member directory of the lowest generation, and t
 copies it in: any real log wins over it, and no new path writes to a running etcd.
 
 The `cluster` key is overwritten at each cold start instead of being checked there, so that a cluster
-can still be renamed. It therefore detects another cluster's running members, not its disks.
+can still be renamed. It therefore detects another cluster's running members; the `identity` file
+detects its disks.

@@ -92,7 +92,12 @@ def test_ignore_log_of_another_cluster(members):
     result = members.run_client("read")
     assert "the log is unavailable" in result.stderr
     assert "cluster.name=talvik, not of cluster.name=other" in result.stdout + result.stderr
-    # The operator renames the cluster by restarting its supervisors.
+    result = subprocess.run([BINARY, "node", "etcd", "--config", members.config_path, "--id", "0"],
+                            capture_output=True, text=True, timeout=60)
+    assert result.returncode == 2 and "the disk of etcd:0 of cluster talvik" in result.stderr
+    # The operator renames the cluster by deleting the labels and restarting its supervisors.
+    for path in members.directory.glob("etcd-*/identity"):
+        path.unlink()
     restart_members(members, dict.fromkeys(members.members, "intact"))
     assert len(members.check_log()) == 5
 
