@@ -71,3 +71,13 @@ Measured on a 32-core virtual machine with a load average of 25 to 60, from the 
 
 A readout at 100 kHz and 2.5 kB took 0.22 cores, with the synthetic source and four filters. In a profile
 with 1,500 filters, 80% of its time was the kernel's, and 8% was Talvik's own code.
+
+An idle cluster with 1,500 filters, in cores:
+
+| | etcd | Managers | Filters | Readouts | All |
+|---|---|---|---|---|---|
+| 4 readouts, which only answer the manager's status, every 400 ms | 0.93 | 0.30 | 0.22 | 0.001 | 1.47 |
+| The log's heartbeat and polls four times slower between runs; filters answer instead of waking by themselves | 0.39 | 0.12 | 0.09 | 0.001 | 0.62 |
+| The same with 400 readouts | 0.42 | 0.21 | 0.11 | 0.08 | 0.84 |
+
+The statuses of 1,900 nodes were the suspect, and etcd was the larger part.

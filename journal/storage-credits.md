@@ -42,6 +42,25 @@ Two mistakes on the way:
 - Refusing all hedges during a backlog would starve a batch whose holder is cut off from its filter. A node
   grants one at a time then.
 
+## Farms that storage limits
+
+The first limits were fixed sizes, which are half a second of a 17 MB/s disk. Hedges were then granted while
+every node had a queue, and over half of all batches were written three or four times. Generated farms in the
+simulator, 10 s each; p99.9 of accepted events in ms. The first three are at 0.9 of their ceiling, and farm 22
+(1.2 MB events, 30 MB/s) is at 0.6.
+
+| Change | Farm 2 | Farm 15 | Farm 20 | Farm 22 |
+|---|---|---|---|---|
+| None | 320 | 1,171 | 702, 15% dead time | 217 |
+| A slow node delays a hedge by three write latencies | 361 | 438 | 623, 4% | 217 |
+| That, and sync groups of 5 ms under a rate limit | 688 | 760 | 732, 10% | 271 |
+| Those, and credit for 100 ms of the rate | 164 | 157 | 153 | 274 |
+| The hedge delay and the 100 ms of credit (chosen) | 159 | 168 | 149 | 287 |
+
+Smaller groups were meant to acknowledge the first batches sooner. They gained nothing, and were dropped.
+Farm 22 got worse, for a reason that is not known yet. A slow disk without `max_write_rate` still gets the fixed
+limit of 32 MiB.
+
 ## Small writes
 
 Each batch was one direct write, which waits for the device. Consecutive batches of up to 128 KiB are now

@@ -13,13 +13,24 @@ namespace {
 constexpr Duration kCreditLifetime = 100ms;
 /// The incomplete events in front of the disk take about this long to write.
 constexpr Duration kIncompleteQueueTime = 20ms;
+/// Likewise for accepted events, under `max_write_rate`.
+constexpr Duration kAcceptedQueueTime = 100ms;
 constexpr double kAssumedWriteRate = 200e6;
 /// A node with a lower write latency grants at once. A slower one waits for a part of its latency.
 constexpr Duration kFastWriteLatency = 16ms;
 constexpr int kGrantDelayDivisor = 8;
+constexpr int kHedgeDelayFactor = 3;
 constexpr Duration kMaxGrantDelay = 50ms;
 /// Spares small batches the round trip of a request.
 constexpr uint32_t kStandingCreditBytes = 256 << 10;
+
+Duration get_grant_delay(WriteCreditRequest::Kind kind, Duration write_latency) {
+  if (write_latency <= kFastWriteLatency) return {};
+  // If all of storage has a backlog, the late write ends within this time, and a hedge would only
+  // add to the backlog.
+  if (kind == WriteCreditRequest::kHedge) return kHedgeDelayFactor * write_latency;
+  return std::min(write_latency / kGrantDelayDivisor, kMaxGrantDelay);
+}
 
 }  // namespace
 
@@ -27,6 +38,7 @@ CreditIssuer::CreditIssuer(const StorageConfig& config, Transport& transport)
     : transport_(transport),
       // One group of writes arrives while the previous one is synced.
       limit_bytes_(std::min(2 * config.max_unsynced_size, config.memory)),
+      max_write_rate_(config.max_write_rate),
       incomplete_limit_bytes_(static_cast<uint64_t>(
           to_seconds(kIncompleteQueueTime) *
           (config.max_write_rate > 0 ? config.max_write_rate : kAssumedWriteRate))) {}
@@ -68,12 +80,10 @@ Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
     if (now < credit->time + kCreditLifetime) break;
     release_credit(grants_.front().first, grants_.front().second);
   }
-  const Duration delay = write_latency > kFastWriteLatency
-                             ? std::min(write_latency / kGrantDelayDivisor, kMaxGrantDelay)
-                             : Duration{};
   Time wake_time = kNever;
   for (std::deque<Key>& queue : requests_) {
     while (Credit* credit = find_first(queue, Credit::kRequested)) {
+      const Duration delay = get_grant_delay(credit->kind, write_latency);
       if (now < credit->time + delay) {
         wake_time = std::min(wake_time, credit->time + delay);
         break;
@@ -103,14 +113,22 @@ CreditIssuer::Credit* CreditIssuer::find_first(std::deque<Key>& queue, Credit::S
 // Each limit may be exceeded by one batch, so a batch of any size gets its turn.
 bool CreditIssuer::has_room(const Credit& credit) const {
   const auto [accepted_bytes, hedge_bytes, incomplete_bytes] = granted_bytes_;
-  if (credit.kind == WriteCreditRequest::kAccepted) return accepted_bytes < limit_bytes_;
-  // Hedges only add load when all of storage has a backlog, so then there is one at a time.
-  if (credit.kind == WriteCreditRequest::kHedge) return hedge_bytes == 0 || !has_backlog();
-  return incomplete_bytes < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);
+  if (credit.kind == WriteCreditRequest::kIncomplete) {
+    return incomplete_bytes < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);
+  }
+  // A batch whose holder is cut off from its filter has only the hedge.
+  if (credit.kind == WriteCreditRequest::kHedge && hedge_bytes == 0) return true;
+  return accepted_bytes + hedge_bytes < get_limit_bytes();
+}
+
+uint64_t CreditIssuer::get_limit_bytes() const {
+  if (max_write_rate_ == 0) return limit_bytes_;
+  const Duration queue_time = std::max(kAcceptedQueueTime, 2 * sync_time_);
+  return std::min(limit_bytes_, static_cast<uint64_t>(to_seconds(queue_time) * max_write_rate_));
 }
 
 bool CreditIssuer::has_backlog() const {
-  return std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= limit_bytes_ / 4;
+  return std::reduce(granted_bytes_.begin(), granted_bytes_.end()) >= get_limit_bytes() / 4;
 }
 
 void CreditIssuer::set_state(Credit& credit, Credit::State state) {

@@ -25,6 +25,8 @@ class CreditIssuer {
   /// Ends a request or a credit.
   void release_credit(uint16_t filter, uint64_t batch_id);
   void handle_disconnect(uint16_t filter);
+  /// Sets the time that the disk took for its latest group of writes.
+  void set_sync_time(Duration time) { sync_time_ = time; }
 
   /// Returns BatchWriteResult::standing_credit_bytes. `write_latency` is the time that the node
   /// currently needs from the arrival of a batch to its acknowledgement.
@@ -47,11 +49,14 @@ class CreditIssuer {
   /// credit of the next one, or nullptr.
   Credit* find_first(std::deque<Key>& queue, Credit::State state);
   bool has_room(const Credit& credit) const;
+  uint64_t get_limit_bytes() const;
   bool has_backlog() const;
   void set_state(Credit& credit, Credit::State state);
 
   Transport& transport_;
   uint64_t limit_bytes_;
+  double max_write_rate_;
+  Duration sync_time_{};
   uint64_t incomplete_limit_bytes_;
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;

@@ -118,7 +118,8 @@ void SegmentWriter::write_group(Time now) {
   }
   wait_start_time_ = writes_.front().arrival_time;
   measurement_requested_ = false;
-  next_write_time_ = now + get_transfer_time(group_bytes, config_.max_write_rate);
+  next_write_time_ = std::max(next_write_time_, now - kRateLimitBurst) +
+                     get_transfer_time(group_bytes, config_.max_write_rate);
   job_running_ = true;
   submit_job(
       queue_,
@@ -150,6 +151,7 @@ void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
   const bool was_writable = is_writable();
   job_running_ = false;
   if (wait_start_time_ != kNever) last_latency_ = now - std::exchange(wait_start_time_, kNever);
+  last_job_duration_ = now - job_start_time_;
   failing_ = !free_bytes;
   free_bytes_ = free_bytes.value_or(free_bytes_);
   next_probe_time_ = now + kRetryInterval;
@@ -169,6 +171,7 @@ Time SegmentWriter::advance(Time now) {
   if (job_running_) return kNever;
   const Time due_time = writes_.empty() ? next_probe_time_ : next_write_time_;
   if (now < due_time) return due_time;
+  job_start_time_ = now;
   if (writes_.empty()) {
     probe_disk(now);
   } else {

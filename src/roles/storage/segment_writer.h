@@ -31,6 +31,7 @@ class SegmentWriter {
   uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
   /// The time from arrival to sync of the latest writes, or the age of the oldest waiting one.
   Duration get_write_latency(Time now) const;
+  Duration get_last_job_duration() const { return last_job_duration_; }
   /// Makes the next probe sync a block, unless a write comes first. A node that filters avoid
   /// would otherwise never learn that its disk is fast again.
   void request_measurement() { measurement_requested_ = true; }
@@ -54,6 +55,8 @@ class SegmentWriter {
   bool failing_ = true;
   bool measurement_requested_ = false;
   Duration last_latency_{};
+  Duration last_job_duration_{};
+  Time job_start_time_;
   Time wait_start_time_ = kNever;  // Of the oldest write of the running job, or of its probe write.
   Time next_write_time_;
   Time next_probe_time_;

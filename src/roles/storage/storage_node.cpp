@@ -89,6 +89,7 @@ class StorageNode final : public Node {
         std::min({archive_.advance(now), writer_.advance(now), receiver_.advance(now)});
     if (!archive_.is_loaded()) return wake_time;
     if (is_writable()) {
+      credits_.set_sync_time(writer_.get_last_job_duration());
       wake_time = std::min(wake_time, credits_.grant_credits(writer_.get_write_latency(now), now));
     }
     send_witnesses();

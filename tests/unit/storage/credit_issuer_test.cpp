@@ -59,12 +59,24 @@ TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
   EXPECT_THAT(grant_credits(), ElementsAre(1));
 }
 
-TEST_F(CreditIssuerTest, grant_one_hedge_at_a_time_during_a_backlog) {
-  request_credits(0, 8);
+TEST_F(CreditIssuerTest, grant_hedges_late_and_one_at_a_time_during_a_backlog) {
+  for (uint64_t batch_id = 0; batch_id < 32; ++batch_id) issuer.use_credit(0, batch_id, kBatchSize);
   request_credits(1, 3, WriteCreditRequest::kHedge);
-  EXPECT_THAT(grant_credits(), SizeIs(9));
-  issuer.release_credit(1, 0);
-  EXPECT_THAT(grant_credits(), ElementsAre(1));
+  EXPECT_THAT(grant_credits(100ms), IsEmpty());
+  ASSERT_EQ(wake_time, now + 300ms);
+  now = wake_time;
+  EXPECT_THAT(grant_credits(100ms), ElementsAre(1));
+}
+
+TEST_F(CreditIssuerTest, limit_queue_time_under_a_rate_limit_unless_syncs_are_slow) {
+  CreditIssuer limited({.max_write_rate = 30e6}, transport);
+  for (uint64_t batch_id = 0; batch_id < 40; ++batch_id)
+    ASSERT_TRUE(limited.handle_request(0, {batch_id, kBatchSize}, now));
+  limited.grant_credits(2ms, now);
+  EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(3));
+  limited.set_sync_time(200ms);
+  limited.grant_credits(2ms, now);
+  EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(9));
 }
 
 TEST_F(CreditIssuerTest, delay_grants_while_the_disk_is_slow) {
