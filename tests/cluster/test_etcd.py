@@ -13,7 +13,7 @@ import pytest
 
 from etcd_cluster import (CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT, EtcdCluster, LoopbackNetwork,
                           RoutedNetwork)
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, wait_until
 
 CLIENT_HOST = 3
 
