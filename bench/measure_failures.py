@@ -9,9 +9,11 @@ Example:
 
 import argparse
 import re
+import subprocess
 import sys
 import tempfile
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +25,8 @@ WARM_UP_SECONDS = 1
 FAULT_OFFSET_SECONDS = 0.5  # A fault also delays events that were triggered before it.
 LATE_US = 250_000
 LATENCY_BOUND_FLAG = 2
-REASSIGNMENT_PATTERN = re.compile(r"reassigned first_event=(\d+) event_count=(\d+) delay_ms=(\S+)")
+SLOW_SELECTION_US = 170_000
+FAILED_FILTER_PATTERN = re.compile(r"filter=\d+ (?:disconnected|is silent) with event_count=(\d+)")
 
 
 @dataclass
@@ -43,10 +46,13 @@ GROUPS = {
         Case("drain", "drain filter:3-5 for='1s'", 2),
         Case("clock", "clock_step rack:0 step='-60s' for='1s'", 2),
     ],
-    "large_blocks": [
-        Case("none", window_seconds=2),
+    "farm": [
+        Case("none"),
         Case("kill", "kill filter:busiest for='1s'"),
         Case("pause", "pause filter:busiest for='1s'"),
+        Case("half_cut", "partition filter:busiest peers=['readout:0-31'] for='2s'", 4),
+        Case("storage_kill", "kill storage:0 for='1s'"),
+        Case("storage_slow", "slow_sync storage:1 delay='800ms' for='2s'", 4),
     ],
     "control": [
         Case("manager_kill", "kill manager:leader for='1s'"),
@@ -95,11 +101,6 @@ GROUPS = {
         Case("manager", "kill manager:leader for='2s'"),
     ],
 }
-GROUP_SETTINGS = {
-    # Every block has 200 events, so a filter that holds any holds at least that many.
-    "large_blocks": ["manager.block_events=200", "manager.flush_timeout=60ms",
-                     "filter.memory=640MB", "filter.resident_memory=480MB"],
-}
 
 
 def format_fault(fault: str, start_seconds: float) -> str:
@@ -108,14 +109,15 @@ def format_fault(fault: str, start_seconds: float) -> str:
     return "\n[[fault]]\n" + "\n".join(lines) + "\n"
 
 
-def read_run_data(data_directory: Path) -> dict[str, Any]:
-    """Returns the outcome columns, and (first event, event count, delay) of each reassignment."""
+def read_run_data(binary: str, data_directory: Path) -> dict[str, Any]:
+    """Returns the outcome columns, the selection times, and the events of each failed filter."""
     logs = "".join(path.read_text() for path in data_directory.glob("logs/manager-*.log"))
-    return {
-        "outcomes": talvik.Run(str(data_directory), 1).load_outcomes(),
-        "reassignments": [(int(event), int(count), float(delay))
-                          for event, count, delay in REASSIGNMENT_PATTERN.findall(logs)],
-    }
+    outcomes = talvik.Run(str(data_directory), 1).load_outcomes()
+    times = subprocess.run(
+        [Path(binary).parent / "selection_times", data_directory / "cluster.toml"],
+        input=outcomes["trigger_time_ns"].tobytes(), stdout=subprocess.PIPE, check=True).stdout
+    return {"outcomes": outcomes, "selection_us": np.frombuffer(times, np.int64) / 1e3,
+            "held_counts": FAILED_FILTER_PATTERN.findall(logs)}
 
 
 def format_window(report: dict[str, Any], start_second: int, end_second: int) -> str:
@@ -124,6 +126,7 @@ def format_window(report: dict[str, Any], start_second: int, end_second: int) ->
     trigger_ms = outcomes["trigger_time_ns"] / 1e6
     in_window = (trigger_ms >= 1e3 * start_second) & (trigger_ms < 1e3 * end_second)
     latency_us = outcomes["latency_us"]
+    selection_us = report["selection_us"]
     is_exact = (latency_us >= 0) & (outcomes["flags"] & LATENCY_BOUND_FLAG == 0)
     commit_ms = np.sort((trigger_ms + latency_us / 1e3)[is_exact])
     begins_in_window = (commit_ms[:-1] >= 1e3 * start_second) & (commit_ms[:-1] < 1e3 * end_second)
@@ -135,19 +138,16 @@ def format_window(report: dict[str, Any], start_second: int, end_second: int) ->
         np.sum((latency_us[in_window] > LATE_US) | (latency_us[in_window] < 0)),
         latency_us[in_window].max(initial=0) / 1e3,
         np.diff(commit_ms)[begins_in_window].max(initial=0),
+        np.sum((latency_us > LATE_US) & (selection_us <= SLOW_SELECTION_US) & in_window),
+        np.median((latency_us - selection_us)[in_window]) / 1e3,
+        (latency_us - 2 * selection_us)[in_window].max(initial=0) / 1e3,
     ]
-    text = " ".join(f"{value:.0f}" for value in columns)
-    events = set(outcomes["event"][in_window].tolist())
-    if reassignments := [row for row in report["reassignments"] if row[0] in events]:
-        _, counts, delays = zip(*reassignments)
-        text += f" {sum(counts)}@{max(delays):.1f}"
-    return text
+    return " ".join(f"{value:.0f}" for value in columns)
 
 
 def measure_group(binary: str, scenario: str, group: str, rate: int, settings: list[str]) -> bool:
     """Prints the lines of `group`. Returns true if the audit is clean."""
     text = Path(scenario).read_text()
-    settings = [*GROUP_SETTINGS.get(group, []), *settings]
     windows = []
     second = WARM_UP_SECONDS
     for case in GROUPS[group]:
@@ -162,13 +162,13 @@ def measure_group(binary: str, scenario: str, group: str, rate: int, settings: l
         file.write(text)
         file.flush()
         report = take_run(binary, file.name, [*settings, f"trigger.duration={second}s"],
-                          read_run_data)
+                          partial(read_run_data, binary))
     return print_windows(group, report, windows)
 
 
 def measure_scenario(binary: str, scenario: str, settings: list[str]) -> bool:
     """Prints one line for each fault of `scenario`. Returns true if the audit is clean."""
-    report = take_run(binary, scenario, settings, read_run_data)
+    report = take_run(binary, scenario, settings, partial(read_run_data, binary))
     names = ["none"] + [f"{fault['action']}_{fault['nodes'][0]}" for fault in report["faults"]]
     starts = [0] + [int(fault["scheduled_s"] - FAULT_OFFSET_SECONDS) for fault in report["faults"]]
     ends = starts[1:] + [round(report["duration_s"])]
@@ -179,6 +179,7 @@ def print_windows(label: str, report: dict[str, Any], windows: list[tuple[str, i
     is_clean: bool = report["audit"]["ok"]
     print(f"{label}: dead={report['dead_time_fraction']:.3%} incomplete={report['incomplete']}"
           f" late={report['late']}/{report['triggered']} again={report['reassigned']}"
+          f" held={','.join(report['held_counts'][:6])}"
           f" {'clean' if is_clean else 'AUDIT FAILED'}")
     for error in report["audit"]["errors"][:3]:
         print(f" error: {error}")
@@ -197,8 +198,9 @@ def main() -> int:
         description=__doc__,
         formatter_class=argparse.RawDescriptionHelpFormatter,
         epilog="The columns are dead time (ms), incomplete events, late events, maximum latency"
-        " (ms), the longest gap between commits (ms) and, if a filter failed, the reassigned"
-        " events @ the longest delay (ms) from its disconnect or its last message.",
+        " (ms), the longest gap between commits (ms), the late events whose own selection took at"
+        " most 170 ms, the median latency beyond the selection time (ms), and the maximum latency"
+        " beyond twice that time (ms). `held` lists the events of the first filters that failed.",
     )
     parser.add_argument("groups", nargs="*", default=list(GROUPS),
                         help=f"{', '.join(GROUPS)} (default: all), or a scenario file with faults")

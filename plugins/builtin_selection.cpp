@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "calorimeter_trigger.h"
-#include "random_draws.h"
+#include "selection_sampler.h"
 #include "talvik/selection.hpp"
 
 namespace talvik {
@@ -29,72 +29,48 @@ void spin_for(Duration duration) {
   }
 }
 
-/// Only an explicit list of failing events uses the event number; the algorithm never does.
-bool draw_failure(const FailureParameters& failure, const talvik_event& event, Random& random) {
-  return random.draw_uniform() < failure.fraction ||
-         std::ranges::find(failure.events, event.event) != failure.events.end();
-}
-
 class BuiltinSelection {
  public:
   explicit BuiltinSelection(const talvik_selection_context& context)
-      : parameters_(nlohmann::json::parse(context.parameters).get<SelectionParameters>()),
-        time_factors_(parameters_.extra_time.distribution, parameters_.extra_time.sigma),
+      : sampler_(nlohmann::json::parse(context.parameters).get<SelectionParameters>()),
         is_offline_(context.is_offline != 0) {
-    if (!is_offline_) std::this_thread::sleep_for(Duration(parameters_.create_time_ns));
+    if (!is_offline_)
+      std::this_thread::sleep_for(Duration(sampler_.get_parameters().create_time_ns));
   }
 
   void select_event(const talvik_event& event, SelectionOutput output) {
     const CalorimeterSummary summary =
         trigger_.summarize_event({event.fragments, event.source_count});
-    Random trigger_random = make_trigger_random(parameters_.seed, event.run, event.trigger_time_ns);
-    const double accept_fraction = draw_accept_fraction(event, trigger_random);
-    Random random(combine_seeds(trigger_random.draw_bits(), parameters_.seed));
-    inject_failure(event, random);
-    if (!is_offline_) spend_extra_time(summary.cell_count, random);
-    const uint64_t paths = apply_thresholds(summary, event.source_count, accept_fraction);
+    const SelectionDraw draw = sampler_.draw_behaviour(event, summary.cell_count);
+    inject_failure(draw);
+    if (!is_offline_) spend_extra_time(draw.extra_time);
+    const uint64_t paths = apply_thresholds(summary, event.source_count, draw.accept_fraction);
     for (uint32_t path = 0; path < kCalorimeterPathNames.size(); ++path) {
       if ((paths >> path & 1) != 0) output.fire_path(path);
     }
   }
 
  private:
-  double draw_accept_fraction(const talvik_event& event, Random& trigger_random) const {
-    double fraction = draw_mixture(trigger_random, parameters_.class_accept_fractions,
-                                   parameters_.accept_fraction);
-    for (const TimedValue& entry : parameters_.timed_accept_fractions) {
-      if (entry.contains(event.trigger_time_ns)) fraction = entry.value;
-    }
-    return fraction;
-  }
-
-  void inject_failure(const talvik_event& event, Random& random) const {
-    const bool crashes = draw_failure(parameters_.crashes, event, random);
-    const bool hangs = draw_failure(parameters_.hangs, event, random);
-    const bool throws = draw_failure(parameters_.throws, event, random);
-    if (crashes && !is_offline_) raise(SIGSEGV);
-    if (hangs && !is_offline_) {
+  void inject_failure(const SelectionDraw& draw) const {
+    if (draw.crashes && !is_offline_) raise(SIGSEGV);
+    if (draw.hangs && !is_offline_) {
       while (true) pause();
     }
-    if (crashes || hangs || throws) throw std::runtime_error("the configuration fails this event");
+    if (draw.crashes || draw.hangs || draw.throws) {
+      throw std::runtime_error("the configuration fails this event");
+    }
   }
 
-  void spend_extra_time(uint64_t event_size, Random& random) const {
-    const ExtraTimeParameters& model = parameters_.extra_time;
-    const double mean_ns = draw_mixture(random, model.tail_means_ns, model.mean_ns);
-    const double time_ns = mean_ns * time_factors_.draw_factor(random) +
-                           model.ns_per_byte * static_cast<double>(event_size);
-    const Duration duration(std::min(static_cast<int64_t>(time_ns), model.max_ns));
+  void spend_extra_time(Duration duration) const {
     if (duration <= 0ns) return;
-    if (model.sleep) {
+    if (sampler_.get_parameters().extra_time.sleep) {
       std::this_thread::sleep_for(duration);
     } else {
       spin_for(duration);
     }
   }
 
-  SelectionParameters parameters_;
-  FactorDistribution time_factors_;
+  SelectionSampler sampler_;
   bool is_offline_;
   CalorimeterTrigger trigger_;
 };
