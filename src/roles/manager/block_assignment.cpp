@@ -10,6 +10,8 @@ namespace {
 // After a stall, thousands of blocks are due. Sending them in one call would delay the next write
 // to the log, and could cost the manager its epoch.
 constexpr int kMaxAssignmentsPerCall = 256;
+// A backlog adds its age to the budget of a block, up to this.
+constexpr Duration kMaxBacklogBudget = 1s;
 
 }  // namespace
 
@@ -91,7 +93,7 @@ std::optional<Time> Scheduler::assign_new_block(Time now) {
           ? config_.flush_timeout
           : std::min(config_.flush_timeout, filters_.get_costs(*filter).get_block_budget() / 2);
   const Duration fill_time = std::min(now - available_time, fill_timeout);
-  const Duration backlog_time = std::min(now - available_time - fill_time, kLatencyLimit);
+  const Duration backlog_time = std::min(now - available_time - fill_time, kMaxBacklogBudget);
   const EventNumber full_end = next_event_ + get_block_size(*filter, backlog_time - fill_time);
   if (available_below < std::min(full_end, ledger_.find_mask_boundary(next_event_)) &&
       fill_time < fill_timeout) {
