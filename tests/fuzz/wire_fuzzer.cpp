@@ -1,5 +1,6 @@
 // The bytes that a listening node receives on one connection: the handshake, then any frames.
 // The same bytes are also taken as one datagram.
+#include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
 #include "base/system.h"
@@ -78,6 +79,7 @@ void receive_datagram(ByteView input) {
 }  // namespace talvik::fuzz
 
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  spdlog::set_level(spdlog::level::off);
   talvik::fuzz::receive_stream({data, size});
   talvik::fuzz::receive_datagram({data, size});
   return 0;

@@ -151,7 +151,11 @@ def crash_cluster(scenario, directory, crash_time):
                "end_s": crash_time}]
     for fault in scenario["fault"]:
         start = parse_quantity(fault["at"])
+        # `talvik run` refuses to replace a disk in a directory that already holds a run.
+        replaces_disk = fault.pop("disk", "intact") != "intact"
         if fault["run"] == 1 and start < crash_time:
+            faults += replaces_disk * [{"run": 1, "action": "replace_disk", "start_s": start,
+                                        "nodes": [fault["target"]]}]
             peers = [node for node in nodes if node.startswith(fault.get("peers", ""))]
             faults.append({"run": 1, "action": fault["action"], "nodes": [fault["target"]],
                            "peers": peers or [fault["peers"]], "start_s": start,
