@@ -98,6 +98,8 @@ void Readout::handle_waiting_request(RunNumber run, EventRange events, Time now)
   if (!has_position()) return;
   if (properties_.needs_triggers) {
     fire_triggers(now);
+  } else if ((is_polling_ || properties_.descriptor < 0) && now > last_read_time_) {
+    read_source(now);
   } else {
     read_time_ = std::min(read_time_, last_read_time_ + kTimeoutCheckInterval);
   }

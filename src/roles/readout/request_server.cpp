@@ -14,7 +14,11 @@ bool RequestServer::handle_message(const Frame& frame, Time now) {
         (!request.trigger_times.empty() && request.trigger_times.size() != request.events.count)) {
       return false;
     }
-    if (!serve_request({frame.peer, frame.datagram.has_value(), request}, false)) {
+    // The fragments may have arrived since the store last read its source.
+    const bool is_early =
+        find_fragment(request, request.events.count - 1).state == FragmentLookup::kPending;
+    if (is_early) store_.handle_waiting_request(request.run, request.events, now);
+    if (!serve_request({frame.peer, frame.datagram.has_value(), request}, false) && !is_early) {
       store_.handle_waiting_request(request.run, request.events, now);
     }
     return true;
