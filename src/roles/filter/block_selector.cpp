@@ -14,6 +14,9 @@ constexpr size_t kMaxBatchOutputBytes = kMaxOutcomeSize / 4;
 // The slots are stalled after this multiple of the mean selection time without a verdict.
 constexpr double kStallFactor = 3;
 constexpr double kSelectionTimeWindow = 256;
+// The size of the token bucket that limits reports to one per kReportInterval. Below that rate,
+// holding back a verdict would merge nothing, and cost a wake-up.
+constexpr int kMaxReportBurst = 4;
 
 std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, ByteView event_memory) {
   const auto* location =
@@ -216,14 +219,18 @@ Time BlockSelector::advance(size_t unbuilt_count, Time now) {
 
   // The end of a build is urgent only if the manager sees no build credit.
   if ((unreported_build_count_ > 0 && unreported_build_count_ + unbuilt_count >= kBuildCredits) ||
-      (has_unreported_events_ && now >= report_time_ + kReportInterval)) {
+      (has_unreported_events_ && now >= next_report_time_)) {
     send_progress(now);
   }
-  return std::min(deadline, has_unreported_events_ ? report_time_ + kReportInterval : kNever);
+  return std::min(deadline, has_unreported_events_ ? next_report_time_ : kNever);
 }
 
 void BlockSelector::send_progress(Time now) {
-  if (std::exchange(has_unreported_events_, false)) report_time_ = now;
+  if (std::exchange(has_unreported_events_, false)) {
+    next_report_time_ =
+        std::max(next_report_time_, now - (kMaxReportBurst - 1) * kReportInterval) +
+        kReportInterval;
+  }
   unreported_build_count_ = 0;
   for (ProgressReport& report : progress_) sender_.send_report(std::move(report), now);
   progress_.clear();

@@ -74,7 +74,7 @@ class BlockSelector {
   std::vector<ProgressReport> progress_;   // Not yet sent.
   size_t unreported_build_count_ = 0;
   bool has_unreported_events_ = false;
-  Time report_time_;
+  Time next_report_time_;  // The earliest that the rate limit allows.
 
   int64_t pool_count_ = 0;
   Time pool_change_time_;

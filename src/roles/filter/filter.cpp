@@ -81,7 +81,7 @@ Time Filter::advance(Time now) {
   if (ended_count > 0 && unbuilt_count > 0) deadline = now;  // Memory is free.
 
   if (now >= get_status_time()) selector_.send_progress(now);  // A report is a heartbeat too.
-  if (now >= get_status_time() || has_urgent_status()) send_status(now);
+  if (now >= get_status_time() || has_urgent_status(unbuilt_count)) send_status(now);
   return std::min(deadline, get_status_time());
 }
 
@@ -154,10 +154,11 @@ std::optional<NodeId> Filter::find_blocking_node() const {
 }
 
 // True if the manager must learn at once that the filter can, or cannot, take a block.
-bool Filter::has_urgent_status() const {
+bool Filter::has_urgent_status(size_t unbuilt_count) const {
   return status_.slot_count != selection_.get_slot_count() ||
          status_.is_selection_stalled != selector_.is_stalled() ||
-         status_.waiting_block_count < puller_.count_waiting_attempts() ||
+         (status_.waiting_block_count < puller_.count_waiting_attempts() &&
+          unbuilt_count >= kBuildCredits + status_.waiting_block_count) ||
          status_.blocked_on != find_blocking_node();
 }
 
