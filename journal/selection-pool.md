@@ -88,8 +88,8 @@ fire a path pay for that, and no worker needs page tables for it.
 
 ## Timeouts
 
-A deadline on the clock would blame every running event after a paused node resumes. The filter counts
-the checks (about 50 ms apart) at which it sees a task running, and a late check counts once.
+A deadline on the clock would blame every running event after a paused node resumes. The filter adds
+up the time between the checks at which it sees a task running, and counts at most 100 ms for each.
 
 A worker's first event gets twice the longest first event seen so far on top of the timeout, and 10 s
 until one has succeeded. A constant allowance would make a series of hangs cost 10 s each, since every

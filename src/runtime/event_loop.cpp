@@ -13,10 +13,9 @@ namespace {
 // Bounds the time between two runs of the pollers, which send the heartbeats.
 constexpr int kMaxBatchSize = 64;
 
-int get_timeout_ms(Time deadline) {
+int get_timeout_ms(Time deadline, Time now) {
   if (deadline == kNever) return -1;
-  const auto timeout =
-      std::chrono::ceil<std::chrono::milliseconds>(deadline - get_monotonic_time());
+  const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(deadline - now);
   return static_cast<int>(std::clamp<int64_t>(timeout.count(), 0, 60'000));
 }
 
@@ -71,11 +70,10 @@ void EventLoop::run_tasks() {
   for (const Task& task : tasks) task(get_monotonic_time());
 }
 
-Time EventLoop::run_pollers() {
-  Time deadline = kNever;
+void EventLoop::run_pollers() {
+  deadline_ = kNever;
   const Time now = get_monotonic_time();
-  for (const Poller& poller : pollers_) deadline = std::min(deadline, poller(now));
-  return deadline;
+  for (const Poller& poller : pollers_) request_poll(poller(now));
 }
 
 void EventLoop::run() {
@@ -83,13 +81,13 @@ void EventLoop::run() {
   Time batch_time;
   bool should_coalesce = false;
   while (!stopped_) {
-    const Time deadline = run_pollers();
+    run_pollers();
     if (stopped_) break;
     if (should_coalesce)
-      std::this_thread::sleep_until(std::min(deadline, batch_time + coalescing_interval_));
+      std::this_thread::sleep_until(std::min(deadline_, batch_time + coalescing_interval_));
     const Time wait_time = get_monotonic_time();
-    const int count =
-        epoll_wait(epoll_.get(), events.data(), events.size(), get_timeout_ms(deadline));
+    const int count = epoll_wait(epoll_.get(), events.data(), events.size(),
+                                 get_timeout_ms(deadline_, wait_time));
     batch_time = get_monotonic_time();
     should_coalesce =
         count > 0 && count < kMaxBatchSize && batch_time - wait_time < coalescing_interval_ / 2;

@@ -26,6 +26,8 @@ class EventLoop {
   void unwatch(int descriptor);
   /// Pollers run in order of addition, at start and after each batch of handlers and tasks.
   void add_poller(Poller poller);
+  /// Makes the pollers run again by `deadline`, for work that a poller gives to an earlier one.
+  void request_poll(Time deadline) { deadline_ = std::min(deadline_, deadline); }
   /// While events arrive more often than `interval`, the loop handles them in one batch per
   /// `interval`. Their senders then need not wake the process (journal/wake-ups.md).
   void set_coalescing_interval(Duration interval) { coalescing_interval_ = interval; }
@@ -35,13 +37,14 @@ class EventLoop {
 
  private:
   void run_tasks();
-  Time run_pollers();
+  void run_pollers();
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
   std::vector<std::unique_ptr<Handler>> handlers_;  // Indexed by descriptor.
   std::vector<std::unique_ptr<Handler>> removed_handlers_;
   std::vector<Poller> pollers_;
+  Time deadline_ = kNever;
   Duration coalescing_interval_{};
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> has_tasks_ = false;

@@ -80,7 +80,7 @@ void TaskScheduler::dispatch_tasks() {
     Event& event = queued_.emplace_back(std::move(waiting_.front()));
     event.task = free_tasks_.back();
     event.position = end_position_++;
-    event.running_time = {};
+    event.running_time.reset();
     const SelectionJob& job = event.job->request;
     Task& task = queue_.get_task(event.task);
     task.event = job.first_event + event.index;
@@ -165,8 +165,8 @@ std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
     const TaskState state = queue_.get_task(event.task).state;
     if (state != TaskState::kRunning && state != TaskState::kCrashed) continue;
     // The task may have started just now, so its first interval does not count.
+    event.running_time = event.running_time ? *event.running_time + interval : 0ns;
     event.is_timed_out |= event.running_time >= get_timeout(event);
-    event.running_time += interval;
     if (event.is_timed_out) slots.push_back(event.slot);
   }
   return slots;
@@ -204,7 +204,8 @@ void TaskScheduler::fail_event(const Event& event, std::string_view reason) {
   const SelectionJob& job = event.job->request;
   spdlog::warn("selection_error on run={} event={}: {}", job.run, job.first_event + event.index,
                reason);
-  results_.add_result(event.job, {event.index, {.error = true}, false, event.running_time});
+  results_.add_result(event.job,
+                      {event.index, {.error = true}, false, event.running_time.value_or(0ns)});
 }
 
 void TaskScheduler::abandon_event(const Event& event) {

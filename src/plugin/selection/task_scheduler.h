@@ -40,7 +40,8 @@ class TaskScheduler {
   /// Returns the number of new verdicts. With `is_polled`, workers that have further tasks do not
   /// notify the filter until the next call.
   size_t collect_verdicts(bool is_polled);
-  /// Charges `interval` to each running task. Returns the slots whose task exceeds the timeout.
+  /// Charges `interval` to each task that has been running since the previous call. Returns the
+  /// slots whose task exceeds the timeout.
   [[nodiscard]] std::vector<SlotIndex> charge_running_time(Duration interval);
   /// Fails or requeues the tasks of a worker that has ended. An event that crashed it for the first
   /// time is requeued only if `retries_crash`.
@@ -60,7 +61,7 @@ class TaskScheduler {
     SlotIndex slot = 0;
     bool is_first_of_worker = false;
     bool is_timed_out = false;
-    Duration running_time{};
+    std::optional<Duration> running_time;  // Since the first charge that found it running.
   };
 
   void withdraw_events(const std::function<bool(const Event&)>& predicate);

@@ -2,7 +2,6 @@
 
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/timerfd.h>
 
 #include <map>
 
@@ -15,9 +14,10 @@ namespace {
 // worker needs no system call for each.
 constexpr Duration kPollInterval = 1ms;
 
-/// Returns the largest interval of at most 50 ms that divides `timeout` into 8 or more.
+/// Returns the longest time between two checks of the workers. A filter that is awake anyway checks
+/// them after half of it, so a busy one is never woken for that.
 Duration get_check_interval(Duration timeout) {
-  return std::max<Duration>(timeout / std::max<int64_t>(8, timeout / 50ms), 1ms);
+  return std::clamp<Duration>(timeout / 8, 1ms, 100ms);
 }
 
 class WorkerPool final : public SelectionPool {
@@ -26,7 +26,6 @@ class WorkerPool final : public SelectionPool {
       : event_memory_(SharedMemory::create_memory("talvik-events", settings.memory_size)),
         libraries_(settings.file_menu.code.library, settings.cache_directory),
         notification_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
-        timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)),
         environment_{settings.selection,
                      settings.source_count,
                      settings.filter_index,
@@ -40,24 +39,23 @@ class WorkerPool final : public SelectionPool {
                        advance(now);
                      }},
         check_interval_(get_check_interval(settings.selection.timeout)) {
-    check_system_call(notification_ && timer_, "eventfd or timerfd_create");
+    check_system_call(static_cast<bool>(notification_), "eventfd");
     if (settings.resident_memory_size > 0) event_memory_.populate(settings.resident_memory_size);
     SelectionCode file_code = settings.file_menu.code;
     file_code.digest = libraries_.get_own_digest();
     status_ = {settings.file_menu.compute_settings_hash(), file_code.compute_id()};
-    // Each write and each expiration is an edge, so neither descriptor has to be read.
-    for (const int descriptor : {notification_.get(), timer_.get()}) {
-      loop.watch(descriptor, EPOLLIN | EPOLLET,
-                 [this](uint32_t, Time) { advance(get_monotonic_time()); });
-    }
+    // Each write is an edge, so the descriptor does not have to be read.
+    loop.watch(notification_.get(), EPOLLIN | EPOLLET,
+               [this](uint32_t, Time now) { advance(now); });
+    loop.add_poller([this](Time now) {
+      if (now >= get_deadline() || is_check_due(now)) advance(now);
+      return get_deadline();
+    });
   }
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
 
-  ~WorkerPool() override {
-    environment_.loop.unwatch(notification_.get());
-    environment_.loop.unwatch(timer_.get());
-  }
+  ~WorkerPool() override { environment_.loop.unwatch(notification_.get()); }
 
   MutableByteView get_event_memory() override { return event_memory_.get_bytes(); }
 
@@ -75,7 +73,7 @@ class WorkerPool final : public SelectionPool {
     }
     stores_unselected_ = request.stores_unselected;
     update_status();
-    update_timer();
+    update_deadline();
   }
 
   const SelectionStatus& get_status() const override { return status_; }
@@ -103,14 +101,14 @@ class WorkerPool final : public SelectionPool {
       for (const uint32_t index : job->request.event_indices)
         results_.add_result(job, {index, {.error = is_error}, !is_error});
     }
-    update_timer();
+    update_deadline();
     return job->id;
   }
 
   void cancel_events(JobId job, uint32_t first_index, uint32_t end_index) override {
     for (auto& [id, group] : groups_)
       group.get_scheduler().cancel_events(job, first_index, end_index);
-    update_timer();
+    update_deadline();
   }
 
  private:
@@ -121,16 +119,16 @@ class WorkerPool final : public SelectionPool {
     if (is_polled && !continues_polling) verdict_count += collect_verdicts(false);
     poll_time_ = continues_polling ? now + kPollInterval : kNever;
     if (verdict_count > 0) verdict_time_ = now;
-    // Each check counts as one interval however late it is, so the time for which the whole node
-    // was paused is not charged to an event.
-    if (now >= check_time_) {
+    if (is_check_due(now)) {
+      // A late check counts as one interval, so the time for which the whole node was paused is not
+      // charged to an event.
+      const Duration interval = check_interval_ - std::max(check_time_ - now, 0ns);
       check_time_ = kNever;
-      for (auto& [id, group] : groups_) group.check_workers(check_interval_);
+      for (auto& [id, group] : groups_) group.check_workers(interval);
       update_status();
     }
     results_.deliver_results(now);
-    if (now >= timer_time_) timer_time_ = kNever;
-    update_timer();
+    update_deadline();
   }
 
   size_t collect_verdicts(bool is_polled) {
@@ -153,26 +151,25 @@ class WorkerPool final : public SelectionPool {
     }
   }
 
-  void update_timer() {
+  void update_deadline() {
     if (check_time_ == kNever && std::ranges::any_of(groups_, [](const auto& entry) {
           return entry.second.needs_checks();
         })) {
       check_time_ = get_monotonic_time() + check_interval_;
     }
-    const Time due_time = results_.is_empty() ? std::min(check_time_, poll_time_) : Time(1ns);
-    if (due_time >= timer_time_) return;
-    timer_time_ = due_time;
-    const Duration value = due_time.time_since_epoch();
-    const itimerspec setting{{}, {value / 1s, (value % 1s).count()}};
-    check_system_call(timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr) == 0,
-                      "timerfd_settime");
+    environment_.loop.request_poll(get_deadline());
   }
+
+  Time get_deadline() const {
+    return results_.is_empty() ? std::min(check_time_, poll_time_) : Time{};
+  }
+
+  bool is_check_due(Time now) const { return now >= check_time_ - check_interval_ / 2; }
 
   SharedMemory event_memory_;
   LibraryStore libraries_;
   ResultQueue results_;
   FileDescriptor notification_;
-  FileDescriptor timer_;
   WorkerEnvironment environment_;
   std::map<uint64_t, WorkerGroup> groups_;  // By selection id.
   WorkerGroup* first_group_ = nullptr;
@@ -184,7 +181,6 @@ class WorkerPool final : public SelectionPool {
   Time verdict_time_;
   Time check_time_ = kNever;
   Time poll_time_ = kNever;
-  Time timer_time_ = kNever;
 };
 
 }  // namespace

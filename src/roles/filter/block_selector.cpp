@@ -227,9 +227,8 @@ Time BlockSelector::advance(size_t unbuilt_count, Time now) {
 
 void BlockSelector::send_progress(Time now) {
   if (std::exchange(has_unreported_events_, false)) {
-    next_report_time_ =
-        std::max(next_report_time_, now - (kMaxReportBurst - 1) * kReportInterval) +
-        kReportInterval;
+    next_report_time_ = std::max(next_report_time_, now - (kMaxReportBurst - 1) * kReportInterval) +
+                        kReportInterval;
   }
   unreported_build_count_ = 0;
   for (ProgressReport& report : progress_) sender_.send_report(std::move(report), now);
