@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/system.h"
 
@@ -11,6 +12,8 @@ namespace talvik {
 namespace {
 
 constexpr int kDefaultNice = 5;
+constexpr int kMaxNice = 19;
+constexpr double kWeightRatioPerNiceStep = 1.25;
 /// A pinned filter shares its core with a dozen readouts, and has as much work as all of them.
 constexpr int kPinnedFilterNice = 1;
 constexpr int kMinPinnedReadoutCount = 128;
@@ -27,6 +30,15 @@ HostScheduling::HostScheduling(const Config& config, const std::vector<NodeId>& 
   has_both_roles_ = readout_count > 0 && filter_count > 0;
   pins_by_default_ = has_both_roles_ && readout_count >= kMinPinnedReadoutCount &&
                      filter_count <= std::ssize(cores_) && config.selection.slots == 1;
+  // Both roles move the same bytes. Processes compete only as far as they outnumber the cores.
+  const double load_ratio = static_cast<double>(filter_count) /
+                            static_cast<double>(std::max(readout_count, std::ssize(cores_)));
+  const int step_count =
+      has_both_roles_ && load_ratio > 1
+          ? static_cast<int>(std::log(load_ratio) / std::log(kWeightRatioPerNiceStep))
+          : 0;
+  readout_nice_ = std::max(kDefaultNice - step_count, 0);
+  filter_nice_ = std::min(readout_nice_ + step_count, kMaxNice);
 }
 
 ProcessScheduling HostScheduling::get_scheduling(NodeId node) const {
@@ -34,8 +46,8 @@ ProcessScheduling HostScheduling::get_scheduling(NodeId node) const {
   if (!is_filter && node.role != Role::kReadout) return {};
   const SchedulingConfig& keys = is_filter ? filters_ : readouts_;
   const bool is_pinned = keys.pin_to_core.value_or(pins_by_default_);
-  return {.nice_increment =
-              keys.nice.value_or(is_filter && is_pinned ? kPinnedFilterNice : kDefaultNice),
+  const int filter_nice = is_pinned ? kPinnedFilterNice : filter_nice_;
+  return {.nice_increment = keys.nice.value_or(is_filter ? filter_nice : readout_nice_),
           .uses_batch_policy = has_both_roles_,
           .core = is_pinned ? std::optional(cores_[node.index % cores_.size()]) : std::nullopt};
 }

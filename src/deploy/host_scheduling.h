@@ -18,6 +18,8 @@ struct ProcessScheduling {
 /// Chooses the scheduling of the nodes of one host.
 /// - Readouts and filters can fill every core, so they yield to the roles on the commit path.
 /// - Where both run, batch scheduling keeps a request from making its receiver preempt its sender.
+/// - Where filters outnumber both the cores and the readouts, a readout has the work of many
+///   filters, and gets a weight to match.
 /// - A host that they fill pins them, if each filter needs and can have one core. That halves the
 ///   latency tail, but a pinned node cannot leave a core that other work takes.
 class HostScheduling {
@@ -31,6 +33,8 @@ class HostScheduling {
   std::vector<int> cores_;
   SchedulingConfig readouts_;
   SchedulingConfig filters_;
+  int readout_nice_;
+  int filter_nice_;
   bool has_both_roles_;
   bool pins_by_default_;
 };

@@ -31,6 +31,12 @@ TEST(HostScheduling, leave_filter_with_many_slots_unpinned) {
             (ProcessScheduling{5, true}));
 }
 
+TEST(HostScheduling, weigh_few_readouts_above_many_filters) {
+  const Config config = parse_config("cluster = {readouts = 5, filters = 50}", "test", {});
+  EXPECT_EQ(get_scheduling(config, kReadout).nice_increment, 0);
+  EXPECT_EQ(get_scheduling(config, kFilter).nice_increment, 10);
+}
+
 TEST(HostScheduling, prefer_keys_to_defaults) {
   EXPECT_FALSE(get_scheduling(create_large_cluster("readout.pin_to_core=false"), kReadout).core);
   EXPECT_EQ(get_scheduling(create_large_cluster("filter.nice=9"), kFilter).nice_increment, 9);
