@@ -20,6 +20,7 @@ class RequestServerTest : public testing::Test, public Transport, public Fragmen
   EventNumber get_gap_end(RunNumber /*run*/) const override { return 0; }
   void handle_waiting_request(RunNumber /*run*/, EventRange events, Time /*now*/) override {
     fired_end = events.get_end();
+    states.resize(std::max(states.size(), arrived_count), FragmentLookup::kHeld);
   }
 
   void send_frame(NodeId /*peer*/, MessageType type, ByteView body,
@@ -45,6 +46,7 @@ class RequestServerTest : public testing::Test, public Transport, public Fragmen
   Bytes fragment = Bytes(sizeof(FragmentHeader));
   mutable std::optional<Duration> last_stamp;
   EventNumber fired_end = 0;
+  size_t arrived_count = 0;  // At the source.
   std::vector<FragmentResponse> responses;
   std::vector<uint16_t> flags;
   std::vector<PullEcho> echoes;
@@ -80,6 +82,14 @@ TEST_F(RequestServerTest, hold_only_requests_that_may_wait) {
   ASSERT_EQ(responses.size(), 2);
   EXPECT_EQ(responses[1].id, 7);
   EXPECT_TRUE(responses[1].has_waited);
+}
+
+TEST_F(RequestServerTest, serve_fragments_that_the_store_had_not_read) {
+  arrived_count = 2;
+  ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 2}, 1000}));
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_EQ(responses[0].status, FragmentResponse::kData);
+  EXPECT_FALSE(responses[0].has_waited);
 }
 
 TEST_F(RequestServerTest, echo_lowest_awaited_event_of_that_filter) {
