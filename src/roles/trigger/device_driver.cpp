@@ -16,6 +16,7 @@ DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& devic
 
 bool DeviceDriver::has_run_started(const Conditions& conditions) const {
   return has_record_ended_ || builder_.get_counters().time_ns > 0 ||
+         builder_.get_counters().luminosity_block > 0 ||
          conditions.control.issued_end > conditions.control.next_block.first_event;
 }
 
