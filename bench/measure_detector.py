@@ -72,7 +72,7 @@ def run_command(*arguments: object) -> str:
 def run_emulator(case: Case, log_path: Path) -> Iterator[list[str]]:
     """Yields the arguments of `talvik run` or `talvik up` that take data from the emulator."""
     command = [EXAMPLE_BUILD / "detector_emulator", "--port", 0, "--rate", case.rate_hz,
-               "--sources", case.source_count, "--threads", min(case.source_count, 8),
+               "--sources", case.source_count, "--threads", min(case.source_count, 16),
                "--send-interval-us", case.send_interval_us, "--log", log_path]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as emulator:
         try:
@@ -83,7 +83,10 @@ def run_emulator(case: Case, log_path: Path) -> Iterator[list[str]]:
                         f"trigger.parameters.port={port}", f"fragments.parameters.port={port}",
                         f"trigger.rate={case.rate_hz}Hz", f"cluster.readouts={case.source_count}",
                         ACCEPT_ONE_PERCENT, *case.settings]
-            yield [str(case.scenario), *(f"--set={setting}" for setting in settings)]
+            # Throttled links are in a private network, from which the emulator is unreachable.
+            scenario_path = log_path.with_name("scenario.toml")
+            scenario_path.write_text(case.scenario.read_text().partition("[network]")[0])
+            yield [str(scenario_path), *(f"--set={setting}" for setting in settings)]
         finally:
             emulator.kill()
 
