@@ -11,8 +11,10 @@ void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::s
   if (!is_valid) throw InputError(fmt::format("plug-in {}: {}", path.string(), defect));
 }
 
-const void* find_plugin_table(const std::filesystem::path& path, const char* entry_name,
-                              uint32_t abi_version) {
+// Each entry point returns a pointer to its own type of table.
+[[gnu::no_sanitize("undefined")]] const void* find_plugin_table(const std::filesystem::path& path,
+                                                                const char* entry_name,
+                                                                uint32_t abi_version) {
   // dlopen would search the library path for a name without a slash.
   void* library = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) {

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import shutil
+import signal
 
 import pytest
 
@@ -92,8 +93,13 @@ def test_name_events_whose_copies_are_both_deleted(cluster):
     cluster.up({"storage.scrub_interval": "200ms"})
     take_run(cluster)
     events = [row["event"] for row in cluster.read_outcomes() if row["storage_nodes"]]
-    for index, directory in enumerate(cluster.data_directory.glob("storage-*/events/run-*")):
-        directory.rename(cluster.directory / f"deleted-{index}")
+    # A running node could restore the first copy before the second is deleted.
+    for index in range(2):
+        cluster.signal_node(f"storage:{index}", signal.SIGSTOP)
+    for directory in list(cluster.data_directory.glob("storage-*/events/run-*")):
+        shutil.rmtree(directory)
+    for index in range(2):
+        cluster.signal_node(f"storage:{index}", signal.SIGCONT)
     expected = f"{len(events)} stored events of run 1, from event {events[0]} to {events[-1]}"
     cluster.wait_for_status(lambda status: expected in json.dumps(status["alarms"])
                             and "only one copy" not in json.dumps(status["alarms"]))

@@ -12,6 +12,9 @@ constexpr Duration kDeadlineResolution = 2ms;
 /// A source that is declared down costs the fragments that it does deliver, so a few dropped ones
 /// at a low trigger rate must not count as silence.
 constexpr uint64_t kMinSilentCount = 8;
+/// Added to `source_timeout`. The requests that waited for the overdue events get the fragments
+/// that the readout does hold, and the renewed credit lets the source deliver again.
+constexpr Duration kSilenceDelay = 500ms;
 
 }  // namespace
 
@@ -53,7 +56,7 @@ void FragmentTimeouts::expire_events() {
 void FragmentTimeouts::add_missing(uint64_t count) {
   missing_count_ += count;
   if (missing_count_ >= kMinSilentCount && !silence_deadline_) {
-    silence_deadline_ = clock_ + triggered_.timeout;
+    silence_deadline_ = clock_ + triggered_.timeout + kSilenceDelay;
   }
 }
 

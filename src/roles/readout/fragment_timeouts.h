@@ -25,7 +25,7 @@ class FragmentTimeouts {
   EventNumber get_expired_end() const {
     return std::max(triggered_.expired_end, overtaken_.expired_end);
   }
-  /// True if the source has owed several fragments, and delivered none, for `source_timeout`.
+  /// True if the source has owed several fragments, and delivered none, for over `source_timeout`.
   bool is_source_silent() const { return silence_deadline_ && clock_ >= *silence_deadline_; }
 
   /// Adds the time since the last call, if `was_reading` during it.

@@ -310,9 +310,10 @@ TEST(FragmentBufferTest, lose_no_event_to_wild_or_stale_fragments) {
 TEST(FragmentBufferTest, report_silent_source_until_it_delivers_in_time) {
   BufferFixture fixture({});
   fixture.add_triggers(0, 20);
-  fixture.run_for(kSourceTimeout - kStep);
+  fixture.run_for(kSourceTimeout + kStep);
+  EXPECT_EQ(fixture.get_state(19), FragmentLookup::kLost);
   EXPECT_FALSE(fixture.buffer.is_source_silent());
-  fixture.run_for(2 * kStep);
+  fixture.run_for(500ms);
   EXPECT_TRUE(fixture.buffer.is_source_silent());
   fixture.add_triggers(20, 30);
   fixture.release_events({30});
