@@ -19,12 +19,12 @@ constexpr NodeId kFirstReadout{Role::kReadout, 0};
 constexpr std::string_view kTwoHosts = R"(
 [[host]]
 address = "192.0.2.1"
-nodes = ["trigger", "manager", "etcd", "storage"]
+nodes = ["trigger", "manager", "etcd", "storage:0"]
 [[host]]
 address = "192.0.2.2"
 base_port = 5000
 data_directory = "/data"
-nodes = ["readout:0-7", "filter:all"]
+nodes = ["readout:0-7", "filter:all", "storage:1"]
 )";
 
 std::string get_error(std::string_view text, const std::vector<std::string>& overrides = {}) {
