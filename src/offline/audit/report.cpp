@@ -315,8 +315,4 @@ json create_destination_report(const std::filesystem::path& destination,
   return format_report(std::move(parts), options.audit);
 }
 
-json create_cluster_report(const Config& cluster, const ReportOptions& options) {
-  return create_report(open_cluster_source(cluster), options);
-}
-
 }  // namespace talvik

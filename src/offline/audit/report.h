@@ -10,7 +10,6 @@
 
 namespace talvik {
 
-struct Config;
 struct DataSource;
 
 struct ReportOptions {
@@ -39,9 +38,6 @@ nlohmann::json create_report(const std::filesystem::path& data_directory,
 /// Like create_report, for the runs at `destination`, from their own records and stream files.
 nlohmann::json create_destination_report(const std::filesystem::path& destination,
                                          const ReportOptions& options);
-
-/// Like create_report, with the data left on the running trigger and storage nodes of `cluster`.
-nlohmann::json create_cluster_report(const Config& cluster, const ReportOptions& options);
 
 nlohmann::json create_report(const DataSource& source, const ReportOptions& options);
 

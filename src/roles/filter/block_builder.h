@@ -18,7 +18,6 @@ class BlockBuilder {
 
   bool has_table() const { return table_ != nullptr; }
   bool is_complete() const { return unresolved_source_count_ == 0; }
-  size_t get_unresolved_source_count() const { return unresolved_source_count_; }
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;

@@ -28,6 +28,7 @@ class DataServerTest : public RecordedRunTest {
     }
   }
 
+  json create_cluster_report() const { return create_report(open_cluster_source(cluster_), {}); }
   int get_status(const std::string& path) const {
     return send_http_request(cluster_, kStorage, path, 60s)->status;
   }
@@ -44,25 +45,24 @@ class DataServerTest : public RecordedRunTest {
 };
 
 TEST_F(DataServerTest, create_same_report_as_from_directory) {
-  EXPECT_TRUE(create_cluster_report(cluster_, {})["audit"]["ok"]);
-  EXPECT_EQ(create_cluster_report(cluster_, {}), create_report(directory_, {}));
+  EXPECT_TRUE(create_cluster_report()["audit"]["ok"]);
+  EXPECT_EQ(create_cluster_report(), create_report(directory_, {}));
   flip_byte(list_files("storage-1/events")[0], 4096 + 130);
-  EXPECT_FALSE(create_cluster_report(cluster_, {})["audit"]["ok"]);
-  EXPECT_EQ(create_cluster_report(cluster_, {}), create_report(directory_, {}));
+  EXPECT_FALSE(create_cluster_report()["audit"]["ok"]);
+  EXPECT_EQ(create_cluster_report(), create_report(directory_, {}));
 }
 
 TEST_F(DataServerTest, read_events_but_fail_audit_with_one_node_unreachable) {
   servers_.erase(kStorage);
   EXPECT_EQ(read_event_numbers(*RunReader(open_cluster_source(cluster_), 1).open_events()),
             list_kept_events());
-  EXPECT_THAT(create_cluster_report(cluster_, {})["audit"]["errors"][0],
-              HasSubstr("no connection"));
+  EXPECT_THAT(create_cluster_report()["audit"]["errors"][0], HasSubstr("no connection"));
 }
 
 TEST_F(DataServerTest, refuse_wrong_token) {
   cluster_.security.api_token = "other";
   EXPECT_EQ(get_status("/v1/files/ledger/0"), 401);
-  EXPECT_THROW(create_cluster_report(cluster_, {}), InputError);
+  EXPECT_THROW(create_cluster_report(), InputError);
 }
 
 TEST_F(DataServerTest, refuse_malformed_requests) {
