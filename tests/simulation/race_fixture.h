@@ -14,7 +14,7 @@ inline constexpr NodeId kFilter0{Role::kFilter, 0};
 inline constexpr NodeId kStorage0{Role::kStorage, 0};
 using LogFault = LogModel::Fault;
 
-/// The parameter is the seed of the timing.
+/// The parameter is the seed of the timing. The environment variable TALVIK_TRACE turns tracing on.
 class Race : public testing::TestWithParam<uint64_t> {
  protected:
   void TearDown() override { EXPECT_EQ(simulator.get_failure(), ""); }
@@ -97,7 +97,7 @@ class Race : public testing::TestWithParam<uint64_t> {
     return cluster->get_checker().get_events().get_history(1);
   }
 
-  Simulator simulator{GetParam(), false};
+  Simulator simulator{GetParam(), std::getenv("TALVIK_TRACE") != nullptr};
   std::optional<Cluster> cluster;
   std::vector<LedgerEntry> entries;
 };

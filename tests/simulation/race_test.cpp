@@ -81,14 +81,15 @@ TEST_P(Race, KeepTriggeringUnmaskedReadoutAfterFailover) {
 TEST_P(Race, PublishOnceAfterLostAcknowledgement) {
   start_cluster({"cluster.storage_nodes=2", "cluster.filters=1"}, {.accept_fraction = 1});
   std::map<BatchKey, int> write_counts;
-  bool is_lost = false;
+  Duration next_loss_time{};  // The filter may give a batch up instead of writing it again.
   cluster->on_send = [&](const Message& message) {
     if (const auto write = message.decode_as<BatchWrite>();
         write && message.receiver == kStorage0) {
       ++write_counts[write->key];
     }
     if (message.type == BatchWriteResult::kType && message.sender == kStorage0 &&
-        !std::exchange(is_lost, true)) {
+        simulator.get_time() >= next_loss_time) {
+      next_loss_time = simulator.get_time() + 500ms;
       cluster->get_network().break_connection(kStorage0, kFilter0, 1ms);
     }
   };
@@ -197,7 +198,8 @@ TEST_P(Race, SendOnlyCommittedCount) {
 }
 
 TEST_P(Race, IgnoreUnsentTriggersOfReturnedDisk) {
-  start_cluster();
+  // Only the readouts keep the run clock, and they notice the power loss after up to 1.5 s.
+  start_cluster({"manager.source_timeout=5s"});
   set_log_fault(LogFault::kLoseRequest);
   simulator.run_for(500ms);
   cluster->get_disk(kTriggerId).save_backup();

@@ -26,7 +26,6 @@ class StorageChecker {
   /// Returns the records that a transfer may commit: one for each closed luminosity block.
   const std::vector<BlockPrune>& get_possible_prunes() const { return possible_prunes_; }
   bool has_corruption() const { return std::ranges::any_of(nodes_, &StorageNode::is_corrupted); }
-  uint64_t get_batch_count() const { return batches_.size(); }
   uint64_t get_relocation_count() const { return relocation_count_; }
 
  private:

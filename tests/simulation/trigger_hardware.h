@@ -63,7 +63,6 @@ class TriggerHardware {
   /// An empty log if the hardware never started `run`.
   const HardwareRun& get_run(RunNumber run) { return runs_[run]; }
   const HardwareSettings& get_settings() const { return settings_; }
-  EventNumber get_credit_limit() const { return credit_limit_; }
 
  private:
   class Device;

@@ -85,7 +85,7 @@ talvik_plant_race_bug(shared_fencing_token ledger/ledger_state.cpp
 # The hardware gets credit although a readout has not answered.
 talvik_plant_race_bug(unanswered_credit roles/trigger/broadcaster.cpp
   "if (!link.down && !link.masked" "if (link.limit && !link.down && !link.masked"
-  GrantNoCreditBeforeEveryReadoutHasStarted "early credit")
+  GrantNoCreditBeforeEveryReadoutHasStarted "early credit|unjustified loss")
 # An outcome commits before the record of its trigger is durable.
 talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp
   "get_durable_end(ledger_, trigger_.status)" "UINT64_MAX"
@@ -120,7 +120,7 @@ talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
   BuildHedgeOfPartlyReleasedBlock "missing source")
 # A new manager takes every event after the first undecided one for undecided.
 talvik_plant_race_bug(forgotten_holes roles/manager/event_table.cpp
-  "ledger_.find_undecided(event).first != event" "false"
+  "ledger_.find_undecided(event).first != event" "event < ledger_.decided_below"
   AdoptEventsAroundHolesAfterFailover "second outcome")
 # A readout keeps an exception until the release state has none.
 talvik_plant_race_bug(pinned_exception roles/readout/released_events.cpp
