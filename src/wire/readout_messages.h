@@ -35,8 +35,10 @@ struct ReadoutStatus {
   SourceHealth health;
   std::string plugin_name;
   std::string plugin_version;
+  std::optional<Duration> run_time;  ///< For a manager that has no run clock.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, room_below, is_source_silent, health, plugin_name, plugin_version)
+                counters, room_below, is_source_silent, health, plugin_name, plugin_version,
+                run_time)
 };
 
 }  // namespace talvik

@@ -70,6 +70,10 @@ bool ActiveManager::handle_message(const Frame& frame, Time now) {
       is_progress_stale_ = true;
       return dispatch_message<ReadoutStatus>(frame, [&](const auto& status) {
         sources_.handle_status(frame.peer.index, status, now);
+        // Readouts get their clock from the manager, so further samples would accumulate drift.
+        if (status.run == ledger_.run && !clock_.get_lower_bound(now)) {
+          clock_.add_sample(status.run_time, now);
+        }
       });
     case Role::kFilter:
       return handle_filter_message(frame, now);

@@ -258,6 +258,7 @@ Time Readout::send_status_if_due(Time now) {
   status_.resolved_below = buffer_->get_resolved_below();
   status_.room_below = room_below;
   status_.gap_end = gap_end_;
+  status_.run_time = run_clock_.get_run_time(now);
   status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();
   status_.held_bytes = pool_.get_held_bytes();
   status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
