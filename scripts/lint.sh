@@ -13,6 +13,7 @@ git ls-files -z '*.py' | xargs -0 -r /usr/bin/python3 -m flake8 || status=1
 git ls-files -z '*.py' '*.pyi' ':!tests' | xargs -0 -r /usr/bin/python3 -m mypy || status=1
 # Files outside the build, such as the examples, take the flags of the most similar file in it.
 git ls-files -z '*.cpp' |
-  xargs -0 -n 1 -P "$(count_jobs)" clang-tidy -p build --quiet 2>&1 |
+  xargs -0 -n 1 -P "$(count_jobs)" clang-tidy -p build --quiet \
+    --extra-arg="-I$PWD/examples/udp_detector" 2>&1 |
   sed '/^[0-9]* warnings\? generated\.$/d' || status=1
 exit "$status"
