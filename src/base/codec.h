@@ -45,7 +45,7 @@ class Encoder {
  public:
   explicit Encoder(Bytes& output) : output_(output) {}
 
-  void write_bytes(ByteView bytes) { output_.insert(output_.end(), bytes.begin(), bytes.end()); }
+  void write_bytes(ByteView bytes);
   void write(const Scalar auto& value) { write_bytes(view_object(value)); }
   void write(Duration value) {
     write(std::clamp(value, -kMaxEncodedDuration, kMaxEncodedDuration).count());
