@@ -81,6 +81,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("storage.preallocate", {"false", "false", "false", "true"});
   set_value("storage.scrub_interval", "2s");
   draw_value("trigger.lookahead", {"0ms", "100ms", "100ms", "500ms"});
+  settings.workload.has_flow_control = settings.workload.seed % 2 == 0;
   if (simulator.draw_chance(kHardwareFraction)) settings.hardware = draw_hardware(simulator);
   return settings;
 }

@@ -89,8 +89,8 @@ TEST_P(ReadoutRace, EndRunWhoseLastFragmentIsDropped) {
 }
 
 TEST_P(ReadoutRace, StopTimeoutWhileSourceIsHeldBack) {
-  start_cluster({"readout.buffer_size=24kB"}, {.max_payload_size = 1024},
-                HardwareSettings{.has_flow_control = true});
+  // Only an announced trigger starts the timeout of an event that has no room.
+  start_cluster({"readout.buffer_size=24kB"}, {.max_payload_size = 1024, .has_flow_control = true});
   EventNumber resolved_below = 0;
   cluster->on_send = [&](const Message& message) {
     const auto status = message.decode_as<ReadoutStatus>();
@@ -101,9 +101,12 @@ TEST_P(ReadoutRace, StopTimeoutWhileSourceIsHeldBack) {
   for (int attempt = 0; attempt < 20 && !is_held_back; ++attempt) {
     cluster->get_workload().should_hold = [](uint16_t, EventNumber) { return true; };
     simulator.run_for(2500ms);
-    is_held_back = resolved_below < get_next_event();
-    stall_source(1, 400ms);
+    is_held_back = resolved_below < get_seen_end();
+    // The source needs some time to resume.
+    cluster->get_workload().are_sources_stalled = true;
     cluster->get_workload().should_hold = [](uint16_t, EventNumber) { return false; };
+    simulator.run_for(400ms);
+    cluster->get_workload().are_sources_stalled = false;
     wait_for_events(300);
   }
   EXPECT_TRUE(is_held_back);

@@ -24,6 +24,10 @@ class Source final : public FragmentSource {
   Source(const Workload& workload, SourceId source, WorkloadObserver& observer)
       : workload_(workload), source_(source), observer_(observer) {}
 
+  SourceProperties get_properties() const override {
+    return {.has_flow_control = workload_.has_flow_control};
+  }
+
   void add_triggers(std::span<const talvik_trigger> triggers, Time now) override {
     for (const talvik_trigger& trigger : triggers) {
       observer_.observe_trigger(source_, trigger);
@@ -38,6 +42,7 @@ class Source final : public FragmentSource {
   }
 
   bool read_fragment(FragmentHeader* fragment, Time now) override {
+    if (workload_.are_sources_stalled) return false;
     if (pending_.empty() || pending_.begin()->first > now) return false;
     const auto [trigger, fault] = pending_.extract(pending_.begin()).mapped();
     std::memset(fragment + 1, 0xee, workload_.max_payload_size);  // A plug-in may use all of it.

@@ -32,6 +32,8 @@ struct Workload {
   bool has_filter_verdicts = false;   ///< Each filter draws other verdicts.
   /// If set: the selection of an event does not end while this returns true.
   std::function<bool(uint16_t filter, EventNumber event)> should_hold;
+  bool has_flow_control = false;  ///< Of the sources that take their triggers from the readout.
+  bool are_sources_stalled = false;
 
   FragmentFault get_fault(SourceId source, RunNumber run, EventNumber event) const;
   Verdict get_verdict(RunNumber run, EventNumber event, uint16_t filter) const;

@@ -14,6 +14,9 @@ constexpr size_t kMaxFragmentsPerRead = 4096;
 constexpr double kMeanSizeWindow = 256;
 constexpr size_t kMaxConflictingBytes = 64 << 20;
 constexpr size_t kMaxConflictsPerEvent = 4;
+/// The stamp of a missed trigger that follows a pending event, and the most that are kept.
+constexpr int64_t kMissedStamp = INT64_MIN;
+constexpr uint64_t kMaxMissedStamps = 1 << 20;
 
 const FragmentHeader& get_header(ByteView fragment) {
   return *reinterpret_cast<const FragmentHeader*>(fragment.data());
@@ -87,6 +90,12 @@ void FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Time
 bool FragmentBuffer::skip_to(EventNumber event) {
   if (event <= get_announced_end()) return false;
   remove_fragments({get_announced_end(), event});
+  if (resolved_below_ < get_announced_end() && event - resolved_below_ <= kMaxMissedStamps) {
+    stamps_.resize(event - first_stamp_event_, kMissedStamp);
+    expected_gap_end_ = event;
+    timeouts_.mark_triggered(event, 0);
+    return true;
+  }
   if (!is_source_silent_) timeouts_.mark_delivery(0);  // It owes nothing any more.
   stamps_.clear();
   first_stamp_event_ = event;
@@ -318,6 +327,10 @@ void FragmentBuffer::resolve_below(EventNumber event) {
       --early_count_;
       ++resolved_below_;
       continue;
+    }
+    if (const uint64_t index = resolved_below_ - first_stamp_event_;
+        index < stamps_.size() && stamps_[index] == kMissedStamp) {
+      event = std::max(event, resolved_below_ + 1);
     }
     event = std::min(released_.find_unreleased(std::max(event, resolved_below_)), end);
     if (event == resolved_below_) break;

@@ -62,8 +62,7 @@ class FragmentBuffer {
   /// Passes consecutive `triggers` to the source. They must follow those of the last call, or
   /// start at the argument of skip_to, and be within the credit.
   void add_triggers(std::span<const talvik_trigger> triggers, Time now);
-  /// If triggers below `event` were missed, marks every lower pending event as lost and returns
-  /// true.
+  /// If triggers below `event` were missed, marks their events as lost and returns true.
   bool skip_to(EventNumber event);
   /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
   /// that needs triggers, only add_triggers does so.

@@ -232,6 +232,18 @@ TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_proc
     ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
 }
 
+TEST(FragmentBufferTest, lose_only_the_missed_triggers_of_a_skip) {
+  BufferFixture fixture({});
+  fixture.add_triggers(0, 3);
+  ASSERT_TRUE(fixture.buffer.skip_to(30));
+  fixture.source.add_fragments(0, 3);
+  fixture.read_fragments();
+  EXPECT_TRUE(fixture.holds_fragment(0) && fixture.holds_fragment(2));
+  EXPECT_EQ(fixture.get_state(29), FragmentLookup::kLost);
+  fixture.run_for(2 * kSourceTimeout);
+  EXPECT_FALSE(fixture.buffer.is_source_silent());
+}
+
 TEST(FragmentBufferTest, discard_invalid_and_repeated_fragments) {
   BufferFixture fixture({});
   fixture.add_triggers(0, 2);
