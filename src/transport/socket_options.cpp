@@ -21,6 +21,8 @@ constexpr int kStorageUserTimeoutMs = 10'000;
 // Below 2 s, one lost keepalive probe closes an idle connection. Between managers, which send each
 // other nothing, a standby would take that for the exit of the active one.
 constexpr int kManagerPairUserTimeoutMs = 10'000;
+// Leaves time for two probes within kStorageUserTimeoutMs.
+constexpr int kFarmKeepaliveIdleSeconds = 8;
 // Lets the first large responses of a run arrive without waiting for TCP's autotuning.
 constexpr int kMinPullReceiveBufferSize = 2'000'000;
 
@@ -30,6 +32,14 @@ int get_user_timeout_ms(Role local, Role remote) {
   if (involves(Role::kStorage) && !involves(Role::kManager)) return kStorageUserTimeoutMs;
   if (involves(Role::kReadout) && !involves(Role::kFilter)) return kReadoutControlUserTimeoutMs;
   return kUserTimeoutMs;
+}
+
+// A farm has thousands of idle connections. Only a filter must find a lost one quickly, and only
+// that to a standby manager, which may need it at any moment. The other ends merely release memory.
+int get_keepalive_idle_seconds(Role local, Role remote) {
+  const bool is_urgent =
+      remote != Role::kFilter && (local != Role::kFilter || remote == Role::kManager);
+  return is_urgent ? 1 : kFarmKeepaliveIdleSeconds;
 }
 
 }  // namespace
@@ -66,7 +76,7 @@ void set_peer_options(int socket, Role local, Role remote) {
   // costly.
   if (involves(Role::kReadout) && involves(Role::kFilter)) return;
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, get_keepalive_idle_seconds(local, remote));
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 
