@@ -37,6 +37,7 @@ SlotRunner::SlotRunner(uint32_t thread_count)
 
 void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
   std::vector<talvik_fragment> fragments;
+  prefault_pages();
   while (true) {
     if (const std::optional<TaskIndex> task = queue_.claim_task(slot)) {
       run_task(*task, selector, fragments);
@@ -46,6 +47,15 @@ void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
       queue_.wait_for_task();
     }
   }
+}
+
+// A forked process inherits no page table entries for shared or file pages. All workers of a farm
+// would otherwise take these faults together, in the first events of a run.
+void SlotRunner::prefault_pages() {
+  { const std::lock_guard lock(entry_mutex_); }
+  static_cast<void>(get_monotonic_time());
+  static_cast<void>(queue_.get_task(0).state.load());
+  static_cast<void>(*static_cast<volatile uint8_t*>(event_memory_.get_bytes().data()));
 }
 
 void SlotRunner::run_task(TaskIndex index, Selector& selector,

@@ -18,6 +18,7 @@ class SlotRunner {
   [[noreturn]] void run_slot(SlotIndex slot, Selector& selector);
 
  private:
+  void prefault_pages();
   void run_task(TaskIndex index, Selector& selector, std::vector<talvik_fragment>& fragments);
   talvik_event make_event(const Task& task, std::vector<talvik_fragment>& fragments) const;
 
