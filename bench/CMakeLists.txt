@@ -23,6 +23,9 @@ target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing tal
 # -O3 vectorizes generate_unit. liburing 2.3 indexes a zero-length array.
 target_compile_options(pull_variants PRIVATE -O3 -Wno-array-bounds)
 
+add_executable(builder_stage builder_stage.cpp)
+target_link_libraries(builder_stage PRIVATE CLI11::CLI11 talvik_base)
+
 add_library(silent_source MODULE silent_source.cpp)
 target_include_directories(silent_source PRIVATE ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(silent_source PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

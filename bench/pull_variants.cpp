@@ -5,15 +5,9 @@
 #include <fmt/core.h>
 #include <liburing.h>
 #include <sys/epoll.h>
-#include <sys/prctl.h>
 #include <sys/sendfile.h>
-#include <sys/wait.h>
 
-#include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <CLI/CLI.hpp>
-
-#include "cpu_time.h"
 
 namespace talvik {
 namespace {
@@ -21,45 +15,6 @@ namespace {
 constexpr size_t kHeaderSize = 41;      // A FragmentResponse, sent by a call of its own.
 constexpr size_t kFirstReadSize = 256;  // As in TcpTransport.
 constexpr unsigned kRingEntries = 512;
-
-using Sockets = std::vector<int>;  // Blocking, and open until the process ends.
-
-int open_socket() {
-  const int descriptor = check_result(socket(AF_INET, SOCK_STREAM, 0), "socket");
-  const int enabled = 1;
-  setsockopt(descriptor, IPPROTO_TCP, TCP_NODELAY, &enabled, sizeof enabled);
-  setsockopt(descriptor, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
-  return descriptor;
-}
-
-Sockets open_listeners(size_t count) {
-  Sockets listeners(count);
-  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  for (int& listener : listeners) {
-    listener = open_socket();
-    check_result(bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address),
-                 "bind");
-    check_result(listen(listener, SOMAXCONN), "listen");
-  }
-  return listeners;
-}
-
-Sockets connect_sockets(std::span<const int> listeners) {
-  Sockets sockets;
-  for (const int listener : listeners) {
-    sockaddr address{};
-    socklen_t size = sizeof address;
-    check_result(getsockname(listener, &address, &size), "getsockname");
-    check_result(connect(sockets.emplace_back(open_socket()), &address, size), "connect");
-  }
-  return sockets;
-}
-
-Sockets accept_sockets(int listener, size_t count) {
-  Sockets sockets(count);
-  for (int& socket : sockets) socket = check_result(accept(listener, nullptr, nullptr), "accept");
-  return sockets;
-}
 
 void send_request(int socket) { check_result(send(socket, "R", 1, 0), "send"); }
 
@@ -335,46 +290,14 @@ class Receiver {
   std::atomic<uint64_t>& byte_count_;
 };
 
-/// Child processes that end with this object or with this process.
-class Children {
- public:
-  ~Children() {
-    for (const int signal_number : {SIGSTOP, SIGKILL}) {  // None sees a connection close.
-      for (const pid_t child : children_) kill(child, signal_number);
-    }
-    for (const pid_t child : children_) waitpid(child, nullptr, 0);
-  }
-
-  void start_child(const std::function<void()>& body) {
-    const pid_t child = check_result(fork(), "fork");
-    if (child > 0) return children_.push_back(child);
-    children_.clear();
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    body();
-  }
-
-  /// Of the children from `first_index` on, in the order of their start.
-  double measure_cpu_seconds(size_t first_index = 0) const {
-    siginfo_t ended{};
-    waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT);
-    if (ended.si_pid != 0) throw std::runtime_error(fmt::format("process {} ended", ended.si_pid));
-    Duration total{};
-    for (const pid_t child : std::span(children_).subspan(first_index))
-      total += read_cpu_time(child);
-    return to_seconds(total);
-  }
-
- private:
-  std::vector<pid_t> children_;
-};
-
 void run_benchmark(const Options& options) {
   const auto shared = SharedMemory::create_memory("counter", 4096);
   auto& byte_count = *new (shared.get_bytes().data()) std::atomic<uint64_t>;
   Children children;
   const bool is_udp = options.datagram_size > 0;
   Sockets senders = open_listeners(is_udp ? 0 : options.senders);
-  while (senders.size() < options.senders) senders.push_back(open_datagram_socket(options));
+  while (senders.size() < options.senders)
+    senders.push_back(open_datagram_socket(options.window_bytes, options.get_segment_size()));
   for (const int socket : senders) {
     children.start_child(
         [&] { is_udp ? run_datagram_sender(options, socket) : run_sender(options, socket); });

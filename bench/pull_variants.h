@@ -5,16 +5,13 @@
 #include <cstring>
 #include <thread>
 
-#include "base/checksum.h"
-#include "base/random.h"
 #include "base/shared_memory.h"
+#include "loopback.h"
 
 namespace talvik {
 
 inline constexpr size_t kFragmentSize = 2536;
 inline constexpr size_t kConcentratedEvents = 128;  // In one request of a concentrator.
-/// The CRC32C of any data that is followed by its own CRC32C.
-inline constexpr uint32_t kChecksumResidue = 0x48674bc7;
 
 struct Options {
   size_t senders = 400;
@@ -30,23 +27,11 @@ struct Options {
   size_t datagram_size = 0;  ///< 0 means TCP.
   bool has_offload = true;   ///< UDP_SEGMENT and UDP_GRO.
 
+  size_t get_segment_size() const { return has_offload ? datagram_size : 0; }
   /// A unit is one sender's part of a block. It ends with its checksum.
   size_t get_unit_size() const { return events * kFragmentSize; }
   size_t get_units_per_request() const { return group_size > 1 ? kConcentratedEvents / events : 1; }
 };
-
-inline int check_result(ssize_t result, std::string_view operation) {
-  check_system_call(result >= 0, operation);
-  return static_cast<int>(result);
-}
-
-inline void generate_unit(MutableByteView unit, Random& random) {
-  const uint64_t value = random.draw_bits();
-  auto* words = reinterpret_cast<uint64_t*>(unit.data());
-  for (size_t index = 0; index < unit.size() / 8; ++index) words[index] = value + index;
-  const uint32_t checksum = compute_crc32c(unit.first(unit.size() - 4));
-  std::memcpy(unit.last(4).data(), &checksum, 4);
-}
 
 /// Sleeps for a random time whose mean is the interval between two blocks.
 inline void wait_for_block(const Options& options, Random& random) {
@@ -55,8 +40,6 @@ inline void wait_for_block(const Options& options, Random& random) {
   std::this_thread::sleep_for(from_seconds(thousandths / 1000 / options.block_rate));
 }
 
-/// Returns a blocking UDP socket on a free loopback port.
-int open_datagram_socket(const Options& options);
 [[noreturn]] void run_datagram_sender(const Options& options, int socket);
 [[noreturn]] void run_datagram_receiver(const Options& options, std::span<const int> senders,
                                         std::atomic<uint64_t>& byte_count, size_t first_sender);
