@@ -319,6 +319,21 @@ TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive
   EXPECT_EQ(poll(&events, 1, 1000), 0);
 }
 
+TEST(SocketOptions, probe_farm_connections_each_second_only_from_filter_to_manager) {
+  const auto get_idle_seconds = [](Role local, Role remote) {
+    const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
+    set_peer_options(connection.get(), local, remote);
+    int value = 0;
+    socklen_t size = sizeof value;
+    getsockopt(connection.get(), IPPROTO_TCP, TCP_KEEPIDLE, &value, &size);
+    return value;
+  };
+  EXPECT_EQ(get_idle_seconds(Role::kFilter, Role::kManager), 1);
+  EXPECT_EQ(get_idle_seconds(Role::kManager, Role::kReadout), 1);
+  EXPECT_EQ(get_idle_seconds(Role::kManager, Role::kFilter), 8);
+  EXPECT_EQ(get_idle_seconds(Role::kFilter, Role::kStorage), 8);
+}
+
 TEST(SocketOptions, grow_receive_buffer_without_delaying_small_frames) {
   const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
   set_peer_options(connection.get(), Role::kFilter, Role::kReadout);
