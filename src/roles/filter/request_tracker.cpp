@@ -207,6 +207,8 @@ RequestTracker::Entry RequestTracker::remove_entry(Link& link, size_t index) {
   link.entries.erase(link.entries.begin() + static_cast<ptrdiff_t>(index));
   window_.release_share(entry.request.share);
   --request_count_;
+  // An unanswered probe says nothing about the requests of a later time.
+  if (link.entries.empty() && !link.channels[1].is_silent) link.channels[1] = {};
   return entry;
 }
 
@@ -226,19 +228,20 @@ void RequestTracker::check_link(SourceId source, Time now) {
     needs_probe[entry.request.is_datagram ? 1 : 0] = true;
     window_.release_share(entry.request.share);
   }
-  if (needs_probe[1]) probe_channel(source, true, now);
-  // On the connection, a probe also reveals a readout that has restarted or closed it.
-  if (needs_probe[0]) {
-    probe_channel(source, false, now);
-  } else if (needs_probe[1] && link.channels[1].is_silent) {
+  // On a congested link a connection stalls for long, so datagrams tell whether the source lives.
+  const bool uses_datagram =
+      needs_probe[1] ||
+      (needs_probe[0] && transport_.check_datagram_path({Role::kReadout, source}, now));
+  if (needs_probe[0] || needs_probe[1]) probe_channel(source, uses_datagram, now);
+  // On the connection, a probe reveals a readout that has restarted or closed it.
+  if (uses_datagram && link.channels[1].is_silent)
     transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
-  }
   for (Entry& entry : link.entries) {
     const size_t index = entry.request.is_datagram ? 1 : 0;
     Time deadline = entry.deadline;
     // One probe serves all the late requests of its channel.
     if (needs_probe[index] && !entry.request.share.is_held) {
-      const Channel& channel = link.channels[index];
+      const Channel& channel = link.channels[uses_datagram ? 1 : 0];
       const Duration interval =
           std::min(now - entry.send_time,
                    channel.is_silent ? kMaxProbeInterval : channel.silence_time - now);
