@@ -7,10 +7,7 @@ constexpr size_t kMaxReportedBlocks = 16;
 
 }  // namespace
 
-SyncedRecord::SyncedRecord(const TriggerControl& control)
-    : open_block_(control.next_block),
-      vetoed_count_(control.vetoed_count),
-      inactive_time_(control.inactive_time) {}
+SyncedRecord::SyncedRecord(const TriggerControl& control) : open_block_(control.next_block) {}
 
 bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
   const TriggerInterval& interval = chunk.interval;
@@ -25,9 +22,6 @@ bool SyncedRecord::add_chunk(const TriggerChunk& chunk) {
     }
     lost_records_.back().end = interval.end_event;
   }
-  vetoed_count_ += interval.vetoed_count;
-  inactive_time_ += interval.paused_time;
-  for (const DeadTime& dead_time : interval.dead_times) inactive_time_ += dead_time.duration;
   if (interval.end_time > interval.start_time) ends_in_pause_ = interval.paused_time > 0ns;
   open_block_.extend(interval);
   if (chunk.ends_luminosity_block) {
@@ -49,12 +43,18 @@ void SyncedRecord::release_committed(const TriggerControl& control) {
 void SyncedRecord::fill_status(TriggerStatus& status) const {
   status.luminosity_block_count = open_block_.luminosity_block;
   status.lost_records = lost_records_;
-  status.totals = closed_blocks_.empty() ? open_block_ : closed_blocks_.front();
-  for (size_t index = 0; index < closed_blocks_.size(); ++index) {
-    const bool is_last = index + 1 == closed_blocks_.size();
-    status.totals.extend(is_last ? open_block_ : closed_blocks_[index + 1]);
-    if (index < kMaxReportedBlocks) status.uncommitted_blocks.push_back(closed_blocks_[index]);
-  }
+  status.totals = sum_blocks();
+  std::copy_n(closed_blocks_.begin(), std::min(closed_blocks_.size(), kMaxReportedBlocks),
+              std::back_inserter(status.uncommitted_blocks));
+}
+
+TriggerInterval SyncedRecord::sum_blocks() const {
+  if (closed_blocks_.empty()) return open_block_;
+  TriggerInterval totals = closed_blocks_.front();
+  for (size_t index = 1; index < closed_blocks_.size(); ++index)
+    totals.extend(closed_blocks_[index]);
+  totals.extend(open_block_);
+  return totals;
 }
 
 }  // namespace talvik

@@ -22,18 +22,14 @@ class SyncedRecord {
   void fill_status(TriggerStatus& status) const;
 
   const TriggerInterval& get_open_block() const { return open_block_; }
-  /// Of the whole run.
-  uint64_t get_vetoed_count() const { return vetoed_count_; }
-  /// The dead and paused time of the whole run.
-  Duration get_inactive_time() const { return inactive_time_; }
+  /// The sum of the uncommitted luminosity blocks.
+  TriggerInterval sum_blocks() const;
   bool ends_in_pause() const { return ends_in_pause_; }
 
  private:
   std::deque<TriggerInterval> closed_blocks_;
   TriggerInterval open_block_;
   std::vector<EventInterval> lost_records_;
-  uint64_t vetoed_count_ = 0;
-  Duration inactive_time_{};
   bool ends_in_pause_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include "base/assert.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "format/time_accounting.h"
 
 namespace talvik {
 namespace {
@@ -98,8 +99,8 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   run_.start_age.add_sample(control.start_age, now);
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
-    if (!run_.driver) create_driver(now);
     run_.record.release_committed(control);
+    if (!run_.driver) create_driver(now);
     recorder_.confirm_blocks(control.next_block.luminosity_block);
   } else if (run_.driver && !std::exchange(run_.is_replaced, true)) {
     spdlog::error("another trigger process has taken over run={}", run_.number);
@@ -158,9 +159,13 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
 void Trigger::create_driver(Time now) {
   const SyncedRecord& record = run_.record;
   run_.has_record_ended &= record.get_open_block().end_event >= get_control().issued_end;
+  // The ledger may have the true totals of a block that is damaged on this disk.
+  const TriggerInterval uncommitted = record.sum_blocks();
+  const uint64_t vetoed_count = get_control().vetoed_count + uncommitted.vetoed_count;
+  const Duration inactive_time = get_control().inactive_time + uncommitted.paused_time +
+                                 sum_dead_times(uncommitted.dead_times);
   DeviceDriver::Origin origin{
-      ChunkBuilder(run_.number, record.get_open_block(), record.get_vetoed_count(),
-                   record.get_inactive_time(),
+      ChunkBuilder(run_.number, record.get_open_block(), vetoed_count, inactive_time,
                    {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); },
                     [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); }}),
       transition_sequence_, record.ends_in_pause(), run_.has_record_ended};
