@@ -3,6 +3,28 @@
 ## Problem
 400 readouts answer one filter through a 1 Gb/s port with a 128 kB queue. Unshaped, `incast.toml` built 0.0034 GB/s of the 0.5 GB/s that its four links carry. A window cures that, but the port needs under 150 kB, a 2 ms round trip needs 300 kB, and a saturated loopback host is fastest with megabytes.
 
+## The present window: losses of datagrams
+The first design, below, inferred losses from TCP's counters. It needed a credibility score against jitter, a second one against random loss, and a fixed window for one host; it took 6 s to open after a cold start. Its last commit is 93fd6ab, and 9ba509c is the last with the relay through standby managers. cbf6d5c has its raw results and plots.
+
+With datagrams ([transport-variants.md](transport-variants.md)) a loss can be known. A timeout alone does not prove one, because a busy readout answers a hundred times later than an idle one. So a late request causes a probe, whose echo follows the response on the same path. That also ended a stall: the old filter closed a connection after 1.5 s, so that a readout that was 1.7 s late never delivered anything. Large responses still use TCP, and four datagram requests in each window sample the queue for them.
+
+[docs/network.md](../docs/network.md) states the rule. Each of its clauses comes from a failure, found in the unit tests' port model (M), the farm simulator (S) or real processes (R):
+
+| First version | Failure | Now |
+|---|---|---|
+| No pacing | M: 30% of the link with a 10 ms round trip and a 64 kB queue; 56% when paced over half a round trip | Paced over a whole one: over 90% |
+| It grew until a loss | S: behind 100 Mbit/s links it filled an 80 ms queue, and a lost tail took 230 ms to repair. That farm was rated at 0.17 of its ceiling | No growth from responses that queued for over 5 ms |
+| "In use" meant that half a window had been *requested* | S: windows still reached 900 kB there, presumably through responses that overtook the queue. At half the ceiling, 487 drops and a p99.9 of 317 ms | Half a window must have *arrived*: no drop, and 214 ms |
+| A response could take a quarter of the window | S: with 100 Mbit/s readout links, only four sent at a time; rated at 0.34 | A 32nd: no late event at the rate that had failed |
+| A probe after 3 medians and 2 ms, always | R: 1,500 filters fell behind, with 20% dead time. Each filter learns the median slowly, so I calculated more probes than requests | 20 ms unless a loss is likely: 6% on another machine, so the gain is not proven |
+| Every late source was a straggler, outside the window; a stalled connection made it unreachable | S: behind an uplink at 1.5 times its capacity, 1,028 of 2,776 Hz | Many late sources stay inside, and datagrams tell liveness: 1,655 Hz, or 2,112 without hedges |
+
+On `incast.toml` the two designs are equal: 0.46 against 0.47 GB/s on an idle machine. At real-time priority on a loaded one, it was 0.443 against 0.438 with 64 kB queues, and 0.438 against 0.419 with a 2 ms round trip. I first read 0.14 there and blamed the window. The launcher's `SCHED_BATCH` had replaced the real-time priority, and a 64 kB window cannot cover milliseconds of waiting for a core.
+
+Not solved: fragments of 100 kB against a 128 kB queue reach two thirds of the links (S), with a fixed window too. One TCP response overflows the port by itself.
+
+# The first design: TCP's counters
+
 ## Which signal sets the window
 | Signal | Verdict |
 |---|---|
@@ -55,7 +77,9 @@ The first unshaped run took over three minutes to drain, because a 4 MiB floor h
 
 A cluster on one address has no port, so it keeps a fixed large window and makes no `TCP_INFO` call.
 
-## Storage ports: not solved
+## Storage ports
+[storage-credits.md](storage-credits.md) describes the remedy that followed from this.
+
 32 filters keep every event and write to 4 storage nodes behind 1 Gb/s ports, which allows 0.25 GB/s of events.
 
 | Variant | GB/s | Drops |

@@ -5,12 +5,23 @@ A readout that answers 50 ms late makes every block take at least 50 ms. A filte
 
 ## Decisions
 - **Ask a slow source first,** and the others when it has answered. The block then holds almost no memory while it waits.
-- **A waiting block uses no credit.** Asking first saves memory, but by itself it holds the credit longer: for the lag plus the transfer, not the larger of the two. So the filter reports its waiting blocks, the manager adds them to its credits, and the filter lets only `filter.blocks` of them hold fragments.
+- **A waiting block uses no credit.** Asking first saves memory, but by itself it holds the credit longer: for the lag plus the transfer, not the larger of the two. So the filter reports its waiting blocks, and the manager adds them to its credits.
 - **Each filter finds the slow sources itself,** from two late responses in a row. A list from the manager would be quicker in a large farm, where a filter sees few blocks. It was not needed here: with another straggler each second, p99.9 was 179 ms at 10 kHz, against 105 ms without a fault.
 - **Report lag relative to the median readout.** At saturation the report listed healthy readouts with 140 ms each, and not the stragglers.
 
-## Measurements
-Single runs of `bench/measure_network.py 'straggler/.*'` on a shared 32-core virtual machine. [docs/network.md](../docs/network.md) has the full table.
+## Late fragments
+The manager no longer waits for a readout's progress, so a request can arrive before its fragments.
+
+| Option | Verdict |
+|---|---|
+| Every readout holds the request | If all are late together, all answer at once, outside any window |
+| The readout says "not yet", and the filter polls | At 25,000 blocks a second and 50 ms, polls every 2 ms would be 600,000 requests a second |
+| "Not yet", and then one request of the block waits at one readout | **Chosen.** The burst is one response per block, and later blocks ask that readout first |
+
+With one readout 50 ms late, `production_filters.toml` at 760 Hz had a p50 of 140 ms instead of 99, and a p99.9 of 246 instead of 187. A shortened `straggler.toml` had a p99.9 of 129 ms, against 184 at cbf6d5c. Each is one run on an idle machine.
+
+## Measurements of the first design
+cbf6d5c is a commit with the switch `filter.straggler_mitigation`. Single runs of `bench/measure_network.py 'straggler/.*'` on a shared 32-core virtual machine.
 
 | Case | Mitigation on | Off |
 |---|---|---|

@@ -44,7 +44,7 @@ has grown by an eighth.
 
 The filter has to receive a payload at an address that it chooses after reading the header, and a
 readout has to mix `send` and `sendfile`. With Asio both would bypass its buffers, leaving only its
-reactor, which `src/net/event_loop.cpp` replaces in about 100 lines. `transport-variants.md` compares
+reactor, which `src/runtime/event_loop.cpp` replaces in about 100 lines. `transport-variants.md` compares
 epoll with io_uring.
 
 ## Measuring
