@@ -111,3 +111,12 @@ def test_server_survives_a_lack_of_descriptors(cluster):
         assert connection.recv(100).startswith(b"HTTP/1.1 200")
     cluster.control("start")
     assert os.getpgid(manager) == manager
+
+
+def test_connection_persists_only_after_a_get_without_body(cluster):
+    cluster.up(ONE_MANAGER)
+    with contextlib.closing(http.client.HTTPConnection(*get_address(cluster))) as connection:
+        for body in (None, None, "text"):
+            connection.request("GET", "/v1/status", body, {"Connection": "keep-alive"})
+            response = connection.getresponse()
+            assert json.load(response)["active"] and response.will_close == bool(body)

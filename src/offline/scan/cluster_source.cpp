@@ -19,7 +19,7 @@ constexpr Duration kScanTimeout = 30min;
 class RemoteNode final : public NodeFiles, public NodeScanner {
  public:
   RemoteNode(std::shared_ptr<const Config> cluster, NodeId node)
-      : cluster_(std::move(cluster)), node_(node) {}
+      : cluster_(std::move(cluster)), node_(node), connections_(cluster_, node) {}
 
   std::vector<RunNumber> list_runs() const override {
     return fetch_value<std::vector<RunNumber>>("/v1/files/runs");
@@ -58,8 +58,7 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
           fmt::format("/v1/files/runs/{}/segments/{}?offset={}&size={}", run,
                       format_segment_name(name), fmt::join(offsets, "."), fmt::join(sizes, "."));
       MutableByteView unfilled = buffer.first(request_size);
-      run_request(
-          [&] { return download_http_body(*cluster_, node_, path, kReadTimeout, unfilled); });
+      run_request([&] { return connections_.download_body(path, kReadTimeout, unfilled); });
       if (!unfilled.empty()) throw_malformed(path);
       buffer = buffer.subspan(std::exchange(request_size, 0));
       offsets.clear();
@@ -94,7 +93,7 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
 
  private:
   httplib::Result send_request(const std::string& path, Duration timeout) const {
-    return run_request([&] { return send_http_request(*cluster_, node_, path, timeout); });
+    return run_request([&] { return connections_.get_resource(path, timeout); });
   }
 
   httplib::Result run_request(const std::function<httplib::Result()>& request) const {
@@ -131,6 +130,7 @@ class RemoteNode final : public NodeFiles, public NodeScanner {
 
   std::shared_ptr<const Config> cluster_;
   NodeId node_;
+  mutable HttpConnectionPool connections_;
   mutable std::atomic<Time> retry_time_;
 };
 

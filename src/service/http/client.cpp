@@ -3,12 +3,24 @@
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
+#include "base/system.h"
 #include "service/http/access_policy.h"
 #include "service/http/local_token.h"
 #include "service/http/tls.h"
 
 namespace talvik {
 namespace {
+
+/// Less than the time after which HttpListener closes an idle connection.
+constexpr Duration kMaxIdleTime = 5s;
+
+httplib::Headers create_keep_alive_headers() { return {{"Connection", "keep-alive"}}; }
+
+void set_timeouts(httplib::Client& client, Duration timeout) {
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
+}
 
 httplib::Client create_client(const Config& config, NodeId node, Duration timeout,
                               bool is_command) {
@@ -22,9 +34,7 @@ httplib::Client create_client(const Config& config, NodeId node, Duration timeou
   }
   client.set_address_family(AF_INET);
   client.set_tcp_nodelay(true);
-  client.set_connection_timeout(timeout);
-  client.set_read_timeout(timeout);
-  client.set_write_timeout(timeout);
+  set_timeouts(client, timeout);
   client.set_default_headers({{kClusterHeader, compute_cluster_tag(config)}});
   if (!config.security.api_token.empty()) {
     client.set_bearer_token_auth(config.security.api_token);
@@ -36,26 +46,65 @@ httplib::Client create_client(const Config& config, NodeId node, Duration timeou
 
 }  // namespace
 
-httplib::Result download_http_body(const Config& config, NodeId node, const std::string& path,
-                                   Duration timeout, MutableByteView& buffer) {
-  bool is_success = false;
-  std::string error_body;
-  httplib::Result result = create_client(config, node, timeout, false)
-                               .Get(
-                                   path,
-                                   [&](const httplib::Response& response) {
-                                     is_success = response.status == 200;
-                                     return true;
-                                   },
-                                   [&](const char* data, size_t size) {
-                                     if (!is_success) return !error_body.append(data, size).empty();
-                                     if (size > buffer.size()) return false;
-                                     std::memcpy(buffer.data(), data, size);
-                                     buffer = buffer.subspan(size);
-                                     return true;
-                                   });
-  if (result) result->body = std::move(error_body);
-  return result;
+std::unique_ptr<httplib::Client> HttpConnectionPool::take_idle_client() {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(idle_clients_, [now = get_monotonic_time()](const IdleClient& idle) {
+    return now >= idle.expiry_time;
+  });
+  if (idle_clients_.empty()) return nullptr;
+  std::unique_ptr<httplib::Client> client = std::move(idle_clients_.back().client);
+  idle_clients_.pop_back();
+  return client;
+}
+
+httplib::Result HttpConnectionPool::run_request(
+    Duration timeout, const std::function<httplib::Result(httplib::Client&)>& request) {
+  const Time deadline = get_monotonic_time() + timeout;
+  for (std::unique_ptr<httplib::Client> client = take_idle_client();; client.reset()) {
+    const bool is_reused = client != nullptr;
+    if (!is_reused) {
+      client = std::make_unique<httplib::Client>(create_client(*config_, node_, timeout, false));
+      client->set_keep_alive(true);
+    }
+    set_timeouts(*client, timeout);
+    httplib::Result result = request(*client);
+    if (result) {
+      const std::lock_guard lock(mutex_);
+      idle_clients_.push_back({std::move(client), get_monotonic_time() + kMaxIdleTime});
+      return result;
+    }
+    if (!is_reused || get_monotonic_time() >= deadline) return result;
+  }
+}
+
+httplib::Result HttpConnectionPool::get_resource(const std::string& path, Duration timeout) {
+  return run_request(timeout, [&](httplib::Client& client) {
+    return client.Get(path, create_keep_alive_headers());
+  });
+}
+
+httplib::Result HttpConnectionPool::download_body(const std::string& path, Duration timeout,
+                                                  MutableByteView& buffer) {
+  return run_request(timeout, [&, whole_buffer = buffer](httplib::Client& client) {
+    buffer = whole_buffer;
+    bool is_success = false;
+    std::string error_body;
+    httplib::Result result = client.Get(
+        path, create_keep_alive_headers(),
+        [&](const httplib::Response& response) {
+          is_success = response.status == 200;
+          return true;
+        },
+        [&](const char* data, size_t size) {
+          if (!is_success) return !error_body.append(data, size).empty();
+          if (size > buffer.size()) return false;
+          std::memcpy(buffer.data(), data, size);
+          buffer = buffer.subspan(size);
+          return true;
+        });
+    if (result) result->body = std::move(error_body);
+    return result;
+  });
 }
 
 httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,

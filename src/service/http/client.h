@@ -12,10 +12,33 @@ namespace talvik {
 httplib::Result send_http_request(const Config& config, NodeId node, const std::string& path,
                                   Duration timeout, const std::string& json_body = {});
 
-/// Like a GET with send_http_request, but writes the body of a 200 response to `buffer`, and
-/// advances `buffer` past it. A longer body makes the request fail.
-httplib::Result download_http_body(const Config& config, NodeId node, const std::string& path,
-                                   Duration timeout, MutableByteView& buffer);
+/// Sends GET requests like send_http_request, and reuses their connections. Thread-safe.
+class HttpConnectionPool {
+ public:
+  HttpConnectionPool(std::shared_ptr<const Config> config, NodeId node)
+      : config_(std::move(config)), node_(node) {}
+
+  httplib::Result get_resource(const std::string& path, Duration timeout);
+  /// Writes the body of a 200 response to `buffer`, and advances `buffer` past it. A longer body
+  /// makes the request fail.
+  httplib::Result download_body(const std::string& path, Duration timeout, MutableByteView& buffer);
+
+ private:
+  struct IdleClient {
+    std::unique_ptr<httplib::Client> client;
+    Time expiry_time;
+  };
+
+  std::unique_ptr<httplib::Client> take_idle_client();
+  /// Calls `request` again on a new connection if the server has closed a reused one.
+  httplib::Result run_request(Duration timeout,
+                              const std::function<httplib::Result(httplib::Client&)>& request);
+
+  std::shared_ptr<const Config> config_;
+  NodeId node_;
+  std::mutex mutex_;
+  std::vector<IdleClient> idle_clients_;  // Guarded by `mutex_`.
+};
 
 /// Returns the "error" member of a JSON response body, or else a text with the status code.
 std::string get_error_message(int status, const std::string& body);

@@ -56,6 +56,9 @@ bool HttpConnection::is_request_complete() {
     const char* length = strcasestr(headers.c_str(), kLengthPrefix.data());
     uint64_t body_size =
         length != nullptr ? std::strtoull(length + kLengthPrefix.size(), nullptr, 10) : 0;
+    is_persistent_ = headers.starts_with("GET ") && headers.size() == request_.size() &&
+                     headers.find('\0') == std::string::npos && length == nullptr && !is_chunked_ &&
+                     strcasestr(headers.c_str(), "\r\nconnection: keep-alive\r\n") != nullptr;
     if (is_chunked_) body_size = kMaxBodySize;
     expected_size_ = headers.size() + (body_size <= kMaxBodySize ? body_size : 0);
   }
@@ -80,19 +83,26 @@ ssize_t HttpConnection::write(const char* source, size_t size) {
       deadline = get_monotonic_time() + kWriteTimeout;
       continue;
     }
-    if (sent_size < 0 || stopping_ || get_monotonic_time() >= deadline) return -1;
+    if (sent_size < 0 || stopping_ || get_monotonic_time() >= deadline) {
+      is_persistent_ = false;
+      return -1;
+    }
     pollfd entry{socket_.get(), poll_events_, 0};
     poll(&entry, 1, kStopCheckIntervalMs);
   }
   return static_cast<ssize_t>(size);
 }
 
-void HttpConnection::finish_response() {
+bool HttpConnection::finish_response() {
+  std::string().swap(request_);
+  expected_size_.reset();
+  consumed_size_ = 0;
+  poll_events_ = POLLIN;
+  if (std::exchange(is_persistent_, false)) return true;
   if (tls_) SSL_shutdown(tls_.get());
   ERR_clear_error();
   shutdown(socket_.get(), SHUT_WR);
-  std::string().swap(request_);
-  poll_events_ = POLLIN;
+  return false;
 }
 
 bool HttpConnection::discard_input() {

@@ -8,7 +8,7 @@
 
 namespace talvik {
 
-/// The socket of one HTTP request, with or without TLS. It buffers the whole request without
+/// The socket of an HTTP client, with or without TLS. It buffers a whole request without
 /// blocking, and cpp-httplib then parses that buffer: the library itself would hold a thread while
 /// it waits for a client, and limits neither the headers nor a chunked body.
 class HttpConnection : public httplib::Stream {
@@ -30,8 +30,11 @@ class HttpConnection : public httplib::Stream {
   int16_t get_poll_events() const { return poll_events_; }
   size_t get_buffered_size() const { return request_.size(); }
 
-  /// Ends the response and frees the request.
-  void finish_response();
+  /// True if the buffered request is a GET that asks for `Connection: keep-alive`, and has no body.
+  /// Otherwise a second request could be the unread body of a refused one, without its Origin.
+  bool is_persistent() const { return is_persistent_; }
+  /// Ends the response and frees the request. Returns true if a further request may follow.
+  bool finish_response();
   /// Returns false once the peer has closed. Closing a socket with unread input resets the
   /// connection, and the peer could lose the response.
   bool discard_input();
@@ -59,6 +62,7 @@ class HttpConnection : public httplib::Stream {
   std::string request_;
   std::optional<size_t> expected_size_;  // Known once the headers are complete.
   bool is_chunked_ = false;
+  bool is_persistent_ = false;
   size_t consumed_size_ = 0;
 };
 

@@ -103,10 +103,12 @@ bool HttpListener::handle_input(const Waiting& waiting) {
 
 void HttpListener::serve_request(const std::shared_ptr<HttpConnection>& connection) {
   if (!stopping_) handler_(*connection);
-  connection->finish_response();
+  const bool is_persistent = connection->finish_response();
   --dispatched_count_;
   const std::lock_guard lock(mutex_);
-  answered_.push_back({connection, get_monotonic_time() + kLingerTimeout, true});
+  answered_.push_back({connection,
+                       get_monotonic_time() + (is_persistent ? kRequestTimeout : kLingerTimeout),
+                       !is_persistent});
   eventfd_write(wakeup_.get(), 1);
 }
 

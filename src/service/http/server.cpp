@@ -120,11 +120,10 @@ void HttpServer::add_public_file(const std::string& path, std::string_view conte
 }
 
 void HttpServer::start() {
-  // A second request on a connection could be the unread body of a refused one, without its Origin.
   listener_.emplace(socket_.get(), tls_context_.get(), thread_count_,
                     [this](HttpConnection& connection) {
                       bool closed_by_peer = false;
-                      process_request(connection, /*close_connection=*/true, closed_by_peer,
+                      process_request(connection, !connection.is_persistent(), closed_by_peer,
                                       disable_compression_and_ranges);
                     });
 }

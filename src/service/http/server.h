@@ -18,8 +18,8 @@ struct HttpError : std::runtime_error {
 void set_json_body(httplib::Response& response, const nlohmann::json& body);
 
 /// The HTTP server on the `http_port` of a node. It speaks HTTPS if `security.tls_directory` is
-/// set, applies the AccessPolicy, limits the size and duration of requests, and serves one request
-/// per connection. Every error has a JSON body; an InputError from a handler has status 400.
+/// set, applies the AccessPolicy, and limits the size and duration of requests.
+/// Every error has a JSON body; an InputError from a handler has status 400.
 /// Declare it after the data that its handlers use: its destructor waits for them.
 class HttpServer : public httplib::Server {
  public:
