@@ -37,6 +37,13 @@ a load average near 100, with runs of a fraction of a second.
 A first version of the script timed each command in turn, and showed 94 and 123 ms for two of them after 500 runs.
 With the commands interleaved, the difference vanished.
 
+## Latency of an earlier run
+
+A latency needs the ledger and the trigger record, which are on different nodes, so no run summary has it.
+A histogram in each luminosity record would be cheap to read, but a manager loses its part at a failover,
+exactly when the tail is made. A storage node therefore computes the quantiles with the audit's code. That
+reads the whole trigger record, 14 GB for ten hours, so the console does it only on a click.
+
 ## Live samples
 
 Only filters see rejected events. They have no port, and fragments must not pass through managers, so the samples

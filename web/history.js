@@ -10,10 +10,12 @@ const MAX_SHOWN_BLOCKS = 1000;
 const MAX_LOG_ENTRIES = 200;
 const RUNS_PER_PAGE = 20;
 const REFRESH_INTERVAL_MS = 5000;
+const LATENCY_POLL_INTERVAL_MS = 1000;
 const COUNT_NAMES = ["triggered", "accepted", "rejected", "incomplete", "vetoed"];
 
 let currentRun = 0;
 let selectedRun = null;  // Null follows the current run.
+let latencyRun = null;  // The stopped run that the details show.
 let runPageIndex = 0;
 let commandCount = 0;
 
@@ -57,6 +59,38 @@ function describeSummary(summary) {
     `${formatPercent(summary.dead_time_fraction)} dead time`].join(" · ");
 }
 
+function describeLatency({ latency_ms: quantiles, late, unknown_latency: unknownCount }) {
+  if (quantiles.max === null) return "The latency is unknown.";
+  const labels = { p50: "Latency: median", p99: "99%", p999: "99.9%", max: "maximum" };
+  return [
+    ...Object.entries(labels).map(([name, label]) => `${label} ${formatMilliseconds(quantiles[name] / 1000)}`),
+    `${formatCount(late - unknownCount)} events over 250 ms`,
+    ...(unknownCount ? [`${formatCount(unknownCount)} unknown`] : [])].join(" · ");
+}
+
+function setLatencyRun(run) {
+  if (run === latencyRun) return;
+  latencyRun = run;
+  getElement("compute-latency").hidden = run === null;
+  setNote("latency-note", "");
+}
+
+async function showLatency(run) {
+  if (run !== latencyRun) return;
+  getElement("compute-latency").hidden = true;
+  try {
+    const answer = await fetchResource(`/v1/runs/${run}/latency`);
+    if (run !== latencyRun) return;
+    setNote("latency-note", answer.complete ? describeLatency(answer)
+      : `Computing the latency: ${formatCount(answer.scanned_events)} events so far`);
+    if (!answer.complete) setTimeout(showLatency, LATENCY_POLL_INTERVAL_MS, run);
+  } catch (error) {
+    if (run !== latencyRun) return;
+    setNote("latency-note", error.message, true);
+    getElement("compute-latency").hidden = false;
+  }
+}
+
 function createLogRow(entry) {
   const kind = ["command", "cleared"].includes(entry.kind) ? entry.kind : entry.severity;
   return [formatTime(entry.unix_time_s), entry.run, createElement("span", kind, kind),
@@ -92,6 +126,7 @@ const refreshDetails = createRefresher(REFRESH_INTERVAL_MS, async () => {
   if (requestedRun !== selectedRun) return;
   renderDetails(summary?.luminosity_blocks ?? [], log.entries);
   setNote("summary-note", summary ? describeSummary(summary) : "");
+  setLatencyRun(summary?.state === "stopped" ? run : null);
 }, (error) => {
   renderDetails([], []);
   setNote("summary-note", error.message, true);
@@ -99,6 +134,7 @@ const refreshDetails = createRefresher(REFRESH_INTERVAL_MS, async () => {
 
 function selectRun(run) {
   selectedRun = run;
+  setLatencyRun(null);
   getElement("lookup-run").value = run ?? "";
   renderDetails([], []);
   for (const id of ["summary-note", "event-result"]) setNote(id, "");
@@ -139,6 +175,7 @@ async function showEvent(run, number) {
 }
 
 export function initializeHistory() {
+  getElement("compute-latency").onclick = () => showLatency(latencyRun);
   getElement("follow-current").onclick = () => selectRun(null);
   getElement("newer-runs").onclick = () => { runPageIndex = Math.max(0, runPageIndex - 1); };
   getElement("older-runs").onclick = () => { ++runPageIndex; };

@@ -111,6 +111,9 @@ def test_commands_name_their_run_and_their_user(cluster, browser):
     assert "latency" in browser.find("#event-result").text
     browser.wait_for_text("#summary-title", "of run 1, not of the current run 2")
     browser.wait_for_text("#summary-note", "UTC · stopped")
+    browser.find("#compute-latency").click()
+    browser.wait_for_text("#latency-note", "Latency: median")
+    assert not re.search("NaN|undefined", browser.find("#latency-note").text)
     assert "first" in browser.find("#log").text and "drain" not in browser.find("#log").text
     browser.find("#follow-current").click()
     browser.wait_for_text("#summary-note", "running")

@@ -1,12 +1,14 @@
 """Every second of a run is live, dead or paused, and every loss of trigger times is declared."""
 
 import json
+import resource
 import signal
 import struct
 import time
 
 import pytest
 
+from control_api import request_from_active_manager
 from harness import create_fault, wait_until
 
 OUTAGE_S = 2.5
@@ -72,16 +74,22 @@ def compute_crc32c(data):
     return checksum ^ 0xFFFFFFFF
 
 
-def remove_first_times(path):
-    """Leaves the record as a trigger does that repairs its first chunk, and dies before a claim."""
+def edit_first_chunk(path, edit_body):
+    """Replaces the body of a trigger record's first chunk, and returns the old one."""
     contents = path.read_bytes()
     size, = struct.unpack_from("<I", contents, 10)
-    body = contents[14:14 + size]
-    first_event, end_event = struct.unpack_from("<QQ", body, 24)
-    body = body[:-2 - 4 * (end_event - first_event) - 4] + bytes(4) + body[-2:]
+    body = edit_body(contents[14:14 + size])
     record = contents[4:10] + struct.pack("<I", len(body)) + body
     path.write_bytes(struct.pack("<I", compute_crc32c(record)) + record + contents[14 + size:])
-    return end_event
+    return contents[14:14 + size]
+
+
+def remove_first_times(path):
+    """Leaves the record as a trigger does that repairs its first chunk, and dies before a claim."""
+    def remove_times(body):
+        first_event, end_event = struct.unpack_from("<QQ", body, 24)
+        return body[:-2 - 4 * (end_event - first_event) - 4] + bytes(4) + body[-2:]
+    return struct.unpack_from("<Q", edit_first_chunk(path, remove_times), 32)[0]
 
 
 def test_declare_damage_that_an_earlier_process_repaired(cluster):
@@ -94,3 +102,34 @@ def test_declare_damage_that_an_earlier_process_repaired(cluster):
     report = json.loads(cluster.call("audit", cluster.data_directory, "--run", 1, "--json").stdout)
     assert [(loss["recorded_end"], loss["known_end"])
             for loss in report["runs"][0]["trigger_restarts"]] == [(0, end_event)]
+
+
+def test_report_latency_as_unknown_without_the_trigger_record(cluster):
+    expected = cluster.run()
+    cluster.up()
+
+    def query_latency():
+        answer = json.loads(request_from_active_manager(cluster, "/v1/runs/1/latency"))
+        return answer["complete"] and answer
+
+    directory = cluster.data_directory / "trigger-0/run-000001"
+    directory.rename(cluster.directory / "record")
+    summary = cluster.call("summary", cluster.data_directory, "--json", check=False).stdout
+    assert json.loads(summary)["latency_ms"]["p50"] is None
+    assert wait_until(query_latency)["latency_ms"]["p50"] is None
+
+    (cluster.directory / "record").rename(directory)
+    answer = wait_until(query_latency)
+    for name in ("latency_ms", "accepted_latency_ms", "late", "unknown_latency"):
+        assert answer[name] == expected[name]
+
+
+def test_name_trigger_record_that_claims_years(cluster):
+    cluster.run()
+    path = cluster.data_directory / "trigger-0/run-000001/block-000000.tvt"
+    end_time = struct.pack("<q", 10 * 365 * 86400 * 10**9)
+    edit_first_chunk(path, lambda body: body[:16] + end_time + body[24:])
+    result = cluster.call(
+        "audit", cluster.data_directory, check=False,
+        preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CPU, (5, 5)))
+    assert result.returncode == 1 and "block-000000.tvt claims the time" in result.stdout

@@ -11,5 +11,7 @@ inline constexpr size_t kMaxSegmentReadSize = 8 << 20;
 inline constexpr size_t kMaxSegmentRangeCount = 256;
 /// The status of a request for a file that does not exist.
 inline constexpr int kNoContentStatus = 204;
+/// A thread that scans files has a lower priority than data taking.
+inline constexpr int kScanNiceness = 19;
 
 }  // namespace talvik

@@ -31,13 +31,15 @@ std::vector<uint16_t> rank_storage_nodes(const ClusterStatus& status) {
 }
 
 /// Gets `path` from a storage node whose archive holds every entry that `status` covers. Returns
-/// `std::nullopt` if that node has no such resource.
+/// `std::nullopt` if that node has no such resource. It asks the nodes `indices` in turn, and by
+/// default all that report.
 std::optional<json> query_archive(const Config& config, const ClusterStatus& status,
-                                  const std::string& path, QueryParameters parameters = {}) {
+                                  const std::string& path, QueryParameters parameters = {},
+                                  std::vector<uint16_t> indices = {}) {
   parameters.erase("min_sequence");
   parameters.emplace("min_sequence", std::to_string(status.sequence));
   const std::string target = httplib::append_query_params(path, parameters);
-  const std::vector<uint16_t> indices = rank_storage_nodes(status);
+  if (indices.empty()) indices = rank_storage_nodes(status);
   const Time deadline = get_monotonic_time() + kQueryTimeout;
   std::string failure = "none is reporting";
   for (size_t attempt = 0; !indices.empty() && get_monotonic_time() < deadline; ++attempt) {
@@ -45,7 +47,7 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
     const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
     if (result && result->status == 200) return json::parse(result->body);
     if (result && result->status == 404) return std::nullopt;
-    if (result && (result->status == 400 || result->status == 410)) {
+    if (result && (result->status == 400 || result->status == 409 || result->status == 410)) {
       throw HttpError(result->status, get_error_message(result->status, result->body));
     }
     failure = describe_http_failure(config, node, result);
@@ -123,6 +125,17 @@ json query_run_summary(const Config& config, const ClusterStatus& status, RunNum
   auto summary = query_archive(config, status, fmt::format("/v1/runs/{}/summary", run));
   if (!summary) throw_unknown_run(status, run);
   return std::move(*summary);
+}
+
+json query_run_latency(const Config& config, const ClusterStatus& status, RunNumber run) {
+  // Each repetition of the query must reach the node that has begun the scan.
+  std::vector<uint16_t> indices = rank_storage_nodes(status);
+  std::erase_if(indices, [&](uint16_t index) { return !status.storage_nodes[index].up; });
+  if (!indices.empty()) indices = {std::ranges::min(indices)};
+  auto latency =
+      query_archive(config, status, fmt::format("/v1/runs/{}/latency", run), {}, indices);
+  if (!latency) throw_unknown_run(status, run);
+  return std::move(*latency);
 }
 
 json forward_shift_query(const Config& config, const ClusterStatus& status, const std::string& path,

@@ -25,6 +25,9 @@ void add_trigger_members(nlohmann::json& outcome, const nlohmann::json& trigger)
 /// Returns the counts and dead time of `run` by luminosity block. Throws HttpError.
 nlohmann::json query_run_summary(const Config& config, const ClusterStatus& status, RunNumber run);
 
+/// Returns the answer of a storage node's LatencyScanner. Throws HttpError.
+nlohmann::json query_run_latency(const Config& config, const ClusterStatus& status, RunNumber run);
+
 /// Passes GET `path`, one of kShiftQueryPaths, to a storage node. Throws HttpError.
 nlohmann::json forward_shift_query(const Config& config, const ClusterStatus& status,
                                    const std::string& path, QueryParameters parameters);

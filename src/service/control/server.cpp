@@ -69,6 +69,8 @@ class ControlServer::Implementation {
                 bind_archive_handler(&Implementation::serve_event));
     server_.Get(R"(/v1/runs/(\d{1,30})/summary)",
                 bind_archive_handler(&Implementation::serve_run_summary));
+    server_.Get(R"(/v1/runs/(\d{1,30})/latency)",
+                bind_archive_handler(&Implementation::serve_run_latency));
     for (const char* path : kShiftQueryPaths) {
       server_.Get(path, bind_archive_handler(&Implementation::serve_shift_query));
     }
@@ -139,7 +141,7 @@ class ControlServer::Implementation {
       response.set_header(kUnconfirmedEpochHeader, std::to_string(status.epoch));
     }
     set_json_body(response,
-                  create_status_document(config_, std::move(status),
+                  create_status_document(*members_.load(), std::move(status),
                                          monitor_.get_history().get_recent_activity(), detail));
   }
 
@@ -159,6 +161,12 @@ class ControlServer::Implementation {
     const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
     set_json_body(response,
                   query_run_summary(*members_.load(), get_active_status(request, response), run));
+  }
+
+  void serve_run_latency(const Request& request, Response& response) const {
+    const auto run = parse_parameter<RunNumber>(request.matches[1], "run");
+    set_json_body(response,
+                  query_run_latency(*members_.load(), get_active_status(request, response), run));
   }
 
   void serve_shift_query(const Request& request, Response& response) const {

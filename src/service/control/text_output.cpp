@@ -18,7 +18,12 @@ std::string get_text(const json& value) {
 /// Escapes control characters, so that a comment can neither forge a line nor control the terminal.
 std::string escape_text(const json& value) {
   const std::string quoted = fmt::format("{:?}", get_text(value));
-  return quoted.substr(1, quoted.size() - 2);
+  std::string text;
+  for (const char character : std::string_view(quoted).substr(1, quoted.size() - 2)) {
+    if (character == '"') text.pop_back();  // The result is not quoted, so it needs no backslash.
+    text += character;
+  }
+  return text;
 }
 
 std::string format_utc_time(const json& unix_time_s) {

@@ -9,8 +9,10 @@
 #include "offline/query/queries.h"
 #include "offline/query/statistics.h"
 #include "offline/scan/data_routes.h"
+#include "offline/scan/data_source.h"
 #include "offline/scan/local_scanner.h"
 #include "offline/scan/parallel.h"
+#include "service/data/latency_scanner.h"
 #include "service/data/shift_queries.h"
 #include "service/http/server.h"
 
@@ -24,7 +26,6 @@ using nlohmann::json;
 constexpr size_t kServerThreadCount = 8;
 constexpr Duration kIndexLockTimeout = 1s;
 constexpr Duration kIndexInterval = 30s;
-constexpr int kScanNiceness = 19;
 
 uint64_t get_parameter(const Request& request, const char* name) {
   return parse_parameter<uint64_t>(request.get_param_value(name), name);
@@ -70,6 +71,12 @@ Bytes run_at_low_priority(const std::function<Bytes()>& scan) {
       .get();
 }
 
+void check_not_retired(const Ledger& ledger, RunNumber run) {
+  if (run > 0 && ledger.is_retired(run)) {
+    throw HttpError(410, fmt::format("run={} is retired: read its transferred files", run));
+  }
+}
+
 /// Answers 404 if `query` finds no such run or event.
 json run_query(const std::function<json()>& query) {
   try {
@@ -94,6 +101,7 @@ class DataServer::Implementation {
     } else {
       add_file_routes();
       add_scan_routes();
+      latency_scanner_.emplace(open_cluster_source(config).trigger);
       add_query_routes();
       indexer_ = start_periodic_task("indexing the last run", kIndexInterval,
                                      [this] { index_last_run(); });
@@ -208,9 +216,7 @@ class DataServer::Implementation {
   void add_query_routes() {
     add_ledger_query(R"(/v1/runs/(\d+)/events/(\d+))", [](const Request& request, auto& ledger) {
       const RunNumber run = get_run(request);
-      if (run > 0 && ledger.is_retired(run)) {
-        throw HttpError(410, fmt::format("run={} is retired: read its transferred files", run));
-      }
+      check_not_retired(ledger, run);
       const EventNumber event = get_event(request);
       return run_query([&] { return query_outcome(ledger, run, event); });
     });
@@ -218,6 +224,11 @@ class DataServer::Implementation {
       const RunNumber run = get_run(request);
       const auto lock = lock_index_reader();
       return run_query([&] { return format_run_index(index_reader_.read_index(ledger, run)); });
+    });
+    add_ledger_query(R"(/v1/runs/(\d+)/latency)", [this](const Request& request, auto& ledger) {
+      const RunNumber run = get_run(request);
+      check_not_retired(ledger, run);
+      return run_query([&] { return latency_scanner_->query_latency(ledger, run); });
     });
     for (const char* path : kShiftQueryPaths) {
       add_ledger_query(path, [this, path](const Request& request, auto& ledger) {
@@ -272,6 +283,7 @@ class DataServer::Implementation {
   std::timed_mutex index_mutex_;
   RunIndexReader index_reader_;    ///< Guarded by `index_mutex_`.
   uint64_t indexed_sequence_ = 0;  ///< Used only by `indexer_`.
+  std::optional<LatencyScanner> latency_scanner_;
   HttpServer server_;
   std::jthread indexer_;
 };
