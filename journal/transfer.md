@@ -56,6 +56,20 @@ locks on one file share the work by demand, and the kernel frees them. An instan
 has verified itself, and keeps a block's lock until it is pruned; otherwise each instance would read
 every other one's blocks again. Correctness does not depend on the locks.
 
+A process that hangs keeps its locks, and since pruning is a prefix, that stopped it for all instances.
+Another instance now does the block without the lock after a timeout. A fixed timeout would repeat every
+block at production size, where one takes minutes, so it grows with the instance's own slowest block.
+Only a lock's holder removes partial files; otherwise two slow instances could delete each other's work
+for ever.
+
+## What an independent check found
+
+| Input | Result | Change |
+|---|---|---|
+| `--allow-lost-events --prune` with a cluster file from before two storage nodes were added | Events on the new nodes counted as lost, and were pruned | A loss needs an answer from every node that the ledger knows, except retired ones. The first fix asked only the outcome's two nodes, and its test still lost a block: a job reads most outcomes without their relocations |
+| The destination is unmounted under `--follow --prune` | The directories were created again below the mount point, and blocks were pruned | Each job checks the run's identity file before and after its work |
+| `--prune --retire` to a second destination, for a pruned run | The log said "verified at" a directory without events | A pruned run is not pruned again, and the transfer says which blocks it lacks |
+
 ## Speed
 
 `bench/measure_transfer.py`: 2.37 GB in 1 MB events, one disk for source and destination, on a 32-core
@@ -70,8 +84,12 @@ machine with a load average of 30 to 70. Single runs, so the CPU time says more 
 I expected the HTTP client's copies to dominate. The profile gave 35% to the read-back's page cache
 allocation. Of what is left, the largest part is the HTTP library's `poll` and `recv` for each 4 kB,
 which is compiled into Debian's build. The wall time is bound by the disk, which moves each byte three
-times here. HTTPS cost 14.8 s instead of 8.3 s; each request opens a connection, and connection reuse
-was not tried.
+times here. HTTPS cost 14.8 s instead of 8.3 s while each request opened a connection.
 
 Four times larger reads, to save handshakes, gave 10.5 instead of 12.1 CPU seconds with HTTPS, but 6.3
 instead of 5.5 without, and twice the memory. They were not kept.
+
+Reusing connections, by itself: for 1.2 GB with 4 jobs over HTTPS, 6.3 to 7.8 CPU seconds became 3.3 to
+4.0 (six transfers each, alternating in threes, load average 55 to 100). Plain HTTP takes 2.4 to 2.7.
+The server keeps a connection only after a GET without a body, so that the unread body of a refused
+command can never be taken for a request.

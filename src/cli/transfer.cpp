@@ -4,6 +4,7 @@
 
 #include "cli/data_options.h"
 #include "config/load.h"
+#include "config/membership.h"
 #include "deploy/data_directory.h"
 #include "offline/transfer/durable_destination.h"
 #include "service/control/client.h"
@@ -29,6 +30,38 @@ void submit_command(ControlClient& client, Command command) {
       fmt::format("{} is not confirmed: {}", describe_command(command), result.message));
 }
 
+void set_members(TransferOptions& options, const Config& cluster) {
+  options.has_cluster_file = true;
+  options.cluster_directories = list_cluster_directories(cluster);
+  options.retired_nodes = {cluster.retired_nodes.begin(), cluster.retired_nodes.end()};
+}
+
+/// A TransferOptions::reload_members that follows the changes of a cluster file.
+class MemberReloader {
+ public:
+  MemberReloader(std::filesystem::path path, Config cluster)
+      : path_(std::move(path)), cluster_(std::move(cluster)) {}
+
+  void operator()(Dataset& source, TransferOptions& options) {
+    std::error_code error;
+    const auto write_time = std::filesystem::last_write_time(path_, error);
+    if (error || std::exchange(write_time_, write_time) == write_time) return;
+    try {
+      adopt_members(cluster_, load_config(path_));
+    } catch (const std::runtime_error& failure) {
+      return options.print_error(
+          fmt::format("the change of {} is ignored: {}", path_.string(), failure.what()));
+    }
+    source.storage_nodes = open_cluster_source(cluster_).storage_nodes;
+    set_members(options, cluster_);
+  }
+
+ private:
+  std::filesystem::path path_;
+  Config cluster_;
+  std::optional<std::filesystem::file_time_type> write_time_;
+};
+
 int run_transfer(Arguments arguments) {
   DataOptions& data = arguments.data;
   TransferOptions& options = arguments.transfer;
@@ -41,7 +74,8 @@ int run_transfer(Arguments arguments) {
   if (!data.cluster_file.empty()) {
     cluster = load_config(data.cluster_file);
     options.publication_timeout = cluster->storage.segment_max_age + kPublicationMargin;
-    options.cluster_directories = list_cluster_directories(*cluster);
+    set_members(options, *cluster);
+    options.reload_members = MemberReloader(data.cluster_file, *cluster);
     if (options.prune) client.emplace(*cluster);
   } else if (data.directory.empty()) {
     throw InputError("expected --config CLUSTER_FILE or --data DIRECTORY");

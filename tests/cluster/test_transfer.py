@@ -1,8 +1,10 @@
 """`talvik transfer` on running clusters, and the cost of a long history."""
 
+import fcntl
 import json
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -12,9 +14,10 @@ from pathlib import Path
 import h5py
 import pytest
 
-from control_api import OPENER, get_active_origin, read_token
+from control_api import OPENER, get_active_origin, read_token, request_from_active_manager
 from harness import BINARY, TIMEOUT_SECONDS, create_fault, wait_until
-from selection_support import find_plugin, stop_run
+from selection_support import find_alarm, find_plugin, stop_run
+from small_disks import start_with_small_disks
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -74,22 +77,6 @@ def check_each_event_once_in_each_stream(cluster, destination):
             event[is_member].tolist()), stream
 
 
-def start_with_small_disks(cluster, settings, faults, capacity):
-    """Starts the cluster in a mount namespace in which each storage node has `capacity` bytes."""
-    mounts = []
-    for index in range(settings["cluster.storage_nodes"]):
-        (cluster.data_directory / f"storage-{index}").mkdir(exist_ok=True)
-        mounts.append(f"mount -t tmpfs -o size={capacity} tmpfs storage-{index}")
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c",
-               " && ".join([*mounts, 'exec "$@"']), "sh"]
-    if subprocess.run([*command, "true"], cwd=cluster.data_directory).returncode != 0:
-        pytest.skip("this user cannot create a mount namespace")
-    result = subprocess.run(
-        [*command, BINARY, "up", cluster.write_scenario(settings, faults), "--data", "."],
-        cwd=cluster.data_directory, env=cluster.environment, capture_output=True, text=True)
-    assert result.returncode == 0, result.stdout + result.stderr
-
-
 def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
         cluster, start_transfer, tmp_path):
     capacity = 16_000_000
@@ -99,7 +86,8 @@ def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
                 "trigger.luminosity_block": "300ms"}
     cluster.up(settings)  # The launcher refuses node directories without its cluster file.
     cluster.down()
-    start_with_small_disks(cluster, settings, [LOSSY_SOURCE], capacity)
+    start_with_small_disks(cluster, settings, [LOSSY_SOURCE],
+                           {f"storage-{index}": capacity for index in range(3)})
     destination = tmp_path / "tier-0"
     arguments = [destination, "--run", 1, "--prune", "--redundant"]
     cluster.control("start")
@@ -215,6 +203,88 @@ def test_prune_nothing_while_the_destination_cannot_be_written(cluster, tmp_path
     cluster.call("audit", tmp_path / "tier-0")
 
 
+def count_pruned_blocks(cluster):
+    summary = json.loads(request_from_active_manager(cluster, "/v1/runs/1/summary"))
+    return summary["pruned_blocks"]
+
+
+def test_take_over_the_work_of_an_instance_that_hangs(cluster, start_transfer, tmp_path):
+    cluster.up(SETTINGS)
+    take_run(cluster, 1000)
+    directory = tmp_path / "tier-0/run-000001"
+    (directory / "partial/block-000001.0").mkdir(parents=True)
+    with (directory / "transfer.lock").open("w") as lock_file:
+        fcntl.lockf(lock_file, fcntl.LOCK_EX, 2, 1)  # Luminosity blocks 1 and 2.
+        transfer = start_transfer(directory.parent, "--run", 1, "--prune", "--redundant")
+        assert transfer.wait(TIMEOUT_SECONDS) == 0
+    output = (tmp_path / "transfer-0.txt").read_text()
+    assert "taking over luminosity_block=1" in output and "run=1 is pruned\n" in output
+    assert not list((directory / "partial").iterdir())
+    cluster.call("audit", directory.parent)
+
+
+def test_prune_nothing_while_the_destination_is_absent(cluster, start_transfer, tmp_path):
+    cluster.up(SETTINGS)
+    destination = tmp_path / "tier-0"
+
+    def set_destination(name):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / "link").symlink_to(name)
+        (tmp_path / "link").replace(destination)
+
+    set_destination("volume")
+    transfer = start_transfer(destination, "--run", 1, "--prune", "--redundant")
+    cluster.control("start")
+    wait_until(lambda: count_pruned_blocks(cluster))
+    set_destination("empty-mount-point")
+    cluster.wait_for_events(1500)
+    wait_until(lambda: "has disappeared" in (tmp_path / "transfer-0.txt").read_text()
+               or list(destination.glob("*/blocks/*")))
+    set_destination("volume")
+    stop_run(cluster)
+    assert transfer.wait(TIMEOUT_SECONDS) == 0
+    cluster.call("audit", tmp_path / "volume")
+
+    # The log must not claim that a later destination has the events.
+    output = cluster.call("transfer", tmp_path / "later", "--config", cluster.config_path,
+                          "--prune", "--redundant", "--retire").stdout
+    assert "were pruned earlier, and are not at" in output
+    assert "/later" not in cluster.call("log", "--config", cluster.config_path).stdout
+
+
+def test_follow_added_and_retired_storage_nodes(cluster, start_transfer, tmp_path):
+    settings = {**SETTINGS, "cluster.storage_nodes": 2, "storage.timeout": "2s"}
+    cluster.up(settings)
+    stale_file = shutil.copy(cluster.config_path, tmp_path)
+    transfer = start_transfer(tmp_path / "tier-0", "--run", 1)
+    subscription = talvik.subscribe(cluster.config_path, timeout=60)
+    cluster.control("start")
+    wait_until(lambda: sum_transferred_bytes(tmp_path / "tier-0"))
+    for retired in ([], ["storage:0"], ["storage:0-1"]):
+        settings |= {"cluster.storage_nodes": 4, "cluster.retired": retired}
+        cluster.call("reload", cluster.write_scenario(settings), "--data", cluster.data_directory)
+    assert next(subscription).run == 1
+    cluster.wait_for_events(300)
+    stop_run(cluster)
+    assert transfer.wait(TIMEOUT_SECONDS) == 0
+    cluster.call("audit", tmp_path / "tier-0")
+
+    # Retired nodes do not keep an operator from accepting a loss.
+    take_run(cluster)
+    for directory in cluster.data_directory.glob("storage-*/events/run-000002"):
+        shutil.rmtree(directory)
+    lossy = ["transfer", tmp_path / "lossy", "--allow-lost-events", "--prune", "--redundant"]
+    output = cluster.call(*lossy, "--run", 2, "--jobs", 64, "--config", cluster.config_path).stdout
+    assert "run=2 is pruned\n" in output
+
+    # Events on nodes that a stale cluster file lacks are not lost.
+    cluster.call("reload", cluster.write_scenario({**settings, "cluster.retired": []}), "--data",
+                 cluster.data_directory)
+    result = cluster.call(*lossy, "--run", 1, "--jobs", 64, "--config", stale_file, check=False)
+    assert count_pruned_blocks(cluster) == 0
+    assert result.returncode == 1 and "is not in the cluster file" in result.stderr
+
+
 def test_retire_runs_and_keep_their_summaries(cluster, tmp_path):
     cluster.up({**SETTINGS, "cluster.managers": 1})
     fill_ledger_files(cluster, 2)
@@ -271,6 +341,10 @@ def test_need_no_ledger_file_of_an_earlier_run(cluster, tmp_path):
     for command in (["summary"], ["audit"], ["outcomes"], ["copy", "--to", tmp_path / "second"]):
         cluster.call(*command, cluster.data_directory, "--run", 2)
     assert cluster.run()["runs"][-1]["run"] == 3
+    cluster.up({"storage.scrub_interval": "200ms"})
+    status = cluster.wait_for_status(lambda status: find_alarm(status, "ledger_loss"))
+    assert "lacking 1 ledger files" in find_alarm(status, "ledger_loss")["message"]
+    cluster.down()
     result = cluster.call("audit", cluster.data_directory, "--run", 1, check=False)
     assert result.returncode == 1 and "000000001.tvl" in result.stdout
 

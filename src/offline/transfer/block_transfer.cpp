@@ -28,7 +28,7 @@ class BlockWriter {
     manifest_ = {expected.description.start.run, interval.luminosity_block, interval.first_event,
                  interval.end_event};
     for (const RunDirectory& directory : directories) {
-      targets_.emplace_back(directory, fmt::format("block-{:06}", interval.luminosity_block));
+      targets_.emplace_back(directory, get_partial_block_name(interval.luminosity_block));
     }
     for (const std::string& stream : paths_.list_streams()) {
       std::vector<fs::path> paths;
@@ -101,6 +101,28 @@ const BlockOutcome* wait_for_publication(BatchFinder& finder, const ExpectedBloc
   return nullptr;
 }
 
+/// Throws if an event of `expected` that could not be read may still have a good copy.
+void confirm_loss(const Dataset& source, const ExpectedBlock& expected,
+                  const TransferOptions& options) {
+  for (const auto& [node, files] : source.storage_nodes) {
+    // This throws if the node is unreachable.
+    if (!options.retired_nodes.contains({Role::kStorage, node})) files->count_ledger_files();
+  }
+  const LedgerSummary ledger = Ledger(source).get_summary();
+  const RunNumber run = expected.description.start.run;
+  const uint32_t block = expected.description.block.interval.luminosity_block;
+  if (options.has_cluster_file && ledger.storage_nodes.size() > source.storage_nodes.size()) {
+    throw std::runtime_error(
+        fmt::format("run={} luminosity_block={} may have events on storage:{}, which is not in the "
+                    "cluster file",
+                    run, block, source.storage_nodes.size()));
+  }
+  if (ledger.is_pruned(run) || ledger.retention.get_prune(run).block_count > block) {
+    throw std::runtime_error(
+        fmt::format("run={} luminosity_block={} was pruned by another process", run, block));
+  }
+}
+
 VerifiedBlock write_block(const Dataset& source, const ExpectedBlock& expected,
                           const std::vector<RunDirectory>& directories,
                           const TransferOptions& options) {
@@ -125,8 +147,7 @@ VerifiedBlock write_block(const Dataset& source, const ExpectedBlock& expected,
         return reader->read_event();
       } catch (const std::runtime_error&) {
         if (!options.allow_lost_events) throw;
-        // This throws if a node is unreachable, whose copy may be good.
-        for (const NodeFilesPointer& node : source.list_archives()) node->count_ledger_files();
+        confirm_loss(source, expected, options);
       }
     }
   };
@@ -144,6 +165,13 @@ std::vector<fs::path> list_block_directories(const RunDirectory& directory,
   }
   paths.insert(paths.end(), {paths.back().parent_path(), directory.get_path()});
   return paths;
+}
+
+/// A transfer must not continue into the empty mount point of a destination that was unmounted.
+void check_identity_exists(const RunDirectory& directory) {
+  if (fs::exists(directory.get_identity_path())) return;
+  throw std::runtime_error(fmt::format("{} has disappeared; check that the destination is mounted",
+                                       directory.get_identity_path().string()));
 }
 
 /// Returns `std::nullopt` if the block must be written.
@@ -190,6 +218,7 @@ TransferredBlock transfer_block(const Dataset& source, const ExpectedBlock& expe
   }
   std::vector<RunDirectory> incomplete;
   for (const RunDirectory& directory : directories) {
+    check_identity_exists(directory);
     const std::optional<VerifiedBlock> verified = verify_existing_block(directory, expected);
     if (verified && verified->lost_count == 0) {
       result.verified = *verified;
@@ -205,6 +234,7 @@ TransferredBlock transfer_block(const Dataset& source, const ExpectedBlock& expe
       if (options.prune) check_durable_destination(path, options.cluster_directories);
       sync_path(path);
     }
+    check_identity_exists(directory);
   }
   return result;
 }
@@ -213,15 +243,18 @@ void transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run
                       uint32_t block_count, const std::vector<RunDirectory>& directories,
                       const TransferOptions& options) {
   for (const RunDirectory& directory : directories) {
-    const PartialDirectory partial(directory, "records");
+    check_identity_exists(directory);
+    const PartialDirectory partial(directory, kPartialRecordsName);
     const fs::path records = directory.get_records_path();
+    // Records that another process publishes from now on are good, and must stay.
+    const bool existed = fs::exists(records);
     if (audit_records(records, options)) {
       copy_run_records(source, ledger, run, partial.get_path(records));
       if (const auto error = audit_records(partial.get_path(records), options)) {
         throw std::runtime_error(
             fmt::format("the records of run={} fail the audit: {}", run, *error));
       }
-      fs::remove_all(records);
+      if (existed) fs::remove_all(records);
       partial.publish_path(records);
     }
     partial.publish_text(directory.get_completion_path(), format_completion(block_count));

@@ -41,11 +41,20 @@ void evict_file(const fs::path& path) {
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
+std::string get_partial_block_name(uint32_t block) {
+  return fmt::format("{}{:06}", kPartialBlockPrefix, block);
+}
+
+void remove_partial_directories(const RunDirectory& run, const std::string& prefix) {
+  const fs::path parent = run.get_path() / "partial";
+  for (const std::string& name : list_names(parent)) {
+    std::error_code still_in_use;
+    if (name.starts_with(prefix)) fs::remove_all(parent / name, still_in_use);
+  }
+}
+
 PartialDirectory::PartialDirectory(const RunDirectory& run, const std::string& name)
     : path_(run.get_path() / "partial" / fmt::format("{}.{:016x}", name, draw_system_random())) {
-  for (const std::string& existing : list_names(path_.parent_path())) {
-    if (existing.starts_with(name + ".")) fs::remove_all(path_.parent_path() / existing);
-  }
   create_durable_directories(path_.parent_path());
   fs::create_directory(path_);
 }

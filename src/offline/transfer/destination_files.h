@@ -12,10 +12,17 @@ void create_run_directory(const RunDirectory& directory, const RunIdentity& iden
 /// Syncs the file `path`, and evicts it from the page cache, so that a read comes from the disk.
 void evict_file(const std::filesystem::path& path);
 
+/// The names of PartialDirectory objects.
+inline constexpr const char* kPartialRecordsName = "records";
+inline constexpr const char* kPartialBlockPrefix = "block-";
+std::string get_partial_block_name(uint32_t block);
+
+/// Removes each PartialDirectory, of any process, whose name starts with `prefix`.
+void remove_partial_directories(const RunDirectory& run, const std::string& prefix);
+
 /// Holds unfinished files. Its destructor removes what was not published.
 class PartialDirectory {
  public:
-  /// Removes what earlier processes left under the same `name`, so the caller must hold its lock.
   PartialDirectory(const RunDirectory& run, const std::string& name);
   PartialDirectory(const PartialDirectory&) = delete;
   PartialDirectory& operator=(const PartialDirectory&) = delete;

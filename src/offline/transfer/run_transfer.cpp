@@ -7,6 +7,9 @@ namespace {
 
 constexpr uint32_t kRecordsLockIndex = UINT32_MAX;
 constexpr uint32_t kMaxRetryDoublings = 4;
+constexpr Duration kMinLockTimeout = 15s;
+/// The lock timeout grows by this multiple of the longest job, so that slow work is not repeated.
+constexpr int kLockTimeoutFactor = 2;
 constexpr size_t kMaxCommentSize = 500;
 
 }  // namespace
@@ -56,6 +59,7 @@ RunTransfer::Status RunTransfer::advance_stages(bool is_oldest) {
   pruned_count_ = std::max(
       pruned_count_,
       is_pruned ? block_count : ledger.get_summary().retention.get_prune(run_).block_count);
+  is_run_pruned_ |= is_pruned;
   if (!locks_) open_directories();
   if (is_pruning_) prune_blocks();
   if (!advance_blocks()) return kUnfinished;
@@ -81,20 +85,53 @@ void RunTransfer::open_directories() {
   for (const std::filesystem::path& destination : options_.destinations) {
     create_run_directory(directories_.emplace_back(destination, run_),
                          {run_, compute_run_id(index_->start), pruned_count_});
+    const std::optional<RunIdentity> identity = directories_.back().read_identity();
+    if (identity && identity->first_block > 0) {
+      options_.print_progress(fmt::format(
+          "run={}: the luminosity blocks below {} were pruned earlier, and are not at {}", run_,
+          identity->first_block, destination.string()));
+    }
   }
   next_block_ = pruned_count_;
   locks_.emplace(directories_.front());
 }
 
-bool RunTransfer::can_start(uint32_t lock_index, const Job& job) const {
-  return !job.future.valid() && !job.result && get_monotonic_time() >= job.retry_time &&
-         context_.has_free_slot() && locks_->try_lock(lock_index);
+bool RunTransfer::claim_job(uint32_t lock_index, Job& job) const {
+  const Time now = get_monotonic_time();
+  if (job.future.valid() || job.result || now < job.retry_time || !context_.has_free_slot()) {
+    return false;
+  }
+  job.holds_lock = locks_->try_lock(lock_index);
+  if (job.holds_lock) return true;
+  if (!job.lock_refusal_time) job.lock_refusal_time = now;
+  const Duration waiting_time = now - *job.lock_refusal_time;
+  const bool is_block = lock_index != kRecordsLockIndex;
+  // A healthy process keeps the lock of a verified block until the earlier blocks are pruned.
+  if ((is_pruning_ && is_block && lock_index != pruned_count_) ||
+      waiting_time < std::max(kMinLockTimeout, options_.publication_timeout) +
+                         kLockTimeoutFactor * context_.longest_job_duration) {
+    return false;
+  }
+  options_.print_progress(fmt::format(
+      "run={}: taking over {} from another process, which has held the lock for {:.0f} s", run_,
+      is_block ? fmt::format("luminosity_block={}", lock_index) : "the records",
+      to_seconds(waiting_time)));
+  return true;
 }
 
-void RunTransfer::start_job(Job& job, std::function<TransferredBlock()> work) {
+void RunTransfer::start_job(Job& job, std::vector<std::string> partial_prefixes,
+                            std::function<TransferredBlock()> work) {
   job.has_ended = false;
-  job.future = std::async(std::launch::async, [this, &job, work = std::move(work)] {
-    std::packaged_task<TransferredBlock()> task(work);
+  job.start_time = get_monotonic_time();
+  if (!job.holds_lock) partial_prefixes.clear();
+  job.future = std::async(std::launch::async, [this, &job, prefixes = std::move(partial_prefixes),
+                                               work = std::move(work)] {
+    std::packaged_task<TransferredBlock()> task([&] {
+      for (const RunDirectory& directory : directories_) {
+        for (const std::string& prefix : prefixes) remove_partial_directories(directory, prefix);
+      }
+      return work();
+    });
     task();
     job.has_ended = true;
     context_.notify_job_end();
@@ -108,6 +145,10 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
   --context_.running_job_count;
   try {
     job.result = job.future.get();
+    if (lock_index != kRecordsLockIndex) {
+      context_.longest_job_duration =
+          std::max(context_.longest_job_duration, get_monotonic_time() - job.start_time);
+    }
   } catch (const std::runtime_error& error) {
     options_.print_error(error.what());
     const Duration delay =
@@ -149,7 +190,7 @@ bool RunTransfer::advance_blocks() {
       entry = jobs_.erase(entry);
       continue;
     }
-    if (can_start(block, job)) start_block_job(block, job);
+    if (claim_job(block, job)) start_block_job(block, job);
     is_done &= job.retry_time == kNever;
     ++entry;
   }
@@ -159,13 +200,15 @@ bool RunTransfer::advance_blocks() {
 void RunTransfer::start_block_job(uint32_t block, Job& job) {
   TransferOptions options = options_;
   if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
-  start_job(job, [this, options, ledger = context_.ledger,
-                  description = describe_block(*index_, block)] {
-    // BatchFinder also looks on other nodes, so most relocations need not be read.
-    const RunIndex header = ledger->read_run_header(run_, description.block.interval.first_event);
-    return transfer_block(context_.source, read_expected_block(*ledger, header, description),
-                          directories_, options);
-  });
+  start_job(job, {get_partial_block_name(block) + "."},
+            [this, options, source = context_.source, ledger = context_.ledger,
+             description = describe_block(*index_, block)] {
+              // BatchFinder also looks on other nodes, so most relocations need not be read.
+              const RunIndex header =
+                  ledger->read_run_header(run_, description.block.interval.first_event);
+              return transfer_block(source, read_expected_block(*ledger, header, description),
+                                    directories_, options);
+            });
 }
 
 void RunTransfer::prune_blocks() {
@@ -207,10 +250,11 @@ RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
       })) {
     return has_failed_ ? kFailed : kFinished;
   }
-  if (can_start(kRecordsLockIndex, records_job_)) {
-    start_job(records_job_,
-              [this, ledger = context_.ledger, count = index_->luminosity_blocks.size()] {
-                transfer_records(context_.source, *ledger, run_, count, directories_, options_);
+  if (claim_job(kRecordsLockIndex, records_job_)) {
+    start_job(records_job_, {kPartialRecordsName, kPartialBlockPrefix},
+              [this, options = options_, source = context_.source, ledger = context_.ledger,
+               count = index_->luminosity_blocks.size()] {
+                transfer_records(source, *ledger, run_, count, directories_, options);
                 return TransferredBlock{};
               });
   }

@@ -11,12 +11,13 @@ namespace talvik {
 
 inline constexpr Duration kTransferRetryInterval = 2s;
 
-/// What the runs of one transfer share. Jobs use only `source`, `options` and `notify_job_end`.
+/// What the runs of one transfer share. Jobs use only `notify_job_end`, and copy the rest.
 struct TransferContext {
-  const Dataset& source;
-  const TransferOptions& options;
+  Dataset source;
+  TransferOptions options;
   std::shared_ptr<const Ledger> ledger;
   size_t running_job_count = 0;
+  Duration longest_job_duration{};  ///< Of the blocks that succeeded.
 
   std::mutex mutex;
   std::condition_variable job_end;
@@ -32,6 +33,7 @@ struct TransferContext {
 /// Takes one run through its stages: transfer each luminosity block, prune the blocks in order,
 /// transfer the run's records, prune the run, retire it. It prunes only blocks that this process
 /// has verified, and holds their locks until then, so that no other process verifies them again.
+/// If another process holds a lock for too long, it does that work without the lock.
 class RunTransfer {
  public:
   enum Status : uint8_t { kUnfinished, kFinished, kFailed };
@@ -50,6 +52,9 @@ class RunTransfer {
     std::optional<TransferredBlock> result;
     Time retry_time;  ///< kNever after a failure that is not repeated.
     uint32_t failure_count = 0;
+    bool holds_lock = false;
+    std::optional<Time> lock_refusal_time;  ///< Since when another process has had its lock.
+    Time start_time;
     ~Job() {
       if (future.valid()) future.wait();
     }
@@ -58,8 +63,11 @@ class RunTransfer {
   Status advance_stages(bool is_oldest);
   void update_index();
   void open_directories();
-  void start_job(Job& job, std::function<TransferredBlock()> work);
-  bool can_start(uint32_t lock_index, const Job& job) const;
+  /// A job that holds its lock first removes the partial directories with `partial_prefixes`.
+  void start_job(Job& job, std::vector<std::string> partial_prefixes,
+                 std::function<TransferredBlock()> work);
+  /// Returns true if `job` must start now.
+  bool claim_job(uint32_t lock_index, Job& job) const;
   void collect_job(uint32_t lock_index, Job& job);
   bool has_manifests(uint32_t block) const;
   /// Returns true if no block that is closed so far needs a further job.

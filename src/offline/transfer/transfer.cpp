@@ -57,6 +57,9 @@ class Transfer {
   }
 
   void poll_ledger() {
+    if (const auto& reload_members = context_.options.reload_members) {
+      reload_members(context_.source, context_.options);
+    }
     const Time start_time = get_monotonic_time();
     auto ledger = std::make_shared<const Ledger>(context_.source);
     // The nodes that answer may be behind one that has failed.

@@ -1,7 +1,8 @@
-// `talvik transfer`: moves the luminosity blocks of runs to destinations (docs/data-access.md).
+// `talvik transfer`: moves the luminosity blocks of runs to destinations (docs/transfer.md).
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "offline/reader/node_files.h"
 #include "wire/command.h"
@@ -26,6 +27,11 @@ struct TransferOptions {
   bool allow_lost_events = false;
   bool allow_lost_trigger_record = false;                  ///< See ReportOptions.
   std::vector<std::filesystem::path> cluster_directories;  ///< See check_durable_destination.
+  bool has_cluster_file = false;  ///< The source is a running cluster, and not a directory.
+  std::set<NodeId> retired_nodes;
+
+  /// Optional. Called before each poll, to update its arguments if the cluster's members changed.
+  std::function<void(Dataset&, TransferOptions&)> reload_members;
 
   /// Returns once the command is committed, or throws std::runtime_error.
   std::function<void(const Command&)> submit_command;
