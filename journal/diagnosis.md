@@ -63,3 +63,14 @@ rates. That needs reference rates for each run type, which Talvik does not have.
 
 The connection between managers carries no messages, so a paused standby looked healthy. Standbys now fetch the
 active manager's plots every second, after their own event loop has answered. That request is their heartbeat.
+
+## Small buffers
+
+The rule "a readout is the cause if most undecided events wait for it" blamed a healthy readout in two cases.
+
+- With 40 kB buffers and a hanging selection, the filters returned every event. Returned events counted
+  neither as assigned nor as unassigned, so the comparison was 0 against 0, and a readout got 2.96 of 3.2 s.
+  The count now comes from the ledger.
+- With 200 kB buffers and blocked storage syncs, one run charged all 6.7 s to a readout with only 77 events
+  in flight. The likely reason is that about half of them had fired and waited for buffer space, which the
+  other half held. A readout that is in contact is now not the cause while the oldest event is overdue.

@@ -7,6 +7,7 @@ import pytest
 
 from control_api import get_active_node, request_from_active_manager
 from harness import BINARY, create_fault, wait_until
+from small_disks import start_with_small_disks
 
 SWITCHED_SELECTION = BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so"
 SMALL_BUFFERS = {"readout.buffer_size": "200kB"}
@@ -54,20 +55,27 @@ def test_status_and_ledger_agree_on_dead_time_after_a_pause(cluster):
         summary["dead_time_fraction"])
 
 
-def test_blocked_syncs_are_charged_to_storage(cluster):
-    launcher = cluster.start_run({**SMALL_BUFFERS, "trigger.duration": "8s"}, [
+@pytest.mark.parametrize("settings", [
+    SMALL_BUFFERS,
+    {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.01}],
+    ids=["busy_filters", "idle_filters"])
+def test_blocked_syncs_are_charged_to_storage(cluster, settings):
+    launcher = cluster.start_run({**settings, "trigger.duration": "8s"}, [
         create_fault("slow_sync", "storage:all", length="1s", delay="8s")])
     assert wait_for_alarm(cluster, "stall")["node"].startswith("storage:")
     causes = cluster.finish_run(launcher)["dead_time_by_cause"]
     assert causes.get("storage:0", 0) + causes.get("storage:1", 0) > 0.8 * sum(causes.values())
 
 
-def test_hanging_selection_is_charged_to_the_filters(cluster):
-    switches = start_switched_run(cluster, SMALL_BUFFERS)
+# With the smaller buffers, the filters get every buffered event, and then return it.
+@pytest.mark.parametrize("buffer_size", ["200kB", "30kB"])
+def test_hanging_selection_is_charged_to_the_filters(cluster, buffer_size):
+    switches = start_switched_run(cluster, {"readout.buffer_size": buffer_size})
     (switches / "hang").touch()
     status = cluster.wait_for_status(lambda status: get_dead_time(status) > 3)
     assert find_alarm(status, "stall")["node"].startswith("filter:")
-    assert get_main_cause(status).startswith("filter:")
+    assert sum(part["duration_s"] for part in status["dead_times"]
+               if part["cause"].startswith("filter:")) > 0.8 * get_dead_time(status)
     cluster.wait_for_status(lambda status: "does not return" in status["diagnosis"]["message"])
 
 
@@ -169,6 +177,14 @@ def test_full_trigger_disk_raises_an_alarm(cluster):
     assert "No space" in wait_for_alarm(cluster, "trigger_disk_unwritable")["message"]
 
 
+def test_nearly_full_trigger_disk_raises_an_alarm(cluster):
+    cluster.up()
+    cluster.down()
+    start_with_small_disks(cluster, {}, [], {"trigger-0": 50_000_000})
+    alarm = wait_for_alarm(cluster, "trigger_disk_filling")
+    assert alarm["node"] == "trigger:0" and "0.05 GB free" in alarm["message"]
+
+
 def test_etcd_at_its_quota_is_named(cluster):
     program = cluster.directory / "etcd"
     program.write_text('#!/bin/sh\nexec etcd "$@" --quota-backend-bytes=600000'
@@ -188,6 +204,19 @@ def test_etcd_at_its_quota_is_named(cluster):
     for index in range(3):
         cluster.signal_node(f"etcd:{index}", signal.SIGKILL)
     cluster.wait_for_events()
+
+
+@pytest.mark.parametrize("nodes, group", [(["readout:0", "readout:3"], "readouts"),
+                                          (["storage:0", "storage:1"], "storage_nodes")])
+def test_start_without_readouts_or_storage_is_refused(cluster, nodes, group):
+    cluster.up({"restart.policy": "never"})
+    for node in nodes:
+        cluster.signal_node(node, signal.SIGKILL)
+    cluster.wait_for_status(
+        lambda status: sum(not node["connected"] for node in status[group]) == len(nodes))
+    result = cluster.control("start", "--timeout", "2min", check=False)
+    assert result.returncode == 1 and nodes[0] in result.stderr
+    assert cluster.wait_for_status(bool)["run"] == 0
 
 
 def test_start_on_unhealthy_nodes_needs_force(cluster):

@@ -61,19 +61,16 @@ class EventTally {
 
 NodeId find_bottleneck(const WaitState& state) {
   if (state.outage) return *state.outage;
+  if (state.unavailable_count >= state.available_count) return state.slowest_source;
   EventTally tally;
-  uint64_t assigned_count = 0;
   for (size_t index = 0; index < state.filters.get_size(); ++index) {
     const FilterPool::Filter& filter = state.filters.get_filter(index);
-    assigned_count += filter.load.count_events();
     // A blocked filter may hold no event, and still be the reason why none is assigned.
     const bool is_blocked =
-        filter.connected && filter.exclusions.none() && filter.status.blocked_on;
+        filter.connected && (filter.status.is_selection_stalled ||
+                             (filter.exclusions.none() && filter.status.blocked_on));
     const int64_t count = filter.load.count_events() + (is_blocked ? 1 : 0);
     if (count > 0) tally.add_events(follow_filter(state, index), count);
-  }
-  if (state.unavailable_count >= assigned_count + state.unassigned_count) {
-    return state.slowest_source;
   }
   return tally.find_largest().value_or(NodeId{Role::kFilter, 0});
 }

@@ -15,7 +15,7 @@ struct WaitState {
   /// The most loaded storage node, or the readout whose absence makes every event be stored.
   NodeId storage_limit;
   uint64_t unavailable_count = 0;  ///< Events that wait for `slowest_source`.
-  uint64_t unassigned_count = 0;   ///< Events that wait for a filter's credit.
+  uint64_t available_count = 0;  ///< All other undecided events, whether or not a filter has them.
 };
 
 /// Returns the node for which most undecided events wait. They fill the readout buffers, so dead

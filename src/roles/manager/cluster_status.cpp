@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kLogStallTime = 150ms;
 constexpr Duration kSilenceTime = 500ms;
+constexpr Duration kOverdueEventAge = 250ms;
 constexpr Duration kRecoveryTime = 500ms;
 
 /// The lag of the median readout comes from the ticks and the load, not from any one source.
@@ -94,12 +95,21 @@ NodeId ActiveManager::find_storage_limit() const {
 WaitState ActiveManager::get_wait_state(Time now) const {
   const EventNumber next_event = scheduler_.get_next_event();
   const EventNumber available_end = std::max(progress_.available_below, next_event);
-  return {.filters = scheduler_.get_filters(),
-          .outage = find_outage(now),
-          .slowest_source = find_source_limit(now),
-          .storage_limit = find_storage_limit(),
-          .unavailable_count = std::max(clock_.get_fired_end(), available_end) - available_end,
-          .unassigned_count = available_end - next_event};
+  // A readout that is in contact lacks only buffer space, which overdue events are holding.
+  const bool waits_for_release =
+      sources_.is_in_contact(progress_.slowest_source, trigger_.status, now) &&
+      ledger_.decided_below < clock_.get_fired_end() &&
+      clock_.get_event_age(ledger_.decided_below, now) > kOverdueEventAge;
+  return {
+      .filters = scheduler_.get_filters(),
+      .outage = find_outage(now),
+      .slowest_source = find_source_limit(now),
+      .storage_limit = find_storage_limit(),
+      .unavailable_count =
+          waits_for_release ? 0 : std::max(clock_.get_fired_end(), available_end) - available_end,
+      .available_count =
+          available_end -
+          std::min(available_end, ledger_.first_event + count_decided_events(ledger_))};
 }
 
 void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {

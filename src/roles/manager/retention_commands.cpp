@@ -35,7 +35,6 @@ std::variant<std::vector<LedgerRecord>, std::string> translate_retention_command
 RunCheckpoint create_run_checkpoint(LedgerState ledger) {
   ledger.recent_requests.clear();
   ledger.menus = {.revision = ledger.menus.revision};  // The entry's MenuRecord replaces the rest.
-  ledger.menus = {.revision = ledger.menus.revision};  // The MenuRecord of the entry replaces it.
   return {ledger.run + 1, encode(ledger)};
 }
 

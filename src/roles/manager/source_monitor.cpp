@@ -15,10 +15,6 @@ constexpr Duration kIdleStatusInterval = 400ms;
 // A readout gets a release sooner if that frees this fraction of its buffer.
 constexpr uint64_t kReleaseStepDivisor = 16;
 
-uint64_t count_decided_events(const LedgerState& ledger) {
-  return ledger.counts.accepted + ledger.counts.rejected + ledger.counts.incomplete;
-}
-
 // The events that it holds, and those for which it has room.
 uint64_t estimate_event_capacity(const ReadoutStatus& status) {
   return status.held_bytes / std::max(status.mean_fragment_bytes, 1U) + status.room_below -
@@ -80,14 +76,17 @@ EventNumber SourceMonitor::estimate_resolved_below(SourceId source, Time now) co
   return get_resolved_below(source) + fired_end_ - std::min(fired_end_, state.fired_end);
 }
 
+bool SourceMonitor::is_in_contact(SourceId source, const TriggerStatus& trigger, Time now) const {
+  const Source& state = sources_[source];
+  return state.status.run == ledger_.run && state.has_reported_within(kRecentTime, now) &&
+         !std::ranges::binary_search(trigger.silent_sources, source);
+}
+
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
 EventNumber SourceMonitor::get_assignable_below(SourceId source, const TriggerStatus& trigger,
                                                 Time now) const {
-  const Source& state = sources_[source];
-  const bool is_in_contact = state.status.run == ledger_.run &&
-                             state.has_reported_within(kRecentTime, now) &&
-                             !std::ranges::binary_search(trigger.silent_sources, source);
-  return std::max(get_resolved_below(source), is_in_contact ? state.status.room_below : 0);
+  return std::max(get_resolved_below(source),
+                  is_in_contact(source, trigger, now) ? sources_[source].status.room_below : 0);
 }
 
 std::string SourceMonitor::describe_plugins() const {

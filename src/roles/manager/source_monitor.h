@@ -8,6 +8,10 @@
 
 namespace talvik {
 
+inline uint64_t count_decided_events(const LedgerState& ledger) {
+  return ledger.counts.accepted + ledger.counts.rejected + ledger.counts.incomplete;
+}
+
 /// Tracks the progress of the readouts, and decides when one is down or up again.
 class SourceMonitor {
  public:
@@ -33,6 +37,8 @@ class SourceMonitor {
 
   /// The lower events have fired, and the manager has their trigger records.
   void set_fired_end(EventNumber event) { fired_end_ = event; }
+  /// True if `source` has joined the run, and both this manager and the trigger hear from it.
+  bool is_in_contact(SourceId source, const TriggerStatus& trigger, Time now) const;
   /// The progress from `next_event` on, up to the first mask boundary.
   Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now) const;
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);

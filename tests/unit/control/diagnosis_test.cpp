@@ -44,6 +44,15 @@ TEST_F(DiagnosisTest, report_healthy_run_only_after_measuring) {
   EXPECT_THAT(get_alarm_codes(), ElementsAre());
 }
 
+TEST_F(DiagnosisTest, warn_before_etcd_reaches_its_quota) {
+  status_.etcd.quota_fraction = 0.5;
+  EXPECT_THAT(get_alarm_codes(), ElementsAre());
+  status_.etcd.quota_fraction = 0.51;
+  EXPECT_THAT(get_alarm_codes(), ElementsAre("etcd_filling"));
+  status_.etcd.is_full = true;
+  EXPECT_THAT(get_alarm_codes(), ElementsAre("etcd_full"));
+}
+
 TEST_F(DiagnosisTest, name_main_cause_of_recent_dead_time) {
   const NodeId earlier_cause{Role::kFilter, 0};
   const NodeId recent_cause{Role::kReadout, 5};
