@@ -125,7 +125,7 @@ void ClusterDriver::wait_until(std::string_view goal, const StatusPredicate& pre
 
 CommandResult ClusterDriver::submit_command(Command command, Duration timeout) {
   command.user = "launcher";
-  command.request_id = draw_system_random();
+  if (command.request_id == 0) command.request_id = draw_system_random();
   ControlClient client(deployment_.config);
   const Time deadline = get_monotonic_time() + timeout;
   while (true) {

@@ -158,7 +158,10 @@ std::optional<Supervisor::Result> Supervisor::drain_cluster() {
   if (driver_.is_settled(*status)) return Result{};
   if (status->state == RunState::kRunning || status->state == RunState::kPaused) {
     const CommandResult result =
-        driver_.submit_command({.kind = Command::kStop, .run = status->run}, 0s);
+        driver_.submit_command({.kind = Command::kStop,
+                                .run = status->run,
+                                .request_id = stop_request_base_ + status->run},
+                               0s);
     if (result.status == CommandResult::kCommitted)
       driver_.start_monitor();  // Drops the old status.
   } else if (!is_run_in_progress(*status) && lacks_only_lost_batches(*status) &&

@@ -59,6 +59,8 @@ class Supervisor {
   std::list<PendingRequest> reload_requests_;
   std::set<NodeId> joining_nodes_;   // Started by a reload, and not yet seen by the manager.
   std::set<NodeId> retiring_nodes_;  // Retired storage nodes that still hold copies.
+  // Plus a run's number, it is the `request_id` of each attempt to stop that run.
+  uint64_t stop_request_base_ = draw_system_random();
   bool is_monitoring_ = false;
   Time next_report_time_;
 };

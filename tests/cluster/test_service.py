@@ -35,6 +35,7 @@ def test_down_keeps_buffers_of_run_that_does_not_drain(cluster):
     cluster.down()
     cluster.audit()
     assert count_incomplete(cluster) == 0
+    assert cluster.call("log", cluster.data_directory).stdout.count("stop, by launcher") == 1
 
 
 def test_forced_down_reports_discarded_buffers(cluster):
