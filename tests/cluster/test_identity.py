@@ -2,10 +2,12 @@
 
 import re
 import signal
+import socket
+import struct
 
 import pytest
 
-from harness import BINARY, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, wait_until
 
 NO_RESTART = {"restart.policy": "never"}
 
@@ -112,3 +114,14 @@ def test_refuse_node_of_other_build(cluster, monkeypatch):
     message = wait_for_refusal(cluster, "filter:1")
     assert commit in message and other_commit in message
     assert not cluster.get_status()["filters"][1]["connected"]
+
+
+def test_name_address_of_peer_with_other_wire_version(cluster):
+    cluster.up()
+    nodes = cluster.call("check", cluster.config_path, "--nodes").stdout
+    port = int(re.search(r"readout:0 +127\.0\.0\.1 +(\d+)", nodes)[1])
+    log_path = cluster.data_directory / "logs/readout-0.log"
+    with socket.create_connection(("127.0.0.1", port), TIMEOUT_SECONDS) as peer:
+        peer.sendall(struct.pack("<IHHII", 0, 99, 1, 0, 0))
+        expected = rf"127\.0\.0\.1:{peer.getsockname()[1]} .*version=99"
+        wait_until(lambda: re.search(expected, log_path.read_text()))

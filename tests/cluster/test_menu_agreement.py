@@ -118,6 +118,19 @@ def test_use_prescales_of_ledger_on_filter_with_other_settings(cluster, library)
         assert "filter:0" in find_alarm(status, "selection_settings_differ")["message"]
 
 
+def test_use_parameters_of_ledger_on_filter_with_other_settings(cluster):
+    cluster.up({"selection.plugin": find_plugin("wide_selection"), "restart.policy": "never",
+                "selection.accept_fraction": None, "selection.parameters": {"period": 10}})
+    cluster.signal_node("filter:0", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: not status["filters"][0]["connected"])
+    with run_edited_node(cluster, "filter:0", "period = 10", "period = 7"):
+        cluster.control("drain", "1")
+        status = take_run(cluster)
+    assert "filter:0" in find_alarm(status, "selection_settings_differ")["message"]
+    accepted, event_count = list_accepted(cluster)
+    assert accepted == list(range(0, event_count, 10))
+
+
 def test_ignore_stale_library_of_one_manager(cluster, library, stale_library):
     with start_with_edited_node(cluster, library, "manager:0", str(library),
                                 str(stale_library)) as nodes:

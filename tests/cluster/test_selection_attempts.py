@@ -3,6 +3,8 @@
 import collections
 import signal
 
+import pytest
+
 from harness import BINARY, wait_until
 
 PLUGIN = BINARY.parents[1] / "lib/talvik/tests/libscripted_selection.so"
@@ -40,9 +42,10 @@ def test_limit_attempts_on_block_behind_a_hang(cluster):
     check_attempts(cluster, [101, 102, 103])
 
 
-def test_limit_attempts_across_failover(cluster):
+@pytest.mark.parametrize("started_event", [101, 102])
+def test_limit_attempts_across_failover(cluster, started_event):
     launcher = cluster.start_run(create_settings(cluster, [[101, HANG], [102, ABORT]]))
-    wait_until(lambda: count_attempts(cluster)[102] >= 1 or launcher.poll() is not None)
+    wait_until(lambda: count_attempts(cluster)[started_event] or launcher.poll() is not None)
     status = cluster.wait_for_status(lambda status: True)
     cluster.signal_node(f"manager:{status['active_manager']}", signal.SIGKILL)
     cluster.finish_run(launcher, crash_count=1)

@@ -273,6 +273,14 @@ TEST_F(WorkerPoolTest, end_worker_with_the_thread_that_owns_the_pool) {
   siginfo_t status{};
   ASSERT_EQ(waitid(P_PID, read_creations().at(0), &status, WEXITED | WNOWAIT), 0);
   EXPECT_EQ(status.si_status, SIGKILL);
+
+  // The forked worker is not a child of this process. Once it has ended, it has no executable.
+  const std::string executable = "/proc/" + std::to_string(read_attempts(0).at(0)) + "/exe";
+  std::error_code error;
+  for (const Time deadline = get_monotonic_time() + kTestTimeout;
+       std::filesystem::exists(executable, error); std::this_thread::sleep_for(1ms)) {
+    ASSERT_LT(get_monotonic_time(), deadline);
+  }
 }
 
 TEST_F(WorkerPoolTest, report_failure_in_create) {
