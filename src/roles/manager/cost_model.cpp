@@ -33,8 +33,7 @@ constexpr double kMaxRequestLoad = 0.5;
 
 void CostModel::add_build(const BuildTimes& times, uint32_t event_count, size_t source_count,
                           Time now) {
-  // A build that outlasted an outage says little about the next one.
-  build_seconds_.add_sample(to_seconds(std::min(times.total, kLatencyLimit)));
+  build_seconds_.add_sample(to_seconds(times.total));
   event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
   if (times.byte_count == 0 || times.transfer == 0ns) return;
   const auto bytes = static_cast<double>(times.byte_count);
@@ -64,7 +63,9 @@ double CostModel::get_event_cost(uint32_t slot_count) const {
 }
 
 double CostModel::get_slot_credits(uint32_t slot_count) const {
-  const double refill_seconds = build_seconds_.get_value() + to_seconds(kReportInterval);
+  // A build that outlasted an outage says little about the next one.
+  const double refill_seconds =
+      to_seconds(std::min(get_build_time(), kLatencyLimit)) + to_seconds(kReportInterval);
   return slot_count * (1 + kRefillMargin * refill_seconds / selection_seconds_.get_value());
 }
 

@@ -11,7 +11,6 @@ class CostModel {
   void add_build(const BuildTimes& times, uint32_t event_count, size_t source_count, Time now);
   void add_selections(const SelectionTimes& times);
 
-  bool has_builds() const { return build_seconds_.has_samples(); }
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }
   /// The seconds by which one more event delays the next: in the slots, or on the link.
   double get_event_cost(uint32_t slot_count) const;

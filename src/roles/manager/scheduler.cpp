@@ -180,8 +180,8 @@ void Scheduler::cancel_attempt(uint16_t filter, Attempt& attempt) {
 void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive, Time now) {
   const Duration interval = now - std::exchange(check_time_, now).value_or(now);
   // On an overloaded host, heartbeats are as late as builds are slow.
-  const Duration silence_timeout =
-      std::max(config_.hedge_timeout, filters_.get_farm_costs().get_build_time());
+  const Duration silence_timeout = std::max(
+      config_.hedge_timeout, std::min(filters_.get_farm_costs().get_build_time(), kLatencyLimit));
   int64_t held_count = 0;
   int64_t max_filter_count = 0;
   int64_t hedged_count = 0;
@@ -220,25 +220,20 @@ bool Scheduler::is_stalled(uint16_t filter, const Attempt& attempt,
   const FilterPool::Filter& state = filters_.get_filter(filter);
   if (state.is_silent) return true;
   const int backoff = 1 << std::min(attempt.assignment_count - 1, kMaxBackoffExponent);
-  // A build ages as later ones overtake it, so a brief stall of the whole farm causes no hedge.
-  const Time progress_time =
-      attempt.is_built ? now : std::max(built_start_time_, now - kLatencyLimit);
-  const Duration age = (progress_time - attempt.start_time) / backoff;
-  if (age <= config_.hedge_timeout) return false;
-  if (const std::optional<NodeId> peer = state.status.blocked_on) {
-    if (peer->role == Role::kReadout && !attempt.is_built) return is_responsive(*peer);
-    if (std::ranges::count(attempt.stages, EventStage::kStoring) > 0) {
-      // The status names one node, so a readout may hide a storage node.
-      return (peer->role == Role::kStorage || age > kLatencyLimit) &&
-             (is_responsive(*peer) ||
-              stored_start_time_ > attempt.start_time + backoff * kLatencyLimit);
-    }
+  const std::optional<NodeId> peer = state.status.blocked_on;
+  if (!attempt.is_built) {
+    // A build ages as later ones overtake it, so a brief stall of the whole farm causes no hedge.
+    const Duration age = std::max(built_start_time_, now - kLatencyLimit) - attempt.start_time;
+    const Duration usual_time = std::max(filters_.get_farm_costs().get_build_time(),
+                                         filters_.get_costs(filter).get_build_time());
+    return age / backoff > config_.hedge_timeout + kBuildTimeoutFactor * usual_time &&
+           (!peer || peer->role != Role::kReadout || is_responsive(*peer));
   }
-  const CostModel& costs = filters_.get_farm_costs();
-  const Duration build_time =
-      std::max(costs.get_build_time(), filters_.get_costs(filter).get_build_time());
-  return !attempt.is_built && costs.has_builds() &&
-         age > config_.hedge_timeout + kBuildTimeoutFactor * build_time;
+  if (!peer || std::ranges::count(attempt.stages, EventStage::kStoring) == 0) return false;
+  // The status names one node, so a readout may hide a storage node.
+  const Time progress_time = is_responsive(*peer) ? now : stored_start_time_;
+  return (progress_time - attempt.start_time) / backoff >
+         (peer->role == Role::kStorage ? config_.hedge_timeout : kLatencyLimit);
 }
 
 }  // namespace talvik
