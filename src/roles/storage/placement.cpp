@@ -118,6 +118,14 @@ Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t
   // A restored or rewritten file whose directory sync failed is not yet a durable copy.
   std::set<RunNumber> runs;
   for (const BatchKey& key : inventory.published) runs.insert(key.run);
+  // Nor is the removal of a relocated copy durable, if its process was killed before the sync.
+  const std::vector<RunNumber> stored_runs = list_runs(disk);
+  for (const auto& [key, placement] : placements) {
+    if (!placement.other_holder && !runs.contains(key.run) &&
+        std::ranges::count(stored_runs, key.run) > 0) {
+      runs.insert(key.run);
+    }
+  }
   for (const RunNumber run : runs) disk.sync_directory(get_event_directory(run));
   return inventory;
 }
