@@ -178,6 +178,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
       !ledger_.is_run_open() || (source.status.run == ledger_.run && !is_silent &&
                                  source.status.room_below > ledger_.get_decided_end());
   if (reaches_trigger && has_caught_up && source.has_reported_within(kRecentTime, now)) {
+    source.reachable_time = std::max(source.reachable_time, *source.status_time);
     return make_change(SourceChange::kUp, ledger_.get_decided_end());
   }
   if (!source.down_time) source.down_time = now;
