@@ -73,4 +73,9 @@ The rule "a readout is the cause if most undecided events wait for it" blamed a 
   The count now comes from the ledger.
 - With 200 kB buffers and blocked storage syncs, one run charged all 6.7 s to a readout with only 77 events
   in flight. The likely reason is that about half of them had fired and waited for buffer space, which the
-  other half held. A readout that is in contact is now not the cause while the oldest event is overdue.
+  other half held. A readout that has every fragment that fits is now not the cause while the oldest event
+  is overdue. Exempting every readout that is in contact was too wide: it charged a late source to filters.
+
+The opposite case was wrong too. With one 100 kB buffer among eight default ones, filters got 0.78 s of 1.15 s,
+because the few events in flight were at filters, as they always are. If no event is overdue and one
+readout has room for under half as many events as another, that readout is now the cause.

@@ -111,6 +111,13 @@ def test_short_log_stall_does_not_hide_a_paused_readout(cluster):
     assert not status["readouts"][3]["down"]
 
 
+def test_one_small_buffer_is_charged_to_its_readout(cluster):
+    report = cluster.run({"trigger.duration": "3s", "trigger.rate": "1kHz",
+                          "node": [{"target": "readout:2", "buffer_size": "20kB"}]})
+    causes = report["dead_time_by_cause"]
+    assert max(causes, key=causes.get) == "readout:2"
+
+
 def test_corrupt_fragments_raise_an_alarm(cluster):
     cluster.up(faults=[create_fault("corrupt_fragments", "readout:2", length="1h")])
     cluster.control("start")

@@ -61,7 +61,9 @@ class EventTally {
 
 NodeId find_bottleneck(const WaitState& state) {
   if (state.outage) return *state.outage;
-  if (state.unavailable_count >= state.available_count) return state.slowest_source;
+  if (state.is_buffer_too_small || state.unavailable_count >= state.available_count) {
+    return state.slowest_source;
+  }
   EventTally tally;
   for (size_t index = 0; index < state.filters.get_size(); ++index) {
     const FilterPool::Filter& filter = state.filters.get_filter(index);

@@ -12,6 +12,8 @@ struct WaitState {
   /// A failure that stops all progress: of the log, of the trigger, or of all storage pairs.
   std::optional<NodeId> outage;
   NodeId slowest_source;
+  /// No event is overdue, and `slowest_source` has room for far fewer events than another readout.
+  bool is_buffer_too_small = false;
   /// The most loaded storage node, or the readout whose absence makes every event be stored.
   NodeId storage_limit;
   uint64_t unavailable_count = 0;  ///< Events that wait for `slowest_source`.

@@ -95,15 +95,24 @@ NodeId ActiveManager::find_storage_limit() const {
 WaitState ActiveManager::get_wait_state(Time now) const {
   const EventNumber next_event = scheduler_.get_next_event();
   const EventNumber available_end = std::max(progress_.available_below, next_event);
-  // A readout that is in contact lacks only buffer space, which overdue events are holding.
+  const EventNumber oldest_event = ledger_.decided_below;
+  const bool is_overdue = oldest_event < clock_.get_fired_end() &&
+                          clock_.get_event_age(oldest_event, now) > kOverdueEventAge;
+  const ReadoutStatus& slowest = sources_.get_peer(progress_.slowest_source).status;
+  const bool is_in_contact = sources_.is_in_contact(progress_.slowest_source, trigger_.status, now);
+  // A readout that has every fragment that fits lacks only the space that overdue events hold.
   const bool waits_for_release =
-      sources_.is_in_contact(progress_.slowest_source, trigger_.status, now) &&
-      ledger_.decided_below < clock_.get_fired_end() &&
-      clock_.get_event_age(ledger_.decided_below, now) > kOverdueEventAge;
+      is_in_contact && is_overdue && slowest.resolved_below >= slowest.room_below;
+  const auto get_capacity = [&](EventNumber room_below) {
+    return std::max(room_below, oldest_event) - oldest_event;
+  };
+  const bool has_small_buffer =
+      2 * get_capacity(slowest.room_below) < get_capacity(progress_.max_room_below);
   return {
       .filters = scheduler_.get_filters(),
       .outage = find_outage(now),
       .slowest_source = find_source_limit(now),
+      .is_buffer_too_small = is_in_contact && !is_overdue && has_small_buffer,
       .storage_limit = find_storage_limit(),
       .unavailable_count =
           waits_for_release ? 0 : std::max(clock_.get_fired_end(), available_end) - available_end,

@@ -118,6 +118,7 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
       progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
     }
     const EventNumber assignable_below = get_assignable_below(source, trigger, now);
+    progress.max_room_below = std::max(progress.max_room_below, assignable_below);
     if (assignable_below < progress.available_below) {
       progress.available_below = assignable_below;
       progress.slowest_source = source;

@@ -18,6 +18,7 @@ class SourceMonitor {
   struct Progress {
     EventNumber available_below = 0;  ///< They have fired, and every required source has room.
     SourceId slowest_source = 0;
+    EventNumber max_room_below = 0;  ///< Of the required source with the most room.
     uint64_t mean_event_bytes = 0;
     EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
   };
