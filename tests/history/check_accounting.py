@@ -191,11 +191,11 @@ def check_run_length(history, run):
     intervals = run.luminosity_blocks if run.has_lost_record else run.chunks
     if not intervals or not run.start["duration"] or is_stopped_early:
         return
-    end_time = intervals[-1]["end_time"]
-    if run.has_hardware and run.trigger_times:  # It keeps its clock, and stops when it is told to.
-        end_time = min(end_time + CLOCK_READING_ERROR_NS, run.start["duration"])
-    elif is_interrupted:
+    if is_interrupted and not (run.has_hardware and run.trigger_times):  # Hardware keeps its clock.
         return
+    end_time = intervals[-1]["end_time"]
+    if run.has_hardware:  # It stops when it is told to, which can be after the duration.
+        end_time = min(end_time + CLOCK_READING_ERROR_NS, run.start["duration"])
     history.expect_equal("run_length", f"run={run.number} end_time", end_time,
                          run.start["duration"])
 
