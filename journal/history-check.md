@@ -105,7 +105,7 @@ Up to 12 clusters at a time, at a load average of 60 to 100:
 | f1c43be | 144 from 7300 on | Temporary variants of the step profiles: with a reservation, other ticks, flipped bits, or intact disks | 2,216,584 | 12: finding 17 in 7, 18 in 2, 19 in 1. In 2, `dead_time` missed the vetoes of a damaged chunk, which are lost with it |
 | 39e4651 | 7800-7843 | `mixed` | 700,051 | None |
 | 342c461 | 84 from 7900 on | Both step profiles | 1,328,636 | None |
-| 880dea3 | [298 from 9000 on](../docs/history-check.md#results) | All profiles | 4,401,609 | 9526: finding 19 |
+| 880dea3 | 298 from 9000 on | All profiles | 4,401,609 | 9526: finding 19 |
 | 880dea3 | 9800-9811 | A temporary variant of `gap`: 0.5 MB events in blocks of 100 or 200 | 20,995 | None |
 
 ### Separate machines with 400 sources
@@ -208,3 +208,34 @@ A further model read the checker's changes since d8c0d99, and ran nothing.
 | Prescales are checked by their totals | A few wrongly rejected events of a prescaled path would pass. Not narrowed |
 | A null trigger time after a replaced disk; `run_length` after kills in any order; a file that the schedule truncated | Justified by `docs/`, but wider than needed. None can hide a changed outcome or saved event. Not narrowed |
 | An empty lineage; superseded chunks; a client ended by a crash | Sound |
+
+## Outcomes by event, menus, hardware and transfers
+
+A model that wrote none of the product extended the check. Unlike the first one, it read product code: the
+new formats were not all documented yet, and the prescale hash is not documented.
+
+The four exemptions above were narrowed. Each has a planted defect inside the old exemption, which
+the checker now rejects. The old checker was not run on them.
+
+| Exemption | Now |
+|---|---|
+| Prescales | Each event's paths are recomputed |
+| A null trigger time | A disk must have been replaced before the answer. Once the last disk is in place, it must really lack the event |
+| `run_length` | All kills must fall in one outage of the trigger |
+| A truncated file | Only a record that ends beyond exactly the size that the schedule left |
+
+| Question | Choice | Reason |
+|---|---|---|
+| Which hardware | A process of the check's own, not the UDP example | The example shares its author with the trigger. Shared memory with a lock was rejected, because a paused node could hold the lock |
+| How front ends get triggers | They follow the hardware's log file | It works across network namespaces, and the existing records of fragments apply unchanged |
+| How to show that pruning follows the transfer | A last transfer from the stopped cluster must complete the files | It cannot restore an event that was pruned early. Without power loss, this says nothing about the destination's sync |
+
+| Finding | Seed | Fix |
+|---|---|---|
+| A trigger that restarted during a run's start began the clock again, which hid 0.31 s | 108 | 04402e7 |
+| A misnumbered fragment beyond a run's last event was never released, so the cluster did not settle. The simulator had checked buffers only after a further run | 110 | 7edd069 |
+| A source that dropped 109 ms of fragments was declared down as silent, and 15 earlier events whose fragments its readout held were stored as incomplete | 521, with `--hardware` | 65243ad |
+
+A start that takes under 1 s precedes the run's clock, so `wall_clock` allows that second unless the trigger
+restarted under one manager. `talvik run` now refuses to replace a disk in a directory with earlier runs, so
+`--crash` replaces disks only before the crash.

@@ -88,3 +88,33 @@ Under ASan and UBSan, on one core each of a loaded AMD EPYC machine:
 After that fix, a further 60 s of each target found nothing, and 200 simulator seeds passed under the
 same sanitizers. `node` runs up to 2 simulated seconds per input, so it is slow and far from saturated. Durations from
 authenticated peers are not range-checked in general.
+
+## Outcomes by event, and trigger hardware
+
+Until 7f5f454 all simulated nodes shared one address, so the simulator had never run the scheduler that
+production used. It now gives each node its own.
+
+The hardware model was written from `talvik/trigger.h` before the trigger's driver existed. Its log, and
+not the trigger record, is the truth about a run.
+
+| Seed, at the commit before the fix | Rate | Cause |
+|---|---|---|
+| 33 | 10 of 1,500 | Events fired between a restarted readout's position and the end of its JOIN, and no gap record covered them |
+| 845 | 2 of 1,500 | A flow-controlled readout was full of later fragments, which stopped the timeout of a missing one for ever |
+| 922 | 3 of 4,000 | The first fix of 845 also expired the fragments that the source was only holding back |
+| 24987 | 1 of 15,000 | As 845, for an event that fired beyond the credit of a source that was down |
+| 23159 | 1 of 15,000 | A source that was masked at the start missed the first event, without a gap record |
+| 12770 | 1 of 15,000 | After a restart, the trigger put lost records into another luminosity block than the manager had |
+| 207391 | 3 of 15,000 | After the hardware had lost power, the second restarted trigger started the run again |
+| 95446 | 1 of 48,000 | A filter that could not reach a storage node was never hedged while storage was congested. Before release by event, the stall had ended the congestion |
+
+A directed test with 100 queued commands failed with 12 of 300 timings, and had been changed to use one
+manager. The cause was real: a full queue refused the repetition of a command whose first copy was still
+queued. The test has two managers again.
+
+| Mistake in the simulator | Correction |
+|---|---|
+| The planted bug of a partly decided batch was not caught. The selection model delivered one verdict per callback, so every batch had one event | Verdicts that end close together share a callback, as in the real pool |
+| The probe used a filter index outside the link table. Only the sanitizer build showed it | It has a reserved index |
+| A repeated `sequence` in a new run was taken for a repeated transition | The model also compares `run_id` |
+| Events of 1.5 s in the final run left a backlog that outlasted the timeout for progress | They occur only before it |
