@@ -119,8 +119,14 @@ void BatchReplicator::handle_result(uint16_t node, const BatchWriteResult& resul
   if (entry == batches_.end()) return;
   std::vector<Write>& writes = entry->second.writes;
   const auto write = std::ranges::find(writes, node, &Write::node);
-  if (write == writes.end() || write->state != Write::kSent) return;
-  if (result.synced) write_seconds_.add_sample(to_seconds(now - write->time));
+  if (write == writes.end() || !write->is_waiting()) return;
+  if (write->state == Write::kRequested) {
+    // The result is that of a write before a reconnection. The node may have ended the new request
+    // with it, and then grants no credit.
+    transport_.send({Role::kStorage, node}, WriteCreditReturn{batch_id});
+  } else if (result.synced) {
+    write_seconds_.add_sample(to_seconds(now - write->time));
+  }
   *write = {node, result.synced ? Write::kSynced : Write::kFailed, now, result.incarnation};
   const auto other = std::ranges::find_if(writes, [&](const Write& copy) {
     return copy.state == Write::kSynced && !domains_.share_domain(copy.node, node);
@@ -252,8 +258,7 @@ std::optional<uint16_t> BatchReplicator::find_silent_node(Time now) const {
   for (const auto& [batch_id, batch] : batches_) {
     for (const Write& write : batch.writes) {
       const Time wait_start = std::max(write.time, connected_nodes_.at(write.node).answer_time);
-      const bool is_waiting = write.state == Write::kRequested || write.state == Write::kSent;
-      if (is_waiting && now - wait_start > kSilenceTimeout) return write.node;
+      if (write.is_waiting() && now - wait_start > kSilenceTimeout) return write.node;
     }
   }
   return std::nullopt;

@@ -49,6 +49,8 @@ class BatchReplicator {
     State state;
     Time time;  // Of the last change of `state`.
     uint64_t incarnation = 0;
+
+    bool is_waiting() const { return state == kRequested || state == kSent; }
   };
   struct Batch {
     BatchKey key;

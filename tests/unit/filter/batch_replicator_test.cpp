@@ -95,6 +95,25 @@ TEST_F(BatchReplicatorTest, replace_copy_of_disconnected_node_at_once) {
   EXPECT_THAT(replicator.find_blocking_node(), testing::Optional(2));
 }
 
+TEST_F(BatchReplicatorTest, use_result_of_a_write_that_preceded_a_reconnection) {
+  replicator.set_writable_nodes({0, 2});
+  grant_credits({0, 2});
+  for (const uint16_t node : {0, 2}) {
+    replicator.handle_disconnect(node);
+    replicator.handle_connect(node);
+  }
+  replicator.advance(stored, now);
+  take_receivers<WriteCreditRequest>();
+  acknowledge_batch(0);
+  deliver_message(2, BatchWriteResult{key, false});
+  for (int step = 0; step < 2; ++step) replicator.advance(stored, now += 200ms);
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), ElementsAre(2));
+  grant_credits({2});
+  acknowledge_batch(2);
+  ASSERT_THAT(stored, SizeIs(1));
+  EXPECT_THAT(stored[0].incarnations, ElementsAre(100, 102));
+}
+
 TEST_F(BatchReplicatorTest, use_standing_credit_only_within_its_size) {
   grant_credits({0, 2});
   replicator.set_writable_nodes({0, 2});
