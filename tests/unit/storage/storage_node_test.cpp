@@ -358,6 +358,28 @@ TEST_F(StorageNodeTest, relocate_copies_and_drop_them_on_return) {
   EXPECT_THAT(cluster.read_published(1), SizeIs(30));
 }
 
+TEST_F(StorageNodeTest, sync_removal_of_relocated_copy_after_a_kill) {
+  store_batch(kKey);
+  expect_convergence();
+  const std::string path = cluster.list_files(1, ".tve").at(0);
+  declare_down(1);
+  expect_convergence();
+  MemoryFileSystem& disk = cluster.get_disk(1);
+  const auto is_removed = [&] { return !disk.get_files().contains(path); };
+  // No operation after the removal takes effect, as if the process had been killed at that point.
+  disk.inject_fault = [&](std::string_view /*operation*/, const std::string& /*path*/) {
+    return is_removed() ? std::optional(std::errc::io_error) : std::nullopt;
+  };
+  cluster.start_node(1);
+  ASSERT_TRUE(cluster.run_until(is_removed));
+  cluster.kill_node(1);
+  disk.inject_fault = nullptr;
+  ASSERT_TRUE(disk.get_durable_files().contains(path));
+  cluster.start_node(1);
+  expect_convergence();
+  EXPECT_FALSE(disk.get_durable_files().contains(path));
+}
+
 TEST_F(StorageNodeTest, keep_relocation_copy_while_delayed_request_can_commit) {
   store_batch(kKey);
   cluster.accept_relocations = false;
