@@ -66,7 +66,7 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
   if (stamp && get_stamp(fragment) != *stamp) {
     const ByteView other = find_conflicting_fragment(event, *stamp);
     if (!other.empty()) return {FragmentLookup::kHeld, other};
-    if (event >= timeouts_.get_expired_end()) return {FragmentLookup::kPending};
+    if (!has_stamp_expired(event)) return {FragmentLookup::kPending};
   }
   return {FragmentLookup::kHeld, fragment};
 }
@@ -104,8 +104,12 @@ bool FragmentBuffer::skip_to(EventNumber event) {
 }
 
 void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
-  requested_end_ = std::max(requested_end_, end_event);
   if (!properties_.needs_triggers) start_timeouts(end_event, now);
+}
+
+void FragmentBuffer::mark_requested(EventNumber end_event, Time now) {
+  requested_end_ = std::max(requested_end_, end_event);
+  mark_triggered(end_event, now);
 }
 
 void FragmentBuffer::expect_gaps(Time now) {
@@ -285,10 +289,20 @@ void FragmentBuffer::find_overtaken_events() {
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
 }
 
-// A request can wait for an event that has no room: later fragments have taken it, or the block was
-// assigned while the source was down. The next release may depend on that request.
+bool FragmentBuffer::has_stamp_expired(EventNumber event) const {
+  return event < std::max(timeouts_.get_expired_end(), stamp_expired_end_);
+}
+
+bool FragmentBuffer::is_stamp_awaited() const {
+  if (stamp_requested_end_ == 0) return false;
+  const EventNumber event = stamp_requested_end_ - 1;
+  return !has_stamp_expired(event) && !index_.find_fragment(event).empty();
+}
+
+// A request can wait for a fragment that has no room: later or wild ones have taken it, or the
+// block was assigned while the source was down. The next release may depend on that request.
 void FragmentBuffer::make_room_for_request(Time now) {
-  if (requested_end_ <= resolved_below_) return;
+  if (requested_end_ <= resolved_below_ && !is_stamp_awaited()) return blocked_time_.reset();
   const EventNumber lowest = count_events(kMaxBlockEvents, resolved_below_);
   for (EventNumber event = index_.get_end_event(); is_full_ && event-- > lowest;) {
     if (!pool_.spill_fragment(index_, event)) break;
@@ -296,11 +310,13 @@ void FragmentBuffer::make_room_for_request(Time now) {
     is_full_ = pool_.get_free_slot_count() == 0;
   }
   if (!blocked_time_) blocked_time_ = now;
-  if (!is_full_ || early_count_ == 0 || now - *blocked_time_ < settings_.source_timeout) return;
+  if (!is_full_ || now - *blocked_time_ < settings_.source_timeout) return;
   blocked_time_.reset();
+  if (is_stamp_awaited()) stamp_expired_end_ = stamp_requested_end_;
+  if (early_count_ == 0) return;
   EventNumber gap_end = resolved_below_;
   while (index_.find_fragment(gap_end).empty()) ++gap_end;
-  expire_below(std::min(gap_end, timeouts_.get_triggered_end()));
+  expire_below(std::min({gap_end, requested_end_, timeouts_.get_triggered_end()}));
 }
 
 void FragmentBuffer::expire_below(EventNumber event) {
@@ -361,6 +377,13 @@ void FragmentBuffer::update_limits() {
   if (properties_.has_flow_control && mean_size_.has_samples()) {
     const auto free_bytes = static_cast<double>(slot_count * pool_.get_max_fragment_size());
     raise_limit(accepted_below_, static_cast<uint64_t>(free_bytes / mean_size_.get_value()));
+  }
+  if (properties_.needs_triggers) {
+    // Only credit brings the triggers of the requested events, so a slot that spilling has freed
+    // counts for them. They have fired already.
+    const uint64_t free_count = std::min(pool_.get_free_slot_count(), settings_.max_held_events);
+    accepted_below_ = std::max(
+        accepted_below_, std::min(requested_end_, resolved_below_ + early_count_ + free_count));
   }
   const uint64_t unread_count = count_events(resolved_below_ + early_count_, accepted_below_);
   credit_limit_ =

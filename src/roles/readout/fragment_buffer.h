@@ -67,6 +67,11 @@ class FragmentBuffer {
   /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
   /// that needs triggers, only add_triggers does so.
   void mark_triggered(EventNumber end_event, Time now);
+  /// Like mark_triggered, for events that a filter waits for. A full buffer makes room for them.
+  void mark_requested(EventNumber end_event, Time now);
+  /// Records that a filter waits for a fragment of `event` with another stamp than the held one. A
+  /// full buffer makes room for that too.
+  void mark_stamp_requested(EventNumber event) { stamp_requested_end_ = event + 1; }
   /// Records that a hardware trigger has fired, or may soon fire, events for which this buffer
   /// granted no credit. Their loss is a gap, like that of a missed announcement.
   void expect_gaps(Time now);
@@ -91,6 +96,8 @@ class FragmentBuffer {
   uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
+  bool has_stamp_expired(EventNumber event) const;
+  bool is_stamp_awaited() const;
   void make_room_for_request(Time now);
   void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
@@ -112,6 +119,8 @@ class FragmentBuffer {
   EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
   EventNumber credit_limit_;
   EventNumber requested_end_ = 0;
+  EventNumber stamp_requested_end_ = 0;
+  EventNumber stamp_expired_end_ = 0;  // The wait for a lower stamp timed out in a full buffer.
   EventNumber initial_gap_end_ = resolved_below_;  // No lower event got a fragment.
   EventNumber gap_end_ = 0;
   EventNumber expected_gap_end_ = 0;  // It follows the credit until `expected_gap_time_`.
@@ -120,7 +129,7 @@ class FragmentBuffer {
   bool is_excluded_ = false;
   bool is_closed_ = run_ == 0;
   bool is_full_ = false;
-  std::optional<Time> blocked_time_;  // Since then it is full, with a gap before held fragments.
+  std::optional<Time> blocked_time_;  // Since then it is full, and a request waits.
   bool is_source_silent_ = false;
   bool has_delivery_ = false;  // In the current batch.
 

@@ -29,6 +29,8 @@ class FragmentStore {
   /// Called for a request with a pending event. It proves that `events` were triggered. If the
   /// last event is pending, the call precedes the answer, so the store may read its source.
   virtual void handle_waiting_request(RunNumber /*run*/, EventRange /*events*/, Time /*now*/) {}
+  /// A request with stamps has got kNotYet for `pending_event`, and its filter will repeat it.
+  virtual void handle_stamped_request(RunNumber /*run*/, EventNumber /*pending_event*/) {}
 
  protected:
   ~FragmentStore() = default;

@@ -105,6 +105,12 @@ void Readout::handle_waiting_request(RunNumber run, EventRange events, Time now)
   }
 }
 
+void Readout::handle_stamped_request(RunNumber run, EventNumber pending_event) {
+  if (run != buffer_->get_run()) return;
+  buffer_->mark_stamp_requested(pending_event);
+  if (buffer_->is_full()) read_time_ = Time{};
+}
+
 // A later run proves that every event of the current one has a committed outcome.
 bool Readout::enter_run(RunNumber run) {
   if (run > run_) {
@@ -140,7 +146,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   buffer_->set_excluded(std::ranges::binary_search(status.down_sources, settings_.source) ||
                             std::ranges::binary_search(status.masked_sources, settings_.source),
                         now);
-  buffer_->mark_triggered(fired_end_, now);
+  buffer_->mark_requested(fired_end_, now);
   if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
   if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
@@ -198,7 +204,7 @@ void Readout::fire_triggers(Time now) {
 
 void Readout::read_source(Time now) {
   if (!controller_.is_started()) return;
-  if (has_position()) buffer_->mark_triggered(fired_end_, now);
+  if (has_position()) buffer_->mark_requested(fired_end_, now);
   const FragmentBuffer::ReadResult result =
       buffer_->read_fragments(run_clock_.get_run_time(now), now);
   counters_.discarded_fragments += result.discarded_count;

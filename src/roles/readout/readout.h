@@ -35,6 +35,7 @@ class Readout final : public Node, private FragmentStore {
                                std::optional<Duration> stamp) const override;
   EventNumber get_gap_end(RunNumber run) const override;
   void handle_waiting_request(RunNumber run, EventRange events, Time now) override;
+  void handle_stamped_request(RunNumber run, EventNumber pending_event) override;
 
   bool has_position() const { return buffer_->get_run() != 0; }
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }

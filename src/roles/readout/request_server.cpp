@@ -70,8 +70,9 @@ bool RequestServer::serve_request(const Request& request, bool has_waited) {
                             .has_waited = has_waited};
   const std::optional<EventNumber> pending_event = collect_fragments(request, response);
   if (pending_event) {
-    if (message.may_wait && message.trigger_times.empty() &&
-        waiting_requests_.size() < kMaxWaitingCount) {
+    if (!message.trigger_times.empty()) {
+      store_.handle_stamped_request(message.run, *pending_event);
+    } else if (message.may_wait && waiting_requests_.size() < kMaxWaitingCount) {
       waiting_requests_.emplace(std::pair(message.run, *pending_event), request);
       return false;
     }

@@ -182,7 +182,7 @@ TEST(FragmentBufferTest, grant_credit_by_mean_size_and_stop_timeouts_while_full)
   const EventNumber limit = fixture.buffer.get_credit_limit();
   ASSERT_GT(limit, 3 * fixture.buffer.get_room_below());
   fixture.source.add_fragments(10, limit, kMaxPayload);
-  fixture.buffer.mark_triggered(limit, fixture.now);
+  fixture.buffer.mark_requested(limit, fixture.now);
   for (EventNumber event = 10; event < limit; fixture.release_events({event})) {
     fixture.run_for(2 * kSourceTimeout);
     ASSERT_GT(fixture.buffer.get_resolved_below(), event);
@@ -212,7 +212,7 @@ TEST(FragmentBufferTest, read_on_when_later_fragments_take_the_room_of_a_missing
   const EventNumber limit = fixture.buffer.get_credit_limit();
   fixture.source.add_fragments(11, 200, kMaxPayload);
   fixture.source.add_fragment(10, kMaxPayload);
-  fixture.buffer.mark_triggered(20, fixture.now);
+  fixture.buffer.mark_requested(20, fixture.now);
   fixture.read_fragments();
   for (EventNumber event = 10; event < 200; ++event)
     ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
@@ -225,11 +225,38 @@ TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_proc
   BufferFixture fixture(kFlowControlled);
   fixture.buffer.expect_gaps(fixture.now);
   fixture.source.add_fragments(150, 300, kMaxPayload);
-  fixture.buffer.mark_triggered(300, fixture.now);
+  fixture.buffer.mark_requested(300, fixture.now);
   fixture.run_for(2 * kGapTimeout);
   EXPECT_EQ(fixture.buffer.get_gap_end(), 150);
   for (EventNumber event = 150; event < 300; ++event)
     ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
+}
+
+TEST(FragmentBufferTest, grant_credit_for_requested_triggers_beyond_the_room) {
+  BufferFixture fixture({});
+  const EventNumber requested_end = fixture.buffer.get_room_below() + 3;
+  fixture.buffer.mark_requested(requested_end, fixture.now);
+  for (EventNumber event = 0; event < requested_end; ++event) {
+    ASSERT_GT(fixture.buffer.get_credit_limit(), event);
+    fixture.add_triggers(event, event + 1);
+    fixture.source.add_fragment(event, kMaxPayload);
+    fixture.read_fragments();
+    ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
+  }
+  EXPECT_EQ(fixture.buffer.get_credit_limit(), requested_end);
+}
+
+TEST(FragmentBufferTest, read_on_when_a_wild_fragment_takes_the_room_of_the_true_one) {
+  BufferFixture fixture(kHardwareFed);
+  fixture.source.add_fragment(127, kMaxPayload).trigger_time_ns = 1;
+  fixture.source.add_fragments(0, 128, kMaxPayload);
+  fixture.buffer.mark_requested(128, fixture.now);
+  fixture.run_for(2 * kSourceTimeout);
+  ASSERT_EQ(fixture.buffer.find_fragment(127, get_stamp(127)).state, FragmentLookup::kPending);
+  fixture.buffer.mark_stamp_requested(127);
+  fixture.read_fragments();
+  EXPECT_TRUE(fixture.holds_fragment(127, kMaxPayload));
+  EXPECT_EQ(fixture.buffer.get_credit_limit(), 128);
 }
 
 TEST(FragmentBufferTest, lose_only_the_missed_triggers_of_a_skip) {
@@ -287,7 +314,7 @@ TEST(FragmentBufferTest, mark_event_lost_only_after_its_timeout) {
   for (const bool needs_triggers : {false, true}) {
     BufferFixture fixture({.needs_triggers = needs_triggers});
     if (needs_triggers) fixture.add_triggers(0, 5);
-    fixture.buffer.mark_triggered(5, fixture.now);
+    fixture.buffer.mark_requested(5, fixture.now);
     fixture.source.add_fragments(1, 4);
     fixture.run_for(kGapTimeout - kStep);
     EXPECT_EQ(fixture.get_state(0), FragmentLookup::kPending);
@@ -309,7 +336,7 @@ TEST(FragmentBufferTest, lose_no_event_to_wild_or_stale_fragments) {
   fixture.read_fragments();
   fixture.source.add_fragment(0);
   fixture.source.add_fragment(8).trigger_time_ns = 1;
-  fixture.buffer.mark_triggered(10, fixture.now);
+  fixture.buffer.mark_requested(10, fixture.now);
   fixture.run_for(kSourceTimeout / 2);
   EXPECT_EQ(fixture.get_state(1), FragmentLookup::kPending);
   EXPECT_EQ(fixture.buffer.find_fragment(7, get_stamp(7)).state, FragmentLookup::kPending);

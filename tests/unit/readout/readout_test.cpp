@@ -43,6 +43,15 @@ struct ReadoutFixture {
     for (EventNumber event = first; event < end; ++event) batch.times.push_back(get_stamp(event));
     deliver_message(kTriggerId, batch);
   }
+  /// Returns the status of the response. `trigger_times` is that of FragmentRequest.
+  FragmentResponse::Status request_fragments(EventRange events,
+                                             std::vector<Duration> trigger_times = {}) {
+    deliver_message({Role::kFilter, 0}, FragmentRequest{.run = kRun,
+                                                        .events = events,
+                                                        .max_bytes = UINT32_MAX,
+                                                        .trigger_times = std::move(trigger_times)});
+    return transport.take_messages<FragmentResponse>().at(0).status;
+  }
   void run_for(Duration duration) {
     const Time end = now + duration;
     while (now < end) wake_time = readout.advance(now = std::min(wake_time, end));
@@ -127,6 +136,17 @@ TEST(ReadoutTest, pass_announced_triggers_to_the_source_only_when_they_fire) {
   EXPECT_THAT(fixture.source.triggered_events, ElementsAre(0, 1, 2, 3, 6, 7));
   fixture.send_state(RunState::kRunning);
   EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().gap_end, 6);
+}
+
+TEST(ReadoutTest, answer_request_for_another_stamp_although_the_buffer_is_full) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.send_query();
+  fixture.source.add_fragments(0, 127, kMaxPayload);
+  fixture.source.add_fragment(127, kMaxPayload).trigger_time_ns = 1;
+  fixture.run_for(10ms);
+  EXPECT_EQ(fixture.request_fragments({127, 1}, {get_stamp(127)}), FragmentResponse::kNotYet);
+  fixture.run_for(fixture.config.manager.source_timeout + 100ms);
+  EXPECT_EQ(fixture.request_fragments({127, 1}, {get_stamp(127)}), FragmentResponse::kData);
 }
 
 TEST(ReadoutTest, renew_small_credit_as_fragments_are_read) {
