@@ -113,11 +113,13 @@ std::optional<Time> Scheduler::assign_new_block(Time now) {
 uint32_t Scheduler::get_block_size(uint16_t filter, Duration extra_budget) const {
   const FilterStatus& status = filters_.get_filter(filter).status;
   const CostModel& costs = filters_.get_costs(filter);
+  const auto build_count = static_cast<uint32_t>(
+      std::min<int64_t>(filters_.get_filter(filter).load.unbuilt_block_count + 1, kBuildCredits));
   const double size =
       config_.block_events > 0
           ? config_.block_events
           : std::max(costs.get_block_size(costs.get_block_budget() + extra_budget,
-                                          status.slot_count, event_bytes_),
+                                          status.slot_count, event_bytes_, build_count),
                      get_min_block_size(event_rate_.get_value(), ledger_.source_count,
                                         usable_filter_count_));
   const uint64_t memory_per_event = event_bytes_ + ledger_.source_count * sizeof(FragmentLocation);

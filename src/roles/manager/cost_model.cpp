@@ -39,11 +39,10 @@ void CostModel::add_build(const BuildTimes& times, uint32_t event_count, size_t 
   const auto bytes = static_cast<double>(times.byte_count);
   const auto request_count = static_cast<double>(source_count);
   const double seconds = to_seconds(times.transfer);
-  const double sample =
-      std::max({seconds * bytes / (bytes + request_count * kRequestBytes),
-                seconds - request_count * to_seconds(kMaxRequestTime),
-                to_seconds(get_block_budget()) / kBuildCredits / kMaxExtrapolation}) /
-      bytes;
+  const double sample = std::max({seconds * bytes / (bytes + request_count * kRequestBytes),
+                                  seconds - request_count * to_seconds(kMaxRequestTime),
+                                  to_seconds(get_block_budget()) / kMaxExtrapolation}) /
+                        bytes;
   const double doubling_count =
       to_seconds(now - std::exchange(build_time_, now)) / to_seconds(kByteCostDoublingTime);
   byte_seconds_ =
@@ -78,11 +77,11 @@ Duration CostModel::get_block_budget() const {
   return from_seconds(std::max(kBlockShare * spare_seconds, to_seconds(kMinBlockBudget)));
 }
 
-double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes) const {
+double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes,
+                                 uint32_t build_count) const {
   if (byte_seconds_ == 0) return kStartBlockSize;
-  // A block shares the link with the filter's other builds.
   const double transfer_seconds =
-      std::max(kBuildCredits * byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
+      std::max(build_count * byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
   const double wait_seconds = selection_seconds_.get_value() / slot_count;
   const double free_slot_count = std::max(kFreeSlotShare * slot_count, 1.0);
   return std::min(

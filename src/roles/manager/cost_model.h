@@ -18,8 +18,10 @@ class CostModel {
   double get_slot_credits(uint32_t slot_count) const;
   /// The latency that an event may lose because it travels in a block.
   Duration get_block_budget() const;
-  /// The largest block whose transfer and wait for slots together take at most `budget`.
-  double get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes) const;
+  /// The largest block whose transfer and wait for slots together take at most `budget`, if
+  /// it is one of `build_count` blocks that share the link.
+  double get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes,
+                        uint32_t build_count) const;
 
  private:
   static constexpr double kEventWindow = 512;

@@ -233,7 +233,7 @@ TEST_F(SchedulerTest, refuse_outcomes_that_a_mask_overtakes_and_hold_back_undura
 }
 
 double compute_block_size(const CostModel& costs, uint32_t slot_count) {
-  return costs.get_block_size(costs.get_block_budget(), slot_count, kEventBytes);
+  return costs.get_block_size(costs.get_block_budget(), slot_count, kEventBytes, 1);
 }
 
 TEST(CostModelTest, size_blocks_by_slots_for_a_slow_selection_and_by_transfer_for_a_fast_one) {
