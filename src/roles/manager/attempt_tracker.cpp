@@ -18,8 +18,12 @@ AttemptTracker::Attempt* AttemptTracker::find_attempt(uint16_t filter, AttemptId
 
 std::optional<uint16_t> AttemptTracker::find_holder(EventNumber event) const {
   const EventTable::Event& state = events_.get_event(event);
-  const bool is_held = state.assignment_count > 0 && !state.has_outcome &&
-                       filters_.get_filter(state.last_filter).load.block_count > 0;
+  const auto holds_event = [&](const Attempt& attempt) {
+    const EventNumber index = event - attempt.events.first;
+    return index < attempt.events.count && attempt.stages[index] != EventStage::kEnded;
+  };
+  const bool is_held = !state.has_outcome && state.last_filter < attempts_.size() &&
+                       std::ranges::any_of(attempts_[state.last_filter], holds_event);
   return is_held ? std::optional(state.last_filter) : std::nullopt;
 }
 

@@ -57,7 +57,7 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
     const std::optional<uint16_t> best_filter = filters_.choose_filter(std::nullopt, now);
     if (!best_filter) return false;
     const auto other_filter = filters_.choose_filter(events_.get_event(first).last_filter, now);
-    if (is_hedge && !other_filter) {
+    if (is_hedge && !other_filter && attempts_.find_holder(first)) {
       ++entry;
       continue;
     }

@@ -203,6 +203,20 @@ TEST_F(SchedulerTest, hedge_a_slow_build_once_a_later_one_overtakes_it) {
   EXPECT_THAT(list_ranges(assign_below(12)), ElementsAre(EventRange{4, 4}));
 }
 
+TEST_F(SchedulerTest, hedge_again_to_the_filter_that_returned_the_first_hedge) {
+  connect_filter(0);
+  reject_events(assign_below(4).at(0), {});
+  for (int round = 0; round < 2; ++round) {
+    now += 2 * config.hedge_timeout;
+    connect_filter(1);
+    const std::vector<Sent> hedges = assign_below(4);
+    ASSERT_THAT(list_ranges(hedges), ElementsAre(EventRange{0, 4}));
+    connect_filter(0);
+    assign_below(4);
+    scheduler.handle_message(1, BlockReturn{1, hedges[0].attempt, {0, 4}}, now);
+  }
+}
+
 TEST_F(SchedulerTest, adopt_held_events_and_assign_the_holes) {
   commit_records({BlockOutcome{1, 1, 1}});
   connect_filter(0);
@@ -238,7 +252,7 @@ double compute_block_size(const CostModel& costs, uint32_t slot_count) {
 
 TEST(CostModelTest, size_blocks_by_slots_for_a_slow_selection_and_by_transfer_for_a_fast_one) {
   CostModel slow;
-  slow.add_build({200ms, 200ms, 400 * kEventBytes}, 400, 4, {});
+  slow.add_build({400ms, 400ms, 400 * kEventBytes}, 400, 4, {});
   CostModel fast = slow;
   for (const Duration time : {50ms, 110ms}) slow.add_selections(create_times(100, time));
   fast.add_selections(create_times(100, 1us));
