@@ -330,8 +330,12 @@ class EmulatedStorage final : public EmulatedNode {
  private:
   void handle_status(bool /*is_new_manager*/, Time /*now*/) override {
     const LedgerPosition position = ledger_.position;
-    manager_.send(
-        StorageStatus{kIncarnation, position.sequence, position, true, position.sequence});
+    manager_.send(StorageStatus{.incarnation = kIncarnation,
+                                .received_sequence = position.sequence,
+                                .archived = position,
+                                .writable = true,
+                                .published_sequence = position.sequence,
+                                .free_bytes = uint64_t{1} << 46});
   }
 
   void verify_entry(const Bytes& encoded) {

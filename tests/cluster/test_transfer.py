@@ -24,6 +24,9 @@ import talvik  # noqa: E402
 
 SETTINGS = {"cluster.storage_nodes": 3, "storage.segment_max_age": "500ms",
             "selection.path": [{"name": "jet", "streams": ["express", "physics"]}]}
+SMALL_DISK_SETTINGS = {**SETTINGS, "storage.reserved_space": "2MB", "storage.segment_size": "1MB",
+                       "fragments.mean_size": "10kB", "selection.accept_fraction": 0.4,
+                       "trigger.luminosity_block": "300ms"}
 LOSSY_SOURCE = create_fault("drop_fragments", "readout:2", at="0s", fraction=0.02)
 
 
@@ -77,17 +80,19 @@ def check_each_event_once_in_each_stream(cluster, destination):
             event[is_member].tolist()), stream
 
 
+def start_with_small_storage(cluster, settings, faults, capacity):
+    cluster.up(settings)  # The launcher refuses node directories without its cluster file.
+    cluster.down()
+    start_with_small_disks(cluster, settings, faults,
+                           {f"storage-{index}": capacity for index in range(3)})
+
+
 def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
         cluster, start_transfer, tmp_path):
     capacity = 16_000_000
-    settings = {**SETTINGS, "storage.reserved_space": "2MB", "storage.segment_size": "1MB",
-                "storage.timeout": "2s", "restart.delay": "4s", "fragments.mean_size": "10kB",
-                "selection.accept_fraction": 0.4, "selection.throw_events": [5],
-                "trigger.luminosity_block": "300ms"}
-    cluster.up(settings)  # The launcher refuses node directories without its cluster file.
-    cluster.down()
-    start_with_small_disks(cluster, settings, [LOSSY_SOURCE],
-                           {f"storage-{index}": capacity for index in range(3)})
+    settings = {**SMALL_DISK_SETTINGS, "storage.timeout": "2s", "restart.delay": "4s",
+                "selection.throw_events": [5]}
+    start_with_small_storage(cluster, settings, [LOSSY_SOURCE], capacity)
     destination = tmp_path / "tier-0"
     arguments = [destination, "--run", 1, "--prune", "--redundant"]
     cluster.control("start")
@@ -110,6 +115,17 @@ def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
     assert report["audit"]["transferred_events"] == report["accepted"] + report["incomplete"]
     cluster.wait_for_status(
         lambda status: all(node["stored_bytes"] == 0 for node in status["storage_nodes"]))
+
+
+def test_leave_disk_space_for_an_event_whose_selection_hangs(cluster, start_transfer, tmp_path):
+    """During the timeout, nothing can be pruned, and the later events would fill the disks."""
+    settings = {**SMALL_DISK_SETTINGS, "selection.hang_events": [5], "selection.timeout": "5s",
+                "selection.slots": 3}
+    start_with_small_storage(cluster, settings, [], 16_000_000)
+    start_transfer(tmp_path / "tier-0", "--run", 1, "--prune", "--redundant")
+    cluster.control("start")
+    status = cluster.wait_for_status(lambda status: status["decided_below"] > 3000)
+    assert any(part["cause"].startswith("storage:") for part in status["dead_times"])
 
 
 def test_share_blocks_between_instances_and_read_the_files(cluster, start_transfer, tmp_path):

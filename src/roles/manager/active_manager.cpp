@@ -189,6 +189,9 @@ void ActiveManager::update_progress(Time now) {
   clock_.update_fired_end(now);
   sources_.set_fired_end(std::max(clock_.get_fired_end(), ledger_.decided_below));
   progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
+  const EventNumber storable_below = storage_.get_storable_below(progress_.mean_event_bytes, now);
+  is_storage_full_ = storable_below < progress_.available_below;
+  if (is_storage_full_) progress_.available_below = storable_below;
   progress_time_ = now;
   is_progress_stale_ = false;
 }

@@ -84,6 +84,7 @@ class ActiveManager {
   Time commit_time_;
   bool has_untimed_outcomes_ = true;
   SourceMonitor::Progress progress_;
+  bool is_storage_full_ = false;  // The free space limits `progress_.available_below`.
   bool is_progress_stale_ = true;
   Time progress_time_;
 

@@ -69,6 +69,7 @@ std::optional<NodeId> ActiveManager::find_outage(Time now) const {
 
 // After an outage, every readout lags until it has taken the triggers that waited.
 NodeId ActiveManager::find_source_limit(Time now) const {
+  if (is_storage_full_) return {Role::kStorage, storage_.find_fullest_node()};
   const SourceId source = progress_.slowest_source;
   const Time report_time = sources_.get_peer(source).status_time.value_or(start_time_);
   const auto& [outage_cause, outage_end] = last_outage_;
@@ -101,8 +102,8 @@ WaitState ActiveManager::get_wait_state(Time now) const {
   const ReadoutStatus& slowest = sources_.get_peer(progress_.slowest_source).status;
   const bool is_in_contact = sources_.is_in_contact(progress_.slowest_source, trigger_.status, now);
   // A readout that has every fragment that fits lacks only the space that overdue events hold.
-  const bool waits_for_release =
-      is_in_contact && is_overdue && slowest.resolved_below >= slowest.room_below;
+  const bool waits_for_release = !is_storage_full_ && is_in_contact && is_overdue &&
+                                 slowest.resolved_below >= slowest.room_below;
   const auto get_capacity = [&](EventNumber room_below) {
     return std::max(room_below, oldest_event) - oldest_event;
   };

@@ -12,7 +12,8 @@ ManagerSettings::ManagerSettings(const Config& config)
       first_event(config.trigger.first_event),
       configuration_text(config.text),
       storage_timeout(config.storage.timeout),
-      max_unsynced_size(config.storage.max_unsynced_size) {}
+      max_unsynced_size(config.storage.max_unsynced_size),
+      reserved_space(config.storage.reserved_space) {}
 
 uint16_t ManagerSettings::get_node_count(Role role) const {
   const std::array<size_t, kRoleCount> counts = {

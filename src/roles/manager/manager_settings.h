@@ -21,7 +21,8 @@ struct ManagerSettings : ManagerConfig {
   EventNumber first_event;
   std::string configuration_text;  ///< For the record of each run.
   Duration storage_timeout;
-  uint64_t max_unsynced_size;  ///< Of a storage node.
+  uint64_t max_unsynced_size;  ///< This and `reserved_space` are of a storage node.
+  uint64_t reserved_space;
   MenuRequest menu;  ///< The constructor leaves it empty, because its digest needs a file.
 };
 

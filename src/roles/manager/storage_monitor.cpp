@@ -1,6 +1,7 @@
 #include "roles/manager/storage_monitor.h"
 
 #include <algorithm>
+#include <map>
 
 namespace talvik {
 namespace {
@@ -11,6 +12,10 @@ constexpr size_t kMaxMessageSize = 1 << 20;
 constexpr uint64_t kMaxUnconfirmedEntries = 2000;
 // The log keeps this many entries for a connected node that is behind the two most advanced ones.
 constexpr uint64_t kSlackEntries = 1000;
+// Assumed for a node that has not reported. The sum over all nodes cannot overflow.
+constexpr uint64_t kMaxFreeBytes = uint64_t{1} << 47;
+// The assigned events fit even if their kept fraction is this multiple of the run's.
+constexpr double kKeptFractionMargin = 4;
 
 }  // namespace
 
@@ -56,6 +61,41 @@ bool StorageMonitor::is_congested(Time now) const {
     return now < node.congestion_end;
   };
   return 2 * std::ranges::count_if(nodes_, is_node_congested) >= std::ssize(nodes_);
+}
+
+uint64_t StorageMonitor::get_storable_bytes(Time now) const {
+  std::map<uint16_t, uint64_t> bytes_by_domain;
+  uint64_t total_bytes = 0;
+  uint64_t largest_domain_bytes = 0;
+  for (const uint16_t index : get_writable_nodes(now)) {
+    const StorageNode& node = nodes_[index];
+    const uint64_t free_bytes = node.status_time ? node.status.free_bytes : UINT64_MAX;
+    const uint64_t bytes =
+        std::min(free_bytes - std::min(free_bytes, settings_.reserved_space), kMaxFreeBytes);
+    total_bytes += bytes;
+    largest_domain_bytes = std::max(
+        largest_domain_bytes, bytes_by_domain[settings_.members.storage_domains[index]] += bytes);
+  }
+  return std::min(total_bytes / kCopyCount, total_bytes - largest_domain_bytes);
+}
+
+EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time now) const {
+  const OutcomeCounts& counts = ledger_.counts;
+  const auto kept_count = static_cast<double>(counts.accepted + counts.incomplete + 1);
+  const double kept_fraction = std::min(
+      kKeptFractionMargin * kept_count / (kept_count + static_cast<double>(counts.rejected)), 1.0);
+  const auto bytes_per_event =
+      static_cast<uint64_t>(kept_fraction * static_cast<double>(mean_event_bytes));
+  const uint64_t event_count = get_storable_bytes(now) / std::max<uint64_t>(bytes_per_event, 1);
+  return ledger_.decided_below +
+         std::min(std::max<uint64_t>(event_count, 1), UINT64_MAX - ledger_.decided_below);
+}
+
+uint16_t StorageMonitor::find_fullest_node() const {
+  const auto get_rank = [](const StorageNode& node) {
+    return std::pair(!node.connected, node.status.free_bytes);
+  };
+  return std::ranges::min_element(nodes_, {}, get_rank) - nodes_.begin();
 }
 
 void StorageMonitor::stream_entries() {

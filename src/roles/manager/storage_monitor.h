@@ -26,6 +26,11 @@ class StorageMonitor {
   void collect_records(std::vector<LedgerRecord>& records, Time now);
 
   std::vector<uint16_t> get_writable_nodes(Time now) const;
+  /// Limits the assignments to the events that the free space can take. Nothing beyond an undecided
+  /// event can be pruned, so later events that filled the disks would block it forever.
+  EventNumber get_storable_below(uint64_t mean_event_bytes, Time now) const;
+  /// Returns the connected node with the least free space.
+  uint16_t find_fullest_node() const;
   /// True if at least half of the nodes have recently held more than they write between two syncs.
   bool is_congested(Time now) const;
   /// The entries below this one are archived in two failure domains, and no connected node is about
@@ -46,6 +51,8 @@ class StorageMonitor {
   bool is_retired(uint16_t node) const {
     return settings_.members.is_retired({Role::kStorage, node});
   }
+  /// Returns the bytes of which the writable nodes can store a copy in two failure domains.
+  uint64_t get_storable_bytes(Time now) const;
   bool is_committed_incarnation(uint16_t node) const;
   bool is_valid_request(const RelocationRequest& request) const;
 
