@@ -67,7 +67,7 @@ for ever.
 | Input | Result | Change |
 |---|---|---|
 | `--allow-lost-events --prune` with a cluster file from before two storage nodes were added | Events on the new nodes counted as lost, and were pruned | A loss needs an answer from every node that the ledger knows, except retired ones. The first fix asked only the outcome's two nodes, and its test still lost a block: a job reads most outcomes without their relocations |
-| The destination is unmounted under `--follow --prune` | The directories were created again below the mount point, and blocks were pruned | Each job checks the run's identity file before and after its work |
+| The destination is unmounted under `--follow --prune` | The directories were created again below the mount point, and blocks were pruned | Each job checks the run's identity file before and after its work, and each new run checks a marker in the destination |
 | `--prune --retire` to a second destination, for a pruned run | The log said "verified at" a directory without events | A pruned run is not pruned again, and the transfer says which blocks it lacks |
 
 ## Speed

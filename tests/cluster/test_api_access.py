@@ -9,7 +9,7 @@ import socket
 import ssl
 from urllib.parse import urlsplit
 
-from control_api import get_active_origin
+from control_api import get_active_origin, read_token
 from harness import TIMEOUT_SECONDS, wait_until
 
 ONE_MANAGER = {"cluster.managers": 1, "cluster.etcd_members": 1}
@@ -120,3 +120,12 @@ def test_connection_persists_only_after_a_get_without_body(cluster):
             connection.request("GET", "/v1/status", body, {"Connection": "keep-alive"})
             response = connection.getresponse()
             assert json.load(response)["active"] and response.will_close == bool(body)
+
+
+def test_stop_for_an_earlier_run_is_refused(cluster):
+    cluster.up(ONE_MANAGER)
+    for command in ("start", "stop", "start"):
+        cluster.control(command, "--timeout", "2min")
+    code, _ = send_request(http.client.HTTPConnection(*get_address(cluster)), "/v1/commands",
+                           {"command": "stop", "run": 1}, read_token(cluster))
+    assert (code, cluster.wait_for_status(bool)["state"]) == (409, "running")

@@ -249,23 +249,29 @@ def test_prune_nothing_while_the_destination_is_absent(cluster, start_transfer, 
         (tmp_path / "link").replace(destination)
 
     set_destination("volume")
-    transfer = start_transfer(destination, "--run", 1, "--prune", "--redundant")
+    start_transfer(destination, "--prune", "--redundant")
+    output_path = tmp_path / "transfer-0.txt"
     cluster.control("start")
     wait_until(lambda: count_pruned_blocks(cluster))
     set_destination("empty-mount-point")
     cluster.wait_for_events(1500)
-    wait_until(lambda: "has disappeared" in (tmp_path / "transfer-0.txt").read_text()
+    stop_run(cluster)
+    take_run(cluster)
+    wait_until(lambda: "destination has disappeared" in output_path.read_text()
                or list(destination.glob("*/blocks/*")))
     set_destination("volume")
-    stop_run(cluster)
-    assert transfer.wait(TIMEOUT_SECONDS) == 0
-    cluster.call("audit", tmp_path / "volume")
+    for run in (1, 2):
+        wait_until(lambda: f"run={run} is pruned\n" in output_path.read_text())
+        cluster.call("audit", tmp_path / "volume", "--run", run)
+    cluster.call("runs", "--config", cluster.config_path)  # Waits until the pruning is archived.
 
     # The log must not claim that a later destination has the events.
     output = cluster.call("transfer", tmp_path / "later", "--config", cluster.config_path,
                           "--prune", "--redundant", "--retire").stdout
     assert "were pruned earlier, and are not at" in output
-    assert "/later" not in cluster.call("log", "--config", cluster.config_path).stdout
+    log = cluster.call("log", "--config", cluster.config_path).stdout
+    assert f"transfer: verified at {destination}" in log
+    assert f"transfer: verified at {tmp_path}/later" not in log
 
 
 def test_follow_added_and_retired_storage_nodes(cluster, start_transfer, tmp_path):

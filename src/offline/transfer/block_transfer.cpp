@@ -167,13 +167,6 @@ std::vector<fs::path> list_block_directories(const RunDirectory& directory,
   return paths;
 }
 
-/// A transfer must not continue into the empty mount point of a destination that was unmounted.
-void check_identity_exists(const RunDirectory& directory) {
-  if (fs::exists(directory.get_identity_path())) return;
-  throw std::runtime_error(fmt::format("{} has disappeared; check that the destination is mounted",
-                                       directory.get_identity_path().string()));
-}
-
 /// Returns `std::nullopt` if the block must be written.
 std::optional<VerifiedBlock> verify_existing_block(const RunDirectory& directory,
                                                    const ExpectedBlock& expected) {
@@ -218,7 +211,7 @@ TransferredBlock transfer_block(const Dataset& source, const ExpectedBlock& expe
   }
   std::vector<RunDirectory> incomplete;
   for (const RunDirectory& directory : directories) {
-    check_identity_exists(directory);
+    check_still_exists(directory.get_identity_path());
     const std::optional<VerifiedBlock> verified = verify_existing_block(directory, expected);
     if (verified && verified->lost_count == 0) {
       result.verified = *verified;
@@ -234,7 +227,7 @@ TransferredBlock transfer_block(const Dataset& source, const ExpectedBlock& expe
       if (options.prune) check_durable_destination(path, options.cluster_directories);
       sync_path(path);
     }
-    check_identity_exists(directory);
+    check_still_exists(directory.get_identity_path());
   }
   return result;
 }
@@ -243,7 +236,7 @@ void transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run
                       uint32_t block_count, const std::vector<RunDirectory>& directories,
                       const TransferOptions& options) {
   for (const RunDirectory& directory : directories) {
-    check_identity_exists(directory);
+    check_still_exists(directory.get_identity_path());
     const PartialDirectory partial(directory, kPartialRecordsName);
     const fs::path records = directory.get_records_path();
     // Records that another process publishes from now on are good, and must stay.

@@ -35,6 +35,18 @@ void create_run_directory(const RunDirectory& directory, const RunIdentity& iden
   sync_path(directory.get_path());
 }
 
+void check_still_exists(const fs::path& path) {
+  if (fs::exists(path)) return;
+  throw std::runtime_error(path.string() +
+                           " has disappeared; check that the destination is mounted");
+}
+
+void create_marker(const fs::path& path) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666));
+  check_system_call(file && fsync(file.get()) == 0, "create " + path.string());
+  sync_path(path.parent_path());
+}
+
 void evict_file(const fs::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   check_system_call(file && fsync(file.get()) == 0, "fsync " + path.string());

@@ -9,6 +9,13 @@ namespace talvik {
 /// a run of another cluster.
 void create_run_directory(const RunDirectory& directory, const RunIdentity& identity);
 
+/// Throws std::runtime_error unless `path` exists. A transfer must not continue into the empty
+/// mount point of a destination that was unmounted.
+void check_still_exists(const std::filesystem::path& path);
+
+/// Creates the empty file `path` durably, unless it exists.
+void create_marker(const std::filesystem::path& path);
+
 /// Syncs the file `path`, and evicts it from the page cache, so that a read comes from the disk.
 void evict_file(const std::filesystem::path& path);
 

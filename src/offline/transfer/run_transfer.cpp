@@ -10,6 +10,7 @@ constexpr uint32_t kMaxRetryDoublings = 4;
 constexpr Duration kMinLockTimeout = 15s;
 /// The lock timeout grows by this multiple of the longest job, so that slow work is not repeated.
 constexpr int kLockTimeoutFactor = 2;
+constexpr const char* kDestinationMarker = ".talvik-destination";
 constexpr size_t kMaxCommentSize = 500;
 
 }  // namespace
@@ -83,8 +84,10 @@ void RunTransfer::update_index() {
 void RunTransfer::open_directories() {
   directories_.clear();
   for (const std::filesystem::path& destination : options_.destinations) {
+    if (context_.has_marked_destinations) check_still_exists(destination / kDestinationMarker);
     create_run_directory(directories_.emplace_back(destination, run_),
                          {run_, compute_run_id(index_->start), pruned_count_});
+    if (!context_.has_marked_destinations) create_marker(destination / kDestinationMarker);
     const std::optional<RunIdentity> identity = directories_.back().read_identity();
     if (identity && identity->first_block > 0) {
       options_.print_progress(fmt::format(
@@ -92,6 +95,7 @@ void RunTransfer::open_directories() {
           identity->first_block, destination.string()));
     }
   }
+  context_.has_marked_destinations = true;
   next_block_ = pruned_count_;
   locks_.emplace(directories_.front());
 }
@@ -277,7 +281,7 @@ RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
 
 void RunTransfer::submit_command(Command command) const {
   command.run = run_;
-  command.comment = "verified at";
+  command.comment = command.kind == Command::kRetireRun ? "records verified at" : "verified at";
   for (const std::filesystem::path& destination : options_.destinations) {
     const std::string path = std::filesystem::absolute(destination);
     if (command.comment.size() + path.size() < kMaxCommentSize) command.comment += " " + path;

@@ -17,6 +17,7 @@ struct TransferContext {
   TransferOptions options;
   std::shared_ptr<const Ledger> ledger;
   size_t running_job_count = 0;
+  bool has_marked_destinations = false;
   Duration longest_job_duration{};  ///< Of the blocks that succeeded.
 
   std::mutex mutex;
