@@ -1,5 +1,7 @@
 # Block size and hedging
 
+This scheduler was replaced by the one in [slot-scheduler.md](slot-scheduler.md).
+
 **Problem.** A request and its response cost about 40 us of CPU whatever their size. With 400
 sources and 32 builders, plain TCP pull moved 1.8, 6.6, 18 and 30 to 34 GB/s at 1, 4, 16 and 64 events
 per block. But a block of 64 events occupies a 1 Gb/s link for 512 ms, so no fixed size serves both.

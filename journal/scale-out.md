@@ -199,3 +199,27 @@ No fault lost or changed an outcome. What they showed:
 - The first history check on these machines reported violations, all from my own setup.
   `record_client.py` appends, and its file began with 310 records of a cluster that I had then wiped.
   The sequence number restarts there. Without those records the check is clean.
+
+## An 80 ms selection, and datagram pulls
+
+Single runs of 332eab2 on 40 virtual machines: 19 with the 400 readouts, 15 with one filter each, 2 for
+storage, 1 for the trigger, and 3 of four cores for control. The others had two cores. Every audit was clean.
+
+| Run | Offered | Decided | Dead time | p50 / p99.9, ms | Events per block |
+|---|--:|--:|--:|---|--:|
+| 20 s from a cold start, 20 slots | 2.5 kHz | 2.47 | 0 | 263 / 1,680 | 7.5 |
+| The next 15 s | 2.5 kHz | 2.27 | 0 | 444 / 1,924 | 8.2 |
+| 15 s with `pull.max_datagram_response = "0B"` | 2.5 kHz | 1.16 | 41% | 3,703 / 5,202 | 12.8 |
+| 60 s from a cold start, 17 slots, 71% busy | 2.25 kHz | All | 0 | 210 / 628 | 4.4 |
+
+Datagrams doubled the rate. The readout machines were the limit: 8 to 37% idle, with 5 to 24% steal
+time. The plain TCP pull moved 2.6 GB/s in one run with blocks of 16 events, and 4.35 GB/s in a second series of 16
+and 32, of which only one run gave a result. Against the higher figure the rate held is 0.52.
+A backlog then added at most 250 ms to a block's budget, which kept blocks at 8 events while the readouts
+were saturated. It now adds up to 1 s; that has not been measured on separate machines.
+
+On 20 two-core machines with an MTU of 1,500 (4559fcc), a 60 s run at 150 Hz met a power loss on a filter,
+a storage and a control machine, a partition of the active manager, a filter cut off from three readout
+machines, and 1% loss with reordering and duplication on a readout machine. It had no dead time, no
+incomplete event, 61 late events of 9,073, a maximum of 578 ms and a clean audit. The nodes that lost
+power had not rejoined when the run ended.
