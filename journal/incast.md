@@ -17,7 +17,17 @@ With datagrams ([transport-variants.md](transport-variants.md)) a loss can be kn
 | "In use" meant that half a window had been *requested* | S: windows still reached 900 kB there, presumably through responses that overtook the queue. At half the ceiling, 487 drops and a p99.9 of 317 ms | Half a window must have *arrived*: no drop, and 214 ms |
 | A response could take a quarter of the window | S: with 100 Mbit/s readout links, only four sent at a time; rated at 0.34 | A 32nd: no late event at the rate that had failed |
 | A probe after 3 medians and 2 ms, always | R: 1,500 filters fell behind, with 20% dead time. Each filter learns the median slowly, so I calculated more probes than requests | 20 ms unless a loss is likely: 6% on another machine, so the gain is not proven |
-| Every late source was a straggler, outside the window; a stalled connection made it unreachable | S: behind an uplink at 1.5 times its capacity, 1,028 of 2,776 Hz | Many late sources stay inside, and datagrams tell liveness: 1,655 Hz, or 2,112 without hedges |
+| A stalled connection made a source unreachable | S: behind an uplink at 1.5 times its capacity, 1,028 of 2,776 Hz | Datagrams tell liveness, and a blocked build times out relative to the usual build time: see the next table |
+
+Two attempts to keep the sources behind that uplink within the window lost. Six seeds each, in the farm simulator:
+
+| Rule | Decided Hz, 4 s | 20 s | Drops in 4 s |
+|---|---|---|---|
+| If more than an eighth of the sources are late, none is a straggler (last in 5c5cf28) | 1,490 to 2,035 | 2,041 to 2,216 | 375 to 633 |
+| A straggler must be late against the slowest of the other seven eighths, and a request keeps its share for three times its path's time (never committed) | 2,213 to 2,317 | 2,172 to 2,422 | 62 on average |
+| Every late source is a straggler (now) | 2,505 to 2,842 | 2,568 to 2,684 | 2,024 to 5,293 |
+
+Under the first rule some requests still left the window, and their TCP responses stalled for about a second. The second rule has the fewest drops and the shortest builds (a median of 0.85 s instead of 2.7 s over 20 s), but an overloaded farm needs the rate.
 
 On `incast.toml` the two designs are equal: 0.46 against 0.47 GB/s on an idle machine. At real-time priority on a loaded one, it was 0.443 against 0.438 with 64 kB queues, and 0.438 against 0.419 with a 2 ms round trip. I first read 0.14 there and blamed the window. The launcher's `SCHED_BATCH` had replaced the real-time priority, and a 64 kB window cannot cover milliseconds of waiting for a core.
 

@@ -8,7 +8,6 @@ namespace {
 
 // Bounds the responses that an attempt requests outside the window.
 constexpr size_t kMaxAwaitedCount = 16;
-constexpr size_t kSourcesPerStraggler = 8;
 // After this many lost datagram requests in a row, the next one uses the connection.
 constexpr uint8_t kMaxLossCount = 4;
 // For an awaited source that is disconnected, or could not hold the request.
@@ -101,7 +100,7 @@ void FragmentPuller::handle_answer(const PullRequest& request, const FragmentRes
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
-  if ((is_pending || is_straggler(pull.source)) && progress.awaited_sources.empty())
+  if ((is_pending || latency_.is_slow(pull.source)) && progress.awaited_sources.empty())
     progress.awaited_sources = {pull.source};
   add_unsent_pull(progress, pull);
   if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
@@ -142,7 +141,7 @@ Time FragmentPuller::advance(Time now) {
   bool has_memory = true;
   waiting_count_ = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
-    if (attempt->phase == Attempt::kQueued) start_attempt(*attempt, now);
+    if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
     if (!attempt->is_building()) continue;
     if (attempt->builder->is_complete()) request_minority_sources(*attempt);
     if (!request_awaited_sources(attempt, now) && has_room) {
@@ -163,11 +162,7 @@ Time FragmentPuller::advance(Time now) {
       {retry_time, tracker_.get_deadline(), has_room ? kNever : window_.get_pacing_time(now)});
 }
 
-bool FragmentPuller::is_straggler(SourceId source) const {
-  return latency_.has_waited(source) || (latency_.is_late(source) && !has_slow_path_);
-}
-
-void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
+void FragmentPuller::start_attempt(Attempt& attempt) {
   BlockBuilder& builder = attempt.builder.emplace(attempt.assignment, source_count_, memory_);
   attempt.phase = Attempt::kProbing;
   if (!builder.has_table()) {
@@ -178,15 +173,10 @@ void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
   PullProgress& progress = attempt.pull;
   progress.next_source = static_cast<SourceId>(random_.draw_below(source_count_));
   progress.unrequested_count = source_count_;
-  const size_t max_late_count =
-      window_.is_congested(now)
-          ? 1
-          : std::clamp<size_t>(source_count_ / kSourcesPerStraggler, 1, kMaxAwaitedCount);
-  has_slow_path_ = latency_.count_late_sources() > max_late_count;
   for (SourceId source = 0; source < source_count_; ++source) {
-    const bool must_wait =
-        !is_connected(source) || !tracker_.is_reachable(source) || is_straggler(source);
-    if (!must_wait || !is_unresolved(attempt, source)) continue;
+    const bool is_slow =
+        !is_connected(source) || !tracker_.is_reachable(source) || latency_.is_slow(source);
+    if (!is_slow || !is_unresolved(attempt, source)) continue;
     progress.awaited_sources.push_back(source);
     progress.unsent_pulls.push_back({source});
     if (progress.awaited_sources.size() == kMaxAwaitedCount) break;

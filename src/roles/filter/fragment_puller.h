@@ -58,8 +58,7 @@ class FragmentPuller final : private RequestTracker::Listener {
 
   void abandon_down_sources(BlockBuilder& builder) const;
   bool is_connected(SourceId source) const;
-  bool is_straggler(SourceId source) const;
-  void start_attempt(Attempt& attempt, Time now);
+  void start_attempt(Attempt& attempt);
   bool reserve_memory(const Attempt& attempt) const;
   void request_minority_sources(Attempt& attempt);
   bool request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now);
@@ -82,8 +81,6 @@ class FragmentPuller final : private RequestTracker::Listener {
   uint16_t source_count_ = 0;  // Of the current run.
   std::optional<SourceId> blocking_source_ = 0;
   uint32_t waiting_count_ = 0;
-  // So many sources are late that they probably share a congested link, which needs the window.
-  bool has_slow_path_ = false;
   size_t unsampled_bytes_ = 0;  // See PullRequest::sampled_bytes.
 };
 

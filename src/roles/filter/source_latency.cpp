@@ -29,8 +29,8 @@ bool SourceLatency::is_late(const Source& source) const {
   return source.recent_time > kSlowFactor * typical_time_ + kMinLag;
 }
 
-size_t SourceLatency::count_late_sources() const {
-  return std::ranges::count_if(sources_, [this](const Source& source) { return is_late(source); });
+bool SourceLatency::is_slow(SourceId source) const {
+  return sources_[source].wait_history != 0 || is_late(sources_[source]);
 }
 
 }  // namespace talvik

@@ -14,10 +14,7 @@ class SourceLatency {
 
   /// `has_waited` means that the readout waited for a fragment before it answered.
   void add_sample(SourceId source, Duration response_time, bool has_waited);
-  bool is_late(SourceId source) const { return is_late(sources_[source]); }
-  /// True if the readout waited for a fragment in one of its last responses.
-  bool has_waited(SourceId source) const { return sources_[source].wait_history != 0; }
-  size_t count_late_sources() const;
+  bool is_slow(SourceId source) const;
   Duration get_typical_time() const { return typical_time_; }
   /// The time of the last response, and that of the last one that did not wait.
   Duration get_last_time(SourceId source) const { return sources_[source].last_time; }

@@ -98,17 +98,6 @@ TEST(FragmentPullerTest, leave_fragments_in_readouts_while_straggler_is_awaited)
   EXPECT_EQ(model.get_puller().count_waiting_attempts(), 0);
 }
 
-TEST(FragmentPullerTest, keep_many_late_sources_within_window) {
-  PullModel model({.source_count = 8});
-  for (const SourceId source : {0, 1, 2}) model.get_source(source).response_delay = 100ms;
-  for (int block = 0; block < 3; ++block) model.build_block();
-  const size_t sent_bytes = model.get_source(0).sent_bytes;
-  model.run_for(50ms, 50);
-  EXPECT_EQ(model.get_puller().count_waiting_attempts(), 0);
-  EXPECT_LT(model.get_source(0).sent_bytes - sent_bytes,
-            model.get_puller().get_window().get_size());
-}
-
 TEST(FragmentPullerTest, wait_at_one_readout_while_all_fragments_are_pending) {
   PullModel model({.queue_bytes = 128e3});
   model.run_for(100ms, 1);

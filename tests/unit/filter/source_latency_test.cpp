@@ -29,7 +29,7 @@ TEST_F(SourceLatencyTest, find_several_stragglers_until_they_recover) {
   add_block(1ms, 92);
   add_block(1ms, 92);
   for (SourceId source = 0; source < kSourceCount; ++source) {
-    EXPECT_EQ(latency.is_late(source), source >= 92);
+    EXPECT_EQ(latency.is_slow(source), source >= 92);
   }
   EXPECT_NEAR(to_seconds(latency.get_lag(95)), 0.05, 0.002);
   add_block(1ms);
@@ -39,9 +39,9 @@ TEST_F(SourceLatencyTest, find_several_stragglers_until_they_recover) {
 TEST_F(SourceLatencyTest, treat_source_as_slow_for_a_while_after_it_waited) {
   latency.add_sample(3, 2ms, true);
   add_block(1ms);
-  EXPECT_TRUE(latency.has_waited(3));
+  EXPECT_TRUE(latency.is_slow(3));
   for (int block = 0; block < 7; ++block) add_block(1ms);
-  EXPECT_FALSE(latency.has_waited(3));
+  EXPECT_FALSE(latency.is_slow(3));
 }
 
 TEST_F(SourceLatencyTest, name_nobody_when_all_sources_are_slow) {
