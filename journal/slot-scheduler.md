@@ -37,13 +37,17 @@ The mean share of the ceiling over generated farms 1 to 30 (S), changing one thi
 | Variant | Mean | Note |
 |---|--:|---|
 | Credit for idle slots only | 0.797 | Median 0.81. A slot idles for one build after each event |
-| Look-ahead of 1 build time | 0.874 | The base of the next five rows |
+| Look-ahead of 1 build time | 0.874 | The base of the rows below. Every transfer counts double |
 | No slow start, and a block alone on its link | 0.827 | Farm 6 falls from 0.76 to 0.21, all in second 0 |
 | A block alone on its link | 0.859 | |
 | A quarter, or half, of the spare latency instead of a third | 0.876, 0.869 | Flat |
 | Look-ahead of 1.5, 2 and 3 build times | 0.886, 0.888, 0.890 | 2 was chosen |
 | With 2: half of the slots assumed free, not a third | 0.889 | Chosen: it gives production blocks of 4 |
 | With 2: no extra caution about the first selection times | 0.888 | No gain, so it was never committed |
+
+A later change doubles a transfer only if the filter is pulling another block. It cost 0.01 of the mean
+over 60 farms. I took it because a free selection needs large blocks: `reference.toml` saturated at
+11.4 GB/s with 40 events per block, and at 13.0 with 128 (R).
 
 Look-ahead matters little for production's own shape, where a build is a tenth of a selection: at
 0.9 of the ceiling the p99.9 was 209 ms without it and 195 ms with it, and the saturated rate 0.980
@@ -83,7 +87,7 @@ the slots' busy time divided by the verdicts, which includes the events that sti
   2,776 Hz with 22,571 reassigned events in 20 s; scaled, 2,486 Hz with 1,847 (S).
 - **Release by event removed an accidental safety net.** A stuck block used to fill the buffers and idle
   the farm, after which any hedge could run. Now the farm stays busy for ever, so each rule of the form
-  "not while others are busy" was a possible hang. The simulator found three, at rates of 1 in
+  "not while others are busy" was a possible hang. The simulator found several, at rates of 1 in
   2,000 to 1 in 50,000 seeds.
 
 ## Left open
