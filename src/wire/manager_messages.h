@@ -8,7 +8,8 @@
 namespace talvik {
 
 /// Active manager to every other node, on connection, on each change of state and periodically.
-/// It states only committed facts. A node follows the sender with the highest epoch.
+/// Its run state, outcomes and source states are committed. A node follows the sender with the
+/// highest epoch.
 struct ManagerStatus {
   static constexpr MessageType kType = MessageType::kManagerStatus;
   uint64_t epoch = 0;
@@ -26,10 +27,11 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   RunNumber last_retired_run = 0;
+  EventNumber fired_end = 0;              ///< The lower events have fired.
   std::optional<TriggerControl> trigger;  ///< Set only in a status for the trigger.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, writable_storage, bottleneck,
-                last_retired_run, trigger)
+                last_retired_run, fired_end, trigger)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

@@ -325,7 +325,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
           .bottleneck = find_bottleneck(get_wait_state(now)),
-          .last_retired_run = ledger_.last_retired_run};
+          .last_retired_run = ledger_.last_retired_run,
+          .fired_end = clock_.get_fired_end()};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {

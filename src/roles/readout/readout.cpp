@@ -147,6 +147,8 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
                             std::ranges::binary_search(status.masked_sources, settings_.source),
                         now);
   buffer_->mark_requested(fired_end_, now);
+  // With requests alone, the timeouts of several sources or blocks would run one after another.
+  if (controller_.is_started()) buffer_->mark_triggered(status.fired_end, now);
   if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
   if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));

@@ -149,6 +149,19 @@ TEST(ReadoutTest, answer_request_for_another_stamp_although_the_buffer_is_full) 
   EXPECT_EQ(fixture.request_fragments({127, 1}, {get_stamp(127)}), FragmentResponse::kData);
 }
 
+TEST(ReadoutTest, start_timeouts_of_fired_events_before_their_first_request) {
+  ReadoutFixture fixture({.needs_triggers = false});
+  fixture.send_query();
+  fixture.deliver_message(
+      {Role::kManager, 0},
+      ManagerStatus{.epoch = 1, .run = kRun, .state = RunState::kRunning, .fired_end = 3});
+  fixture.run_for(fixture.config.manager.source_timeout - 100ms);
+  EXPECT_EQ(fixture.request_fragments({0, 3}), FragmentResponse::kNotYet);
+  fixture.run_for(200ms);
+  EXPECT_EQ(fixture.request_fragments({0, 3}), FragmentResponse::kData);
+  EXPECT_EQ(fixture.request_fragments({3, 1}), FragmentResponse::kNotYet);
+}
+
 TEST(ReadoutTest, renew_small_credit_as_fragments_are_read) {
   ReadoutFixture fixture({.needs_triggers = false, .max_unread_fragments = 16, .descriptor = 9});
   fixture.send_query();
