@@ -15,6 +15,9 @@ constexpr double kRateWindowMs = 250;
 constexpr int64_t kHedgeShareDivisor = 4;
 // A build is stalled after this multiple of the usual time.
 constexpr int kBuildTimeoutFactor = 4;
+// Bounds that multiple for a filter that is cut off from a readout. The usual time may include a
+// wait for `source_timeout`, and such a filter completes no build that would correct it.
+constexpr Duration kMaxBlockedExtraTime = 3s;
 constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
@@ -226,8 +229,12 @@ bool Scheduler::is_stalled(uint16_t filter, const Attempt& attempt,
     const Duration age = std::max(built_start_time_, now - kLatencyLimit) - attempt.start_time;
     const Duration usual_time = std::max(filters_.get_farm_costs().get_build_time(),
                                          filters_.get_costs(filter).get_build_time());
-    return age / backoff > config_.hedge_timeout + kBuildTimeoutFactor * usual_time &&
-           (!peer || peer->role != Role::kReadout || is_responsive(*peer));
+    Duration extra_time = backoff * kBuildTimeoutFactor * usual_time;
+    if (peer && peer->role == Role::kReadout) {
+      if (!is_responsive(*peer)) return false;
+      extra_time = std::min(extra_time, kMaxBlockedExtraTime);
+    }
+    return age > backoff * config_.hedge_timeout + extra_time;
   }
   if (!peer || std::ranges::count(attempt.stages, EventStage::kStoring) == 0) return false;
   // The status names one node, so a readout may hide a storage node.

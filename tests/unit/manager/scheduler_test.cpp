@@ -191,6 +191,19 @@ TEST_F(SchedulerTest, hedge_a_blocked_build_only_if_the_readout_answers_others) 
   EXPECT_EQ(assign_below(4).at(0).filter, 1);
 }
 
+TEST_F(SchedulerTest, hedge_a_blocked_build_although_earlier_builds_took_seconds) {
+  connect_filter(0);
+  const Sent slow = assign_below(4).at(0);
+  scheduler.handle_message(
+      0, ProgressReport{1, slow.attempt, slow.events, 0, {}, BuildTimes{20s, 20s}}, now);
+  reject_events(slow, {0, 1, 2, 3});
+  assign_below(8);
+  now += 4s;
+  connect_filter(0, {.blocked_on = NodeId{Role::kReadout, 2}});
+  connect_filter(1);
+  EXPECT_THAT(list_ranges(assign_below(8)), ElementsAre(EventRange{4, 4}));
+}
+
 TEST_F(SchedulerTest, hedge_a_slow_build_once_a_later_one_overtakes_it) {
   connect_filter(0);
   reject_events(assign_below(4).at(0), {0, 1, 2, 3});
