@@ -75,6 +75,7 @@ class FragmentBuffer {
   /// Records that a hardware trigger has fired, or may soon fire, events for which this buffer
   /// granted no credit. Their loss is a gap, like that of a missed announcement.
   void expect_gaps(Time now);
+  bool expects_gaps(Time now) const { return now < expected_gap_time_; }
   /// Records whether the source is down or masked, so that the trigger ignores its credit.
   void set_excluded(bool is_excluded, Time now);
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.

@@ -165,12 +165,18 @@ void Readout::handle_query(const TriggerBatch& query, Time now) {
   const EventNumber first_event = std::max(query.first_event, query.counter_origin);
   const bool is_new = !has_position();
   if (is_new || first_event > query.counter_origin) gap_end_ = first_event;
+  // A resync does not wait for a source that is down or masked, so events may have fired since.
+  bool may_be_late =
+      !is_new && (buffer_->expects_gaps(now) || buffer_->get_resolved_below() > first_event);
+  const uint64_t discarded_count = counters_.discarded_fragments;
   create_buffer(0, 0);
   read_source(now);
+  may_be_late |=
+      is_new ? query.run_time.has_value() : counters_.discarded_fragments > discarded_count;
   create_buffer(run_, first_event);
   // A restarted trigger may not yet know how many events have fired.
   const EventNumber next_event = std::max(first_event, fired_end_);
-  if (next_event > query.counter_origin || (is_new && query.run_time)) buffer_->expect_gaps(now);
+  if (next_event > query.counter_origin || may_be_late) buffer_->expect_gaps(now);
   controller_.request_start(run_, query.resync_count, query.counter_origin, next_event);
 }
 

@@ -113,6 +113,23 @@ TEST(ReadoutTest, discard_fragments_that_arrived_between_runs) {
   EXPECT_EQ(status.counters.discarded_fragments, 5);
 }
 
+TEST(ReadoutTest, report_gap_for_fragments_that_a_late_resync_discards) {
+  for (const Duration read_duration : {0ms, 10ms}) {
+    ReadoutFixture fixture({.needs_triggers = false});
+    fixture.send_query();
+    fixture.source.add_fragments(0, 8);
+    fixture.run_for(read_duration);
+    fixture.send_query(4, 1);
+    fixture.deliver_message(
+        {Role::kManager, 0},
+        ManagerStatus{.epoch = 1, .run = kRun, .state = RunState::kRunning, .released = {6}});
+    fixture.source.add_fragments(8, 12);
+    fixture.request_fragments({6, 6});
+    fixture.run_for(1s);
+    EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().gap_end, 8);
+  }
+}
+
 TEST(ReadoutTest, hold_no_fragment_beyond_the_end_of_a_stopped_run) {
   ReadoutFixture fixture({.needs_triggers = false});
   fixture.send_query();
