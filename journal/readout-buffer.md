@@ -65,6 +65,22 @@ A false report loses data, because a source that is down is not pulled. The simu
 causes of it: gaps before the latest fragment counted as owed; so did events that fired while the
 readout granted no credit; and a late fragment moved the source's position back.
 
+## What 100,000 seeds found
+
+About one simulator seed in 10,000 stalled, and one left a loss unrecorded. Each cause now has a unit
+test.
+
+| Defect | Cause | Fix |
+|---|---|---|
+| A request for another stamp was pending for ever | It waits for the event's timeout, whose clock stands still in a full buffer | The buffer moves fragments to the heap for this request too. A timeout alone would give up a true fragment that the source is holding back, so it applies only when no room can be made |
+| A block that was assigned while its source was down was never built | It reached beyond the room. Moving fragments to the heap freed a slot but gave no credit, so the trigger never announced the rest | For a source that needs triggers, such a slot gives credit, up to the requested events |
+| A drain took several times `source_timeout` | With a hardware trigger, only a request or a release started a timeout. A filter waits for one pending source at a time and holds few blocks, so the timeouts ran in series | `ManagerStatus` carries `fired_end`, which starts them all. Asking every source at once would have left the series over blocks |
+| Fragments were lost without a gap record | A readout that had been down got a resync late, and discarded the fragments of events that had fired since | A resync expects gaps if it discards such fragments, or if the source was recently excluded |
+| A filter that was cut off from a readout kept its block for over 8 s | A wait for `source_timeout` had entered its usual build time, and it completed no build that could correct that | The usual time adds at most 3 s to the timeout of a blocked build |
+
+Still open: while blocks that wait for a source fill a very small filter memory, the filter returns an
+older event as oversized, and gets it again at once, hundreds of times a second. It ends with the wait.
+
 ## Cost
 
 Measured on a 32-core virtual machine with a load average of 25 to 60, from the scheduler's CPU times.

@@ -72,6 +72,16 @@ disk, with other load present), two runs each:
 | One write each (cbf6d5c) | 80, 129 | 417, 318 | 5.8, 6.0 |
 | Merged | 1.8, 2.2 | 12, 49 | 4.6, 4.5 |
 
+## A reconnection during a write
+
+A filter that reconnects asks for credit again for each unacknowledged batch. If the earlier write is still
+being synced, its end removes the new request, which has the same key. The filter ignored that result, and
+with two storage nodes it waited for ever (about one simulator seed in 100,000).
+
+The node could keep the new request, but a request that arrives while the same batch is being written is
+dropped as a repetition too. In both cases a result follows the request, so the filter now takes the
+result as the answer. That also saves the second write.
+
 ## Failure domains
 
 A pair of copies on one host is repaired with the existing Relocation record, so old data needs no
