@@ -16,15 +16,30 @@ AttemptTracker::Attempt* AttemptTracker::find_attempt(uint16_t filter, AttemptId
   return found == attempts.end() ? nullptr : &*found;
 }
 
-std::optional<uint16_t> AttemptTracker::find_holder(EventNumber event) const {
-  const EventTable::Event& state = events_.get_event(event);
-  const auto holds_event = [&](const Attempt& attempt) {
+std::optional<EventHolder> AttemptTracker::find_event(uint16_t filter, EventNumber event) const {
+  for (const Attempt& attempt : attempts_[filter]) {
     const EventNumber index = event - attempt.events.first;
-    return index < attempt.events.count && attempt.stages[index] != EventStage::kEnded;
-  };
-  const bool is_held = !state.has_outcome && state.last_filter < attempts_.size() &&
-                       std::ranges::any_of(attempts_[state.last_filter], holds_event);
-  return is_held ? std::optional(state.last_filter) : std::nullopt;
+    if (index < attempt.events.count && attempt.stages[index] != EventStage::kEnded)
+      return EventHolder{filter, attempt.stages[index]};
+  }
+  return std::nullopt;
+}
+
+std::optional<EventHolder> AttemptTracker::find_holder(EventNumber event) const {
+  const EventTable::Event& state = events_.get_event(event);
+  if (state.has_outcome || state.last_filter >= attempts_.size()) return std::nullopt;
+  return find_event(state.last_filter, event);
+}
+
+std::optional<EventHolder> AttemptTracker::find_most_advanced_holder(EventNumber event) const {
+  const std::optional<EventHolder> latest = find_holder(event);
+  if (!latest || events_.get_event(event).assignment_count == 1) return latest;
+  for (size_t filter = 0; filter < attempts_.size(); ++filter) {
+    const std::optional<EventHolder> holder = find_event(filter, event);
+    if (holder && holder->stage == EventStage::kStoring && !filters_.get_filter(filter).is_silent)
+      return holder;
+  }
+  return latest;
 }
 
 void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {

@@ -5,6 +5,11 @@
 
 namespace talvik {
 
+struct EventHolder {
+  uint16_t filter = 0;
+  EventStage stage = EventStage::kUnselected;
+};
+
 /// Knows which filter holds which events. It charges them to the filter's credits, and queues each
 /// event that is left without an outcome and without an active attempt.
 class AttemptTracker {
@@ -30,7 +35,9 @@ class AttemptTracker {
   std::span<Attempt> get_attempts(uint16_t filter);
   Attempt* find_attempt(uint16_t filter, AttemptId id);
   /// The filter that holds `event` in its latest attempt, if any does.
-  std::optional<uint16_t> find_holder(EventNumber event) const;
+  std::optional<EventHolder> find_holder(EventNumber event) const;
+  /// The same, but it prefers a live filter that is storing `event` to a hedge that is not yet.
+  std::optional<EventHolder> find_most_advanced_holder(EventNumber event) const;
   RetryQueue& get_orphans() { return orphans_; }  ///< Their attempt has ended.
   RetryQueue& get_hedges() { return hedges_; }    ///< Their attempt is stalled.
 
@@ -49,6 +56,7 @@ class AttemptTracker {
   void erase_ended_attempts(uint16_t filter);
 
  private:
+  std::optional<EventHolder> find_event(uint16_t filter, EventNumber event) const;
   void deactivate_event(EventNumber number);
   void queue_event(EventNumber number, RetryQueue& queue, uint32_t max_block_size);
 

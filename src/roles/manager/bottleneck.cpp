@@ -16,13 +16,14 @@ bool is_storage_bound(const FilterPool::Filter& filter) {
           load.unselected_event_count < filter.status.slot_count);
 }
 
-NodeId follow_filter(const WaitState& state, uint16_t index) {
+/// `is_storing` means that the event in question is being stored, whatever the others wait for.
+NodeId follow_filter(const WaitState& state, uint16_t index, bool is_storing = false) {
   const FilterPool::Filter& filter = state.filters.get_filter(index);
   const FilterStatus& status = filter.status;
   const NodeId itself{Role::kFilter, index};
   if (!filter.connected || filter.is_silent || status.is_selection_stalled) return itself;
   if (status.blocked_on) return *status.blocked_on;
-  if (is_storage_bound(filter)) return state.storage_limit;
+  if (is_storing || is_storage_bound(filter)) return state.storage_limit;
   const bool waits_for_source =
       status.slowest_source && filter.load.unbuilt_block_count > 0 &&
       status.slowest_source_lag > state.filters.get_farm_costs().get_build_time() / 2;
@@ -77,8 +78,9 @@ NodeId find_bottleneck(const WaitState& state) {
   return tally.find_largest().value_or(NodeId{Role::kFilter, 0});
 }
 
-NodeId find_stall_cause(const WaitState& state, std::optional<uint16_t> holder) {
-  return holder && !state.outage ? follow_filter(state, *holder) : find_bottleneck(state);
+NodeId find_stall_cause(const WaitState& state, std::optional<EventHolder> holder) {
+  if (!holder || state.outage) return find_bottleneck(state);
+  return follow_filter(state, holder->filter, holder->stage == EventStage::kStoring);
 }
 
 }  // namespace talvik

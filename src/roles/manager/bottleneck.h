@@ -2,7 +2,7 @@
 // the log, an event for a filter's credit, and a filter for a readout, its selection or storage.
 #pragma once
 
-#include "roles/manager/filter_pool.h"
+#include "roles/manager/attempt_tracker.h"
 
 namespace talvik {
 
@@ -25,6 +25,6 @@ struct WaitState {
 NodeId find_bottleneck(const WaitState& state);
 
 /// Returns the node for which the oldest undecided event waits. `holder` is its filter, if any.
-NodeId find_stall_cause(const WaitState& state, std::optional<uint16_t> holder);
+NodeId find_stall_cause(const WaitState& state, std::optional<EventHolder> holder);
 
 }  // namespace talvik

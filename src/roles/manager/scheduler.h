@@ -44,8 +44,8 @@ class Scheduler {
   FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
   /// The filter that holds the oldest undecided event, if any does.
-  std::optional<uint16_t> find_oldest_holder() const {
-    return attempts_.find_holder(ledger_.decided_below);
+  std::optional<EventHolder> find_oldest_holder() const {
+    return attempts_.find_most_advanced_holder(ledger_.decided_below);
   }
 
  private:
