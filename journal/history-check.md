@@ -153,7 +153,7 @@ The faults ran at 560 Hz, which is 80% of the highest rate that passed.
 | 14 | A trigger on an old disk gave a restarted readout a low position before its claim committed. The next trigger replayed from there, so the source produced fragments for old triggers | No | Fixed in f1c43be. `triggers_replayed_to_restarted_readout` fails 3 of 3 runs on d8c0d99 |
 | 15 | For a pruned run, `talvik outcomes` gives the first holders, and the manual said the last | No | The manual is corrected |
 | 16 | A trigger that started on an empty disk just as the run stopped recorded one more, empty luminosity block. One seed | It fails | Fixed in 342c461. No directed schedule hit the window of about 10 ms |
-| 17 | With `trigger.reservation_time`, a disk lost between a run's first reservation and its first trigger interrupts the run, and the reserved numbers become events although every readout kept running. Once, a status showed 4 more triggers than the final count | No | [Documented](../docs/failures.md#reserving-event-numbers) |
+| 17 | With `trigger.reservation_time`, a disk lost between a run's first reservation and its first trigger interrupts the run, and the reserved numbers become events although every readout kept running. Once, a status showed 4 more triggers than the final count | No | Documented at the time |
 | 18 | A trigger that is killed after it has replaced a damaged chunk, and before its claim commits, never declares that loss | No | A documented [limit](../docs/failures.md#limits) |
 | 19 | The trigger alone was killed 54 ms into a run, before another node had its clock, and the run was closed as interrupted. 94 directed attempts missed it. Seed 9526 repeated it with the managers killed too, after 90 ms | No | A documented limit; `run_length` still reports it |
 | 20 | With host names from `/etc/hosts` and no DNS server, each etcd cold start took 6.2 s instead of 0.2 s; with a silent server it had not ended after 8 s. gRPC's own resolver asks DNS regardless. Seen in the logs of separate machines | No | Fixed in 652f400 |
