@@ -259,6 +259,25 @@ TEST(FragmentBufferTest, read_on_when_a_wild_fragment_takes_the_room_of_the_true
   EXPECT_EQ(fixture.buffer.get_credit_limit(), 128);
 }
 
+TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_room_can_be_made) {
+  constexpr uint32_t kPayloadSize = 32 << 20;  // Two fragments exhaust the limit of the heap.
+  const auto memory = SharedMemory::create_memory("test", 4 * get_fragment_size(kPayloadSize));
+  QueueSource source(kHardwareFed);
+  ChunkPool pool(memory.get_bytes(), get_fragment_size(kPayloadSize));
+  const ReleasedEvents released;
+  FragmentBuffer buffer({.max_payload_size = kPayloadSize, .source_timeout = kSourceTimeout},
+                        source, pool, released, kRun, 0);
+  buffer.expect_gaps(Time());
+  source.add_fragments(0, 8, kPayloadSize);
+  buffer.mark_stamp_requested(0);
+  for (const Duration time : {0ns, kSourceTimeout - kStep, kSourceTimeout}) {
+    buffer.read_fragments({}, Time(time));
+    ASSERT_TRUE(buffer.is_full());
+    EXPECT_EQ(buffer.find_fragment(0, 1ns).state,
+              time < kSourceTimeout ? FragmentLookup::kPending : FragmentLookup::kHeld);
+  }
+}
+
 TEST(FragmentBufferTest, lose_only_the_missed_triggers_of_a_skip) {
   BufferFixture fixture({});
   fixture.add_triggers(0, 3);
