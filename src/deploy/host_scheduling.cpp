@@ -17,6 +17,10 @@ constexpr double kWeightRatioPerNiceStep = 1.25;
 /// A pinned filter shares its core with a dozen readouts, and has as much work as all of them.
 constexpr int kPinnedFilterNice = 1;
 constexpr int kMinPinnedReadoutCount = 128;
+// Cores are reserved from this many filters per core on, and only if a quarter of them suffices.
+constexpr double kMinLoadRatioForReservation = 16;
+constexpr int kMaxReservedShareDivisor = 4;
+constexpr int kManagerCoreCount = 2;
 
 }  // namespace
 
@@ -39,6 +43,11 @@ HostScheduling::HostScheduling(const Config& config, const std::vector<NodeId>& 
           : 0;
   readout_nice_ = std::max(kDefaultNice - step_count, 0);
   filter_nice_ = std::min(readout_nice_ + step_count, kMaxNice);
+  const auto reserved_count = readout_count + kManagerCoreCount;
+  if (has_both_roles_ && load_ratio >= kMinLoadRatioForReservation &&
+      reserved_count <= std::ssize(cores_) / kMaxReservedShareDivisor) {
+    reserved_cores_.assign(cores_.begin(), cores_.begin() + reserved_count);
+  }
 }
 
 ProcessScheduling HostScheduling::get_scheduling(NodeId node) const {
@@ -49,7 +58,8 @@ ProcessScheduling HostScheduling::get_scheduling(NodeId node) const {
   const int filter_nice = is_pinned ? kPinnedFilterNice : filter_nice_;
   return {.nice_increment = keys.nice.value_or(is_filter ? filter_nice : readout_nice_),
           .uses_batch_policy = has_both_roles_,
-          .core = is_pinned ? std::optional(cores_[node.index % cores_.size()]) : std::nullopt};
+          .core = is_pinned ? std::optional(cores_[node.index % cores_.size()]) : std::nullopt,
+          .excluded_cores = is_filter && !keys.pin_to_core ? reserved_cores_ : std::vector<int>()};
 }
 
 std::vector<int> list_allowed_cores() {
@@ -66,10 +76,15 @@ void apply_scheduling(const ProcessScheduling& scheduling) {
   setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + scheduling.nice_increment);
   const sched_param parameters{};
   if (scheduling.uses_batch_policy) sched_setscheduler(0, SCHED_BATCH, &parameters);
-  if (!scheduling.core) return;
+  if (!scheduling.core && scheduling.excluded_cores.empty()) return;
   cpu_set_t cores;
   CPU_ZERO(&cores);
-  CPU_SET(*scheduling.core, &cores);
+  if (scheduling.core) {
+    CPU_SET(*scheduling.core, &cores);
+  } else {
+    sched_getaffinity(0, sizeof cores, &cores);
+  }
+  for (const int core : scheduling.excluded_cores) CPU_CLR(core, &cores);
   sched_setaffinity(0, sizeof cores, &cores);
 }
 

@@ -12,6 +12,7 @@ struct ProcessScheduling {
   int nice_increment = 0;
   bool uses_batch_policy = false;  ///< SCHED_BATCH
   std::optional<int> core;
+  std::vector<int> excluded_cores;  ///< Empty if `core` is set.
   bool operator==(const ProcessScheduling&) const = default;
 };
 
@@ -20,6 +21,8 @@ struct ProcessScheduling {
 /// - Where both run, batch scheduling keeps a request from making its receiver preempt its sender.
 /// - Where filters outnumber both the cores and the readouts, a readout has the work of many
 ///   filters, and gets a weight to match.
+/// - A few readouts wait behind the hundreds of filters that they wake, whatever their weight. Such
+///   filters are kept off one core per readout, and off two more for the manager.
 /// - A host that they fill pins them, if each filter needs and can have one core. That halves the
 ///   latency tail, but a pinned node cannot leave a core that other work takes.
 class HostScheduling {
@@ -33,6 +36,7 @@ class HostScheduling {
   std::vector<int> cores_;
   SchedulingConfig readouts_;
   SchedulingConfig filters_;
+  std::vector<int> reserved_cores_;
   int readout_nice_;
   int filter_nice_;
   bool has_both_roles_;

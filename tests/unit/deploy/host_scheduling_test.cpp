@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "config/load.h"
 #include "config/membership.h"
 
@@ -35,6 +37,21 @@ TEST(HostScheduling, weigh_few_readouts_above_many_filters) {
   const Config config = parse_config("cluster = {readouts = 5, filters = 50}", "test", {});
   EXPECT_EQ(get_scheduling(config, kReadout).nice_increment, 0);
   EXPECT_EQ(get_scheduling(config, kFilter).nice_increment, 10);
+}
+
+TEST(HostScheduling, keep_hundreds_of_filters_off_the_cores_of_few_readouts) {
+  const auto get_excluded_cores = [](const std::string& setting, NodeId node) {
+    const Config config =
+        parse_config("cluster = {readouts = 2, filters = 256}", "test", {setting});
+    std::vector<int> cores(16);
+    std::iota(cores.begin(), cores.end(), 10);
+    return HostScheduling(config, list_nodes(config), cores).get_scheduling(node).excluded_cores;
+  };
+  EXPECT_EQ(get_excluded_cores("seed=1", kFilter), (std::vector{10, 11, 12, 13}));
+  EXPECT_TRUE(get_excluded_cores("seed=1", {Role::kReadout, 0}).empty());
+  for (const char* setting :
+       {"cluster.filters=255", "cluster.readouts=3", "filter.pin_to_core=false"})
+    EXPECT_TRUE(get_excluded_cores(setting, kFilter).empty()) << setting;
 }
 
 TEST(HostScheduling, prefer_keys_to_defaults) {
