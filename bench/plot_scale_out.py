@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the plot of docs/scale-out.md from scale_out.csv. Needs Debian's python3-matplotlib.
+"""Draws the plot of journal/scale-out.md from scale_out.csv. Needs Debian's python3-matplotlib.
 
 Each row is a run with a clean audit and no incomplete event. Rows with the same roofline are from
 the same machines, in the order of time. Only the runs without `other_settings` are drawn.

@@ -141,3 +141,89 @@ while the trigger is down. After a failover its estimate overwrote the readouts'
 standby dates that time from when it read the previous entry, the manager announces only a lower bound,
 and every node keeps the highest bound that it has seen, less the drift. Announcing the upper bound would
 have made one delayed echo permanent.
+
+## The figures of 880dea3
+
+Each figure is the **worst of at least three audited runs**, with 400 readouts and 1 MB events at
+9.1 to 10.3 kHz, 80% of the rated rate; 8.5 to 8.9 kHz where a node is cut off ([method](#method)).
+*Late* events took over 250 ms. *Gap* is the longest time between two commits. Times are in ms.
+
+| Failure | What happens | Dead time | Incomplete | Late | Max latency | Gap | The shift |
+|---|---|--:|--:|--:|--:|--:|---|
+| None | | 0 | 0 | 0 | 165 | 57 | |
+| Filter killed with up to 133 events | Its blocks are reassigned within 0.1 ms of the disconnect, and pulled again from the readouts | 0 | 0 | 0 | 172 | 54 | Restarts it if the budget is spent |
+| Filter killed with 200 events | The same, with `manager.block_events = 200` | 0 | 0 | 53 | 256 | 64 | The same |
+| Filter paused, 1 s | Its blocks are hedged 90 to 100 ms after its last message. The first report wins; storage drops the other batch | 0 | 0 | 133 | 277 | 60 | Drains it if this recurs |
+| Filter cut off, 1 s | The same | 0 | 0 | 0 | 207 | 40 | Repairs the link |
+| 3 of 32 filters killed, then joining | As for one. A filter gets blocks once it reaches every readout | 0 | 0 | 0 | 165 | 50 | Restores them |
+| 3 of 32 filters drained | They finish their blocks | 0 | 0 | 0 | 162 | 67 | |
+| Active manager killed | Its connection to the standbys closes. One claims the next epoch at once, and adopts the filters' blocks | 0 | 0 | 0 | 194 | 71 | Restores the third manager |
+| Active manager paused, 1 to 2 s | The same after `manager.failover_timeout`. The old manager's next write fails its compare-and-swap, and it becomes a standby | 0 | 0 | 761 | 322 | 176 | |
+| Active manager cut off, 1 s, both ways or one | The same | 0 | 0 | 516 | 314 | 174 | Repairs the link |
+| etcd leader killed or paused, 1 s | The members elect another, and the manager repeats its write | 0 | 0 | 0 | 225 | 127 | Restores the third member |
+| etcd leader cut off, 1 s | The same | 0 | 0 | 0 | 181 | 100 | Repairs the link |
+| etcd leader back with an old or empty disk | It [rejoins](../docs/outcome-log.md) as a new member, and does not vote until it has the log | 0 | 0 | 0 | 211 | 110 | |
+| No etcd quorum, 2.5 s | Nothing commits or is released. Triggers [wait at the trigger](../docs/failures.md#a-restarted-trigger), then are vetoed | 657 | 0 | 30,798 | 3,338 | 2,527 | Restores a majority |
+| Storage node killed or full, 1 s | Filters write to other pairs. After `storage.timeout` of silence, its copies are [restored elsewhere](../docs/storage.md#failures) | 0 | 0 | 0 | 199 | 62 | Restarts it, or frees space |
+| Storage node syncs 500 ms late | Filters send the batch to a third node | 0 | 0 | 0 | 249 | 69 | Checks the disk |
+| Storage node back with an empty disk | It fetches the ledger and its batches from its peers | 0 | 0 | 0 | 222 | 70 | Stops no other until its alarms clear |
+| Storage node back with an old disk | The same, as for a corrupt file that the scrub finds | 0 | 0 | 0 | 182 | 47 | The same |
+| One storage node left, 2.5 s | No kept event commits. The buffers fill, and busy names storage | 1,051 | 0 | 26,505 | 3,044 | 2,192 | Restores a second node |
+| Readout paused, 500 ms | Events wait in the other readouts. Triggers go on until [its credit](../docs/failures.md#a-silent-readout) is used | 0 | 0 | 7,015 | 930 | 544 | Checks its host |
+| Readout cut off, 500 ms | The same. It closes its stalled connections to the trigger and the managers, and redials | 0 | 0 | 7,386 | 742 | 503 | Repairs the link |
+| One filter cannot reach one readout, 1 s | The filter reports it, and its blocks go to others | 0 | 0 | 0 | 155 | 51 | Repairs the path |
+| Readout killed and restarted at once | The events whose fragments it held or missed are all stored, as incomplete, listing it. They go out at about 1,000 a second, so a gap that takes longer than `readout.buffer_time` costs dead time. It rejoins the run | 0 | 878 | 815 | 1,077 | 121 | Masks it if it stays down: after `manager.source_timeout`, every event is stored |
+| A source corrupts 1% of its fragments, 1 s | Those events are stored as incomplete, as for dropped or misnumbered fragments. Repeated and reordered ones leave events complete | 0 | 123 | 0 | 181 | 57 | Repairs or masks the source |
+| Selection throws or crashes | The event is stored with `selection_error`, after [at most 3 attempts](../docs/selection.md#failures) | 0 | 0 | 0 | 175 | 63 | Reports the event to the plug-in's author |
+| Selection hangs | The same after `selection.timeout`; the rest of its block waits, and is hedged once | 0 | 0 | 133 | 1,185 | 49 | The same |
+| Trigger down, 500 ms | It resumes after the highest event that its record or any node knows. The outage is dead time | 693 | 0 | 188 | 837 | 686 | |
+| Wall clocks step by 60 s | Nothing: all timing uses monotonic clocks | 0 | 0 | 0 | 141 | 44 | |
+| Whole cluster restarted | The run is closed as [interrupted](../docs/failures.md#interrupted-runs); undecided events become incomplete | Until the next run | 760 | Unknown | Unknown | | Starts the next run |
+| Messages of the previous run arrive | They are counted in `other_run_messages`, and ignored | | | | | | |
+
+The last row is tested, not timed.
+
+At the rated rate (12.2 to 12.9 kHz), with the node down for 2 s, also the worst of three runs:
+
+| Killed | Dead time | Incomplete | Late | Max latency | Gap |
+|---|--:|--:|--:|--:|--:|
+| The busiest filter | 0 | 0 | 105 | 291 | 55 |
+| A storage node | 0 | 0 | 0 | 211 | 47 |
+| The active manager | 0 | 0 | 273 | 270 | 115 |
+
+### Targets
+
+| Target, at 80% of the rated rate | Measured | |
+|---|---|---|
+| A killed filter's 200 events are reassigned within 10 ms of the disconnect, with no dead time | Under 0.1 ms, and none | Met |
+| A paused or cut-off filter's events are hedged within about 100 ms | 90 to 100 ms | Met |
+| Commits resume within 250 ms of losing the active manager or the etcd leader, with no dead time | 176 ms and 127 ms; none | Met |
+| No incomplete event from a readout that is silent for less than `source_timeout` | None | Met |
+| `scenarios/failures.toml`: a clean audit, no incomplete event, at most 0.1% dead time | 3 of 3 runs, with no dead time | Met |
+
+### Method
+
+```sh
+export PYTHONPATH=build/python
+bench/measure_failures.py --rate 10kHz filter large_blocks control storage old_disk source \
+  selection scenarios/failures.toml                # 0.6 of the roofline
+bench/measure_failures.py --rate 8.7kHz partition  # 0.52
+bench/measure_failures.py --rate 12.5kHz kill      # 0.75
+```
+
+Each group is one run of `scenarios/reference.toml`, with a window of 2 to 4 s for each failure.
+Costs are counted over the events triggered in the window. Rows that `scenarios/failures.toml` also
+has include its three runs. The reassignment delays come from the managers' logs; a manager that is
+cut off logs reassignments too, which reach no filter.
+
+| | |
+|---|---|
+| Machine | A 32-core AMD EPYC virtual machine with 125 GB, Linux 6.18, otherwise idle; its speed varies with its host's load |
+| Cluster | 400 readouts, 32 filters, 4 storage nodes on one disk, 3 managers, 3 etcd members |
+| Rate | A fraction of the [socket roofline](../docs/performance.md#method), measured just before (15.1 to 17.2 GB/s). The rated rate is taken as 0.75 of it; it was not searched in these runs. Partitions need an address for each node, which selects the settings for a network; those cost more processor time, so that group has a lower rate |
+| Build | 880dea3 |
+
+All nodes share one host, so a killed process's connections close at once. A host that loses power
+closes nothing, and costs what the rows for a cut-off node show.
+[testing.md](../docs/testing.md) and [history-check.md](../docs/history-check.md) describe how the outcomes are
+checked under these faults, and [journal/failure-costs.md](failure-costs.md) has the misses.

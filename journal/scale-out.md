@@ -200,6 +200,128 @@ No fault lost or changed an outcome. What they showed:
   `record_client.py` appends, and its file began with 310 records of a cluster that I had then wiped.
   The sequence number restarts there. Without those records the check is clean.
 
+## The figures of the block scheduler
+
+### Scaling
+
+With default settings:
+
+| Machines | Commit | Rated rate | p50 | p99.9, all / accepted | Socket roofline | Share of it | Hz per machine |
+|---|---|---|---|---|---|---|---|
+| 30 | 39e4651 | 2.55 kHz | 105 ms | 215 / 221 ms | 3.64 GB/s | 0.70 | 85 |
+| 60 | 39e4651 | 5.0 kHz | 113 ms | 196 / 214 ms | 7.79 GB/s | 0.64 | 83 |
+| 30 | 8192379 | 2.1 kHz | 115 ms | 236 / 248 ms | 2.99 GB/s | 0.70 | 70 |
+| 60 | 8192379 | 4.1 kHz | 118 ms | 201 / 239 ms | 6.68 GB/s | 0.61 | 68 |
+| 120 | 8192379 | 8.8 kHz | 110 ms | 214 / 240 ms | 12.54 GB/s | 0.70 | 73 |
+
+![The rate of each run against the socket roofline of its machines](../docs/images/scale-out.png)
+
+On each commit, the rate per machine hardly changes with the size. The goal of 0.7 of the roofline is just met at 30 and
+120 machines, and **missed at 60**, where 5.5 kHz had a p99.9 of 403 ms. The two commits ran on different
+machines, so compare their shares, not their rates.
+
+**The rated rates are not reproducible at will.** Each is the highest of two to five 60 s runs with default
+settings that met the definition, and passed once. Lower rates failed at other moments: 2.4 kHz in the
+first row, 2.0 kHz twice in the third, and 7.3 and 8.0 kHz in the last. Another set of 60 machines, with a
+roofline of 7.59 GB/s, failed at the lowest rate tried, 4.7 kHz: one readout machine had 29% steal time.
+`bench/scale_out.csv` has every run. Three things bound the rate:
+
+| Bound | Evidence |
+|---|---|
+| The slowest readout machine | Every block needs it. Once it is about 70% busy, its host stops it for 23 ms in every 100 ms, and a backlog forms within a second. A single delay of about 130 ms makes events late |
+| The commit time | An event waits for two commits. On 120 machines at 8.0 kHz, the median was 125 ms with one set of control machines and 105 ms with another |
+| The transfer to storage | An accepted event takes a median of 17 to 21 ms longer, of which the disk takes 3 ms |
+
+#### Method
+
+The workload is that of `scenarios/reference.toml`: 400 sources, 1 MB events, 1% accepted. The cluster
+file adds `[[host]]` tables and credentials, as in [deployment.md](../docs/deployment.md). The three clusters
+of 8192379 ran at the same time. On 39e4651, each readout machine had an equal share of the bytes.
+
+| Machines | Readout | Filter | Storage | Trigger | Manager and etcd |
+|---|---|---|---|---|---|
+| 30 | 14 | 10 | 2 | 1 | 3 |
+| 60 | 30 | 22 | 4 | 1 | 3 |
+| 120 | 64 | 46 | 6 | 1 | 3 |
+
+Each filter machine runs one filter. The three control machines have **4 cores**; with 2, the active
+manager's machine saturated at the largest size.
+
+```sh
+talvik up cluster.toml --host ADDRESS                # On each machine.
+talvik ctl start --config cluster.toml --duration 6s # Lets the pull windows grow; not counted.
+talvik ctl start --config cluster.toml --duration 60s
+talvik audit --config cluster.toml --run 2 --json    # The data stays on its hosts.
+bench/plot_scale_out.py                              # Draws bench/scale_out.csv.
+```
+
+Latencies are on the trigger's clock. The roofline is a plain TCP pull with checksums from the same
+readout machines to the same filter machines, with no latency limit. It is the best of three 5 s runs
+before the first 60 s run, with blocks of 16, 20 and 32 events. Beside 39e4651, each filter machine ran
+three receivers with 48 outstanding requests each.
+
+### Cost of each failure
+
+20 two-core virtual machines on commit 10f3926, with default settings: 8 readout, 5 filter, 3 storage,
+the trigger and 3 with a manager and etcd. The reference workload ran at 800 Hz. That is 80% of 1.0 kHz,
+which a 60 s run confirmed with a p99.9 of 224 ms, and 226 ms for accepted events; 1.15 kHz failed.
+
+A power loss drops unsynced writes, and `talvik up` is run again 2 s later. Each row is one fault, and
+counts the 8 to 30 s from it on. Without a fault, 106 s had 40 late events. The audit was clean.
+
+| Fault | Dead time | Incomplete | Over 250 ms | Longest |
+|---|---|---|---|---|
+| Power loss: a filter | 0 | 0 | 48 | 0.31 s |
+| Power loss: a storage node | 0 | 0 | 0 | 0.24 s |
+| Power loss: two storage nodes | 0.7 s | 0 | 2,532 | 2.5 s |
+| Power loss: a standby manager and an etcd member | 0 | 0 | 0 | 0.19 s |
+| Power loss: the active manager and an etcd member, twice | 0 | 0 | 99 and 196 | 0.36 and 0.59 s |
+| Power loss: all managers and etcd members | 1.8 s | 0 | 3,312 | 3.9 s |
+| Power loss: the trigger | 2.6 s | 0 | 18 | 2.7 s |
+| Power loss: a readout machine, back after 5 s | 4.6 s | 570 | 3,248 | 6.2 s |
+| Power loss: every machine | The run ends | 60 | 2,163, as the next run starts | 0.87 s |
+| A storage machine destroyed | 0 | 0 | 0 | 0.19 s |
+| The active manager's and an etcd member's machine destroyed | 0 | 0 | 867 | 0.59 s |
+| Both replaced by empty machines, in 66 s | 0 | 0 | 3 | 0.25 s |
+| 3 s partition: a filter | 0 | 0 | 0 | 0.19 s |
+| 3 s partition: a storage node | 0 | 0 | 0 | 0.23 s |
+| 3 s partition: a standby manager and an etcd member | 0 | 0 | 0 | 0.21 s |
+| The same, only what they send | 0 | 0 | 0 | 0.23 s |
+| 3 s partition: what the active manager and an etcd member receive | 0 | 0 | 1,381 | 0.78 s |
+| 2 s partition: a readout machine | 0.5 s | 0 | 1,985 | 1.9 s |
+| 3 s partition: what the trigger sends | 1.4 s | 0 | 3,730 | 3.6 s |
+| 1% packet loss everywhere for 15 s | 0 | 0 | 5,099 | 0.43 s |
+| A disk at 20 operations/s for 7 s: storage | 0 | 0 | 0 | 0.22 s |
+| The same: an etcd member | 0 | 0 | 0 | 0.21 s |
+| The same: the trigger | 1.3 s | 0 | 4,982 | 1.4 s |
+| Half of the clocks stepped by +60 s, and back | 0 | 0 | 185 | 0.36 s |
+
+- Newly started filters have small pull windows. The first run of this cluster had late events for 6 s,
+  up to 1.7 s.
+- The packet loss also caused one manager failover.
+
+### History check
+
+The [history check](../docs/history-check.md) ran on commit 880dea3, on 20 other machines in the same roles, with
+its client on a further one. Its plug-ins wrote 400 fragments of 2.5 kB for each event. To fit the 8 GiB
+disks, they accepted one event in 250. The client also masked, drained and paused.
+
+The faults ran at 560 Hz, the **whole** rated rate of this workload: a 60 s run had a p99.9 of 247 ms, and
+231 ms for accepted events. At 625, 700 and 750 Hz, the p99.9 was 256, 366 and 432 ms.
+
+| Faults | Runs | Triggered | Dead time | Incomplete | Longest latency | Outcomes told to the client | Copies verified | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 25 in 6 minutes: each kind in the table above | 2 | 189,341 | 3.2% | 441 | 3.8 s | 3,321 | 2,262 | 0 |
+| 53 in 12 minutes, drawn at random | 7 | 377,443 | 3.2% | 1,537 | 4.3 s | 6,068 | 6,264 | 0 |
+
+`talvik audit --config` was clean after both. Each missing fragment was of a readout that had lost power
+or was masked.
+
+The random faults are power losses (six of every machine), two-way and one-way partitions, 1% packet loss,
+slow disks, clocks stepped by 60 s in both directions, and two storage machines and two manager and etcd
+machines destroyed and replaced by empty ones. They are about 10 s apart, and continue while a machine
+is destroyed, except for the 45 s in which its replacement starts.
+
 ## An 80 ms selection, and datagram pulls
 
 Single runs of 332eab2 on 40 virtual machines: 19 with the 400 readouts, 15 with one filter each, 2 for
@@ -216,10 +338,18 @@ Datagrams doubled the rate. The readout machines were the limit: 8 to 37% idle, 
 time. The plain TCP pull moved 2.6 GB/s in one run with blocks of 16 events, and 4.35 GB/s in a second series of 16
 and 32, of which only one run gave a result. Against the higher figure the rate held is 0.52.
 A backlog then added at most 250 ms to a block's budget, which kept blocks at 8 events while the readouts
-were saturated. It now adds up to 1 s; that has not been measured on separate machines.
+were saturated. It now adds up to 1 s.
+
+With that, 3b4684d on 120 machines held 8 kHz (p99.9 564 ms, 6.7 events per block) and 9 kHz
+([docs/scale-out.md](../docs/scale-out.md)). On 86 of them, 100 kHz collapsed in both runs: the slots were
+43% and 56% busy, with blocks of 77 and 53 events. In the second, the active manager's main thread and its
+machine's tunnel were each at a full core, there were two failovers, about 5,000 filters were taken for silent, and a fifth of the
+events were hedged. The readouts had little load. Larger blocks cannot help there, because each
+verdict is still one message. The next thing to try is a report interval that grows with the manager's load.
 
 On 20 two-core machines with an MTU of 1,500 (4559fcc), a 60 s run at 150 Hz met a power loss on a filter,
 a storage and a control machine, a partition of the active manager, a filter cut off from three readout
 machines, and 1% loss with reordering and duplication on a readout machine. It had no dead time, no
 incomplete event, 61 late events of 9,073, a maximum of 578 ms and a clean audit. The nodes that lost
-power had not rejoined when the run ended.
+power did not rejoin, probably because their cluster file had not been synced. With it synced, in the
+run of the manual, all did.
