@@ -156,7 +156,7 @@ def check_summary(history, answer):
                              {name: row[name] for name in expected}, expected)
 
 
-def check_commands(history, sent, answers):
+def check_commands(history, sent, answers, statuses):
     actions = collections.defaultdict(list)
     for action in history.records["operator_action"]:
         actions[action["request_id"]].append(action)
@@ -169,17 +169,22 @@ def check_commands(history, sent, answers):
         requested_runs = history.pruned_runs
     for run_number in history.pruned_runs - requested_runs:
         history.report("commands", f"run={run_number} was pruned without a command")
+    last_run_time = max((answer["sent"] for answer in statuses if not answer["unconfirmed"]
+                         and answer["body"]["state"] != "stopped"), default=0)
     first_results = {}
     for answer in answers:
         command = answer["command"]
         subject = f"command={command} code={answer['code']} body={answer['body']}"
         committed = actions[command["request_id"]]
-        history.expect_equal("commands", f"{subject} is in the ledger", bool(committed),
-                             answer["code"] == 200)
+        # After the last run, the cluster may shut down between a commit and its archiving.
+        is_unarchived = (not committed and command["request_id"] in history.logged_request_ids
+                         and answer["received"] > last_run_time)
+        history.expect_equal("commands", f"{subject} is in the ledger",
+                             bool(committed) or is_unarchived, answer["code"] == 200)
         history.expect_equal("commands", f"repeated {subject}", answer["body"],
                              first_results.setdefault(command["request_id"], answer["body"]))
         kind = {"mask": SOURCE_MASK, "unmask": SOURCE_UNMASK}.get(command["command"])
-        if kind and answer["code"] == 200 and not any(
+        if kind and answer["code"] == 200 and not is_unarchived and not any(
                 (f"readout:{change['source']}", change["kind"], change["run"], change["event"])
                 == (command["target"], kind, answer["body"]["run"], answer["body"]["event"])
                 for change in history.records["source_change"]):
@@ -198,4 +203,4 @@ def check_answers(history):
     check_event_answers(history, records["event"])
     for answer in records["summary"]:
         check_summary(history, answer)
-    check_commands(history, records["command_sent"], records["command"])
+    check_commands(history, records["command_sent"], records["command"], records["status"])

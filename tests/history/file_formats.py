@@ -331,3 +331,18 @@ def read_transferred_block(manifest_path):
         require((len(data), compute_crc32c(data), len(events))
                 == (file["size"], file["crc32c"], file["event_count"]), f"wrong file={file}")
         yield from ({**event, "block": manifest["luminosity_block"]} for event in events)
+
+
+def read_logged_request_ids(path):
+    """Returns the request id of each command of the user "history" in an etcd write-ahead log."""
+    data = path.read_bytes()
+    user = struct.pack("<I", 7) + b"history"
+    request_ids = []
+    end = data.find(user)
+    while end >= 0:
+        # An operator action has the request id, then the description, then the user.
+        request_ids += [struct.unpack_from("<Q", data, end - size - 12)[0]
+                        for size in range(1, min(256, end - 12))
+                        if struct.unpack_from("<I", data, end - size - 4)[0] == size]
+        end = data.find(user, end + 1)
+    return request_ids

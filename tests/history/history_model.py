@@ -132,6 +132,8 @@ class History:
             if not error.endswith(expected_errors):
                 self.report("format", error)
         self.ledger = max((node["ledger"] for node in self.storage), key=len, default=[])
+        self.logged_request_ids = {request_id for summary in summaries
+                                   for request_id in summary["logged_request_ids"]}
         self.records = collections.defaultdict(list)  # By type, in ledger order.
         self.runs = {}
         self.holders = {}  # By batch key: each pair of nodes that held it, in order.

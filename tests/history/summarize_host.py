@@ -45,6 +45,9 @@ def summarize_host(data_directory, record_directory, with_trigger_times=False, m
             summary["trigger_chunks"] += collect_items(chunks, block_path, summary["errors"])
         summary["lineages"] += collect_items(file_formats.read_lineage(path), path,
                                              summary["errors"])
+    summary["logged_request_ids"] = [
+        request_id for path in data_directory.glob("etcd-*/*/member/wal/*.wal")
+        for request_id in file_formats.read_logged_request_ids(path)]
     source_paths = list(record_directory.glob("source-*.records"))
     summary["trigger_times"] = plugin_records.collect_trigger_times(
         source_paths if with_trigger_times else [])
