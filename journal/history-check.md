@@ -117,7 +117,7 @@ A trial of 39e4651 at 800 Hz (7 power losses, clock steps and a replaced storage
 triggers) had no violation, but a longest latency of 8.3 s. That was finding 20. On those machines, a
 20 s run at 1.1 kHz had a p99.9 of 1.2 s.
 
-The [scale-out.md](scale-out.md#history-check) had other machines, some of which lost up to a
+The [final campaign](scale-out.md#history-check) had other machines, some of which lost up to a
 fifth of their busy time to their hosts. Every 60 s run, in order:
 
 | Build | Rate, Hz | p50 / p99.9 / accepted p99.9, ms | Rated |
