@@ -239,3 +239,15 @@ the checker now rejects. The old checker was not run on them.
 A start that takes under 1 s precedes the run's clock, so `wall_clock` allows that second unless the trigger
 restarted under one manager. `talvik run` now refuses to replace a disk in a directory with earlier runs, so
 `--crash` replaces disks only before the crash.
+
+## Campaigns while the detector and the scheduler were built
+
+| Commit | Options | Seeds | Triggers | Faults | Failovers | Violations |
+|---|---|---|---|---|---|---|
+| f2b9180 | `--profile mixed --crash` | 600-608 | 82,005 | 165 | 36 | None |
+| 4949f8c | `--profile mixed` | 700-725 | 408,670 | 739 | 116 | None |
+| 4949f8c | `--lose-log` | 620-625 | 66,204 | 104 | 18 | None |
+| 4949f8c | `--profile transfer --hardware` | 760-765 | 86,465 | 119 | 24 | None |
+| 5e570c4 | `--profile mixed --hardware` | 800-825 | 417,949 | 814 | 127 | None. Seed 802 showed an error in `run_length`, since fixed |
+| 5e570c4 | No profile | 900-911 | 218,381 | 375 | 72 | None |
+| 70c00b5 | `--profile mixed` | 1000-1011 | 175,758 | 351 | 70 | None |
