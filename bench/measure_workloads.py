@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Takes one audited run of each named workload of docs/performance.md.
+"""Takes one audited run of each named workload of journal/rated-rate.md.
 
 Example:
     bench/measure_workloads.py --reference-khz 15 peak overload straggler no_straggler

@@ -3,7 +3,7 @@
 The tag `baseline` is commit d1d7080a7b30385add89f34f1e6c9755840d17c3, the first with all four roles
 on TCP. Its rated rate for `scenarios/reference.toml` is **5.9 kHz**: 5.9, 6.2 and 5.7 kHz in three
 series, which is 0.36, 0.43 and 0.36 of the socket roofline. The machine had 32 vCPUs of an EPYC
-(family 25). [docs/performance.md](../docs/performance.md) has the commands and the runs.
+(family 25). [rated-rate.md](rated-rate.md#figures-before-the-slot-scheduler) has the commands and the runs.
 
 In series that alternated with those, 22a30b9 held 10.8, 9.5 and 11.5 kHz. `memory.md`, `wake-ups.md`
 and `blocks.md` give each change's share.

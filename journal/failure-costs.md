@@ -220,7 +220,7 @@ cut off logs reassignments too, which reach no filter.
 |---|---|
 | Machine | A 32-core AMD EPYC virtual machine with 125 GB, Linux 6.18, otherwise idle; its speed varies with its host's load |
 | Cluster | 400 readouts, 32 filters, 4 storage nodes on one disk, 3 managers, 3 etcd members |
-| Rate | A fraction of the [socket roofline](../docs/performance.md#method), measured just before (15.1 to 17.2 GB/s). The rated rate is taken as 0.75 of it; it was not searched in these runs. Partitions need an address for each node, which selects the settings for a network; those cost more processor time, so that group has a lower rate |
+| Rate | A fraction of the [socket roofline](rated-rate.md#method), measured just before (15.1 to 17.2 GB/s). The rated rate is taken as 0.75 of it; it was not searched in these runs. Partitions need an address for each node, which selects the settings for a network; those cost more processor time, so that group has a lower rate |
 | Build | 880dea3 |
 
 All nodes share one host, so a killed process's connections close at once. A host that loses power

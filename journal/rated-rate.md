@@ -164,3 +164,133 @@ Saturated, family 26 builds 0.9 to 1.0 of its roofline with all cores busy, what
 blocks. So only less work per byte would leave more margin for a slow machine. Untried: selecting each
 part of a block while it is in the cache (`memory.md`), and sending a batch without copying what the
 socket refuses.
+
+## Figures before the slot scheduler
+
+These were the published figures up to cbf6d5c. Their selection takes almost no time, and their blocks
+depended on all nodes sharing one address, so they say little about production.
+[docs/performance.md](../docs/performance.md) has today's.
+
+### Method
+
+Unless marked as family 26, figures are from virtual machines with 32 vCPUs of an AMD EPYC (family 25), 125 GiB and Linux
+6.18, which ran nothing else. Their hosts had other tenants, so their speed varies by 10 to 20% from
+minute to minute. All nodes share the machine and talk over loopback TCP. Family 26 machines are about twice as fast, and run Linux 7.3. Every run has a new seed,
+all checksums and syncs on, and a clean audit with no incomplete event.
+
+The **socket roofline** is a plain epoll TCP pull with copies and checksums: 32 receivers pull blocks
+of 64 events from 400 senders, 2,500 B per fragment, with 8 requests outstanding. Nothing is managed,
+selected or stored. It is measured for 3 s just before each series; at 1 MB per event, its GB/s are kHz.
+
+That program is not in the repository. `build/bin/pull_variants --seconds 3` takes the same
+measurement with `sendfile` and a larger window, and does not reproduce it: it read 18.2, 18.5 and
+19.4 GB/s where the roofline read 15.9, 16.4 and 17.0. Divide its result by 1.14 to get `ROOFLINE`.
+
+### Rated rate
+
+```sh
+bench/step_rates.py scenarios/reference.toml --reference-khz ROOFLINE \
+  --fractions 0.68 0.75 0.8 0.85 0.9 --start 0.8
+```
+
+These are 60 s runs of 880dea3. Rates between two steps were not tried. `talvik bench` searches more
+finely, and needs no roofline.
+
+| Roofline, GB/s | Rated, kHz | Of the roofline | p50 / p99.9 / accepted p99.9, ms | Next step |
+|--:|--:|--:|---|---|
+| 16.1 | **12.1** | 0.75 | 124 / 223 / 226 | 12.9 kHz: p99.9 269 ms |
+| 15.9 | **11.9** | 0.75 | 123 / 217 / 217 | 12.7 kHz: p99.9 1,043 ms |
+| 17.9 | **15.2** | 0.85 | 130 / 222 / 231 | 16.1 kHz: p99.9 756 ms |
+
+- On another such machine, the tag [`baseline`](baseline.md) passed 5.8, 7.3 and 7.2 kHz, or 0.36
+  to 0.43 of the roofline (`--binary BASELINE/build/bin/talvik --fractions 0.3 0.36 0.43`). No higher step
+  was tried in the last two, so the median is at most 1.7 times the baseline's.
+- No run had dead time. The failed steps built the offered rate; only their latency tail was too long.
+- At 12.1 kHz, the readouts used 8.6 cores, the filters 7.1, etcd 1.1, the trigger 0.5, the managers
+  0.4 and storage 0.4. The cluster held 36 GB, against the baseline's 5 GB at 7.2 kHz, because it
+  [allocates its buffers at start](memory.md).
+- On family 26, one 60 s run of 9ff1de3 passed at 26 kHz, 0.78 of its roofline of 33.5 GB/s. Higher
+  rates outran that machine's disk, which slows to 430 MB/s after about 30 GB.
+
+### Other workloads
+
+```sh
+bench/step_rates.py scenarios/thousand.toml --reference-khz ROOFLINE_580 --fractions 0.6
+bench/step_rates.py scenarios/small_fragments.toml --reference-khz 100 --fractions 1
+bench/step_rates.py scenarios/uneven.toml --reference-khz ROOFLINE --fractions 0.4 0.5 0.6 --start 0.4
+bench/step_rates.py scenarios/reference.toml --set cluster.filters=1500 --reference-khz ROOFLINE --fractions 0.8
+bench/measure_workloads.py --reference-khz 30 default_rate straggler no_straggler
+```
+
+`ROOFLINE_580` has 580 receivers and 16 events per block. Each p99.9 is of one run, without dead time. A
+rate that passes a short run can fail a 60 s run.
+
+| Workload | Family | Build | Length, s | Offered, kHz | p99.9, ms | Start-up, s | Peak memory, GB |
+|---|--:|---|--:|--:|--:|--:|--:|
+| `thousand.toml`, 0.6 of `ROOFLINE_580` | 25 | 880dea3 | 60 | 7.8, 7.5, 7.9 | 199, 186, 188 | 2.5 | 27 |
+| The same | 26 | 10f3926 | 60 | 12.6 | 203 | 5.9 | 40 |
+| `small_fragments.toml` | 25 | 880dea3 | 60 | 100 | 184, 185, 190 | 0.8 | 22 |
+| `uneven.toml`, rated at 0.5, 0.6 and 0.5 of `ROOFLINE`; no step above 0.6 was tried | 25 | 880dea3 | 60 | 8.3, 10.6, 8.9 | 207, 244, 246 | 2.3 | 32 |
+| 400 readouts and 1,500 filters, 0.8 of `ROOFLINE`; 13.5 kHz failed | 25 | bfb9bd0 | 60 | 12.7 | 170 | 4.6 | 44 |
+| The reference workload as shipped | 26 | d2f6e5e | 8 | 5 | 133 | 0.6 | 16 |
+| `no_straggler` | 26 | d2f6e5e | 8 | 18 | 134 | 2.3 | 51 |
+| `straggler`: responses and then fragments 50 ms late for 4 s | 26 | d2f6e5e | 11 | 18 | 156 | 11.6 | 51 |
+
+The fullest filter held 210 MB without the straggler, and 170 MB with it.
+
+The next two sections are three 8 s runs each of 0b4bae1, whose blocks were half as large:
+`bench/measure_workloads.py --reference-khz ROOFLINE peak overload burst`.
+
+#### Overload
+
+| | `peak`: 0.95 of `ROOFLINE` offered | `overload`: 130 kHz offered |
+|---|---|---|
+| Built over the whole run, GB/s | 13.8, 14.0, 14.6 | 12.7, 13.9, 15.2 |
+| Decided in the second half, kHz | 14.7, 14.3, 15.2 | 13.8, 15.2, 16.6 |
+| Dead time | 0.94%, 0, 0 | 86.5%, 85.4%, 84.4% |
+| p99.9, ms | 1,062, 520, 707 | 3,437, 2,990, 2,943 |
+| Resident memory at 4 s, GB | 39.7, 39.1, 41.0 | 64.4, 64.3, 52.0 |
+| Resident memory at 7.5 s, GB | 39.7, 39.1, 41.0 | 64.4, 64.3, 64.4 |
+
+Saturated throughput is 0.90 to 1.04 of the roofline, so latency, not throughput, limits the rated
+rate. Nine times the capacity does not collapse it: the excess is vetoed and counted, as in
+1,039,657 offered = 140,746 triggered + 898,911 vetoed.
+
+#### A burst of accepted events
+
+`burst` offers 3 kHz with 5% accepted, and 100% for 2 s, which would need 6 GB/s for two copies. It
+has 1 s buffers, and its four storage nodes share one disk.
+
+| | Three runs |
+|---|---|
+| Stored, from the burst's start until its last event is decided, GB/s | 2.5, 2.9, 3.0 |
+| `dd if=/dev/zero of=FILE bs=16M count=256 oflag=direct conv=fdatasync`, GB/s | 1.7, 2.1, 2.2 |
+| Dead time over the 8 s | 15.7%, 15.7%, 13.7% |
+| p99.9, ms | 2,101, 2,124, 1,895 |
+
+The stored rate is interpolated from the report's samples, at 2 MB per event. It exceeds that of `dd`,
+so a single writer understates this disk; [storage.md](../docs/storage.md#write-performance) measures the
+write path alone.
+
+### Soak
+
+```sh
+talvik run scenarios/soak.toml --set cluster.readouts=400 --set cluster.filters=32 --set trigger.rate=10kHz
+```
+
+That is 30 minutes of 100 B fragments, with a restart of the active manager every 3 minutes. One run
+of 10f3926, on 12 cores of a family 26 machine that also built and tested during the first minutes,
+decided all 18 million events without dead time. The p99.9 was 192 ms, and the audit was clean.
+
+| Largest resident memory, MB | Minutes 1 to 5 | 13 to 17 | 26 to 30 |
+|---|--:|--:|--:|
+| Trigger | 4 | 4 | 4 |
+| Readouts | 3,360 | 3,360 | 3,360 |
+| Managers | 27 | 27 | 27 |
+| Filters | 696 | 859 | 859 |
+| Storage nodes | 25 | 25 | 25 |
+| etcd members | 142 | 146 | 148 |
+
+A member's database stayed at 1 MB. Its directory went from 123 to 184 MB when it began a second
+write-ahead file, and it keeps at most two. The slowest decision around a restart was 200 and 255 ms at
+the first two, beside the other work, and 79 to 88 ms at the other eight.
