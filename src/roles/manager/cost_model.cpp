@@ -68,25 +68,32 @@ double CostModel::get_slot_credits(uint32_t slot_count) const {
   return slot_count * (1 + kRefillMargin * refill_seconds / selection_seconds_.get_value());
 }
 
-Duration CostModel::get_block_budget() const {
+double CostModel::get_selection_deviation() const {
   const double variance =
       capped_square_seconds_.get_value() - std::pow(capped_seconds_.get_value(), 2);
+  return std::sqrt(std::max(variance, 0.0));
+}
+
+Duration CostModel::get_block_budget() const {
   const double tail_seconds =
-      selection_seconds_.get_value() + kTailDeviations * std::sqrt(std::max(variance, 0.0));
+      selection_seconds_.get_value() + kTailDeviations * get_selection_deviation();
   const double spare_seconds = to_seconds(kLatencyLimit - kFixedLatency) - tail_seconds;
   return from_seconds(std::max(kBlockShare * spare_seconds, to_seconds(kMinBlockBudget)));
 }
 
 double CostModel::get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes,
                                  uint32_t build_count) const {
-  if (byte_seconds_ == 0) return kStartBlockSize;
+  if (byte_seconds_ == 0) return std::min<double>(kStartBlockSize, slot_count);
   const double transfer_seconds =
       std::max(build_count * byte_seconds_ * static_cast<double>(event_bytes), 1e-12);
   const double wait_seconds = selection_seconds_.get_value() / slot_count;
+  // With few slots, one long selection ahead of an event can take its whole budget.
+  const double wait_budget =
+      std::max(to_seconds(budget) - get_selection_deviation() / slot_count, 0.0);
   const double free_slot_count = std::max(kFreeSlotShare * slot_count, 1.0);
   return std::min(
       to_seconds(budget) / transfer_seconds,
-      (to_seconds(budget) + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds));
+      (wait_budget + free_slot_count * wait_seconds) / (transfer_seconds + wait_seconds));
 }
 
 double get_min_block_size(double event_rate, size_t source_count, size_t filter_count) {

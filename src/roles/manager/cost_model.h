@@ -27,6 +27,8 @@ class CostModel {
   static constexpr double kEventWindow = 512;
   static constexpr double kBuildWindow = 16;
 
+  double get_selection_deviation() const;
+
   MovingAverage selection_seconds_{kEventWindow, to_seconds(kLatencyLimit) / 2};
   MovingAverage capped_seconds_{kEventWindow};
   MovingAverage capped_square_seconds_{kEventWindow};
