@@ -294,3 +294,18 @@ decided all 18 million events without dead time. The p99.9 was 192 ms, and the a
 A member's database stayed at 1 MB. Its directory went from 123 to 184 MB when it began a second
 write-ahead file, and it keeps at most two. The slowest decision around a restart was 200 and 255 ms at
 the first two, beside the other work, and 79 to 88 ms at the other eight.
+
+## The reference workload became more expensive
+
+Alternating 8 s runs of `reference.toml` on one 32-vCPU machine:
+
+| | cbf6d5c | f297126 |
+|---|---|---|
+| Built at 30 kHz offered, GB/s | 14.77, 15.70, 15.60 | 13.35, 13.06, 13.89 |
+| Median at 12 kHz, ms | 128, 121, 98 | 94, 87, 92 |
+| p99.9 at 12 kHz, ms | 195, 217, 154 | 179, 159, 182 |
+| Readout cores at 12 kHz | 9.6, 8.5, 7.3 | 14.0, 12.5, 13.7 |
+| Filter cores at 12 kHz | 8.1, 6.5, 4.9 | 9.5, 7.5, 8.5 |
+
+Saturated throughput fell by 14% in the median. The cause was not profiled. Smaller blocks and responses,
+since nodes on one address lost their own policy, are a guess.
