@@ -193,7 +193,7 @@ void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
     const FilterPool::Filter& filter = filters_.get_filter(index);
     if (filter.connected && filter.exclusions.none() && ledger_.is_run_open()) {
       ++usable_filter_count_;
-      if (ledger_.state == RunState::kRunning) {
+      if (ledger_.state != RunState::kPaused) {
         statistics_.slot_seconds += to_seconds(interval) * filter.status.slot_count;
       }
     }
