@@ -105,7 +105,8 @@ def measure_run(case: Case, duration_s: float, directory: Path) -> dict[str, Any
                                 env={"PYTHONPATH": str(REPOSITORY / "build/python")},
                                 stdout=subprocess.PIPE).stdout
     return {**json.loads(comparison), "audit_ok": report["audit"]["ok"],
-            **{key: report[key] for key in ("accepted", "late", "latency_ms", "cpu_seconds")}}
+            **{key: report[key] for key in (
+                "accepted", "late", "accepted_late", "latency_ms", "cpu_seconds")}}
 
 
 def count_sent_bytes(data: Path) -> int:

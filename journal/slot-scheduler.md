@@ -75,6 +75,19 @@ of a run, so the only uncontended builds gave no sample. Filters now report the 
 The mean selection time has a similar trap: the first verdicts are the fastest ones. It is therefore
 the slots' busy time divided by the verdicts, which includes the events that still run.
 
+## One slot and a long tail
+
+Farm 453 (100 filters of one slot, 36 ms with a tail to 150 ms) was rated at 0.02 as real processes.
+The wait for a slot used the mean selection time, so blocks had 2 events, and the second waited behind
+a long first one while most filters were idle. Charging one standard deviation, divided by the slots,
+took its p99.9 at 1,800 Hz from 289 to 217 ms (S), and from 277 to 234 ms (R). Production's blocks stayed at 4
+events; of 30 other farms, one fell from 0.91 to 0.71. Farm 453 still fails on accepted events (263 ms), and once
+at 500 Hz. Over 1% of its events are returned by stalled filters, so look-ahead still queues some behind
+long ones. I have not found why an idle filter was not preferred.
+
+Ten other farms on 8-core virtual machines (3e00b03) had a median of only 0.56, and a worst case of 0.22.
+Several needed more cores than that, and one showed the collapse behind an uplink that is described below.
+
 ## Hedging
 
 - **A running selection is not hedged.** The old scheduler hedged a slow block once, without
