@@ -48,3 +48,6 @@ At 100 kHz with four sources, a 60 s run with one resync had 42 ms of dead time.
 While writing the plug-in I noticed that repeating the last command as a heartbeat is wrong for START:
 hardware that had lost power would begin the run again, with the same event numbers. The plug-in
 replaces it by RESUME once it is acknowledged.
+
+Fed by the emulator, `production_filters.toml` is rated at 1,305 Hz. At the generator's 1,370 Hz, three runs
+of 87b84de had a p99.9 of 312, 223 and 245 ms; their accepted events were not judged.
