@@ -7,28 +7,40 @@
 namespace talvik {
 namespace {
 
-constexpr RecordFormat kExtendedRecordFormat{kTriggerRecordFormat.magic, 2};
+constexpr uint16_t kTypesVersion = 2;
+constexpr uint16_t kUncertaintyVersion = 3;
+
+uint16_t choose_version(const TriggerChunk& chunk) {
+  if (chunk.uncertainty != Uncertainty{}) return kUncertaintyVersion;
+  return !chunk.types.empty() || chunk.replaces_damage ? kTypesVersion : 1;
+}
 
 }  // namespace
 
 void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk) {
+  const uint16_t version = choose_version(chunk);
   Bytes body = encode(chunk);
-  const bool is_extended = !chunk.types.empty() || chunk.replaces_damage;
-  if (is_extended) {
+  if (version >= kTypesVersion) {
     Encoder(body).write(chunk.types);
     Encoder(body).write(chunk.replaces_damage);
   }
-  append_record(output, is_extended ? kExtendedRecordFormat : kTriggerRecordFormat, body);
+  if (version >= kUncertaintyVersion) Encoder(body).write(chunk.uncertainty);
+  append_record(output, {kTriggerRecordFormat.magic, version}, body);
 }
 
 std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
   ByteView rest = input;
-  const std::optional<ByteView> extended_body = read_record(rest, kExtendedRecordFormat);
-  const auto body = extended_body ? extended_body : read_record(rest, kTriggerRecordFormat);
+  std::optional<ByteView> body;
+  uint16_t version = 0;
+  while (!body && version < kUncertaintyVersion) {
+    body = read_record(rest, {kTriggerRecordFormat.magic, ++version});
+  }
   Decoder decoder(body.value_or(ByteView()));
   TriggerChunk chunk;
   if (!decoder.read(chunk) ||
-      (extended_body && !(decoder.read(chunk.types) && decoder.read(chunk.replaces_damage))) ||
+      (version >= kTypesVersion &&
+       !(decoder.read(chunk.types) && decoder.read(chunk.replaces_damage))) ||
+      (version >= kUncertaintyVersion && !decoder.read(chunk.uncertainty)) ||
       !decoder.get_remaining().empty() ||
       (!chunk.types.empty() && chunk.types.size() != chunk.time_offsets.size())) {
     return std::nullopt;
@@ -59,6 +71,14 @@ void TriggerInterval::extend(const TriggerInterval& next) {
 TriggerInterval TriggerInterval::start_next(bool starts_luminosity_block) const {
   return {luminosity_block + (starts_luminosity_block ? 1 : 0), end_time, end_time, end_event,
           end_event};
+}
+
+RecordPosition get_start_position(const TriggerInterval& interval) {
+  return {interval.luminosity_block, interval.start_time, interval.first_event};
+}
+
+RecordPosition get_end_position(const TriggerInterval& interval, bool ends_luminosity_block) {
+  return get_start_position(interval.start_next(ends_luminosity_block));
 }
 
 std::string get_run_directory_name(RunNumber run) { return fmt::format("run-{:06}", run); }

@@ -38,6 +38,30 @@ struct TriggerInterval {
   TriggerInterval start_next(bool starts_luminosity_block) const;
 };
 
+/// A point of a run's trigger record. Later points compare greater.
+struct RecordPosition {
+  uint32_t luminosity_block = 0;
+  Duration time{};
+  EventNumber event = 0;
+  TALVIK_FIELDS(luminosity_block, time, event)
+  auto operator<=>(const RecordPosition&) const = default;
+};
+
+RecordPosition get_start_position(const TriggerInterval& interval);
+RecordPosition get_end_position(const TriggerInterval& interval, bool ends_luminosity_block);
+
+/// The part of a luminosity block's totals that is an estimate and not a measurement.
+struct Uncertainty {
+  Duration live_time{};      ///< The true live time may be longer or shorter by this much.
+  uint64_t event_count = 0;  ///< Events without a time, which may lie in this block or in another.
+  TALVIK_FIELDS(live_time, event_count)
+  bool operator==(const Uncertainty&) const = default;
+
+  Uncertainty& operator+=(const Uncertainty& other) {
+    return *this = {live_time + other.live_time, event_count + other.event_count};
+  }
+};
+
 /// The chunks of a run are contiguous in time and in event number.
 struct TriggerChunk {
   RunNumber run = 0;
@@ -51,6 +75,7 @@ struct TriggerChunk {
   // Version 2 adds the following fields. A chunk in which both have their defaults has version 1.
   std::vector<uint16_t> types;   ///< One for each of `time_offsets`, or none if all are 0.
   bool replaces_damage = false;  ///< It stands for chunks that were unreadable.
+  Uncertainty uncertainty;       ///< Only in version 3. That of a block is the sum of its chunks'.
 };
 
 void append_trigger_chunk(Bytes& output, const TriggerChunk& chunk);

@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+
+#include "format/time_accounting.h"
 #include "ledger/ledger_state.h"
 
 namespace talvik {
@@ -10,15 +12,33 @@ namespace {
 
 RunNumber get_run_number(const RunIndex& run) { return run.start.run; }
 
+uint64_t count_common_events(EventInterval events, const TriggerInterval& block) {
+  const EventNumber first = std::max(events.first, block.first_event);
+  return std::max(std::min(events.end, block.end_event), first) - first;
+}
+
 /// Counts the events of `intervals` in `block`, and erases the intervals that end in it or before.
 uint64_t close_intervals(std::vector<EventInterval>& intervals, const TriggerInterval& block) {
   uint64_t count = 0;
   std::erase_if(intervals, [&](EventInterval events) {
-    const EventNumber first = std::max(events.first, block.first_event);
-    count += std::max(std::min(events.end, block.end_event), first) - first;
+    count += count_common_events(events, block);
     return events.end <= block.end_event;
   });
   return count;
+}
+
+/// For a block without a TriggerProgress. Before ledger version 4, a trigger that had lost its
+/// record put the lost events in the earliest possible block, and counted their time as dead.
+Uncertainty estimate_uncertainty(const RunIndex& run, const TriggerInterval& block) {
+  Uncertainty uncertainty;
+  for (const TriggerRestart& loss : run.trigger_restarts) {
+    if (loss.is_record_lost && loss.recorded_end <= block.end_event &&
+        block.first_event <= loss.possible_end) {
+      uncertainty.live_time = sum_dead_times(block.dead_times);
+      uncertainty.event_count += loss.possible_end - loss.recorded_end;
+    }
+  }
+  return uncertainty;
 }
 
 void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& outages) {
@@ -46,6 +66,20 @@ LedgerEntry decode_entry(ByteView encoded_entry) {
         fmt::format("a ledger entry with size={} is malformed", encoded_entry.size()));
   }
   return std::move(*entry);
+}
+
+std::vector<MissingCount> RunIndex::count_masked_events(const TriggerInterval& block) const {
+  std::map<SourceId, uint64_t> event_counts;
+  for (const SourceOutage& outage : outages) {
+    if (outage.kind != SourceChange::kMask) continue;
+    event_counts[outage.source] +=
+        count_common_events({outage.first_event, outage.end_event}, block);
+  }
+  std::vector<MissingCount> counts;
+  for (const auto& [source, event_count] : event_counts) {
+    if (event_count > 0) counts.push_back({source, event_count});
+  }
+  return counts;
 }
 
 const RunIndex* LedgerIndex::find_run(RunNumber run) const {
@@ -108,6 +142,7 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
     --run->counts.rejected;
     ++(is_incomplete ? run->counts.incomplete : run->counts.accepted);
     (is_incomplete ? unclosed_incomplete_ : unclosed_accepted_).push_back({event, event + 1});
+    if ((kept.flags & kEventSelectionError) != 0) unclosed_errors_.push_back({event, event + 1});
   }
   run->counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   run->counts.payload_bytes += outcome.payload_bytes;
@@ -162,6 +197,8 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_events_.clear();
   unclosed_accepted_.clear();
   unclosed_incomplete_.clear();
+  unclosed_errors_.clear();
+  unclosed_uncertainties_.clear();
   unclosed_path_counts_.clear();
   unclosed_missing_.clear();
   if (start.run != 1) return;
@@ -188,6 +225,16 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
     const uint64_t event_count = close_intervals(intervals, block.interval);
     if (event_count > 0) summary.missing_sources.push_back({source, event_count});
   }
+  const auto recorded = unclosed_uncertainties_.extract(block.interval.luminosity_block);
+  run->block_qualities.push_back(
+      {close_intervals(unclosed_errors_, block.interval),
+       recorded ? recorded.mapped() : estimate_uncertainty(*run, block.interval),
+       run->count_masked_events(block.interval)});
+}
+
+void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
+  if (update_current_run(progress.run) == nullptr) return;
+  unclosed_uncertainties_[progress.interval.luminosity_block] = progress.uncertainty;
 }
 
 void LedgerIndexBuilder::add_record(const MenuRecord& record) {

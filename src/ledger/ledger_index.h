@@ -27,6 +27,14 @@ struct LuminositySummary {
   TALVIK_FIELDS(interval, accepted, rejected, incomplete, missing_sources, path_counts)
 };
 
+/// What decides, with its LuminositySummary, whether a luminosity block is fit for analysis.
+struct BlockQuality {
+  uint64_t selection_errors = 0;
+  Uncertainty uncertainty;
+  std::vector<MissingCount> masked_sources;  ///< By source.
+  TALVIK_FIELDS(selection_errors, uncertainty, masked_sources)
+};
+
 /// The events that a SourceChange of kind kDown, kGap or kMask covers.
 struct SourceOutage {
   static constexpr EventNumber kOpenEnd = UINT64_MAX;
@@ -64,11 +72,17 @@ struct RunIndex {
   std::vector<TriggerRestart> trigger_restarts;
   std::vector<Notice> notices;
   RunMenu menus;
+  /// One for each of `luminosity_blocks`; none in a run summary of version 1.
+  std::vector<BlockQuality> block_qualities;
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
   BlockPrune pruned_blocks;
   bool retired = false;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
-                luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus)
+                luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus,
+                block_qualities)
+
+  /// Returns the number of events of `block` for which each source was masked, by source.
+  std::vector<MissingCount> count_masked_events(const TriggerInterval& block) const;
 };
 
 struct LedgerIndex {
@@ -112,6 +126,7 @@ class LedgerIndexBuilder {
   void add_record(const OperatorAction& action);
   void add_record(const TriggerReservation& /*reservation*/) {}
   void add_record(const TriggerRestart& restart);
+  void add_record(const TriggerProgress& progress);
   void add_record(const MenuRecord& record);
   void add_record(const PrescaleChange& change);
   void add_record(const PrescaleStart& start);
@@ -133,6 +148,8 @@ class LedgerIndexBuilder {
   std::vector<EventInterval> unclosed_events_;
   std::vector<EventInterval> unclosed_accepted_;
   std::vector<EventInterval> unclosed_incomplete_;
+  std::vector<EventInterval> unclosed_errors_;
+  std::map<uint32_t, Uncertainty> unclosed_uncertainties_;           // By luminosity block.
   std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;  // By luminosity block.
   std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.

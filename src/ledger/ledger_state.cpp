@@ -2,14 +2,12 @@
 
 #include <algorithm>
 
-#include "base/assert.h"
-
 namespace talvik {
 namespace {
 
 // Exceeds the length of the command queue, in which a repetition may wait behind other commands.
 constexpr size_t kRecentRequestCount = 2048;
-constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, SIZE_MAX};
+constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, 25, SIZE_MAX};
 // Every readout gets the release state. Beyond the minimum, it has an exception only if that
 // releases an interval of this length.
 constexpr uint64_t kMinReleasedEventCount = 32;
@@ -28,6 +26,7 @@ std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
     return ((index++ >= kCheckpointFieldCounts[version - 1] || decoder.read(fields)) && ...);
   });
   if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
+  if (version < 4) state.pending_blocks.open = {state.run, state.luminosity.start_next(false)};
   state.version = kLedgerVersion;
   return state;
 }
@@ -132,13 +131,11 @@ void LedgerState::apply(const RejectedEvents& rejected) {
 }
 
 void LedgerState::add_decided(std::span<const EventInterval> intervals) {
-  const bool is_disjoint = add_intervals(decided_above, intervals);
-  TALVIK_ASSERT(is_disjoint && intervals.front().first >= decided_below,
-                "sequence={} has a second outcome of an event from {} to {}", position.sequence,
-                intervals.front().first, intervals.back().end - 1);
-  if (decided_above.front().first != decided_below) return;
-  decided_below = decided_above.front().end;
-  decided_above.erase(decided_above.begin());
+  add_intervals(decided_above, intervals);
+  while (!decided_above.empty() && decided_above.front().first <= decided_below) {
+    decided_below = std::max(decided_below, decided_above.front().end);
+    decided_above.erase(decided_above.begin());
+  }
 }
 
 void LedgerState::apply(const RunStart& start) {
@@ -150,6 +147,7 @@ void LedgerState::apply(const RunStart& start) {
   decided_above.clear();
   counts = {};
   luminosity = {.first_event = first_event, .end_event = first_event};
+  pending_blocks = {.open = {run, luminosity}};
   reservation = {run, 0, first_event, first_event};
   const uint64_t token =
       std::max<uint64_t>(trigger.fencing_token + 1, std::max<int64_t>(start.unix_time_ns, 0));
@@ -185,7 +183,11 @@ void LedgerState::apply(const Resync& resync) {
 
 void LedgerState::apply(const LuminosityBlock& block) {
   luminosity.extend(block.interval);
-  ++luminosity.luminosity_block;
+  pending_blocks.release_below(++luminosity.luminosity_block);
+  // Before version 4, a block has no TriggerProgress.
+  if (pending_blocks.open.interval.luminosity_block < luminosity.luminosity_block) {
+    pending_blocks.open = {run, luminosity.start_next(false)};
+  }
 }
 
 void LedgerState::apply(const SourceChange& change) {

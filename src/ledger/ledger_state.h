@@ -49,19 +49,21 @@ struct LedgerState {
   uint64_t storage_change_sequence = 0;
   std::vector<uint16_t> draining_filters;
   std::vector<CommittedRequest> recent_requests;
-  TriggerReservation reservation;  ///< Since version 2. All later fields are since version 3.
+  TriggerReservation reservation;  ///< Since version 2. The next five fields are since version 3.
   RunNumber last_retired_run = 0;
   std::vector<EventInterval> pruned_runs;  ///< A set of run numbers.
   TriggerState trigger;
   MenuState menus;
   std::vector<Notice> open_alarms;
+  PendingBlocks pending_blocks;  ///< This and all later fields are since version 4.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
-                open_alarms)
+                open_alarms, pending_blocks)
 
-  /// Applies the next entry, after which the ledger is at `next_position`.
+  /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
+  /// be withdrawn, so it accepts any; see `find_entry_defect`.
   void apply_entry(const LedgerEntry& entry, LedgerPosition next_position);
 
   bool is_run_open() const { return state != RunState::kReady && state != RunState::kStopped; }
@@ -100,6 +102,7 @@ struct LedgerState {
   void apply(const Notice& notice) { update_open_alarms(open_alarms, notice); }
   void apply(const TriggerRestart& restart);
   void apply(const Resync& resync);
+  void apply(const TriggerProgress& progress) { pending_blocks.add_progress(progress); }
   void apply(const MenuRecord& record) { menus.apply(record); }
   void apply(const PrescaleChange& change) { menus.apply(change); }
   void apply(const PrescaleStart& start) { menus.apply(start); }

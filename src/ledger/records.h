@@ -10,13 +10,14 @@
 #include "ledger/notice.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
+#include "ledger/trigger_progress.h"
 #include "ledger/trigger_state.h"
 
 namespace talvik {
 
-/// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, and
-/// version 3 those from RejectedEvents on.
-inline constexpr uint16_t kLedgerVersion = 3;
+/// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, version 3
+/// those from RejectedEvents on, and version 4 those from TriggerProgress on.
+inline constexpr uint16_t kLedgerVersion = 4;
 
 constexpr bool is_known_ledger_version(uint16_t version) {
   return version >= 1 && version <= kLedgerVersion;
@@ -43,7 +44,7 @@ struct RunStateChange {
   TALVIK_FIELDS(run, state)
 };
 
-/// Committed in order, each after all outcomes of its events.
+/// Committed in order, each after all outcomes of its events. It repeats the last TriggerProgress.
 struct LuminosityBlock {
   RunNumber run = 0;
   TriggerInterval interval;
@@ -209,11 +210,12 @@ struct TriggerRestart {
 };
 
 /// The index of an alternative is its stored tag: add new ones at the end.
-using LedgerRecord = std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock,
-                                  SourceChange, StorageChange, Relocation, RunPrune, OperatorAction,
-                                  FilterChange, TriggerReservation, TriggerRestart, RejectedEvents,
-                                  BlockPrune, RunCheckpoint, RunRetirement, Resync, Notice,
-                                  MenuRecord, PrescaleChange, PrescaleStart, PathCounts>;
+using LedgerRecord =
+    std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
+                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
+                 TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
+                 RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
+                 PathCounts, TriggerProgress>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -2,10 +2,12 @@
 
 #include <fmt/core.h>
 
+#include "format/extended_record.h"
+
 namespace talvik {
 namespace {
 
-constexpr RecordFormat kRunSummaryFormat{0x52564c54, 1};  // "TLVR"
+constexpr RecordFormat kRunSummaryFormat{0x52564c54, 2};  // "TLVR"
 
 }  // namespace
 
@@ -23,11 +25,17 @@ Bytes encode_run_summary(RunIndex run) {
 }
 
 std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run) {
-  const std::optional<ByteView> body = read_record(contents, kRunSummaryFormat);
-  if (!body || !contents.empty()) return std::nullopt;
-  std::optional<RunIndex> index = decode<RunIndex>(*body);
-  if (index && index->start.run != run) return std::nullopt;
+  std::optional<RunIndex> index =
+      decode_extended_record<RunIndex>(contents, kRunSummaryFormat, std::vector<BlockQuality>{});
+  if (!contents.empty() || (index && index->start.run != run)) return std::nullopt;
   return index;
+}
+
+bool is_summary_of(ByteView contents, const RunIndex& run) {
+  std::optional<RunIndex> summary = parse_run_summary(contents, run.start.run);
+  if (!summary) return false;
+  if (summary->block_qualities.empty()) summary->block_qualities = run.block_qualities;
+  return encode_run_summary(std::move(*summary)) == encode_run_summary(run);
 }
 
 }  // namespace talvik

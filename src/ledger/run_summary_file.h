@@ -15,5 +15,7 @@ std::string get_run_summary_path(RunNumber run);
 Bytes encode_run_summary(RunIndex run);
 /// Returns `std::nullopt` unless `contents` is an intact summary of `run`.
 [[nodiscard]] std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run);
+/// True if `contents` is a summary of any version that agrees with `run`.
+bool is_summary_of(ByteView contents, const RunIndex& run);
 
 }  // namespace talvik

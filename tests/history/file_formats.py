@@ -22,6 +22,7 @@ ENTRIES_PER_FILE = 1024
 INTERVAL = {"block": "I", "start_time": "q", "end_time": "q", "first_event": "Q", "end_event": "Q",
             "vetoed": "Q", "paused_time": "q",
             "dead_times": [{"role": "B", "index": "H", "duration": "q"}]}
+UNCERTAINTY = {"uncertain_live_time": "q", "uncertain_events": "Q"}
 LEDGER_RECORDS = [
     ("outcome", {"run": "I", "first_event": "Q", "event_count": "I", "filter": "H",
                  "assignment_count": "H", "payload_bytes": "Q", "batch_id": "Q",
@@ -60,8 +61,13 @@ LEDGER_RECORDS = [
     ("prescale_change", {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}),
     ("prescale_start", {"run": "I", "first_event": "Q"}),
     ("path_counts", {"run": "I", "block": "I", "packed_counts": ["B"]}),
+    ("trigger_progress", {"run": "I", **INTERVAL, **UNCERTAINTY, "ends_in_pause": "?",
+                          "ends_block": "?", "ends_run": "?"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
+TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
+TRIGGER_CHUNKS = {1: TRIGGER_CHUNK, 2: TRIGGER_CHUNK_2, 3: {**TRIGGER_CHUNK_2, **UNCERTAINTY}}
+LATEST_VERSIONS = {b"TLVT": 3, b"TLVX": 2}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
 STREAM_EVENT = {"event": "Q", "trigger_time": ("q",), "selected": "?", "selection_error": "?",
                 "paths": ["H"], "missing": ["H"], "fragment_count": "H",
@@ -114,21 +120,22 @@ class Decoder:
 
 
 def read_record(data, offset, expected_magic):
-    """Returns the body and end offset of the record at `offset`, or None if it is torn."""
+    """Returns the body, end offset and version of the record at `offset`; None if it is torn."""
     if offset + 14 > len(data):
         return None
     checksum, magic, version, size = struct.unpack_from("<I4sHI", data, offset)
     end = offset + 14 + size
     if end > len(data) or compute_crc32c(data[offset + 4:end]) != checksum:
         return None
-    require((magic, version) == (expected_magic, 1), f"magic={magic} version={version}")
-    return data[offset + 14:end], end
+    require(magic == expected_magic and 1 <= version <= LATEST_VERSIONS.get(magic, 1),
+            f"magic={magic} version={version}")
+    return data[offset + 14:end], end, version
 
 
 def read_bodies(data, offset, magic, may_be_torn):
     while record := read_record(data, offset, magic):
-        body, offset = record
-        yield body
+        body, offset, version = record
+        yield body, version
     if not may_be_torn and offset < len(data):
         end = offset + 14 + int.from_bytes(data[offset + 10:offset + 14], "little")
         require(end <= len(data), f"the file ends inside a record, at size={len(data)}")
@@ -200,7 +207,7 @@ def read_ledger(directory):
         require(struct.unpack_from("<QQ", header[0]) == position
                 and position[0] == int(path.stem) * ENTRIES_PER_FILE,
                 f"{path}: the summary does not follow position={position}")
-        for body in read_bodies(data, header[1], b"TLVL", may_be_torn=path == paths[-1]):
+        for body, _ in read_bodies(data, header[1], b"TLVL", may_be_torn=path == paths[-1]):
             entry = decode_entry(body)
             require((entry.pop("previous"), entry.pop("previous_hash")) == position,
                     f"{path}: the hash chain breaks after position={position}")
@@ -209,8 +216,8 @@ def read_ledger(directory):
 
 
 def read_trigger_chunks(path, may_be_torn):
-    for body in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn):
-        yield Decoder(body).read_last_value(TRIGGER_CHUNK)
+    for body, version in read_bodies(path.read_bytes(), 0, b"TLVT", may_be_torn):
+        yield Decoder(body).read_last_value(TRIGGER_CHUNKS[version])
 
 
 def read_lineage(run_directory):

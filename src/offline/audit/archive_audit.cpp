@@ -51,7 +51,6 @@ void ArchiveAudit::check_archives(const LedgerSummary& ledger, Findings& finding
 }
 
 void ArchiveAudit::check_run(const RunIndex& run, Findings& findings) const {
-  const Bytes expected_summary = encode_run_summary(run);
   size_t complete_count = 0;
   for (const auto& [node, manifest] : manifests_) {
     if (diverged_nodes_.contains(node)) continue;
@@ -64,7 +63,7 @@ void ArchiveAudit::check_run(const RunIndex& run, Findings& findings) const {
     }
     if (!is_reachable(node) || &run == &get_index().runs.back()) continue;
     const auto summary = source_.storage_nodes.at(node)->read_run_summary(run.start.run);
-    if (summary && *summary != expected_summary) {
+    if (summary && !is_summary_of(*summary, run)) {
       findings.errors.add_error("storage:{}: {} differs from the ledger", node,
                                 get_run_summary_path(run.start.run));
     }

@@ -11,7 +11,8 @@ RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
     throw std::runtime_error(
         fmt::format("run={} is retired, and no storage node has its summary", run));
   }
-  if (!index) index = build_index(ledger, run);
+  const bool lacks_quality = index && index->block_qualities.empty() && !ledger.is_retired(run);
+  if (!index || lacks_quality) index = build_index(ledger, run);
   ledger.set_retention(*index);
   return std::move(*index);
 }

@@ -1,0 +1,30 @@
+#include "ledger/trigger_progress.h"
+
+namespace talvik {
+
+TriggerProgress TriggerProgress::start_next_block() const {
+  return {.run = run,
+          .interval = interval.start_next(true),
+          .ends_in_pause = ends_in_pause,
+          .ends_run = ends_run};
+}
+
+bool TriggerProgress::extends(const TriggerProgress& earlier) const {
+  return run == earlier.run &&
+         get_start_position(interval) == get_start_position(earlier.interval) &&
+         interval.end_time >= earlier.interval.end_time &&
+         interval.end_event >= earlier.interval.end_event && get_end() > earlier.get_end();
+}
+
+void PendingBlocks::add_progress(const TriggerProgress& progress) {
+  if (progress.ends_luminosity_block) closed.push_back(progress);
+  open = progress.ends_luminosity_block ? progress.start_next_block() : progress;
+}
+
+void PendingBlocks::release_below(uint32_t luminosity_block) {
+  std::erase_if(closed, [&](const TriggerProgress& block) {
+    return block.interval.luminosity_block < luminosity_block;
+  });
+}
+
+}  // namespace talvik

@@ -1,0 +1,37 @@
+// The ledger's copy of the trigger's totals. It commits with the count of the events, so that the
+// trigger's disk holds nothing that a luminosity needs. See journal/durable-luminosity.md.
+#pragma once
+
+#include "format/trigger_record.h"
+
+namespace talvik {
+
+/// The totals of one luminosity block so far. It replaces the earlier record of that block.
+struct TriggerProgress {
+  RunNumber run = 0;
+  TriggerInterval interval;  ///< From the start of the block.
+  Uncertainty uncertainty;
+  bool ends_in_pause = false;
+  bool ends_luminosity_block = false;
+  bool ends_run = false;
+  TALVIK_FIELDS(run, interval, uncertainty, ends_in_pause, ends_luminosity_block, ends_run)
+
+  RecordPosition get_end() const { return get_end_position(interval, ends_luminosity_block); }
+  /// Returns the empty block that follows this one.
+  TriggerProgress start_next_block() const;
+  /// True if this is a later state of the open block `earlier`.
+  bool extends(const TriggerProgress& earlier) const;
+};
+
+/// The luminosity blocks of a run that have no LuminosityBlock record yet.
+struct PendingBlocks {
+  std::vector<TriggerProgress> closed;  ///< In order. They wait for outcomes.
+  TriggerProgress open;                 ///< It stays empty after the run's end.
+  TALVIK_FIELDS(closed, open)
+
+  void add_progress(const TriggerProgress& progress);
+  /// Erases the closed blocks below `luminosity_block`.
+  void release_below(uint32_t luminosity_block);
+};
+
+}  // namespace talvik
