@@ -50,6 +50,8 @@ struct Status {
   uint64_t first_record = 0;  ///< The event of `records[0]`, the oldest record that it has.
   uint64_t record_count = 0;  ///< The datagram ends after these records.
   std::array<Record, 1024> records;
+
+  size_t get_size() const { return offsetof(Status, records) + record_count * sizeof(Record); }
 };
 
 /// To a front end. The first goes to the detector's main port, and later ones to the port that

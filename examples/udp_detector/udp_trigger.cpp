@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 #include <talvik/trigger.hpp>
+#include <utility>
 
 #include "detector_address.h"
 #include "protocol.h"
@@ -52,6 +53,7 @@ class UdpTrigger {
       records_.clear();
       counters_.reset();
       sequence_ = 0;
+      previous_clock_ns_ = 0;
     }
     if (transition.sequence != sequence_) {
       sequence_ = transition.sequence;
@@ -121,8 +123,7 @@ class UdpTrigger {
     sockaddr_in peer{};
     while (const size_t size = socket_.receive_datagram(peer, &status_, sizeof status_)) {
       if (peer.sin_addr.s_addr != detector_.sin_addr.s_addr ||
-          status_.record_count > status_.records.size() ||
-          size != offsetof(Status, records) + status_.record_count * sizeof(Record)) {
+          status_.record_count > status_.records.size() || size != status_.get_size()) {
         continue;
       }
       unanswered_ping_count_ = 0;
@@ -136,17 +137,23 @@ class UdpTrigger {
     }
   }
 
+  // The host checks every value. No value may have a lasting effect here, because it may be
+  // corrupt.
   void take_records(const Status& status) {
+    const bool is_reordered = status.clock_ns < std::exchange(previous_clock_ns_, status.clock_ns);
+    if (is_reordered) return;
     const uint64_t end_record = status.first_record + status.record_count;
-    uint64_t& event = command_.next_record;
-    for (event = std::max(event, status.first_record); event < end_record; ++event) {
+    if (status.record_count > 0)
+      command_.next_record = std::min(command_.next_record, status.next_event);
+    uint64_t event = std::max(command_.next_record, status.first_record);
+    for (; event < end_record; command_.next_record = ++event) {
       const Record record = status.records[event - status.first_record];
       records_.push_back({.event = event,
                           .time_ns = static_cast<int64_t>(record.crossing) * kCrossingNs,
                           .type = static_cast<uint16_t>(record.type)});
     }
     // Counters may be given only once every record that they count is here or lost.
-    if (event < status.next_event || (counters_ && status.clock_ns < counters_->clock_ns)) return;
+    if (event < status.next_event) return;
     const int64_t block = status.time_ns / status.luminosity_block_ns;
     counters_ = {.struct_size = sizeof(talvik_trigger_counters),
                  .luminosity_block = static_cast<uint32_t>(block),
@@ -170,6 +177,7 @@ class UdpTrigger {
   uint64_t transition_serial_ = 0;  // Of its first command.
   int result_ = TALVIK_PENDING;
   uint64_t highest_token_ = 0;
+  int64_t previous_clock_ns_ = 0;  // Of the last status.
   int unanswered_ping_count_ = kMaxUnansweredPings;
   std::optional<talvik_trigger_counters> counters_;
   std::deque<talvik_trigger_record> records_;

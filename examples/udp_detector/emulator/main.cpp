@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "emulator/front_end.h"
+#include "emulator/reading_fault.h"
 #include "emulator/trigger_unit.h"
 
 namespace udp_detector {
@@ -27,7 +28,22 @@ struct Options {
   uint32_t send_interval_us = 1000;
   double drop_fraction = 0;
   std::vector<uint64_t> missed_trigger;  // A source and an event, or empty.
+  std::optional<std::tuple<std::string, unsigned, double>> corrupt_reading;
+  std::vector<double> clock_step;  // A time and a length in seconds, or empty.
 };
+
+std::optional<ReadingFault> create_reading_fault(const Options& options) {
+  if (!options.corrupt_reading) return std::nullopt;
+  using enum ReadingFault::Counter;
+  const std::map<std::string, ReadingFault::Counter> counters{
+      {"triggers", kTriggers}, {"vetoes", kVetoes}, {"time", kTime}, {"dead_time", kDeadTime}};
+  const auto& [name, bit, time_s] = *options.corrupt_reading;
+  if (!counters.contains(name) || bit > 63) {
+    throw std::invalid_argument(
+        "--corrupt-reading needs triggers, vetoes, time or dead_time, and a bit in 0..63");
+  }
+  return ReadingFault(counters.at(name), bit, std::llround(time_s * 1e9));
+}
 
 int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch().count(); }
 
@@ -43,11 +59,13 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
 }
 
 [[noreturn]] void run_trigger_unit(TriggerUnit& unit, const UdpSocket& socket,
-                                   std::deque<FrontEnd>& front_ends, std::ostream& log) {
+                                   std::deque<FrontEnd>& front_ends,
+                                   std::optional<ReadingFault> fault, std::ostream& log) {
+  Status status{};
   const auto send_status = [&](const sockaddr_in& peer) -> const Status& {
-    size_t size = 0;
-    const Status& status = unit.get_status(size);
-    socket.send_datagram(peer, &status, size);
+    status = unit.get_status();
+    if (fault) fault->corrupt_status(status);
+    socket.send_datagram(peer, &status, status.get_size());
     return status;
   };
   sockaddr_in controller{};
@@ -85,6 +103,10 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
   socket.resize_receive_buffer(1 << 20);
   TriggerLine line;
   TriggerUnit unit(options.rate_hz, options.seed, line, log);
+  if (const std::vector<double>& step = options.clock_step; !step.empty()) {
+    unit.set_clock_step(std::llround(step[0] * 1e9), std::llround(step[1] * 1e9));
+  }
+  const std::optional<ReadingFault> reading_fault = create_reading_fault(options);
   std::deque<FrontEnd> front_ends;
   for (uint32_t source = 0; source < options.source_count; ++source) {
     FrontEnd::Faults faults{options.drop_fraction};
@@ -97,7 +119,7 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
     std::thread([&, index] { run_front_ends(options, front_ends, index); }).detach();
   }
   std::cout << "listening on " << options.address << ':' << port << std::endl;
-  run_trigger_unit(unit, socket, front_ends, log);
+  run_trigger_unit(unit, socket, front_ends, reading_fault, log);
 }
 
 }  // namespace
@@ -122,6 +144,13 @@ int main(int argc, char** argv) try {
   app.add_option("--miss-trigger", options.missed_trigger,
                  "SOURCE EVENT: that front end misses that trigger, and loses synchronization")
       ->expected(2);
+  app.add_option("--corrupt-reading", options.corrupt_reading,
+                 "COUNTER BIT SECONDS: flips that bit in the reading of triggers, vetoes, time or "
+                 "dead_time at that time of each run");
+  app.add_option("--step-clock", options.clock_step,
+                 "SECONDS LENGTH: at that time of each run, the clock skips LENGTH seconds")
+      ->expected(2)
+      ->check(CLI::Range(0.001, 1e5));
   CLI11_PARSE(app, argc, argv);
   udp_detector::run_emulator(options);
 } catch (const std::exception& error) {

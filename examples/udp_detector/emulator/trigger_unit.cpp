@@ -27,7 +27,9 @@ bool TriggerUnit::advance_time(int64_t now_ns) {
   for (; next_crossing_ * kCrossingNs < status_.clock_ns; next_crossing_ = draw_next_crossing()) {
     offer_trigger();
   }
+  const bool is_step_due = status_.time_ns < step_time_ns_ && step_time_ns_ <= status_.clock_ns;
   count_time(status_.clock_ns);
+  if (is_step_due) step_clock();
   return status_.next_event > first_event;
 }
 
@@ -57,11 +59,15 @@ void TriggerUnit::execute_command(const Command& command) {
   }
 }
 
-const Status& TriggerUnit::get_status(size_t& size) {
+const Status& TriggerUnit::get_status() {
   status_.record_count = std::min(records_.size(), status_.records.size());
   std::copy_n(records_.begin(), status_.record_count, status_.records.begin());
-  size = offsetof(Status, records) + status_.record_count * sizeof(Record);
   return status_;
+}
+
+void TriggerUnit::set_clock_step(int64_t time_ns, int64_t length_ns) {
+  step_time_ns_ = time_ns;
+  step_length_ns_ = length_ns;
 }
 
 void TriggerUnit::start_run(const Command& command) {
@@ -79,9 +85,19 @@ void TriggerUnit::start_run(const Command& command) {
   mode_ = Operation::kHold;
   count_time(command.start_time_ns);
   mode_ = Operation::kResume;
-  bunch_count_ =
-      (command.start_time_ns / (kOrbitCrossingCount * kCrossingNs) + 1) * kOrbitBunchCount;
+  skip_crossings(command.start_time_ns);
+}
+
+void TriggerUnit::skip_crossings(int64_t time_ns) {
+  bunch_count_ = (time_ns / (kOrbitCrossingCount * kCrossingNs) + 1) * kOrbitBunchCount;
   next_crossing_ = draw_next_crossing();
+}
+
+void TriggerUnit::step_clock() {
+  write_row("step", status_.time_ns, step_length_ns_);
+  clock_origin_ns_ -= step_length_ns_;
+  status_.time_ns = status_.clock_ns += step_length_ns_;
+  skip_crossings(status_.time_ns);
 }
 
 void TriggerUnit::set_mode(Operation mode) {

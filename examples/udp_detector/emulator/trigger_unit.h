@@ -18,14 +18,17 @@ class TriggerUnit {
   bool advance_time(int64_t now_ns);
   /// Executes `command` at the time of the last `advance_time`, unless it is outdated.
   void execute_command(const Command& command);
-  /// Returns the status, of which the first `size` bytes are to be sent.
-  const Status& get_status(size_t& size);
+  const Status& get_status();
+  /// In each run, the clock steps forward by `length_ns` when it reaches `time_ns`.
+  void set_clock_step(int64_t time_ns, int64_t length_ns);
 
  private:
   void start_run(const Command& command);
   void set_mode(Operation mode);
   void reset_front_ends(uint64_t counter);
   int64_t draw_next_crossing();
+  void skip_crossings(int64_t time_ns);
+  void step_clock();
   void offer_trigger();
   void count_time(int64_t end_ns);
   bool is_live() const;
@@ -40,6 +43,8 @@ class TriggerUnit {
   uint64_t credit_limit_ = 0;
   int64_t now_ns_ = 0;
   int64_t clock_origin_ns_ = 0;
+  int64_t step_time_ns_ = INT64_MAX;
+  int64_t step_length_ns_ = 0;
   int64_t bunch_count_ = 0;  // The filled crossings before `next_crossing_`.
   int64_t next_crossing_ = 0;
   TriggerLine::Pulse next_pulse_;
