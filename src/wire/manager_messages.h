@@ -27,11 +27,13 @@ struct ManagerStatus {
   std::vector<uint16_t> writable_storage;
   NodeId bottleneck;  ///< The node to which the trigger charges dead time.
   RunNumber last_retired_run = 0;
-  EventNumber fired_end = 0;              ///< The lower events have fired.
+  EventNumber fired_end = 0;           ///< The lower events have fired.
+  std::optional<Duration> last_stamp;  ///< Of the event before `fired_end`, if that is known.
+  bool is_held_for_resync = false;     ///< A resync waits for the readouts to resolve `fired_end`.
   std::optional<TriggerControl> trigger;  ///< Set only in a status for the trigger.
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, writable_storage, bottleneck,
-                last_retired_run, fired_end, trigger)
+                last_retired_run, fired_end, last_stamp, is_held_for_resync, trigger)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

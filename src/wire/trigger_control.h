@@ -13,6 +13,13 @@ struct RunPause {
   TALVIK_FIELDS(start_age, end_age)
 };
 
+/// The events from `event` on need the credit of `source`, which is masked now.
+struct MaskEnd {
+  SourceId source = 0;
+  EventNumber event = 0;
+  TALVIK_FIELDS(source, event)
+};
+
 struct TriggerControl {
   uint64_t incarnation = 0;    ///< Of the last TriggerReservation, or 0.
   EventNumber issued_end = 0;  ///< Likewise.
@@ -23,8 +30,11 @@ struct TriggerControl {
   Duration inactive_time{};      ///< Their dead and paused time.
   Duration start_age{};          ///< A lower bound of the time since the run's start was committed.
   std::vector<RunPause> pauses;  ///< The latest ones, in order.
+  std::vector<MaskEnd> mask_ends;
+  /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
+  uint64_t unmask_id = 0;
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, vetoed_count, inactive_time, start_age,
-                pauses)
+                pauses, mask_ends, unmask_id)
 };
 
 }  // namespace talvik

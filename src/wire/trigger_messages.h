@@ -102,12 +102,18 @@ struct TriggerStatus {
   /// While the trigger is paused or held: exactly the lower events have fired.
   std::optional<EventNumber> final_count;
   std::optional<uint64_t> free_disk_bytes;
-  std::string disk_error;    ///< Of the last access to the record; empty if that succeeded.
-  std::string device_error;  ///< A fault of the trigger plug-in or its hardware.
+  std::string disk_error;     ///< Of the last access to the record; empty if that succeeded.
+  std::string device_error;   ///< A fault of the trigger plug-in or its hardware.
+  std::string reading_error;  ///< Why a recent value of the plug-in was discarded or corrected.
+  std::optional<uint64_t> credit;  ///< The number of events that the device may still fire.
+  /// The events from `unmask_event` on fire within the credit of the readouts that the
+  /// TriggerControl with this `unmask_id` lists.
+  uint64_t unmask_id = 0;
+  EventNumber unmask_event = 0;
   TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
                 seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
                 claim, lost_records, resync_count, final_count, free_disk_bytes, disk_error,
-                device_error)
+                device_error, reading_error, credit, unmask_id, unmask_event)
 };
 
 }  // namespace talvik
