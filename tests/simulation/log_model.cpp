@@ -33,6 +33,7 @@ class LogModel::Client final : public OutcomeLog {
     simulator.trace("log: manager:{} {} fault={}", process_.get_id().index,
                     write != nullptr ? "writes" : "reads", static_cast<int>(fault));
     const Duration delay =
+        (write != nullptr ? log_.queue_write(*write) : 0ns) +
         simulator.draw_duration(50us, fault == Fault::kApplyLate ? kMaxLateDelay : log_.max_delay_);
     if (fault != Fault::kNone) {
       process_.post(simulator.draw_duration(5ms, kMaxRequestTimeout),
@@ -57,6 +58,12 @@ class LogModel::Client final : public OutcomeLog {
 
 std::unique_ptr<OutcomeLog> LogModel::create_client(Process& process) {
   return std::make_unique<Client>(*this, process);
+}
+
+Duration LogModel::queue_write(const LogWrite& write) {
+  idle_time_ = std::max(idle_time_, simulator_.get_time()) +
+               from_seconds(1e-9 * write_ns_per_byte * static_cast<double>(write.entry.size()));
+  return idle_time_ - simulator_.get_time();
 }
 
 LogHead LogModel::apply_write(const LogWrite& write) {

@@ -28,16 +28,20 @@ class LogModel {
   /// Chooses the fault of each operation. `write` is null for a read.
   std::function<Fault(uint16_t manager, const LogWrite* write)> choose_fault;
   Contents contents;
+  /// Writes take this long for each byte of their entry, one after another.
+  double write_ns_per_byte = 0;
 
   std::unique_ptr<OutcomeLog> create_client(Process& process);
 
  private:
   class Client;
+  Duration queue_write(const LogWrite& write);
   LogHead apply_write(const LogWrite& write);
   LogSnapshot take_snapshot(uint64_t from_sequence, bool with_checkpoint);
 
   Simulator& simulator_;
   Duration max_delay_;
+  Duration idle_time_{};
 };
 
 }  // namespace talvik::simulation

@@ -27,7 +27,7 @@ void Process::set_loop_model(const LoopModel& model) {
 }
 
 void Process::consume_cpu(Duration duration) {
-  const auto time = std::chrono::duration_cast<Duration>(duration * model_->time_factor);
+  const Duration time = scale_cpu_time(duration);
   work_end_time_ = get_work_end_time() + time;
   ready_time_ = std::max(ready_time_, work_end_time_);
   cpu_time_ += time;
@@ -74,16 +74,21 @@ void Process::begin_batch() {
 void Process::schedule_batch() {
   if (is_paused_ || std::exchange(is_batch_scheduled_, true)) return;
   simulator_.schedule(ready_time_ - simulator_.get_time(), [this] {
-    is_batch_scheduled_ = false;
-    if (!is_responsive()) return;
-    begin_batch();
-    for (size_t count = 0; count < kMaxBatchSize && !backlog_.empty(); ++count) {
-      backlog_.front()(get_local_time());
-      backlog_.pop_front();
-    }
-    advance_node();
-    if (!backlog_.empty()) schedule_batch();
+    model_ && model_->cores != nullptr ? model_->cores->run_task([this] { run_batch(); })
+                                       : run_batch();
   });
+}
+
+void Process::run_batch() {
+  is_batch_scheduled_ = false;
+  if (!is_responsive()) return;
+  begin_batch();
+  for (size_t count = 0; count < kMaxBatchSize && !backlog_.empty(); ++count) {
+    backlog_.front()(get_local_time());
+    backlog_.pop_front();
+  }
+  advance_node();
+  if (!backlog_.empty()) schedule_batch();
 }
 
 // An event loop may handle several inputs before it calls Node::advance.
@@ -96,6 +101,12 @@ void Process::finish_task() {
 void Process::advance_node() {
   const Time now = get_local_time();
   const Time deadline = node_->advance(now);
+  if (model_) {
+    model_->flush_output();
+    if (model_->cores != nullptr) {
+      model_->cores->occupy_core(get_work_end_time() - simulator_.get_time());
+    }
+  }
   spin_count_ = deadline <= now ? spin_count_ + 1 : 0;
   if (spin_count_ > kMaxSpinCount) {
     simulator_.require(false, "busy loop: {} keeps returning a past deadline", format_node_id(id_));

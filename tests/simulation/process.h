@@ -2,16 +2,18 @@
 
 #include <deque>
 
-#include "simulation/simulator.h"
+#include "simulation/core_pool.h"
 #include "wire/node.h"
 
 namespace talvik::simulation {
 
-/// An event loop on a core of its own, whose inputs queue while it works.
+/// An event loop whose inputs queue while it works.
 struct LoopModel {
-  Duration wakeup_time{};          ///< The CPU time of each batch of inputs.
-  Duration coalescing_interval{};  ///< See EventLoop::set_coalescing_interval.
-  double time_factor = 1;          ///< Multiplies all CPU time.
+  Duration wakeup_time{};              ///< The CPU time of each batch of inputs.
+  Duration coalescing_interval{};      ///< See EventLoop::set_coalescing_interval.
+  double time_factor = 1;              ///< Multiplies all CPU time.
+  CorePool* cores = nullptr;           ///< Null means a core of its own.
+  std::function<void()> flush_output;  ///< Called after each Node::advance.
 };
 
 /// The event loop and the clock of one node, over all of its restarts.
@@ -31,6 +33,10 @@ class Process {
   void set_loop_model(const LoopModel& model);
   /// Charges `duration` to the running task. Requires a LoopModel.
   void consume_cpu(Duration duration);
+  /// Returns the time that work of `duration` takes at the speed of this process.
+  Duration scale_cpu_time(Duration duration) const {
+    return std::chrono::duration_cast<Duration>(duration * model_->time_factor);
+  }
   /// The simulated time at which the work that was charged so far ends; never in the past.
   Duration get_work_end_time() const { return std::max(simulator_.get_time(), work_end_time_); }
   Duration get_cpu_time() const { return cpu_time_; }
@@ -56,7 +62,8 @@ class Process {
   /// must be running, and none of its tasks may be the caller.
   template <class Task>
   void submit(Task task) {
-    if (is_paused_ || !backlog_.empty() || simulator_.get_time() < ready_time_) {
+    if (is_paused_ || !backlog_.empty() || simulator_.get_time() < ready_time_ ||
+        (model_ && model_->cores != nullptr && !model_->cores->has_idle_core())) {
       backlog_.emplace_back(std::move(task));
       schedule_batch();
     } else {
@@ -69,6 +76,7 @@ class Process {
  private:
   void begin_batch();
   void schedule_batch();
+  void run_batch();
   void finish_task();
   void advance_node();
   void arm_timer();

@@ -6,9 +6,16 @@ namespace {
 constexpr uint32_t kIpHeaderSize = 52;  // With that of TCP.
 constexpr uint32_t kEthernetHeaderSize = 14;
 
+/// True if `packet` passes through the tunnel of `end`, which is its sender or its receiver.
+bool uses_tunnel(const Packet& packet, const Attachment& end) {
+  return end.machine != nullptr && end.machine->has_tunnel() &&
+         packet.sender->machine != packet.receiver->machine;
+}
+
 }  // namespace
 
-Fabric::Fabric(Simulator& simulator, const Config& config, Duration base_delay)
+Fabric::Fabric(Simulator& simulator, const Config& config, const MachineSet& machines,
+               Duration base_delay)
     : simulator_(simulator), base_delay_(base_delay), mtu_(config.scenario.network.mtu) {
   const NetworkConfig& network = config.scenario.network;
   const Link uplink{network.rack_uplink_rate, network.port_queue};
@@ -19,9 +26,11 @@ Fabric::Fabric(Simulator& simulator, const Config& config, Duration base_delay)
       outbound.delay = network.delay;
       outbound.loss = network.loss;
     }
+    Machine* machine = machines.find_machine(id);
+    if (machine != nullptr) outbound.delay += machine->get_delay();
     Link inbound = outbound;
     inbound.queue_size = network.port_queue;
-    attachments_[id] = {id, {outbound, inbound}, &uplinks_.at(node.rack)};
+    attachments_[id] = {id, {outbound, inbound}, &uplinks_.at(node.rack), machine};
   }
 }
 
@@ -46,7 +55,21 @@ void Fabric::change_block_count(NodeId sender, NodeId receiver, int change) {
 
 void Fabric::send_packet(Packet& packet, Duration time) {
   packet.hop_index = 0;
-  forward_packet(packet, time);
+  if (!uses_tunnel(packet, *packet.sender)) return forward_packet(packet, time);
+  simulator_.schedule(time - simulator_.get_time(),
+                      [this, &packet] { cross_tunnel(packet, true); });
+}
+
+void Fabric::cross_tunnel(Packet& packet, bool is_outbound) {
+  Machine* local = (is_outbound ? packet.sender : packet.receiver)->machine;
+  Machine* remote = (is_outbound ? packet.receiver : packet.sender)->machine;
+  Simulator::Task forward = [&packet] { packet.handle_arrival(); };
+  if (is_outbound) forward = [this, &packet] { forward_packet(packet, simulator_.get_time()); };
+  if (!local->enter_tunnel({remote, is_outbound, packet.is_continuation, packet.size},
+                           std::move(forward))) {
+    ++drop_count_;
+    packet.handle_drop();
+  }
 }
 
 // Crosses one link, and each later one without a rate. A link with a rate is shared, so the packet
@@ -73,7 +96,9 @@ void Fabric::forward_packet(Packet& packet, Duration time) {
     }
     time = *exit_time;
   }
-  simulator_.schedule(time + base_delay_ - now, [&packet] { packet.handle_arrival(); });
+  simulator_.schedule(time + base_delay_ - now, [this, &packet] {
+    uses_tunnel(packet, *packet.receiver) ? cross_tunnel(packet, false) : packet.handle_arrival();
+  });
 }
 
 std::optional<Duration> Fabric::cross_link(Link& link, uint32_t size, Duration time) {

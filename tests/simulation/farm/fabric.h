@@ -4,7 +4,7 @@
 #include <map>
 
 #include "config/config.h"
-#include "simulation/simulator.h"
+#include "simulation/farm/machines.h"
 
 namespace talvik::simulation {
 
@@ -28,6 +28,7 @@ struct Attachment {
   NodeId node;
   DuplexLink link;
   DuplexLink* uplink = nullptr;
+  Machine* machine = nullptr;
 };
 
 /// The sender owns it, and keeps it valid until one of its two handlers is called.
@@ -40,14 +41,18 @@ struct Packet {
   Attachment* receiver = nullptr;
   uint32_t size = 0;  ///< Without the headers of Ethernet, IP and TCP or UDP.
   uint8_t hop_index = 0;
+  /// A real packet would also hold the previous one, so a tunnel charges only for its bytes.
+  bool is_continuation = false;
 };
 
 class Fabric {
  public:
-  Fabric(Simulator& simulator, const Config& config, Duration base_delay);
+  Fabric(Simulator& simulator, const Config& config, const MachineSet& machines,
+         Duration base_delay);
 
   Attachment& get_attachment(NodeId node) { return attachments_.at(node); }
   DuplexLink& get_uplink(uint16_t rack) { return uplinks_.at(rack); }
+  uint32_t get_mtu() const { return mtu_; }
   /// The packets that full queues have dropped.
   uint64_t get_drop_count() const { return drop_count_; }
   /// The name of the link that has sent for the longest time, and that time.
@@ -56,7 +61,7 @@ class Fabric {
   /// Packets from `sender` to `receiver` are dropped while the sum of all `change` is positive.
   void change_block_count(NodeId sender, NodeId receiver, int change);
   bool is_blocked(NodeId sender, NodeId receiver) const {
-    return block_counts_.contains({sender, receiver});
+    return !block_counts_.empty() && block_counts_.contains({sender, receiver});
   }
 
   /// `packet` enters its sender's queue at `time`. Its handlers run later, never inside the call.
@@ -64,6 +69,7 @@ class Fabric {
 
  private:
   void forward_packet(Packet& packet, Duration time);
+  void cross_tunnel(Packet& packet, bool is_outbound);
   std::optional<Duration> cross_link(Link& link, uint32_t size, Duration time);
 
   Simulator& simulator_;

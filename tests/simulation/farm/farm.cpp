@@ -17,6 +17,12 @@ constexpr Duration kStartTimeout = 30s;
 constexpr Duration kDrainTimeout = 60s;
 constexpr Duration kPollInterval = 50ms;
 
+Duration get_coalescing_interval(const Config& config, Role role) {
+  if (role == Role::kReadout) return config.readout.coalescing_interval;
+  if (role == Role::kFilter) return config.filter.coalescing_interval;
+  return role == Role::kStorage ? 0ns : kControlCoalescingInterval;
+}
+
 }  // namespace
 
 Config load_farm_config(const std::string& path, std::vector<std::string> overrides) {
@@ -39,20 +45,25 @@ Farm::Farm(Config config, const FarmOptions& options)
       options_(options),
       simulator_(config_.scenario.seed, false),
       timeline_(config_.trigger.first_event),
-      context_{simulator_, config_, options_.costs, timeline_},
-      network_(simulator_, config_, options_.costs),
+      machines_(simulator_, config_, options_.costs),
+      context_{simulator_, config_, options_.costs, timeline_, machines_},
+      network_(simulator_, config_, options_.costs, machines_),
       log_(simulator_, options_.costs.commit_time) {
   network_.on_send = std::bind_front(&Farm::observe_message, this);
+  log_.write_ns_per_byte = options_.costs.commit_ns_per_byte;
   log_.on_request = [](const LogWrite&) {};
   log_.on_commit = std::bind_front(&Farm::observe_commit, this);
   log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
   for (const auto& [id, node] : config_.nodes) {
     if (id.role == Role::kEtcd) continue;
     Host& host = *(hosts_[id] = std::make_unique<Host>(simulator_, id, 0ns));
-    const bool coalesces = id.role == Role::kTrigger || id.role == Role::kManager;
-    host.process.set_loop_model({options_.costs.wakeup_time,
-                                 coalesces ? kControlCoalescingInterval : 0ns,
-                                 options_.costs.cpu_factor / config_.scenario.nodes.at(id).speed});
+    Machine* machine = machines_.find_machine(id);
+    host.process.set_loop_model(
+        {.wakeup_time = options_.costs.wakeup_time,
+         .coalescing_interval = get_coalescing_interval(config_, id.role),
+         .time_factor = options_.costs.cpu_factor / config_.scenario.nodes.at(id).speed,
+         .cores = machine != nullptr ? &machine->get_cores() : nullptr,
+         .flush_output = [this, node_id = id] { network_.flush_output(node_id); }});
     host.transport = &network_.add_process(host.process);
   }
   for (const auto& [id, host] : hosts_) start_node(id);
@@ -89,10 +100,9 @@ void Farm::stop_node(NodeId node) {
   network_.handle_stop(node);
 }
 
-void Farm::observe_message(const Process& sender, NodeId receiver, MessageType type,
-                           ByteView body) {
+void Farm::observe_message(Process& sender, NodeId receiver, MessageType type, ByteView body) {
   const Duration time = sender.get_work_end_time();
-  ++message_counts_[static_cast<size_t>(sender.get_id().role)][static_cast<size_t>(receiver.role)];
+  message_counts_.count_message(sender.get_id(), receiver, type, body);
   if (type == TriggerStatus::kType) {
     // Each status gives an upper bound of the origin.
     const TriggerStatus status = decode<TriggerStatus>(body).value();
@@ -100,6 +110,7 @@ void Farm::observe_message(const Process& sender, NodeId receiver, MessageType t
       timeline_.run_origin = std::min(timeline_.run_origin, time - *status.run_time);
   } else if (type == Assignment::kType) {
     const EventRange events = decode<Assignment>(body).value().events;
+    sender.consume_cpu(options_.costs.manager_event_time * events.count);
     ++assignment_count_;
     assigned_event_count_ += events.count;
     for (EventNumber event = events.first; event < events.get_end(); ++event) {
@@ -161,6 +172,9 @@ void Farm::start_run() {
 
 ordered_json Farm::take_run() {
   start_run();
+  message_counts_ = {};
+  start_busy_times_ = list_busy_times();
+  const uint64_t start_epoch = log_.contents.head.epoch;
   schedule_faults(*this);
   const Duration duration = config_.scenario.run_duration;
   const double max_late_count =
@@ -178,6 +192,7 @@ ordered_json Farm::take_run() {
   ordered_json report{{"rate_hz", config_.trigger.rate},
                       {"duration_s", to_seconds(std::min(duration, elapsed_time))},
                       {"has_stopped", has_stopped_},
+                      {"failovers", log_.contents.head.epoch - start_epoch},
                       {"vetoed", trigger_totals_.vetoed_count}};
   Duration dead_time{};
   for (const auto& [cause, time] : trigger_totals_.dead_times) {
@@ -191,6 +206,23 @@ ordered_json Farm::take_run() {
   return report;
 }
 
+Farm::BusyTimes Farm::list_busy_times() {
+  BusyTimes times;
+  for (const auto& [id, host] : hosts_) {
+    times.emplace_back("max_cores", get_role_name(id.role), host->process.get_cpu_time());
+    if (id.role == Role::kManager) {
+      times.emplace_back("max_cores", "manager_io_thread", network_.get_io_thread_time(id));
+    }
+  }
+  for (Machine& machine : machines_.get_machines()) {
+    const std::string_view name = get_role_name(machine.get_group().nodes.front().role);
+    times.emplace_back("max_machine_load", name, machine.get_cores().get_busy_time());
+    if (machine.has_tunnel())
+      times.emplace_back("max_tunnel_load", name, machine.get_tunnel_time());
+  }
+  return times;
+}
+
 ordered_json Farm::measure_resources(Duration duration) {
   const double seconds = to_seconds(duration);
   const double slot_count = static_cast<double>(config_.selection.slots) * config_.cluster.filters;
@@ -202,21 +234,14 @@ ordered_json Farm::measure_resources(Duration duration) {
       {"link_drops", network_.get_fabric().get_drop_count()},
       {"busiest_link", {{link_name, to_seconds(link_time) / seconds}}},
       {"ledger_bytes_per_s", static_cast<double>(ledger_bytes_) / seconds}};
-  ordered_json& cores = report["max_cores"] = ordered_json::object();
-  for (const auto& [id, host] : hosts_) {
-    const std::string role(get_role_name(id.role));
-    cores[role] =
-        std::max(cores.value(role, 0.0), to_seconds(host->process.get_cpu_time()) / seconds);
+  const BusyTimes times = list_busy_times();
+  for (size_t index = 0; index < times.size(); ++index) {
+    const auto& [member, name, time] = times[index];
+    const double load = to_seconds(time - std::get<Duration>(start_busy_times_[index])) / seconds;
+    ordered_json& max_load = report[member][name];
+    if (max_load.is_null() || max_load < load) max_load = load;
   }
-  for (size_t sender = 0; sender < kRoleCount; ++sender) {
-    for (size_t receiver = 0; receiver < kRoleCount; ++receiver) {
-      if (message_counts_[sender][receiver] == 0) continue;
-      const std::string name = fmt::format("{}>{}", get_role_name(static_cast<Role>(sender)),
-                                           get_role_name(static_cast<Role>(receiver)));
-      report["messages_per_s"][name] =
-          std::llround(static_cast<double>(message_counts_[sender][receiver]) / seconds);
-    }
-  }
+  report.update(message_counts_.summarize_rates(duration));
   return report;
 }
 

@@ -5,6 +5,7 @@
 
 #include "simulation/farm/farm_devices.h"
 #include "simulation/farm/farm_network.h"
+#include "simulation/farm/message_counts.h"
 #include "simulation/host.h"
 
 namespace talvik::simulation {
@@ -42,22 +43,28 @@ class Farm {
   void add_sync_time(NodeId node, Duration time) { extra_sync_times_[node] += time; }
 
  private:
-  void observe_message(const Process& sender, NodeId receiver, MessageType type, ByteView body);
+  /// The cumulative busy time of each resource, by report member and name.
+  using BusyTimes = std::vector<std::tuple<std::string, std::string, Duration>>;
+
+  void observe_message(Process& sender, NodeId receiver, MessageType type, ByteView body);
   void observe_commit(const LogWrite& write);
   void observe_outcome(const BlockOutcome& outcome);
   void start_run();
+  BusyTimes list_busy_times();
   nlohmann::ordered_json measure_resources(Duration duration);
 
   Config config_;
   FarmOptions options_;
   Simulator simulator_;
   EventTimeline timeline_;
+  MachineSet machines_;
   FarmContext context_;
   FarmNetwork network_;
   LogModel log_;
   std::map<NodeId, Duration> extra_sync_times_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
-  std::array<std::array<uint64_t, kRoleCount>, kRoleCount> message_counts_{};  // Sender, receiver.
+  MessageCounts message_counts_;
+  BusyTimes start_busy_times_;
   uint64_t assignment_count_ = 0;
   uint64_t assigned_event_count_ = 0;
   uint64_t late_count_ = 0;

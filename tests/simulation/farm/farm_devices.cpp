@@ -85,6 +85,7 @@ class Selection final : public SelectionModel {
         settings_(context.config.selection),
         workload_(context.config.scenario.selection),
         process_(process),
+        machine_(context.machines.find_machine(process.get_id())),
         speed_(context.config.scenario.nodes.at(process.get_id()).speed),
         time_factors_(workload_.extra_time_distribution, workload_.extra_time_sigma),
         memory_(context.config.filter.memory),
@@ -131,7 +132,7 @@ class Selection final : public SelectionModel {
   // A worker takes its next task without the filter's thread.
   void start_tasks() {
     for (; free_slot_count_ > 0 && !tasks_.empty(); --free_slot_count_, tasks_.pop_front()) {
-      const EventResult result = draw_result(tasks_.front());
+      const EventResult result = run_task(tasks_.front());
       context_.simulator.schedule(result.selection_time,
                                   [this, &process = process_, task = tasks_.front(), result,
                                    generation = process_.get_generation()] {
@@ -163,7 +164,7 @@ class Selection final : public SelectionModel {
   }
 
   // As in the testbed, `speed` stretches computation but not sleep.
-  EventResult draw_result(const Task& task) const {
+  EventResult run_task(const Task& task) {
     Random event_random = create_event_random(context_.config, task.event);
     const EventClass* event_class = draw_event_class(context_.config, event_random);
     Random random(combine_seeds(event_random.draw_bits(), context_.config.scenario.seed));
@@ -180,6 +181,7 @@ class Selection final : public SelectionModel {
         workload_.extra_time_mode == ExtraTimeMode::kSleep ? extra_time : 0ns;
     const Duration cpu_time = extra_time - sleep_time + context_.costs.slot_overhead +
                               get_byte_time(task.event_size, context_.costs.selection_ns_per_byte);
+    if (machine_ != nullptr) machine_->get_cores().occupy_core(cpu_time);
     const Duration time = sleep_time + from_seconds(to_seconds(cpu_time) / speed_);
     EventResult result{.event_index = task.index,
                        .selection_time = std::min(time, settings_.timeout)};
@@ -201,6 +203,7 @@ class Selection final : public SelectionModel {
   const SelectionConfig& settings_;
   const BuiltinSelectionConfig& workload_;
   Process& process_;
+  Machine* machine_;
   double speed_;
   FactorDistribution time_factors_;
   ZeroedMemory memory_;

@@ -7,6 +7,7 @@
 #include "plugin/interface/selection_pool.h"
 #include "simulation/farm/cost_model.h"
 #include "simulation/farm/event_timeline.h"
+#include "simulation/farm/machines.h"
 #include "simulation/process.h"
 #include "support/memory_disk.h"
 
@@ -17,6 +18,7 @@ struct FarmContext {
   const Config& config;
   const CostModel& costs;
   EventTimeline& timeline;
+  const MachineSet& machines;
 };
 
 std::unique_ptr<FragmentSource> create_farm_source(const FarmContext& context, Process& readout);

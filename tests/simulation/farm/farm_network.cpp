@@ -13,29 +13,48 @@ constexpr size_t kDatagramOverhead = kDatagramHeaderSize + 52;  // The fabric as
 constexpr Duration kLinuxRetransmissionTimeout = 200ms;
 constexpr Duration kRedialDelay = 20ms;
 
+/// A thread that makes the system calls of some of a manager's connections.
+struct IoThreadModel {
+  Duration idle_time{};
+  Duration cpu_time{};
+
+  /// Returns the end of a system call of `duration` that is requested at `time`.
+  Duration run_call(Duration time, Duration duration) {
+    cpu_time += duration;
+    return idle_time = std::max(idle_time, time) + duration;
+  }
+};
+
 }  // namespace
 
 /// The messages of one direction of a connection.
 class FarmNetwork::Channel final : public TcpStream {
  public:
-  Channel(FarmNetwork& network, NodeId sender, Process& receiver)
-      : TcpStream(network.simulator_, network.fabric_, network.fabric_.get_attachment(sender),
-                  network.fabric_.get_attachment(receiver.get_id()),
+  /// `reader` is the receiver's I/O thread for this connection, if it has one.
+  Channel(FarmNetwork& network, Attachment& sender, Attachment& receiver, Process& process,
+          IoThreadModel* reader)
+      : TcpStream(network.simulator_, network.fabric_, sender, receiver,
                   network.min_retransmission_timeout_),
         network_(network),
-        sender_id_(sender),
-        process_(receiver) {}
+        sender_id_(sender.node),
+        process_(process),
+        reader_(reader) {}
 
   Channel* opposite = nullptr;
 
   Process& get_receiver() const { return process_; }
+  size_t get_unflushed_size() const { return end_offset_ - flushed_offset_; }
 
-  /// `bytes` holds the body and then the payload. They enter the stream `delay` after `time`.
-  void send_message(MessageType type, size_t body_size, Bytes bytes, Duration time,
-                    Duration delay) {
-    const size_t size = kFrameHeaderSize + bytes.size();
-    end_offset_ += size;
+  /// `bytes` holds the body and then the payload.
+  void queue_message(MessageType type, size_t body_size, Bytes bytes) {
+    end_offset_ += kFrameHeaderSize + bytes.size();
     messages_.push_back({type, body_size, end_offset_, std::move(bytes)});
+  }
+
+  /// The queued messages enter the stream `delay` after `time`.
+  void flush_messages(Duration time, Duration delay) {
+    const size_t size = get_unflushed_size();
+    flushed_offset_ = end_offset_;
     if (delay == 0ns) return write_bytes(size, time);
     Simulator& simulator = network_.simulator_;
     simulator.schedule(time + delay - simulator.get_time(),
@@ -55,21 +74,34 @@ class FarmNetwork::Channel final : public TcpStream {
     Bytes bytes;
   };
 
-  bool is_readable() const {
+  bool has_message_below(uint64_t offset) const {
     return !is_closed() && !is_deferred_ && !messages_.empty() &&
-           messages_.front().end_offset <= get_delivered_offset();
+           messages_.front().end_offset <= offset;
   }
 
   void handle_delivery() override {
-    if (!is_readable() || std::exchange(is_submitted_, true)) return;
-    process_.submit([this](Time) { receive_messages(); });
+    if (!has_message_below(get_delivered_offset()) || std::exchange(is_submitted_, true)) return;
+    if (reader_ == nullptr) return process_.submit([this](Time) { receive_messages(); });
+    const Duration now = network_.simulator_.get_time();
+    const Duration read_time =
+        reader_->run_call(now, process_.scale_cpu_time(network_.costs_.receive_time));
+    network_.simulator_.schedule(read_time - now, [this] {
+      if (is_closed()) return;
+      is_submitted_ = false;
+      process_.submit([this, offset = get_delivered_offset()](Time) { handle_messages(offset); });
+    });
   }
 
   void receive_messages() {
     is_submitted_ = false;
+    process_.consume_cpu(network_.costs_.receive_time);
+    handle_messages(get_delivered_offset());
+  }
+
+  void handle_messages(uint64_t end_offset) {
     const CostModel& costs = network_.costs_;
     Node& node = process_.get_node();
-    while (is_readable()) {
+    while (has_message_below(end_offset)) {
       Message& message = messages_.front();
       const ByteView payload = ByteView(message.bytes).subspan(message.body_size);
       const Frame frame{
@@ -81,7 +113,7 @@ class FarmNetwork::Channel final : public TcpStream {
       if (is_deferred_ || is_closed()) return;
       if (target.action == PayloadTarget::kReceive)
         std::memcpy(target.buffer, payload.data(), payload.size());
-      process_.consume_cpu(costs.receive_time +
+      process_.consume_cpu(costs.get_message_time(process_.get_id().role) +
                            get_byte_time(message.bytes.size(), costs.receive_ns_per_byte));
       if (target.action == PayloadTarget::kReject ||
           !node.handle_message(frame, process_.get_local_time())) {
@@ -97,8 +129,10 @@ class FarmNetwork::Channel final : public TcpStream {
   FarmNetwork& network_;
   NodeId sender_id_;
   Process& process_;
-  std::deque<Message> messages_;
+  IoThreadModel* reader_;
+  std::list<Message> messages_;  // Unlike a deque, it allocates nothing while empty.
   uint64_t end_offset_ = 0;
+  uint64_t flushed_offset_ = 0;
   bool is_submitted_ = false;
   bool is_deferred_ = false;
 };
@@ -117,8 +151,8 @@ class FarmNetwork::Datagram final : private Packet {
     frame_ = frame;
     frame_.body = body_;
     Fabric& fabric = network_.fabric_;
-    sender = &fabric.get_attachment(frame.peer);
-    receiver = &fabric.get_attachment(channel.get_receiver().get_id());
+    sender = &channel.get_sender_attachment();
+    receiver = &channel.get_receiver_attachment();
     size = kDatagramHeaderSize + body_.size() + payload_.size();
     if (delay == 0ns) return fabric.send_packet(*this, time);
     network_.simulator_.schedule(time + delay - network_.simulator_.get_time(), [this] {
@@ -144,8 +178,9 @@ class FarmNetwork::Datagram final : private Packet {
                                      : node.get_payload_target(frame_, process.get_local_time());
     if (target.action == PayloadTarget::kReceive) std::ranges::copy(payload_, target.buffer);
     const CostModel& costs = network_.costs_;
-    process.consume_cpu((frame_.datagram->offset == 0 ? costs.receive_time : 0ns) +
-                        get_byte_time(payload_.size(), costs.receive_ns_per_byte));
+    process.consume_cpu(
+        (frame_.datagram->offset == 0 ? costs.receive_time + costs.message_time : 0ns) +
+        get_byte_time(payload_.size(), costs.receive_ns_per_byte));
     network_.simulator_.require(target.action != PayloadTarget::kReject &&
                                     node.handle_message(frame_, process.get_local_time()),
                                 "malformed: a node refused a datagram of type={}",
@@ -161,9 +196,15 @@ class FarmNetwork::Datagram final : private Packet {
 
 class FarmNetwork::Port final : public Transport {
  public:
-  Port(FarmNetwork& network, Process& process) : process(process), network_(network) {}
+  Port(FarmNetwork& network, Process& process)
+      : process(process),
+        attachment(network.fabric_.get_attachment(process.get_id())),
+        io_threads(process.get_id().role == Role::kManager ? network.manager_io_thread_count_ : 0),
+        network_(network) {}
 
   Process& process;
+  Attachment& attachment;
+  std::vector<IoThreadModel> io_threads;
   Duration response_delay{};
 
   struct Peer {
@@ -175,6 +216,18 @@ class FarmNetwork::Port final : public Transport {
     std::vector<Peer>& peers = peers_[static_cast<size_t>(peer.role)];
     if (peer.index >= peers.size()) peers.resize(peer.index + 1);
     return peers[peer.index];
+  }
+
+  IoThreadModel* find_io_thread(NodeId peer) {
+    if (io_threads.empty() || (peer.role != Role::kFilter && peer.role != Role::kReadout)) {
+      return nullptr;
+    }
+    return &io_threads[peer.index % io_threads.size()];
+  }
+
+  void flush_channels() {
+    for (Channel* channel : unflushed_channels_) flush_channel(*channel);
+    unflushed_channels_.clear();
   }
 
   void announce_connection(NodeId peer, bool is_connected, Duration delay) {
@@ -193,11 +246,11 @@ class FarmNetwork::Port final : public Transport {
     Bytes bytes = network_.acquire_buffer();
     bytes.assign(body.begin(), body.end());
     for (const ByteView part : payload) bytes.insert(bytes.end(), part.begin(), part.end());
-    const CostModel& costs = network_.costs_;
-    process.consume_cpu(costs.send_time + get_byte_time(bytes.size(), costs.send_ns_per_byte));
+    process.consume_cpu(network_.costs_.get_message_time(process.get_id().role));
     network_.on_send(process, peer, type, body);
-    channel->send_message(type, body.size(), std::move(bytes), process.get_work_end_time(),
-                          peer.role == Role::kFilter ? response_delay : 0ns);
+    if (channel->get_unflushed_size() == 0) unflushed_channels_.push_back(channel);
+    channel->queue_message(type, body.size(), std::move(bytes));
+    if (!payload.empty()) flush_channel(*channel);
   }
 
   void disconnect(NodeId peer) override {
@@ -205,7 +258,7 @@ class FarmNetwork::Port final : public Transport {
     if (channel == nullptr) return;
     channel->close();
     channel->opposite->close();
-    Port& remote = *network_.ports_.at(peer);
+    Port& remote = network_.get_port(peer);
     remote.get_peer(process.get_id()).channel = nullptr;
     announce_connection(peer, false, 0ns);
     remote.announce_connection(process.get_id(), false, network_.costs_.network_delay);
@@ -220,7 +273,7 @@ class FarmNetwork::Port final : public Transport {
   uint64_t get_malformed_frame_count() const override { return 0; }
 
   bool check_datagram_path(NodeId peer, Time /*now*/) override {
-    return network_.ports_.at(peer)->get_peer(process.get_id()).is_announced;
+    return network_.get_port(peer).get_peer(process.get_id()).is_announced;
   }
 
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
@@ -231,7 +284,8 @@ class FarmNetwork::Port final : public Transport {
     bytes.clear();
     for (const ByteView part : payload) bytes.insert(bytes.end(), part.begin(), part.end());
     const CostModel& costs = network_.costs_;
-    process.consume_cpu(costs.send_time + get_byte_time(bytes.size(), costs.send_ns_per_byte));
+    process.consume_cpu(costs.send_time + costs.message_time +
+                        get_byte_time(bytes.size(), costs.send_ns_per_byte));
     network_.on_send(process, peer, type, body);
     DatagramPart part{0, static_cast<uint32_t>(bytes.size())};
     do {
@@ -246,42 +300,77 @@ class FarmNetwork::Port final : public Transport {
   }
 
  private:
+  void flush_channel(Channel& channel) {
+    if (channel.get_unflushed_size() == 0) return;
+    const CostModel& costs = network_.costs_;
+    const Duration duration =
+        costs.send_time + get_byte_time(channel.get_unflushed_size(), costs.send_ns_per_byte);
+    const NodeId peer = channel.get_receiver().get_id();
+    if (IoThreadModel* thread = find_io_thread(peer)) {
+      return channel.flush_messages(
+          thread->run_call(process.get_work_end_time(), process.scale_cpu_time(duration)), 0ns);
+    }
+    process.consume_cpu(duration);
+    channel.flush_messages(process.get_work_end_time(),
+                           peer.role == Role::kFilter ? response_delay : 0ns);
+  }
+
   FarmNetwork& network_;
+  std::vector<Channel*> unflushed_channels_;
   std::array<std::vector<Peer>, kRoleCount> peers_;
 };
 
-FarmNetwork::FarmNetwork(Simulator& simulator, const Config& config, const CostModel& costs)
+FarmNetwork::FarmNetwork(Simulator& simulator, const Config& config, const CostModel& costs,
+                         const MachineSet& machines)
     : simulator_(simulator),
       costs_(costs),
       min_retransmission_timeout_(config.tcp.min_retransmission_timeout > 0ns
                                       ? config.tcp.min_retransmission_timeout
                                       : kLinuxRetransmissionTimeout),
       mtu_(config.scenario.network.mtu),
-      fabric_(simulator, config, costs.network_delay) {}
+      manager_io_thread_count_(config.tcp.manager_io_threads),
+      fabric_(simulator, config, machines, costs.network_delay) {}
 
 FarmNetwork::~FarmNetwork() = default;
 
+FarmNetwork::Port& FarmNetwork::get_port(NodeId node) {
+  return *role_ports_[static_cast<size_t>(node.role)].at(node.index);
+}
+
 Transport& FarmNetwork::add_process(Process& process) {
-  return *(ports_[process.get_id()] = std::make_unique<Port>(*this, process));
+  Port& port = *ports_.emplace_back(std::make_unique<Port>(*this, process));
+  role_ports_[static_cast<size_t>(process.get_id().role)].push_back(&port);
+  return port;
+}
+
+void FarmNetwork::flush_output(NodeId node) { get_port(node).flush_channels(); }
+
+Duration FarmNetwork::get_io_thread_time(NodeId node) {
+  Duration time{};
+  for (const IoThreadModel& thread : get_port(node).io_threads) {
+    time = std::max(time, thread.cpu_time);
+  }
+  return time;
 }
 
 void FarmNetwork::handle_start(NodeId node) {
-  Port& port = *ports_.at(node);
-  for (const auto& [peer, remote] : ports_) {
+  Port& port = get_port(node);
+  for (const auto& remote : ports_) {
+    const NodeId peer = remote->process.get_id();
     if (should_dial(node, peer) || should_dial(peer, node)) connect_ports(port, *remote);
   }
 }
 
 void FarmNetwork::handle_stop(NodeId node) {
-  Port& port = *ports_.at(node);
-  for (const auto& [peer, remote] : ports_) {
-    port.disconnect(peer);
-    port.get_peer(peer).is_announced = false;
+  Port& port = get_port(node);
+  for (const auto& remote : ports_) {
+    port.disconnect(remote->process.get_id());
+    port.get_peer(remote->process.get_id()).is_announced = false;
   }
 }
 
 void FarmNetwork::add_response_delay(NodeId readout, Duration delay) {
-  ports_.at(readout)->response_delay += delay;
+  get_port(readout).response_delay += delay;
 }
 
 void FarmNetwork::connect_ports(Port& first, Port& second) {
@@ -292,7 +381,8 @@ void FarmNetwork::connect_ports(Port& first, Port& second) {
   const auto open_channel = [&](Port& sender, Port& receiver) {
     const NodeId peer = receiver.process.get_id();
     channels_.push_back(
-        std::make_unique<Channel>(*this, sender.process.get_id(), receiver.process));
+        std::make_unique<Channel>(*this, sender.attachment, receiver.attachment, receiver.process,
+                                  receiver.find_io_thread(sender.process.get_id())));
     sender.announce_connection(peer, true, 0ns);
     return sender.get_peer(peer).channel = channels_.back().get();
   };

@@ -9,16 +9,21 @@ namespace talvik::simulation {
 
 class FarmNetwork {
  public:
-  FarmNetwork(Simulator& simulator, const Config& config, const CostModel& costs);
+  FarmNetwork(Simulator& simulator, const Config& config, const CostModel& costs,
+              const MachineSet& machines);
   ~FarmNetwork();
 
   /// Sees each message that a node sends on a connection.
-  std::function<void(const Process& sender, NodeId receiver, MessageType type, ByteView body)>
-      on_send;
+  std::function<void(Process& sender, NodeId receiver, MessageType type, ByteView body)> on_send;
 
   Fabric& get_fabric() { return fabric_; }
-  /// Returns the transport of `process`, which must outlive the simulation.
+  /// Returns the transport of `process`, which must outlive the simulation. Add the processes of a
+  /// role in the order of their indices.
   Transport& add_process(Process& process);
+  /// Writes the messages that `node` has queued, with one system call for each peer.
+  void flush_output(NodeId node);
+  /// The CPU time of the busiest I/O thread of `node`.
+  Duration get_io_thread_time(NodeId node);
   /// Connects a process that has just started to its running peers.
   void handle_start(NodeId node);
   /// Closes the connections of a stopped process.
@@ -31,6 +36,7 @@ class FarmNetwork {
   class Channel;
   class Datagram;
 
+  Port& get_port(NodeId node);
   void connect_ports(Port& first, Port& second);
   Bytes acquire_buffer();
   Datagram& acquire_datagram();
@@ -39,8 +45,10 @@ class FarmNetwork {
   CostModel costs_;
   Duration min_retransmission_timeout_;
   uint32_t mtu_;
+  uint16_t manager_io_thread_count_;
   Fabric fabric_;
-  std::map<NodeId, std::unique_ptr<Port>> ports_;
+  std::vector<std::unique_ptr<Port>> ports_;
+  std::array<std::vector<Port*>, kRoleCount> role_ports_;
   std::vector<std::unique_ptr<Channel>> channels_;  // Closed ones too: packets refer to them.
   std::vector<Bytes> free_buffers_;
   std::vector<std::unique_ptr<Datagram>> datagrams_;

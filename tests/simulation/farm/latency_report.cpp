@@ -39,8 +39,9 @@ ordered_json summarize_samples(Samples& samples) {
 struct LatencySamples {
   Samples all, accepted, timely_accepted, overhead, accepted_commit, first_third, last_third;
   std::array<Samples, kStageNames.size()> stages, late_stages;
-  std::vector<uint64_t> late_counts;  // By second of the run.
-  ordered_json worst_event;           // With the highest latency beyond its selection.
+  std::vector<uint64_t> late_counts;    // By second of the run.
+  std::vector<uint64_t> commit_counts;  // Likewise.
+  ordered_json worst_event;             // With the highest latency beyond its selection.
   double worst_overhead = 0;
   uint64_t incomplete_count = 0;
   uint64_t reassigned_count = 0;
@@ -54,6 +55,8 @@ struct LatencySamples {
     if (event.trigger_time > duration * 2 / 3) last_third.push_back(all.back());
     const Duration commit_time = event.commit_time - origin;
     steady_commit_count += commit_time > duration / 3 && commit_time <= duration ? 1 : 0;
+    commit_counts.resize(std::max<size_t>(commit_counts.size(), commit_time / 1s + 1));
+    ++commit_counts[commit_time / 1s];
     reassigned_count += event.assignment_count > 1 ? 1 : 0;
     if (latency > kMaxLatency) {
       late_counts.resize(std::max<size_t>(late_counts.size(), event.trigger_time / 1s + 1));
@@ -93,23 +96,27 @@ ordered_json summarize_latencies(const EventTimeline& timeline, Duration duratio
   for (const EventTimes& event : timeline.get_events()) {
     if (event.commit_time > 0ns) samples.add_event(event, timeline.run_origin, duration);
   }
-  ordered_json report{{"decided", samples.all.size()},
-                      {"decided_hz", static_cast<double>(samples.steady_commit_count) /
-                                         to_seconds(duration * 2 / 3)},
-                      {"accepted", samples.accepted.size()},
-                      {"incomplete", samples.incomplete_count},
-                      {"reassigned", samples.reassigned_count},
-                      {"late", std::reduce(samples.late_counts.begin(), samples.late_counts.end())},
-                      {"avoidably_late", samples.late_stages[0].size()},
-                      {"late_by_second", samples.late_counts},
-                      {"latency_ms", summarize_samples(samples.all)},
-                      {"accepted_latency_ms", summarize_samples(samples.accepted)},
-                      {"timely_accepted_latency_ms", summarize_samples(samples.timely_accepted)},
-                      {"beyond_selection_ms", summarize_samples(samples.overhead)},
-                      {"worst_event", samples.worst_event},
-                      {"median_latency_ms",
-                       {{"first_third", get_quantile(samples.first_third, 0.5)},
-                        {"last_third", get_quantile(samples.last_third, 0.5)}}}};
+  ordered_json report{
+      {"decided", samples.all.size()},
+      {"decided_hz",
+       static_cast<double>(samples.steady_commit_count) / to_seconds(duration * 2 / 3)},
+      {"decided_by_second", samples.commit_counts},
+      {"accepted", samples.accepted.size()},
+      {"incomplete", samples.incomplete_count},
+      {"reassigned", samples.reassigned_count},
+      {"reassigned_fraction", static_cast<double>(samples.reassigned_count) /
+                                  static_cast<double>(std::max<size_t>(samples.all.size(), 1))},
+      {"late", std::reduce(samples.late_counts.begin(), samples.late_counts.end())},
+      {"avoidably_late", samples.late_stages[0].size()},
+      {"late_by_second", samples.late_counts},
+      {"latency_ms", summarize_samples(samples.all)},
+      {"accepted_latency_ms", summarize_samples(samples.accepted)},
+      {"timely_accepted_latency_ms", summarize_samples(samples.timely_accepted)},
+      {"beyond_selection_ms", summarize_samples(samples.overhead)},
+      {"worst_event", samples.worst_event},
+      {"median_latency_ms",
+       {{"first_third", get_quantile(samples.first_third, 0.5)},
+        {"last_third", get_quantile(samples.last_third, 0.5)}}}};
   for (size_t stage = 0; stage < kStageNames.size(); ++stage) {
     ordered_json summary = summarize_samples(samples.stages[stage]);
     summary["p50_of_avoidably_late"] = get_quantile(samples.late_stages[stage], 0.5);

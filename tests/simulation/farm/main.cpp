@@ -19,6 +19,8 @@ constexpr double kMinRateShare = 0.04;
 struct Options {
   std::string scenario;
   std::vector<std::string> overrides;
+  std::string model;
+  std::vector<std::string> model_overrides;
   FarmOptions farm;
   bool searches_rate = false;
   double precision = 0.03;
@@ -74,7 +76,6 @@ void run_command(const Options& options) {
 
 int main(int argc, char** argv) try {
   talvik::simulation::Options options;
-  talvik::simulation::CostModel& costs = options.farm.costs;
   CLI::App app("Runs a scenario on models of its links, disks and processors.");
   const auto add_duration = [&](const char* name, talvik::Duration& value, const char* help) {
     app.add_option_function<std::string>(
@@ -87,14 +88,28 @@ int main(int argc, char** argv) try {
   app.add_option("--precision", options.precision, "The relative step at which the search stops")
       ->check(CLI::Range(0.005, 1.0));
   app.add_flag("--json", options.prints_json, "Print the report as JSON");
-  app.add_option("--cpu-factor", costs.cpu_factor, "Multiply the CPU time of messages and bytes")
-      ->check(CLI::Range(0.0, 1000.0));
-  add_duration("--commit-time", costs.commit_time, "The mean time of a commit; default: 3ms");
-  add_duration("--sync-time", costs.sync_time, "The mean time of a disk sync; default: 1.5ms");
+  app.add_option("--model", options.model, "A file of costs and machines");
+  app.add_option_function<std::vector<std::string>>(
+         "--set-model",
+         [&](const auto& values) {
+           std::ranges::copy(values, std::back_inserter(options.model_overrides));
+         },
+         "Override a key of the model: KEY=VALUE")
+      ->allow_extra_args(false);
+  const auto add_model_key = [&](const char* name, const std::string& key, const char* help) {
+    app.add_option_function<std::string>(
+        name,
+        [&, key](const std::string& text) { options.model_overrides.push_back(key + "=" + text); },
+        help);
+  };
+  add_model_key("--cpu-factor", "cpu_factor", "Multiply the CPU time of messages and bytes");
+  add_model_key("--commit-time", "commit_time", "The mean time of a commit; default: 3ms");
+  add_model_key("--sync-time", "sync_time", "The mean time of a disk sync; default: 1.5ms");
   add_duration("--trace-from", options.farm.trace_start_time, "Print messages from this run time");
   add_duration("--trace-to", options.farm.trace_end_time, "Print messages until this run time");
   CLI11_PARSE(app, argc, argv);
   spdlog::set_level(spdlog::level::off);
+  options.farm.costs = talvik::simulation::load_cost_model(options.model, options.model_overrides);
   talvik::simulation::run_command(options);
 } catch (const std::exception& error) {
   fmt::print(stderr, "talvik_simulate_farm: {}\n", error.what());

@@ -15,6 +15,7 @@ void TcpStream::write_bytes(size_t size, Duration time) {
 }
 
 void TcpStream::send_segments(Duration time) {
+  size_t packet_size = 0;
   while (!is_closed_ && sent_offset_ < written_offset_ && unacknowledged_size_ < window_size_) {
     Segment& segment = segments_.emplace_back();
     segment.sender = &sender_;
@@ -23,7 +24,9 @@ void TcpStream::send_segments(Duration time) {
     segment.stream = this;
     segment.end_offset = sent_offset_ += segment.size;
     segment.send_time = time;
-    unacknowledged_size_ += segment.size;
+    segment.is_continuation = packet_size > 0 && packet_size + segment.size <= fabric_.get_mtu();
+    packet_size = (segment.is_continuation ? packet_size : 0) + segment.size;
+    unacknowledged_size_ += kSegmentSize;  // As in Linux, the window counts segments.
     fabric_.send_packet(segment, time);
   }
 }
@@ -38,9 +41,9 @@ void TcpStream::receive_segment(Segment& segment) {
   round_trip_time_ += (sample - round_trip_time_) / 8;
   segment.has_arrived = true;
   if (sent_offset_ == written_offset_) {
-    unacknowledged_size_ -= segment.size;  // Nothing waits for the window, so it does not grow.
+    unacknowledged_size_ -= kSegmentSize;  // Nothing waits for the window, so it does not grow.
   } else {
-    simulator_.schedule(return_delay, [this, size = segment.size] { acknowledge_bytes(size); });
+    simulator_.schedule(return_delay, [this] { acknowledge_segment(); });
   }
   if (&segment != &segments_.front()) return;
   for (; !segments_.empty() && segments_.front().has_arrived; segments_.pop_front()) {
@@ -49,11 +52,12 @@ void TcpStream::receive_segment(Segment& segment) {
   handle_delivery();
 }
 
-void TcpStream::acknowledge_bytes(uint32_t size) {
-  unacknowledged_size_ -= size;
+void TcpStream::acknowledge_segment() {
+  unacknowledged_size_ -= kSegmentSize;
   if (delivered_offset_ >= recovery_offset_) {
     const bool is_slow_start = window_size_ < slow_start_threshold_;
-    window_size_ += is_slow_start ? size : uint64_t{kSegmentSize} * size / window_size_;
+    window_size_ +=
+        is_slow_start ? kSegmentSize : uint64_t{kSegmentSize} * kSegmentSize / window_size_;
     window_size_ = std::min(window_size_, kMaxWindowSize);
   }
   send_segments(simulator_.get_time());

@@ -25,6 +25,8 @@ class TcpStream {
   /// Nothing is sent or delivered afterwards.
   void close() { is_closed_ = true; }
   bool is_closed() const { return is_closed_; }
+  Attachment& get_sender_attachment() const { return sender_; }
+  Attachment& get_receiver_attachment() const { return receiver_; }
   uint64_t get_delivered_offset() const { return delivered_offset_; }
 
  protected:
@@ -48,7 +50,7 @@ class TcpStream {
 
   void send_segments(Duration time);
   void receive_segment(Segment& segment);
-  void acknowledge_bytes(uint32_t size);
+  void acknowledge_segment();
   void repair_segment(Segment& segment);
 
   Simulator& simulator_;

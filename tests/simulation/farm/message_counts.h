@@ -1,0 +1,28 @@
+#pragma once
+
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "wire/message_types.h"
+
+namespace talvik::simulation {
+
+/// Counts messages by pair of roles, and those of the managers and the trigger also by type.
+class MessageCounts {
+ public:
+  void count_message(NodeId sender, NodeId receiver, MessageType type, ByteView body);
+  /// Returns the rates, if the messages were sent within `duration`.
+  nlohmann::ordered_json summarize_rates(Duration duration) const;
+
+ private:
+  struct TypeCount {
+    std::string name;
+    uint64_t count = 0;
+  };
+
+  std::array<std::array<uint64_t, kRoleCount>, kRoleCount> role_counts_{};  // Sender, receiver.
+  std::map<std::tuple<Role, std::string_view, MessageType>, TypeCount>
+      type_counts_;  // By direction.
+};
+
+}  // namespace talvik::simulation
