@@ -8,7 +8,6 @@
 
 #include "base/random.h"
 #include "ledger/ledger_state.h"
-#include "roles/common/filter_heartbeat.h"
 #include "roles/common/manager_follower.h"
 #include "roles/filter/report_sender.h"
 #include "wire/filter_messages.h"
@@ -176,21 +175,24 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   Time advance(Time now) override {
-    if (now >= get_report_time()) report_verdicts(now);
-    if (now >= get_status_time() || has_credit_ != (now >= credit_time_)) send_status(now);
-    return std::min({get_status_time(), has_credit_ ? kNever : credit_time_, get_report_time()});
+    decide_events(now);
+    if (now >= status_time_ + kIdleStatusTimeout || has_credit_ != (now >= credit_time_))
+      send_status(now);
+    if (now >= sender_.get_due_time(!blocks_.empty())) sender_.send_reports(now);
+    return std::min({status_time_ + kIdleStatusTimeout, has_credit_ ? kNever : credit_time_,
+                     sender_.get_due_time(!blocks_.empty()),
+                     verdicts_.empty() ? kNever : std::get<Time>(verdicts_.top())});
   }
 
  private:
   struct Block : HeldBlock {
-    uint64_t trigger_incarnation = 0;
+    Assignment assignment;
     Time start_time;
     uint32_t ended_count = 0;
-    uint64_t menu_id = 0;
   };
 
   void handle_status(bool is_new_manager, Time now) override {
-    sender_.release_reports(manager_.get_status().released);
+    sender_.handle_status(manager_.get_status(), now);
     if (!is_new_manager) return;
     manager_.send(SelectionStatus{});
     send_status(now);
@@ -198,27 +200,16 @@ class EmulatedFilter final : public EmulatedNode {
     sender_.repeat_reports();
   }
 
-  Time get_status_time() const { return heartbeat_.get_due_time(!blocks_.empty(), false); }
-  Time get_report_time() const {
-    if (progress_.size() >= kBuildCredits) return Time{};
-    const Time build_time = progress_.empty() ? kNever : get_status_time();
-    if (verdicts_.empty()) return build_time;
-    return std::min(build_time, std::max(std::get<Time>(verdicts_.top()),
-                                         sender_.get_report_time() + kReportInterval));
-  }
-
   void add_block(const Assignment& assignment, Time now) {
-    if (blocks_.empty()) heartbeat_.record_contact(now);
-    sender_.release_oldest_reports(assignment.decided_below);
+    sender_.handle_assignment(assignment, blocks_.empty(), now);
     const EventRange events = assignment.events;
     ++emulation_.assigned_block_count;
     emulation_.assigned_event_count += events.count;
     Block& block = blocks_[assignment.attempt] = {
         {assignment.run, assignment.attempt, events, assignment.estimated_bytes, false,
          std::vector(events.count, EventStage::kUnselected)},
-        assignment.trigger_incarnation,
+        assignment,
         now};
-    block.menu_id = assignment.menu_id;
     credit_time_ = now + emulation_.block_interval;
     if (!emulation_.pulls_fragments) return start_selection(block, now);
     const NodeId readout{Role::kReadout, 0};
@@ -229,17 +220,12 @@ class EmulatedFilter final : public EmulatedNode {
   }
 
   ProgressReport& get_progress(const Block& block) {
-    return progress_
-        .try_emplace(block.attempt, ProgressReport{.run = block.run,
-                                                   .attempt = block.attempt,
-                                                   .events = block.events,
-                                                   .trigger_incarnation = block.trigger_incarnation,
-                                                   .menu_id = block.menu_id})
-        .first->second;
+    return sender_.get_progress(block.assignment);
   }
 
   void start_selection(Block& block, Time now) {
     block.is_built = true;
+    sender_.handle_build_end();
     get_progress(block).build =
         BuildTimes{now - block.start_time, now - block.start_time, block.estimated_bytes};
     for (uint32_t index = 0; index < block.events.count; ++index) {
@@ -250,17 +236,16 @@ class EmulatedFilter final : public EmulatedNode {
     }
   }
 
-  void report_verdicts(Time now) {
+  void decide_events(Time now) {
     for (; !verdicts_.empty() && std::get<Time>(verdicts_.top()) <= now; verdicts_.pop()) {
       const auto [time, id, index] = verdicts_.top();
       const auto block = blocks_.find(id);
       if (block == blocks_.end()) continue;
       decide_event(block->second, index, now);
-      if (++block->second.ended_count == block->second.events.count) blocks_.erase(block);
+      if (++block->second.ended_count < block->second.events.count) continue;
+      blocks_.erase(block);
+      sender_.handle_block_end();
     }
-    for (auto& [id, report] : progress_) sender_.send_report(std::move(report), now);
-    progress_.clear();
-    heartbeat_.record_contact(sender_.get_report_time());
   }
 
   void decide_event(Block& block, uint32_t index, Time now) {
@@ -273,9 +258,10 @@ class EmulatedFilter final : public EmulatedNode {
         event_bytes -
         std::min<uint32_t>(event_bytes, sizeof(FragmentHeader) * config_.cluster.readouts);
     if (random_.draw_uniform() >= config_.scenario.selection.accept_fraction) {
+      sender_.handle_verdict(block.start_time, now);
       return progress.rejected.push_back({index, payload_bytes});
     }
-    sender_.send_report(OutcomeReport{.outcome = {.run = block.run,
+    sender_.add_outcome(OutcomeReport{.outcome = {.run = block.run,
                                                   .first_event = block.events.first + index,
                                                   .event_count = 1,
                                                   .payload_bytes = payload_bytes,
@@ -283,15 +269,15 @@ class EmulatedFilter final : public EmulatedNode {
                                                   .storage_nodes = {0, 1},
                                                   .kept = {{0, 0, 1}}},
                                       .storage_incarnations = {kIncarnation, kIncarnation},
-                                      .trigger_incarnation = block.trigger_incarnation,
+                                      .trigger_incarnation = block.assignment.trigger_incarnation,
                                       .attempt = block.attempt,
-                                      .menu_id = block.menu_id,
+                                      .menu_id = block.assignment.menu_id,
                                       .fired_paths = {PathList{0}}},
-                        now);
+                        block.start_time, now);
   }
 
   void send_status(Time now) {
-    heartbeat_.record_status(now);
+    status_time_ = now;
     has_credit_ = now >= credit_time_;
     manager_.send(FilterStatus{has_credit_ ? config_.selection.slots : 0, config_.filter.memory});
   }
@@ -299,10 +285,9 @@ class EmulatedFilter final : public EmulatedNode {
   using DueVerdict = std::tuple<Time, AttemptId, uint32_t>;
 
   Random random_{combine_seeds(config_.scenario.seed, id_.index)};
-  FilterHeartbeat heartbeat_{config_.cluster.filters, config_.manager.hedge_timeout};
-  ReportSender sender_{manager_};
+  ReportSender sender_{manager_, config_.manager.hedge_timeout};
+  Time status_time_;
   std::map<AttemptId, Block> blocks_;
-  std::map<AttemptId, ProgressReport> progress_;
   std::vector<Time> slot_times_ = std::vector<Time>(config_.selection.slots);  // When each is free.
   std::priority_queue<DueVerdict, std::vector<DueVerdict>, std::greater<>> verdicts_;
   Time credit_time_;

@@ -87,6 +87,7 @@ void read_readout(TableReader& table, Config& config) {
 
 void read_manager(TableReader& table, Config& config) {
   ManagerConfig& manager = config.manager;
+  table.read_duration("latency_limit", manager.latency_limit, 10ms, 1h);
   table.read_duration("source_timeout", manager.source_timeout, 10ms);
   table.read_duration("auto_mask_after", manager.auto_mask_after);
   table.read_duration("failover_timeout", manager.failover_timeout, 30ms);

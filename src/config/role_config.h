@@ -26,12 +26,16 @@ struct ReadoutConfig {
   bool zero_copy = true;  ///< Send large responses with sendfile.
 };
 
+inline constexpr Duration kDefaultLatencyLimit = 250ms;
+
 struct ManagerConfig {
+  /// The time from a trigger to the commit of its outcome that 99.9% of events should stay within.
+  Duration latency_limit = kDefaultLatencyLimit;
   Duration source_timeout = 5s;
   std::optional<Duration> auto_mask_after;
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
   Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
-  Duration hedge_timeout = 90ms;      ///< The silence after which a filter's blocks are hedged.
+  Duration hedge_timeout = 90ms;      ///< A filter whose report is this late is silent.
   Duration flush_timeout = 20ms;      ///< The longest wait for a block to fill.
   uint32_t block_events = 0;          ///< A fixed block size; 0 means adaptive.
 };

@@ -27,6 +27,13 @@ struct ReleaseState {
   std::vector<EventInterval> undecided;  ///< The exceptions; sorted, and all below `below`.
   TALVIK_FIELDS(below, undecided)
 
+  /// Lowers `below` until at most `max_count` exceptions are left.
+  void limit_gaps(size_t max_count) {
+    if (undecided.size() <= max_count) return;
+    below = undecided[max_count].first;
+    undecided.resize(max_count);
+  }
+
   /// True if all of `events` are released.
   bool contains(EventInterval events) const {
     return events.end <= below && !intersects(undecided, events);

@@ -32,11 +32,12 @@ class EventLoop {
   /// `interval`. Their senders then need not wake the process (journal/wake-ups.md).
   void set_coalescing_interval(Duration interval) { coalescing_interval_ = interval; }
   void post(Task task);
+  /// Runs the posted tasks now, for a poller that has to wait.
+  void run_tasks();
   void run();
   void stop();
 
  private:
-  void run_tasks();
   void run_pollers();
 
   FileDescriptor epoll_;

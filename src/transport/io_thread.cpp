@@ -7,8 +7,11 @@ namespace {
 
 constexpr Duration kCoalescingInterval = 500us;
 constexpr size_t kScratchSize = 64 << 10;
-// The thread stops reading while the node's thread is this far behind.
-constexpr size_t kMaxUndeliveredSize = 1 << 20;
+// The thread stops reading while the node's thread is this far behind, so that a commit waits
+// behind about a millisecond of reports at most.
+constexpr size_t kMaxUndeliveredSize = 128 << 10;
+constexpr int64_t kOperationsPerMeasurement = 64;
+constexpr double kOperationWindow = 2048;
 
 /// Precedes each body in a batch.
 struct Record {
@@ -22,6 +25,12 @@ void append_record(Bytes& batch, Record record, ByteView body) {
   record.body_size = static_cast<uint32_t>(body.size());
   Encoder(batch).write_bytes(view_object(record));
   Encoder(batch).write_bytes(body);
+}
+
+Duration get_thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 void for_each_record(ByteView batch, const auto& function) {
@@ -71,6 +80,7 @@ class IoThread::Connection final : public FrameHandler {
   void handle_events(uint32_t events) {
     if ((events & EPOLLOUT) != 0) flush();
     if (has_ended_ || events == EPOLLOUT) return;
+    ++owner_.operation_count_;
     const FrameReader::Result result = reader_.read_frames(*this, owner_.scratch_);
     if (result != FrameReader::kOpen) end(result);
   }
@@ -97,10 +107,12 @@ IoThread::IoThread(EventLoop& node_loop, size_t max_queued_size, Handler handler
     : node_loop_(node_loop),
       max_queued_size_(max_queued_size),
       handler_(std::move(handler)),
+      operation_seconds_(kOperationWindow),
       scratch_(kScratchSize) {
   loop_.set_coalescing_interval(kCoalescingInterval);
   loop_.add_poller([this](Time) {
     deliver_frames();
+    if (operation_count_ >= kOperationsPerMeasurement) measure_cost();
     return kNever;
   });
   thread_ = std::thread([this] { loop_.run(); });
@@ -143,6 +155,7 @@ void IoThread::write_frames(ByteView records) {
     if (connection.write_frame(record.type, body)) unflushed.push_back(&connection);
   });
   for (Connection* connection : unflushed) connection->flush();
+  operation_count_ += std::ssize(unflushed);
 }
 
 void IoThread::deliver_frames() {
@@ -152,11 +165,25 @@ void IoThread::deliver_frames() {
     for_each_record(records, [&](const Record& record, ByteView body) {
       handler_(record.id, record.result, record.type, body, now);
     });
+    handler_time_ += (get_monotonic_time() - now).count();
     undelivered_size_ -= records.size();
   });
   inbox_.clear();
-  while (undelivered_size_ > kMaxUndeliveredSize && !is_stopping_)
-    std::this_thread::sleep_for(kCoalescingInterval);
+  // Assignments and releases still go out while the thread does not read.
+  while (undelivered_size_ > kMaxUndeliveredSize && !is_stopping_) {
+    std::this_thread::sleep_for(kCoalescingInterval / 4);
+    loop_.run_tasks();
+  }
+  if (!inbox_.empty()) loop_.request_poll(Time{});
+}
+
+void IoThread::measure_cost() {
+  const Duration cpu_time = get_thread_cpu_time();
+  const Duration time =
+      cpu_time - std::exchange(measured_cpu_time_, cpu_time) + Duration(handler_time_.exchange(0));
+  const auto count = static_cast<double>(std::exchange(operation_count_, 0));
+  operation_seconds_.add_sample(to_seconds(time) / count, count);
+  message_cost_ = from_seconds(operation_seconds_.get_value());
 }
 
 }  // namespace talvik

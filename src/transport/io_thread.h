@@ -3,6 +3,7 @@
 #include <thread>
 #include <unordered_map>
 
+#include "base/moving_average.h"
 #include "runtime/event_loop.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
@@ -35,12 +36,15 @@ class IoThread {
   /// Queues a frame until the next `flush`.
   void send_frame(ConnectionId id, MessageType type, ByteView body);
   void flush();
+  /// The recent processor time of one read or write, in this thread and in the node's handler.
+  Duration get_message_cost() const { return message_cost_; }
 
  private:
   class Connection;
 
   void write_frames(ByteView records);
   void deliver_frames();
+  void measure_cost();
 
   EventLoop& node_loop_;
   size_t max_queued_size_;
@@ -48,8 +52,13 @@ class IoThread {
   Bytes outbox_;
   std::atomic<size_t> undelivered_size_ = 0;
   std::atomic<bool> is_stopping_ = false;
+  std::atomic<Duration::rep> handler_time_ = 0;  // Since the last measurement.
+  std::atomic<Duration> message_cost_{};
   EventLoop loop_;
-  // Only the thread uses these three.
+  // Only the thread uses the members from here to `scratch_`.
+  int64_t operation_count_ = 0;  // The reads and writes since the last measurement.
+  Duration measured_cpu_time_{};
+  MovingAverage operation_seconds_;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;
   Bytes inbox_;
   Bytes scratch_;

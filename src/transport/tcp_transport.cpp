@@ -354,6 +354,12 @@ uint64_t TcpTransport::get_malformed_frame_count() const {
   return malformed_frame_count_ + (datagrams_ ? datagrams_->get_malformed_count() : 0);
 }
 
+Duration TcpTransport::get_message_cost() const {
+  Duration sum{};
+  for (const auto& thread : io_threads_) sum += thread->get_message_cost();
+  return sum / std::max<int64_t>(std::ssize(io_threads_), 1);
+}
+
 void TcpTransport::start_io_thread() {
   io_threads_.push_back(std::make_unique<IoThread>(
       loop_, kMaxQueuedSize, [this](IoThread::ConnectionId id, auto... arguments) {

@@ -45,6 +45,7 @@ class TcpTransport final : public Transport {
   void reset_datagram_path(NodeId peer) override;
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override;
+  Duration get_message_cost() const override;
   std::vector<RefusedPeer> list_refused_peers(Time now) const override {
     return admission_.list_refusals(now);
   }

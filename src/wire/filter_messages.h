@@ -10,13 +10,14 @@ namespace talvik {
 /// Unique in a cluster: its upper bits are the epoch.
 using AttemptId = uint64_t;
 
-/// The blocks that a filter pulls at a time. The second keeps its link busy while the first ends.
-inline constexpr uint32_t kBuildCredits = 2;
-/// A filter collects verdicts for at most this time before it reports them.
-inline constexpr Duration kReportInterval = 4ms;
+/// A filter may always pull this many blocks. The second keeps its link busy while the first ends.
+inline constexpr uint32_t kMinBuildCredits = 2;
+/// The longest time between two FilterStatus messages. An idle filter answers each ManagerStatus,
+/// and those come more often.
+inline constexpr Duration kIdleStatusTimeout = 1250ms;
 
-/// Filter to the active manager: its capacity, and a heartbeat. When the manager or the connection
-/// is new, its HeldBlock messages and its unconfirmed reports follow.
+/// Filter to the active manager, as part of a report: its capacity and health. When the manager or
+/// the connection is new, its HeldBlock messages and its unconfirmed outcomes follow.
 struct FilterStatus {
   static constexpr MessageType kType = MessageType::kFilterStatus;
   uint32_t slot_count = 0;
@@ -39,6 +40,26 @@ struct FilterStatus {
                 counters, worker_bytes, lost_worker_count)
 };
 
+/// When a filter reports. It always does so when it has ended all events of a block.
+struct ReportPolicy {
+  /// Verdicts and heartbeats wait until the previous report is this old.
+  Duration report_interval{};
+  /// A block that lasts this long reports the verdicts that it has so far, once.
+  Duration max_hold_time{};
+  /// The manager is out of build credit, so the end of the next build is reported at once.
+  bool awaits_build = false;
+  TALVIK_FIELDS(report_interval, max_hold_time, awaits_build)
+};
+
+/// Filter to manager, after the messages of one report, which all travel in one write. It is also
+/// the heartbeat.
+struct ReportEnd {
+  static constexpr MessageType kType = MessageType::kReportEnd;
+  /// The `send_time` of the manager's latest message, plus the time since it arrived.
+  Duration manager_time{};
+  TALVIK_FIELDS(manager_time)
+};
+
 /// Manager to filter.
 struct Assignment {
   static constexpr MessageType kType = MessageType::kAssignment;
@@ -53,8 +74,10 @@ struct Assignment {
   /// The stamp of each event's trigger. It is negative, or absent, if the trigger's record is lost.
   std::vector<Duration> trigger_times;
   uint64_t menu_id = 0;  ///< Of the last MenuAnnouncement.
+  Duration send_time{};  ///< On the manager's clock.
+  ReportPolicy report_policy;
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation, attempt, trigger_times, menu_id)
+                trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -81,7 +104,8 @@ struct HeldBlock {
   uint64_t estimated_bytes = 0;
   bool is_built = false;
   std::vector<EventStage> stages;  ///< One for each of `events`.
-  TALVIK_FIELDS(run, attempt, events, estimated_bytes, is_built, stages)
+  Duration report_interval{};      ///< The one that the filter is using.
+  TALVIK_FIELDS(run, attempt, events, estimated_bytes, is_built, stages, report_interval)
 };
 
 struct BuildTimes {
@@ -89,6 +113,7 @@ struct BuildTimes {
   Duration transfer{};      ///< Without the wait for memory and for slow sources.
   uint64_t byte_count = 0;  ///< Transferred, with the fragment headers.
   TALVIK_FIELDS(total, transfer, byte_count)
+  bool has_transfer() const { return byte_count > 0 && transfer > 0ns; }
 };
 
 /// Sums over the events that a filter has selected since its previous report.
@@ -104,9 +129,6 @@ struct SelectionTimes {
   Duration busy{};
   TALVIK_FIELDS(event_count, slot_wait, selection, capped_sum, capped_square_sum, busy)
 };
-
-/// The time from a trigger to the commit of its outcome that the scheduler aims to keep.
-inline constexpr Duration kLatencyLimit = 250ms;
 
 struct RejectedEvent {
   uint32_t index = 0;  ///< In the block.

@@ -33,6 +33,7 @@ enum class MessageType : uint16_t {
   kDescriptionRequest,
   kDescriptionResponse,
   kMenuAnnouncement,
+  kReportEnd,
   kSampleRequest = 70,
   kEventSample,
   kPullProbe = 80,

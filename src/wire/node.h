@@ -73,6 +73,10 @@ class Transport {
   virtual void send_datagrams(NodeId /*peer*/, MessageType /*type*/, ByteView /*body*/,
                               std::span<const ByteView> /*payload*/) {}
 
+  /// The processor time that a manager has recently spent on one read from a filter, or one write
+  /// to it, in all of its threads. 0 if it is unknown.
+  virtual Duration get_message_cost() const { return {}; }
+
   virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
 
   template <class Message>

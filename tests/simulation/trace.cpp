@@ -73,7 +73,7 @@ std::string describe_message(const Message& message) {
       describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
                     TriggerRecords, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
                     FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
-                    Assignment, Cancellation, OutcomeReport, ProgressReport, HeldBlock,
+                    Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd, HeldBlock,
                     SelectionRequest, SelectionStatus, DescriptionRequest, DescriptionResponse,
                     MenuAnnouncement, BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit,
                     WriteCreditReturn, BatchWriteResult, StorageStatus, LedgerEntries,

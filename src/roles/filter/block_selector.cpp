@@ -14,9 +14,6 @@ constexpr size_t kMaxBatchOutputBytes = kMaxOutcomeSize / 4;
 // The slots are stalled after this multiple of the mean selection time without a verdict.
 constexpr double kStallFactor = 3;
 constexpr double kSelectionTimeWindow = 256;
-// The size of the token bucket that limits reports to one per kReportInterval. Below that rate,
-// holding back a verdict would merge nothing, and cost a wake-up.
-constexpr int kMaxReportBurst = 4;
 
 std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, ByteView event_memory) {
   const auto* location =
@@ -43,14 +40,15 @@ std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& 
 
 }  // namespace
 
-BlockSelector::BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
-                             ReportSender& sender, EventSampler& sampler)
-    : stall_timeout_(stall_timeout),
+BlockSelector::BlockSelector(const FilterSettings& settings, SelectionPool& pool,
+                             BatchWriter& writer, ReportSender& sender, EventSampler& sampler)
+    : stall_timeout_(settings.hedge_timeout),
+      latency_limit_(settings.latency_limit),
       pool_(pool),
       writer_(writer),
       sender_(sender),
       sampler_(sampler),
-      selection_seconds_(kSelectionTimeWindow, to_seconds(kLatencyLimit) / kStallFactor) {}
+      selection_seconds_(kSelectionTimeWindow, to_seconds(latency_limit_) / kStallFactor) {}
 
 void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now) {
   const AttemptId id = attempt->assignment.attempt;
@@ -66,13 +64,13 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
       now - attempt->start_time,
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
       built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader)};
-  ++unreported_build_count_;
+  sender_.handle_build_end();
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);
 
   for (const KeptEvent& incomplete : built.kept) {
     sample_event(block, incomplete.index, incomplete.flags, {}, now);
-    keep_event(block, {incomplete});
+    keep_event(block, {incomplete}, now);
   }
   for (uint32_t index = 0; index < job.event_count; ++index) {
     if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
@@ -105,19 +103,6 @@ const std::vector<EventStage>* BlockSelector::find_stages(AttemptId id) const {
   return found == blocks_.end() ? nullptr : &found->second.stages;
 }
 
-ProgressReport& BlockSelector::get_progress(const Block& block) {
-  const Assignment& assignment = block.attempt->assignment;
-  const auto found = std::ranges::find(progress_, assignment.attempt, &ProgressReport::attempt);
-  if (found != progress_.end()) return *found;
-  return progress_.emplace_back(
-      ProgressReport{.run = assignment.run,
-                     .attempt = assignment.attempt,
-                     .events = assignment.events,
-                     .trigger_incarnation = assignment.trigger_incarnation,
-                     .masked_sources = assignment.masked_sources,
-                     .menu_id = block.attempt->menu->id});
-}
-
 void BlockSelector::handle_results(Block& block, std::span<const EventResult> results, Time now) {
   change_pool_count(-std::ssize(results), now);
   block.pool_count -= results.size();
@@ -136,24 +121,26 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       sample_event(block, index, 0, paths, now);
       get_progress(block).rejected.push_back(
           {index, block.payload_sizes[index], verdict.fired_paths});
-      has_unreported_events_ = true;
+      sender_.handle_verdict(block.attempt->start_time, now);
       end_event(block, index);
     } else {
       const int flags = (assignment.masked_sources.empty() ? 0 : kEventIncomplete) |
                         (verdict.error ? kEventSelectionError : 0);
       sample_event(block, index, flags, paths, now);
       const PathView high_paths = get_high_paths(paths);
-      keep_event(block, {{index,
-                          static_cast<uint16_t>(flags),
-                          get_path_mask(paths),
-                          {high_paths.begin(), high_paths.end()}},
-                         verdict});
+      keep_event(block,
+                 {{index,
+                   static_cast<uint16_t>(flags),
+                   get_path_mask(paths),
+                   {high_paths.begin(), high_paths.end()}},
+                  verdict},
+                 now);
     }
   }
 }
 
 void BlockSelector::add_selection_time(const Block& block, Duration selection_time, Time now) {
-  const double capped_seconds = to_seconds(std::min(selection_time, kLatencyLimit));
+  const double capped_seconds = to_seconds(std::min(selection_time, latency_limit_));
   SelectionTimes& times = get_progress(block).times;
   ++times.event_count;
   times.slot_wait += std::max(now - block.build_end_time - selection_time, 0ns);
@@ -174,11 +161,11 @@ void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
                        *block.attempt->builder, index);
 }
 
-void BlockSelector::keep_event(Block& block, UnwrittenEvent event) {
+void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   block.stages[event.index] = EventStage::kStoring;
   get_progress(block).storing_indices.push_back(event.index);
   block.unwritten_events.push_back(std::move(event));
-  has_unreported_events_ = true;
+  sender_.handle_verdict(block.attempt->start_time, now);
 }
 
 void BlockSelector::end_event(Block& block, uint32_t index) {
@@ -195,7 +182,7 @@ void BlockSelector::change_pool_count(int64_t change, Time now) {
   pool_count_ += change;
 }
 
-Time BlockSelector::advance(size_t unbuilt_count, Time now) {
+Time BlockSelector::advance(Time now) {
   for (const AttemptId id : changed_blocks_) {
     write_batches(blocks_.at(id), now);
     return_events(blocks_.at(id));
@@ -207,32 +194,17 @@ Time BlockSelector::advance(size_t unbuilt_count, Time now) {
     const uint32_t first_index =
         report.outcome.first_event - block.attempt->assignment.events.first;
     for (const KeptEvent& kept : report.outcome.kept) end_event(block, first_index + kept.index);
-    sender_.send_report(std::move(report), now);
+    sender_.add_outcome(std::move(report), block.attempt->start_time, now);
   }
   for (const AttemptId id : changed_blocks_) {
     const auto block = blocks_.find(id);
     if (block == blocks_.end() || block->second.held_count + block->second.pool_count > 0) continue;
     block->second.attempt->phase = Attempt::kEnded;
     blocks_.erase(block);
+    sender_.handle_block_end();
   }
   changed_blocks_.clear();
-
-  // The end of a build is urgent only if the manager sees no build credit.
-  if ((unreported_build_count_ > 0 && unreported_build_count_ + unbuilt_count >= kBuildCredits) ||
-      (has_unreported_events_ && now >= next_report_time_)) {
-    send_progress(now);
-  }
-  return std::min(deadline, has_unreported_events_ ? next_report_time_ : kNever);
-}
-
-void BlockSelector::send_progress(Time now) {
-  if (std::exchange(has_unreported_events_, false)) {
-    next_report_time_ = std::max(next_report_time_, now - (kMaxReportBurst - 1) * kReportInterval) +
-                        kReportInterval;
-  }
-  unreported_build_count_ = 0;
-  for (ProgressReport& report : progress_) sender_.send_report(std::move(report), now);
-  progress_.clear();
+  return deadline;
 }
 
 // Each batch takes consecutive events.

@@ -6,18 +6,19 @@
 #include "roles/filter/attempt.h"
 #include "roles/filter/batch_writer.h"
 #include "roles/filter/event_sampler.h"
+#include "roles/filter/filter_settings.h"
 #include "roles/filter/report_sender.h"
 
 namespace talvik {
 
 /// Takes each event of a built block through the selection and, if it is kept, through storage,
-/// and reports it without waiting for the others. It sets Attempt::kEnded once nothing uses the
+/// and passes its outcome to the ReportSender. It sets Attempt::kEnded once nothing uses the
 /// block's memory.
 class BlockSelector {
  public:
-  /// The slots count as stalled after at least `stall_timeout` without a verdict. The references
+  /// The slots count as stalled after at least `hedge_timeout` without a verdict. The references
   /// must outlive the selector.
-  BlockSelector(Duration stall_timeout, SelectionPool& pool, BatchWriter& writer,
+  BlockSelector(const FilterSettings& settings, SelectionPool& pool, BatchWriter& writer,
                 ReportSender& sender, EventSampler& sampler);
 
   /// The builder of `attempt` must be complete.
@@ -27,11 +28,8 @@ class BlockSelector {
   /// Returns the stages of the block's events, or null if it has no such block.
   const std::vector<EventStage>* find_stages(AttemptId id) const;
 
-  /// Writes kept events, and sends the reports that are due. `unbuilt_count` is the number of other
-  /// attempts. Returns the time by which it must be called again.
-  Time advance(size_t unbuilt_count, Time now);
-  /// Sends all progress now.
-  void send_progress(Time now);
+  /// Writes kept events, and ends blocks. Returns the time by which it must be called again.
+  Time advance(Time now);
 
   /// True while every slot is in an unusually long event. Waiting events are then returned.
   bool is_stalled() const { return is_stalled_; }
@@ -53,11 +51,13 @@ class BlockSelector {
     std::vector<uint32_t> abandoned_indices;
   };
 
-  ProgressReport& get_progress(const Block& block);
+  ProgressReport& get_progress(const Block& block) {
+    return sender_.get_progress(block.attempt->assignment);
+  }
   void handle_results(Block& block, std::span<const EventResult> results, Time now);
   void add_selection_time(const Block& block, Duration selection_time, Time now);
   void sample_event(Block& block, uint32_t index, uint16_t flags, const PathList& paths, Time now);
-  void keep_event(Block& block, UnwrittenEvent event);
+  void keep_event(Block& block, UnwrittenEvent event, Time now);
   void end_event(Block& block, uint32_t index);
   void write_batches(Block& block, Time now);
   void return_events(Block& block);
@@ -65,16 +65,13 @@ class BlockSelector {
   Time check_stall(Time now);
 
   Duration stall_timeout_;
+  Duration latency_limit_;
   SelectionPool& pool_;
   BatchWriter& writer_;
   ReportSender& sender_;
   EventSampler& sampler_;
   std::map<AttemptId, Block> blocks_;
   std::vector<AttemptId> changed_blocks_;  // Since the last `advance`.
-  std::vector<ProgressReport> progress_;   // Not yet sent.
-  size_t unreported_build_count_ = 0;
-  bool has_unreported_events_ = false;
-  Time next_report_time_;  // The earliest that the rate limit allows.
 
   int64_t pool_count_ = 0;
   Time pool_change_time_;

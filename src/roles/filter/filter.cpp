@@ -10,13 +10,12 @@ Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transpo
     : transport_(transport),
       selection_(selection),
       manager_(transport),
-      heartbeat_(settings.members.filter_count, settings.hedge_timeout),
       memory_(selection.get_event_memory()),
       puller_(settings.pull, settings.source_count, transport, memory_, attempts_, counters_,
               combine_seeds(seed, 0)),
       writer_(settings.members, transport, combine_seeds(seed, 1)),
-      sender_(manager_),
-      selector_(settings.hedge_timeout, selection, writer_, sender_, sampler_) {}
+      sender_(manager_, settings.hedge_timeout),
+      selector_(settings, selection, writer_, sender_, sampler_) {}
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
@@ -75,14 +74,16 @@ Time Filter::advance(Time now) {
       ++unbuilt_count;
     }
   }
-  deadline = std::min(deadline, selector_.advance(unbuilt_count, now));
+  deadline = std::min(deadline, selector_.advance(now));
   const size_t ended_count = std::erase_if(
       attempts_, [](const auto& attempt) { return attempt->phase == Attempt::kEnded; });
   if (ended_count > 0 && unbuilt_count > 0) deadline = now;  // Memory is free.
 
-  if (now >= get_status_time()) selector_.send_progress(now);  // A report is a heartbeat too.
-  if (now >= get_status_time() || has_urgent_status(unbuilt_count)) send_status(now);
-  return std::min(deadline, get_status_time());
+  if (now >= get_report_time(unbuilt_count)) {
+    if (has_urgent_status(unbuilt_count) || is_status_stale(now)) send_status(now);
+    sender_.send_reports(now);
+  }
+  return std::min(deadline, get_report_time(unbuilt_count));
 }
 
 void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
@@ -94,18 +95,19 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
     for (const std::shared_ptr<Attempt>& attempt : attempts_) cancel_attempt(*attempt);
     sender_.release_reports({UINT64_MAX});
   }
-  sender_.release_reports(status.released);
+  sender_.handle_status(status, now);
   puller_.handle_status(status);
   writer_.handle_status(status);
-  if (result != ManagerFollower::kNewManager) {
-    if (heartbeat_.is_due_soon(now)) send_status(now);
-    return;
+  if (result == ManagerFollower::kNewManager) {
+    menus_.send_status();
+    send_status(now);
+    send_held_blocks();
+    sender_.repeat_reports();
+    sender_.send_reports(now);
+  } else if (attempts_.empty() && is_status_stale(now)) {
+    send_status(now);
+    sender_.send_reports(now);
   }
-  menus_.send_status();
-  send_status(now);
-  send_held_blocks();
-  sender_.repeat_reports();
-  selector_.send_progress(now);
 }
 
 bool Filter::is_current(uint64_t epoch, RunNumber run) {
@@ -117,8 +119,7 @@ void Filter::handle_assignment(const Assignment& assignment, Time now) {
   if (!is_current(assignment.epoch, assignment.run) || manager_.get_status().source_count == 0) {
     return;
   }
-  if (attempts_.empty()) heartbeat_.record_contact(now);
-  sender_.release_oldest_reports(assignment.decided_below);
+  sender_.handle_assignment(assignment, attempts_.empty(), now);
   const auto get_id = [](const auto& attempt) { return attempt->assignment.attempt; };
   if (std::ranges::count(attempts_, assignment.attempt, get_id) > 0) return;
   const auto position =
@@ -140,10 +141,11 @@ void Filter::send_held_blocks() {
     if (attempt->phase == Attempt::kEnded) continue;
     const Assignment& assignment = attempt->assignment;
     const std::vector<EventStage>* stages = selector_.find_stages(assignment.attempt);
-    manager_.send(HeldBlock{
-        assignment.run, assignment.attempt, assignment.events, assignment.estimated_bytes,
-        stages != nullptr,
-        stages ? *stages : std::vector(assignment.events.count, EventStage::kUnselected)});
+    manager_.send(
+        HeldBlock{assignment.run, assignment.attempt, assignment.events, assignment.estimated_bytes,
+                  stages != nullptr,
+                  stages ? *stages : std::vector(assignment.events.count, EventStage::kUnselected),
+                  sender_.get_report_interval()});
   }
 }
 
@@ -153,24 +155,32 @@ std::optional<NodeId> Filter::find_blocking_node() const {
   return std::nullopt;
 }
 
-// True if the manager must learn at once that the filter can, or cannot, take a block.
+// True if the manager must learn soon that the filter can, or cannot, take a block.
 bool Filter::has_urgent_status(size_t unbuilt_count) const {
   return status_.slot_count != selection_.get_slot_count() ||
          status_.is_selection_stalled != selector_.is_stalled() ||
          (status_.waiting_block_count < puller_.count_waiting_attempts() &&
-          unbuilt_count >= kBuildCredits + status_.waiting_block_count) ||
-         status_.blocked_on != find_blocking_node();
+          unbuilt_count >= kMinBuildCredits + status_.waiting_block_count) ||
+         status_.blocked_on.has_value() != find_blocking_node().has_value();
 }
 
-Time Filter::get_status_time() {
-  heartbeat_.record_contact(sender_.get_report_time());
-  return heartbeat_.get_due_time(
-      !attempts_.empty(), status_.waiting_block_count > 0 ||
-                              status_.slowest_source != puller_.get_latency().find_slowest());
+Time Filter::get_report_time(size_t unbuilt_count) const {
+  const Duration status_interval =
+      has_urgent_status(unbuilt_count) ? sender_.get_report_interval() : kIdleStatusTimeout;
+  return std::min(sender_.get_due_time(!attempts_.empty()),
+                  status_time_ + std::min(status_interval, kIdleStatusTimeout));
+}
+
+// True if a report that is sent anyway should include the status.
+bool Filter::is_status_stale(Time now) const {
+  return now >= status_time_ + kIdleStatusTimeout / 2 ||
+         status_.blocked_on != find_blocking_node() ||
+         status_.waiting_block_count != puller_.count_waiting_attempts() ||
+         status_.slowest_source != puller_.get_latency().find_slowest();
 }
 
 void Filter::send_status(Time now) {
-  heartbeat_.record_status(now);
+  status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
   status_ = {.slot_count = selection_.get_slot_count(),
              .byte_credits = memory_.get_capacity(),

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "roles/common/filter_heartbeat.h"
 #include "roles/common/manager_follower.h"
 #include "roles/filter/block_selector.h"
 #include "roles/filter/filter_settings.h"
@@ -36,14 +35,14 @@ class Filter final : public Node {
   void send_held_blocks();
   bool has_urgent_status(size_t unbuilt_count) const;
   std::optional<NodeId> find_blocking_node() const;
-  Time get_status_time();
+  Time get_report_time(size_t unbuilt_count) const;
+  bool is_status_stale(Time now) const;
   void send_status(Time now);
 
   Transport& transport_;
   SelectionPool& selection_;
   ManagerFollower manager_;
   MenuFollower menus_{selection_, manager_};
-  FilterHeartbeat heartbeat_;
   NodeCounters counters_;
   EventMemory memory_;
   AttemptList attempts_;  // Ordered by first event.
@@ -54,6 +53,7 @@ class Filter final : public Node {
   BlockSelector selector_;
   RunNumber run_ = 0;
   FilterStatus status_;  // As last sent.
+  Time status_time_;
 };
 
 }  // namespace talvik

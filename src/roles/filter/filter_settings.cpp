@@ -8,6 +8,7 @@ FilterSettings::FilterSettings(const Config& config)
     : source_count(config.cluster.readouts),
       members(get_membership(config)),
       pull(config.pull),
-      hedge_timeout(config.manager.hedge_timeout) {}
+      hedge_timeout(config.manager.hedge_timeout),
+      latency_limit(config.manager.latency_limit) {}
 
 }  // namespace talvik

@@ -15,6 +15,7 @@ struct FilterSettings {
   Membership members;
   PullConfig pull;
   Duration hedge_timeout;
+  Duration latency_limit;
 };
 
 }  // namespace talvik

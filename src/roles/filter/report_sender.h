@@ -7,22 +7,36 @@
 
 namespace talvik {
 
-/// Sends a filter's reports to the active manager, and keeps their outcomes until they are known to
-/// be committed.
+/// Collects what a filter has to tell the active manager, decides when to send all of it in one
+/// write, and keeps the outcomes until they are known to be committed.
+///
+/// A report is due once for each block, and otherwise at most once in the manager's
+/// `report_interval`, so the number of messages follows blocks and not events.
 class ReportSender {
  public:
-  explicit ReportSender(ManagerFollower& manager) : manager_(manager) {}
+  ReportSender(ManagerFollower& manager, Duration hedge_timeout)
+      : manager_(manager), min_heartbeat_interval_(hedge_timeout / 3) {}
 
-  void send_report(ProgressReport report, Time now);
-  void send_report(OutcomeReport report, Time now);
+  /// `is_only_block` means that the filter held no block, so that no report was expected of it.
+  void handle_assignment(const Assignment& assignment, bool is_only_block, Time now);
+  void handle_status(const ManagerStatus& status, Time now);
+
+  /// Returns the unsent report of an attempt. The reference is valid until the next call.
+  ProgressReport& get_progress(const Assignment& assignment);
+  /// Notes that a report has a new verdict, of a block whose assignment arrived at `start_time`.
+  void handle_verdict(Time start_time, Time now);
+  void add_outcome(OutcomeReport report, Time start_time, Time now);
+  void handle_build_end();
+  void handle_block_end();
   void send_return(const BlockReturn& block_return) { manager_.send(block_return); }
+
+  Duration get_report_interval() const { return policy_.report_interval; }
+  /// The time of the next report. While `holds_block`, it is due even if it is empty.
+  Time get_due_time(bool holds_block) const;
+  void send_reports(Time now);
   /// Sends the kept outcomes again, for a new manager or connection.
   void repeat_reports();
   void release_reports(const ReleaseState& released);
-  /// The same for the oldest reports only, in constant time for each.
-  void release_oldest_reports(EventNumber decided_below);
-
-  Time get_report_time() const { return report_time_; }
 
  private:
   struct Entry {
@@ -30,9 +44,19 @@ class ReportSender {
     std::variant<ProgressReport, OutcomeReport> report;
   };
 
+  void send_progress(ProgressReport report);
+
   ManagerFollower& manager_;
-  std::deque<Entry> entries_;
+  Duration min_heartbeat_interval_;
+  ReportPolicy policy_;
+  Duration clock_offset_{};  // A lower bound of the manager's clock minus this node's.
+
+  std::vector<ProgressReport> progress_;  // This and the next are not yet sent.
+  std::vector<OutcomeReport> outcomes_;
+  bool has_verdicts_ = false;
+  Time deadline_ = kNever;
   Time report_time_;
+  std::deque<Entry> entries_;  // Sent, and not known to be committed.
 };
 
 }  // namespace talvik

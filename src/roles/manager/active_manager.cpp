@@ -15,8 +15,8 @@ constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kStatusInterval = 50ms;
 constexpr size_t kStatusIntervalsPerFilterStatus = 20;
 constexpr Duration kProgressInterval = 1ms;
-// A new manager assigns nothing until the filters have had time to list their blocks.
-constexpr Duration kAdoptionTime = 20ms;
+// Filters use the released events only to forget their reports, so they need few of the gaps.
+constexpr size_t kMaxFilterReleaseGaps = 16;
 // A gap this long between checks means that the manager itself was paused.
 constexpr Duration kPauseThreshold = 500ms;
 constexpr Duration kIsolationTimeout = 150ms;
@@ -41,6 +41,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       commands_(settings_, sources_, ledger_, menus_),
       last_outage_({Role::kManager, replica.get_head().manager}, now),
       start_time_(now),
+      adoption_end_(now + settings.hedge_timeout / 2),
       check_time_(now),
       commit_time_(now) {}
 
@@ -63,6 +64,7 @@ void ActiveManager::update_members(Time now) {
 }
 
 bool ActiveManager::handle_message(const Frame& frame, Time now) {
+  receive_delay_.handle_message(now);
   switch (frame.peer.role) {
     case Role::kTrigger:
       return handle_trigger_message(frame, now);
@@ -91,8 +93,14 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     if (status.slowest_source.value_or(0) >= settings_.source_count) {
       return false;
     }
-    scheduler_.get_filters().handle_status(filter, std::move(status), now);
+    if (!scheduler_.get_filters().get_filter(filter).status_time) extend_adoption(now);
+    scheduler_.handle_status(filter, std::move(status), now);
     return true;
+  };
+  const auto handle_end = [&](const ReportEnd& end) {
+    scheduler_.get_filters().handle_report_end(filter, now);
+    receive_delay_.add_round_trip(
+        std::clamp(now.time_since_epoch() - end.manager_time, 0ns, now - start_time_));
   };
   const auto is_open = [this](RunNumber run) {
     return is_current_run(run) && ledger_.is_run_open();
@@ -120,12 +128,20 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     return menus_.handle_description(std::move(response.description));
   };
   return dispatch_message<ProgressReport>(frame, handle_block) ||
+         dispatch_message<ReportEnd>(frame, handle_end) ||
          dispatch_message<OutcomeReport>(frame, handle_outcome) ||
          dispatch_message<FilterStatus>(frame, handle_status) ||
          dispatch_message<BlockReturn>(frame, handle_block) ||
          dispatch_message<HeldBlock>(frame, handle_block) ||
          dispatch_message<SelectionStatus>(frame, handle_selections) ||
          dispatch_message<DescriptionResponse>(frame, handle_description);
+}
+
+// A filter lists its blocks with its first status. A new manager waits while those keep arriving,
+// because it would otherwise assign their events a second time.
+void ActiveManager::extend_adoption(Time now) {
+  const bool is_last = ++reporting_filter_count_ == settings_.members.filter_count;
+  adoption_end_ = now + (is_last ? kProgressInterval : settings_.hedge_timeout / 4);
 }
 
 bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
@@ -199,7 +215,8 @@ void ActiveManager::update_progress(Time now) {
 Time ActiveManager::advance(Time now) {
   if (now >= check_time_ + kCheckInterval) run_periodic_checks(now);
   Time deadline = check_time_ + kCheckInterval;
-  if (ledger_.is_run_open() && now >= start_time_ + kAdoptionTime) {
+  is_adopting_ = is_adopting_ && now - receive_delay_.get_delay() < adoption_end_;
+  if (ledger_.is_run_open() && !is_adopting_) {
     const auto get_update_time = [&] {
       return std::max(is_progress_stale_ ? now : clock_.get_next_firing_time(),
                       progress_time_ + kProgressInterval);
@@ -225,16 +242,16 @@ void ActiveManager::run_periodic_checks(Time now) {
   update_menus(now);
   sources_.update_times(trigger_, now);
   // After a late check, the silence of the other nodes may be this process's own delay.
-  if (interval > 3 * kCheckInterval) {
-    listening_time_ = now;
-  } else {
-    // No other filter would do better with a node that the manager cannot hear either.
-    const auto is_responsive = [&](NodeId node) {
-      return node.role == Role::kReadout ? sources_.has_recent_status(node.index, now)
-                                         : !storage_.is_congested(now);
-    };
-    scheduler_.check_attempts(is_responsive, now);
+  if (interval > 3 * kCheckInterval) listening_time_ = now;
+  if (const auto round_trip = receive_delay_.update_delay(interval - kCheckInterval, now)) {
+    scheduler_.get_filters().get_model().add_round_trip(*round_trip);
   }
+  // No other filter would do better with a node that the manager cannot hear either.
+  const auto is_responsive = [&](NodeId node) {
+    return node.role == Role::kReadout ? sources_.has_recent_status(node.index, now)
+                                       : !storage_.is_congested(now);
+  };
+  scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
   if (const std::optional<NodeId> outage = find_outage(now)) last_outage_ = {*outage, now};
   quality_.update_exclusions(scheduler_.get_next_event(), now);
   if (now >= latency_time_ + 1s) {
@@ -336,7 +353,7 @@ void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
 
 // Every node gets the status when the state changes, and otherwise in turn.
 void ActiveManager::broadcast_status(Time now) {
-  const ManagerStatus status = create_status(now);
+  ManagerStatus status = create_status(now);
   Bytes state;
   Encoder encoder(state);
   encoder.write(status.run);
@@ -352,6 +369,7 @@ void ActiveManager::broadcast_status(Time now) {
   status_cursor_ = (status_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
 
   send_trigger_status(status, now);
+  status.released.limit_gaps(kMaxFilterReleaseGaps);
   const Bytes body = encode(status);
   for (const Role role : {Role::kFilter, Role::kStorage}) {
     for (NodeId id{role}; id.index < settings_.get_node_count(role); ++id.index) {

@@ -4,6 +4,7 @@
 #include "roles/manager/command_queue.h"
 #include "roles/manager/log_replica.h"
 #include "roles/manager/quality_monitor.h"
+#include "roles/manager/receive_delay.h"
 #include "roles/manager/run_clock.h"
 #include "roles/manager/scheduler.h"
 #include "roles/manager/source_monitor.h"
@@ -42,6 +43,7 @@ class ActiveManager {
   };
 
   bool handle_filter_message(const Frame& frame, Time now);
+  void extend_adoption(Time now);
   bool handle_storage_message(const Frame& frame, Time now);
   bool handle_trigger_message(const Frame& frame, Time now);
   void update_progress(Time now);
@@ -78,6 +80,10 @@ class ActiveManager {
   std::pair<NodeId, Time> last_outage_;  // Its cause and its end. The first is the failover.
 
   Time start_time_;
+  bool is_adopting_ = true;  // It assigns nothing yet.
+  Time adoption_end_;
+  size_t reporting_filter_count_ = 0;
+  ReceiveDelay receive_delay_;
   Time check_time_;
   Time listening_time_;  // Since when every check has been on time.
   Time entry_check_time_;

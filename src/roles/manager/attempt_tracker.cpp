@@ -5,6 +5,17 @@
 #include "base/assert.h"
 
 namespace talvik {
+namespace {
+
+// Returns `sign` times the build credits that `attempt` uses.
+FilterPool::Load get_build_load(const AttemptTracker::Attempt& attempt, int64_t sign) {
+  if (attempt.is_built) return {};
+  return {.unbuilt_block_count = sign,
+          .unbuilt_event_count = sign * attempt.events.count,
+          .unbuilt_byte_count = sign * static_cast<int64_t>(attempt.estimated_bytes)};
+}
+
+}  // namespace
 
 std::span<AttemptTracker::Attempt> AttemptTracker::get_attempts(uint16_t filter) {
   return filter < attempts_.size() ? attempts_[filter] : std::span<Attempt>();
@@ -43,9 +54,9 @@ std::optional<EventHolder> AttemptTracker::find_most_advanced_holder(EventNumber
 }
 
 void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
-  FilterPool::Load load{.block_count = 1,
-                        .unbuilt_block_count = attempt.is_built ? 0 : 1,
-                        .byte_count = static_cast<int64_t>(attempt.estimated_bytes)};
+  FilterPool::Load load = get_build_load(attempt, 1);
+  load.block_count = 1;
+  load.byte_count = static_cast<int64_t>(attempt.estimated_bytes);
   for (uint32_t index = 0; index < attempt.events.count; ++index) {
     if (attempt.stages[index] == EventStage::kEnded) continue;
     ++(attempt.stages[index] == EventStage::kStoring ? load.storing_event_count
@@ -57,17 +68,15 @@ void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
     attempt.assignment_count = std::max(attempt.assignment_count, event.assignment_count);
   }
   attempt.held_count = load.count_events();
-  if (filters_.get_filter(filter).load.block_count == 0) {
-    filters_.record_contact(filter, attempt.start_time);
-  }
   filters_.add_load(filter, load);
   attempts_.resize(filters_.get_size());
   attempts_[filter].push_back(std::move(attempt));
 }
 
 void AttemptTracker::mark_built(uint16_t filter, Attempt& attempt) {
-  if (!std::exchange(attempt.is_built, true))
-    filters_.add_load(filter, {.unbuilt_block_count = -1});
+  if (attempt.is_built) return;
+  filters_.add_load(filter, get_build_load(attempt, -1));
+  attempt.is_built = true;
 }
 
 void AttemptTracker::advance_event(uint16_t filter, Attempt& attempt, uint32_t index,
@@ -140,9 +149,9 @@ void AttemptTracker::erase_ended_attempts(uint16_t filter) {
   if (filter >= attempts_.size()) return;
   std::erase_if(attempts_[filter], [&](const Attempt& attempt) {
     if (attempt.held_count > 0) return false;
-    filters_.add_load(filter, {.block_count = -1,
-                               .unbuilt_block_count = attempt.is_built ? 0 : -1,
-                               .byte_count = -static_cast<int64_t>(attempt.estimated_bytes)});
+    filters_.add_load(filter, get_build_load(attempt, -1));
+    filters_.add_load(
+        filter, {.block_count = -1, .byte_count = -static_cast<int64_t>(attempt.estimated_bytes)});
     return true;
   });
 }

@@ -1,45 +1,57 @@
 #pragma once
 
 #include "base/moving_average.h"
+#include "base/recent_minimum.h"
+#include "config/role_config.h"
 #include "wire/filter_messages.h"
 
 namespace talvik {
 
-/// What a block costs one filter, learnt from its reports (docs/scheduling.md).
+/// The time over which a cost that is measured as a minimum may double.
+inline constexpr Duration kCostDoublingTime = 20s;
+
+/// The time of a transfer without contention.
+struct TransferCost {
+  double fixed_seconds = 0;  ///< Of the requests and their round trip.
+  double byte_seconds = 0;
+  double measured_bytes = 0;  ///< The size of the transfer behind these; 0 if there was none.
+
+  double get_seconds(double byte_count) const { return fixed_seconds + byte_count * byte_seconds; }
+};
+
+/// What building and selecting cost one filter, learnt from its reports. All times are seconds.
 class CostModel {
  public:
-  void add_build(const BuildTimes& times, uint32_t event_count, size_t source_count, Time now);
+  void add_build(const BuildTimes& times, uint32_t event_count, Time now);
   void add_selections(const SelectionTimes& times);
 
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }
-  /// The seconds by which one more event delays the next: in the slots, or on the link.
+  double get_selection_mean() const { return selection_seconds_.get_value(); }
+  /// The standard deviation, of times that are capped at the latency limit.
+  double get_selection_deviation() const;
+  /// The time by which one more event delays the next: in the slots, or on the link.
   double get_event_cost(uint32_t slot_count) const;
-  /// The unselected events that keep the slots busy until a further block can arrive.
-  double get_slot_credits(uint32_t slot_count) const;
-  /// The latency that an event may lose because it travels in a block.
-  Duration get_block_budget() const;
-  /// The largest block whose transfer and wait for slots together take at most `budget`, if
-  /// it is one of `build_count` blocks that share the link.
-  double get_block_size(Duration budget, uint32_t slot_count, uint64_t event_bytes,
-                        uint32_t build_count) const;
+  /// The line through two points: the transfer of a single event, which takes
+  /// `single_event_seconds`, and the recent larger transfer that had the highest rate. Contention
+  /// therefore does not raise it.
+  TransferCost get_transfer_cost(double single_event_seconds) const;
+  /// Of more than one event.
+  uint64_t get_transfer_count() const { return transfer_count_; }
 
  private:
   static constexpr double kEventWindow = 512;
   static constexpr double kBuildWindow = 16;
 
-  double get_selection_deviation() const;
-
-  MovingAverage selection_seconds_{kEventWindow, to_seconds(kLatencyLimit) / 2};
+  MovingAverage selection_seconds_{kEventWindow, to_seconds(kDefaultLatencyLimit) / 2};
   MovingAverage capped_seconds_{kEventWindow};
   MovingAverage capped_square_seconds_{kEventWindow};
   MovingAverage build_seconds_{kBuildWindow};
   MovingAverage event_transfer_seconds_{kBuildWindow};
-  Time build_time_;          // Of the last sample of `byte_seconds_`.
-  double byte_seconds_ = 0;  // Of the fastest recent transfer: contention does not shrink blocks.
+  RecentMinimum fastest_byte_seconds_{kCostDoublingTime};
+  double fastest_byte_count_ = 0;
+  uint32_t fastest_event_count_ = 0;
+  uint64_t transfer_count_ = 0;
+  bool was_single_event_ = false;
 };
-
-/// The smallest block with which neither a readout nor a filter spends most of a core on the fixed
-/// cost of requests, at `event_rate` events a second.
-double get_min_block_size(double event_rate, size_t source_count, size_t filter_count);
 
 }  // namespace talvik

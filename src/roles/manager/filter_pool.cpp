@@ -1,6 +1,6 @@
 #include "roles/manager/filter_pool.h"
 
-#include <cmath>
+#include <utility>
 
 #include "base/assert.h"
 #include "base/random.h"
@@ -8,45 +8,64 @@
 namespace talvik {
 namespace {
 
-constexpr Duration kIdleSilenceTimeout = 2500ms;
+constexpr Duration kIdleSilenceTimeout = 2 * kIdleStatusTimeout;
+// Bounds what a filter allocates for a small block, beside its fragments.
+constexpr int64_t kBlockMemoryOverhead = 16 << 10;
 
 }  // namespace
 
+FilterPool::FilterPool(size_t filter_count, Duration latency_limit) : model_(latency_limit) {
+  set_size(filter_count);
+}
+
 void FilterPool::set_size(size_t filter_count) {
   filters_.resize(filter_count);
-  ranks_.resize(filter_count);
-  is_modified_.resize(filter_count);
+  rankings_.resize(filter_count);
 }
 
 const CostModel& FilterPool::get_costs(uint16_t index) const {
   const std::optional<CostModel>& costs = filters_[index].costs;
-  return costs ? *costs : farm_costs_;
+  return costs ? *costs : get_farm_costs();
 }
 
 FilterPool::Filter& FilterPool::modify_filter(uint16_t index) {
-  if (!is_modified_[index]) modified_filters_.push_back(index);
-  is_modified_[index] = true;
+  if (!std::exchange(rankings_[index].is_modified, true)) modified_filters_.push_back(index);
   return filters_[index];
 }
 
 void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
+  filters_[index].update(std::move(status), now);
+  handle_report_end(index, now);
+}
+
+void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
+                                 std::optional<Duration> report_age, Time now) {
   Filter& filter = modify_filter(index);
-  filter.update(std::move(status), now);
-  filter.contact_time = now;
+  if (!filter.costs && report.times.event_count > 0) filter.costs = get_farm_costs();
+  if (filter.costs) {
+    if (report.build) filter.costs->add_build(*report.build, report.events.count, now);
+    filter.costs->add_selections(report.times);
+  }
+  if (report.build) {
+    model_.add_build(*report.build, report.events.count, get_costs(index), report_age, now);
+  }
+  model_.add_selections(report.times);
+}
+
+// An assignment with a new interval may still be on its way, so both count until the next report.
+void FilterPool::handle_report_end(uint16_t index, Time now) {
+  Filter& filter = modify_filter(index);
+  filter.contact_time = filter.load_time = now;
+  filter.report_interval = filter.sent_report_interval;
   filter.is_silent = false;
 }
 
-void FilterPool::handle_progress(uint16_t index, const ProgressReport& report, size_t source_count,
-                                 Time now) {
+void FilterPool::handle_assignment(uint16_t index, Duration report_interval, Time now) {
   Filter& filter = modify_filter(index);
-  filter.is_silent = false;
-  if (!filter.costs && report.times.event_count > 0) filter.costs = farm_costs_;
-  const auto add_samples = [&](CostModel& costs) {
-    if (report.build) costs.add_build(*report.build, report.events.count, source_count, now);
-    costs.add_selections(report.times);
-  };
-  add_samples(farm_costs_);
-  if (filter.costs) add_samples(*filter.costs);
+  if (filter.load.block_count == 0) filter.contact_time = now;
+  filter.load_time = std::max(filter.load_time, now - from_seconds(get_work_seconds(index)));
+  filter.sent_report_interval = report_interval;
+  filter.report_interval = std::max(filter.report_interval, report_interval);
 }
 
 void FilterPool::handle_disconnect(uint16_t index) { modify_filter(index).connected = false; }
@@ -64,50 +83,109 @@ void FilterPool::add_decided_events(uint16_t index, uint32_t count) {
 
 void FilterPool::add_load(uint16_t index, const Load& change) {
   Load& load = modify_filter(index).load;
+  busy_filter_count_ -= load.block_count > 0 ? 1 : 0;
   for (int64_t Load::*field :
-       {&Load::block_count, &Load::unbuilt_block_count, &Load::unselected_event_count,
-        &Load::storing_event_count, &Load::byte_count}) {
+       {&Load::block_count, &Load::unbuilt_block_count, &Load::unbuilt_event_count,
+        &Load::unbuilt_byte_count, &Load::unselected_event_count, &Load::storing_event_count,
+        &Load::byte_count}) {
     load.*field += change.*field;
+    total_load_.*field += change.*field;
     TALVIK_ASSERT(load.*field >= 0, "filter={} returned a credit twice", index);
   }
+  busy_filter_count_ += load.block_count > 0 ? 1 : 0;
 }
 
-std::optional<FilterPool::Rank> FilterPool::compute_rank(uint16_t index) const {
+int64_t FilterPool::count_usable_slots() {
+  update_rankings();
+  return usable_slot_count_;
+}
+
+bool FilterPool::has_build_credit(uint16_t index) const {
+  const Filter& filter = filters_[index];
+  const Load& load = filter.load;
+  if (load.unbuilt_block_count < int64_t{kMinBuildCredits} + filter.status.waiting_block_count)
+    return true;
+  return !model_.fills_link(get_costs(index), load.unbuilt_byte_count) &&
+         static_cast<double>(load.byte_count + load.block_count * kBlockMemoryOverhead) <=
+             kMaxBlockMemoryShare * static_cast<double>(filter.status.byte_credits);
+}
+
+bool FilterPool::has_credit(uint16_t index) const {
   const Filter& filter = filters_[index];
   const FilterStatus& status = filter.status;
-  if (!filter.connected || filter.is_silent || filter.exclusions.any() || status.blocked_on ||
-      status.is_selection_stalled || status.slot_count == 0) {
-    return std::nullopt;
-  }
-  const CostModel& costs = get_costs(index);
-  const auto event_count = static_cast<double>(filter.load.unselected_event_count);
-  if (event_count >= costs.get_slot_credits(status.slot_count) ||
-      filter.load.unbuilt_block_count >= int64_t{kBuildCredits} + status.waiting_block_count ||
-      static_cast<double>(filter.load.byte_count) >
-          (1 - kMaxBlockMemoryShare) * static_cast<double>(status.byte_credits)) {
-    return std::nullopt;
-  }
-  const double event_cost = costs.get_event_cost(status.slot_count);
-  return Rank{static_cast<double>(filter.load.count_events()) * event_cost,
-              filter.costs ? event_cost : INFINITY, combine_seeds(0, index), index};
+  return !filter.is_silent && !status.blocked_on && !status.is_selection_stalled &&
+         static_cast<double>(filter.load.unselected_event_count) <
+             model_.get_slot_credits(get_costs(index), status.slot_count) &&
+         has_build_credit(index) &&
+         static_cast<double>(filter.load.byte_count) <=
+             (1 - kMaxBlockMemoryShare) * static_cast<double>(status.byte_credits);
 }
 
-std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoided, Time now) {
+// The time that its load takes.
+double FilterPool::get_work_seconds(uint16_t index) const {
+  const Filter& filter = filters_[index];
+  return static_cast<double>(filter.load.count_events()) *
+         get_costs(index).get_event_cost(std::max(filter.status.slot_count, 1U));
+}
+
+// The time that an event takes if nothing is ahead of it.
+double FilterPool::get_service_seconds(uint16_t index) const {
+  const CostModel& costs = get_costs(index);
+  return costs.get_selection_mean() + to_seconds(costs.get_build_time());
+}
+
+double FilterPool::estimate_free_slots(uint16_t index, Time now) const {
+  const Filter& filter = filters_[index];
+  const double slot_count = filter.status.slot_count;
+  const double selected_count = to_seconds(now - filter.load_time) /
+                                get_costs(index).get_event_cost(filter.status.slot_count);
+  return slot_count -
+         std::max(static_cast<double>(filter.load.unselected_event_count) - selected_count, 0.0);
+}
+
+void FilterPool::update_rankings() {
   for (const uint16_t index : modified_filters_) {
-    is_modified_[index] = false;
-    const std::optional<Rank> rank = compute_rank(index);
-    if (rank == ranks_[index]) continue;
-    if (ranks_[index]) candidates_.erase(*ranks_[index]);
-    if (rank) candidates_.insert(*rank);
-    ranks_[index] = rank;
+    const Filter& filter = filters_[index];
+    Ranking& ranking = rankings_[index];
+    if (ranking.rank) (ranking.is_busy ? busy_ranks_ : idle_ranks_).erase(*ranking.rank);
+    usable_slot_count_ -= ranking.usable_slot_count;
+    ranking = {.is_busy = filter.load.block_count > 0};
+    if (!filter.connected || filter.exclusions.any()) continue;
+    usable_slot_count_ += ranking.usable_slot_count = filter.status.slot_count;
+    if (!has_credit(index)) continue;
+    const double start_seconds =
+        ranking.is_busy ? to_seconds(filter.load_time.time_since_epoch()) + get_work_seconds(index)
+                        : 0;
+    ranking.rank = {start_seconds + get_service_seconds(index), combine_seeds(0, index), index};
+    (ranking.is_busy ? busy_ranks_ : idle_ranks_).insert(*ranking.rank);
   }
   modified_filters_.clear();
-  for (const auto& [work_seconds, event_cost, hash, index] : candidates_) {
-    if (index != avoided && filters_[index].has_reported_within(kIdleSilenceTimeout, now)) {
-      return index;
+}
+
+std::optional<FilterPool::Rank> FilterPool::find_best(const std::set<Rank>& ranks,
+                                                      std::optional<uint16_t> avoided, Time now) {
+  for (const Rank& rank : ranks) {
+    const auto index = std::get<uint16_t>(rank);
+    if (!filters_[index].has_reported_within(kIdleSilenceTimeout, now)) {
+      mark_silent(index);
+    } else if (index != avoided) {
+      return rank;
     }
   }
   return std::nullopt;
+}
+
+std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoided, Time now) {
+  update_rankings();
+  const std::optional<Rank> idle = find_best(idle_ranks_, avoided, now);
+  const std::optional<Rank> busy = find_best(busy_ranks_, avoided, now);
+  if (!busy) return idle ? std::optional(std::get<uint16_t>(*idle)) : std::nullopt;
+  const auto [end_seconds, hash, index] = *busy;
+  // The end of its work is an estimate, whereas the idle filter has reported its own.
+  const double busy_seconds =
+      std::max(end_seconds - to_seconds(now.time_since_epoch()), get_service_seconds(index)) +
+      get_costs(index).get_selection_deviation();
+  return idle && std::get<double>(*idle) <= busy_seconds ? std::get<uint16_t>(*idle) : index;
 }
 
 }  // namespace talvik

@@ -143,11 +143,14 @@ void OutcomeQueue::count_collected(EventInterval events, Time report_time) {
       report_time.time_since_epoch() * static_cast<double>(events.end - events.first);
 }
 
-void OutcomeQueue::handle_commit(FarmStatistics& statistics, Time now) {
+std::optional<double> OutcomeQueue::handle_commit(FarmStatistics& statistics, Time now) {
   const uint64_t event_count = std::exchange(collected_event_count_, 0);
-  statistics.add_events(FarmStatistics::kCommit, event_count,
-                        now.time_since_epoch() * static_cast<double>(event_count) -
-                            std::exchange(collected_time_sum_, {}));
+  if (event_count == 0) return std::nullopt;
+  const std::chrono::duration<double> time_sum =
+      now.time_since_epoch() * static_cast<double>(event_count) -
+      std::exchange(collected_time_sum_, {});
+  statistics.add_events(FarmStatistics::kCommit, event_count, time_sum);
+  return time_sum.count() / static_cast<double>(event_count);
 }
 
 }  // namespace talvik

@@ -26,8 +26,8 @@ class OutcomeQueue {
   /// events of those that the committed state refuses, which need another attempt.
   [[nodiscard]] std::vector<EventInterval> collect_records(std::vector<LedgerRecord>& records,
                                                            EventNumber durable_end);
-  /// Adds the wait of the collected outcomes to `statistics`.
-  void handle_commit(FarmStatistics& statistics, Time now);
+  /// Adds the wait of the collected outcomes to `statistics`, and returns its mean in seconds.
+  std::optional<double> handle_commit(FarmStatistics& statistics, Time now);
 
  private:
   struct Rejected {

@@ -1,7 +1,10 @@
 #pragma once
 
+#include <queue>
+
 #include "config/role_config.h"
 #include "roles/manager/attempt_tracker.h"
+#include "roles/manager/hedge_budget.h"
 #include "roles/manager/outcome_queue.h"
 #include "roles/manager/run_clock.h"
 
@@ -21,6 +24,7 @@ class Scheduler {
   void handle_message(uint16_t filter, const ProgressReport& report, Time now);
   void handle_message(uint16_t filter, OutcomeReport report, Time now);
   void handle_message(uint16_t filter, const BlockReturn& block_return, Time now);
+  void handle_status(uint16_t filter, FilterStatus status, Time now);
   void handle_disconnect(uint16_t filter);
   /// Call after `entry` has been applied to the ledger state.
   void handle_commit(const LedgerEntry& entry, Time now);
@@ -30,7 +34,9 @@ class Scheduler {
   Time assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now);
   /// Call periodically. Cancels the attempts that have lost, and queues a hedge for the stalled
   /// ones. `is_responsive` tells whether another filter could expect an answer from a node.
-  void check_attempts(const std::function<bool(NodeId)>& is_responsive, Time now);
+  /// Messages that were sent within the last `receive_delay` may still be on their way.
+  void check_attempts(const std::function<bool(NodeId)>& is_responsive, Duration receive_delay,
+                      Time now);
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end);
   /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
@@ -51,16 +57,32 @@ class Scheduler {
  private:
   using Attempt = AttemptTracker::Attempt;
 
-  bool is_stalled(uint16_t filter, const Attempt& attempt,
-                  const std::function<bool(NodeId)>& is_responsive, Time now) const;
+  bool is_assigned(AttemptId attempt, EventNumber event);
+  bool is_early(AttemptId attempt, EventNumber end_event) const;
+  void add_outcomes(uint16_t filter, const ProgressReport& report, bool is_hedge, Time now);
+  void add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedge, Time now);
+  void add_early_outcomes(Time now);
+  void add_attempt(uint16_t filter, Attempt attempt, Duration report_interval);
   void cancel_attempt(uint16_t filter, Attempt& attempt);
   void reset_run();
+
+  // In attempt_checks.cpp.
+  void schedule_check(uint16_t filter, Time time);
+  Time check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
+                    Time heard_time);
+  static int get_backoff(const Attempt& attempt);
+  bool is_build_stalled(uint16_t filter, const Attempt& attempt,
+                        const std::function<bool(NodeId)>& is_responsive) const;
+  bool is_storage_stalled(uint16_t filter, const Attempt& attempt,
+                          const std::function<bool(NodeId)>& is_responsive) const;
 
   // In block_assignment.cpp.
   void track_available_events(EventNumber available_below, Time now);
   bool assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, Time now);
   std::optional<Time> assign_new_block(Time now);
-  uint32_t get_block_size(uint16_t filter, Duration extra_budget) const;
+  bool has_farm_credit() const;
+  uint32_t get_block_size(uint16_t filter, Duration extra_budget, Time now) const;
+  EventNumber find_boundary(EventNumber event);
   EventRange find_block(EventNumber first_event, EventNumber max_end);
   void send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now);
 
@@ -80,14 +102,20 @@ class Scheduler {
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;
-  std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
-  MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
   uint64_t event_bytes_ = 0;  // From the first build, until the readouts report a size.
   std::optional<Time> check_time_;
   Time stored_start_time_;  // Of the latest attempt that has stored a batch.
   Time built_start_time_;   // Of the latest attempt that is known to be built.
-  size_t usable_filter_count_;
-  int64_t hedge_budget_ = 0;  // In events.
+  // Outcomes of earlier epochs that arrived before the records of their triggers.
+  std::vector<std::pair<uint16_t, std::variant<ProgressReport, OutcomeReport>>> early_reports_;
+  bool has_begun_assigning_ = false;
+
+  using Check = std::pair<Time, uint16_t>;
+  std::priority_queue<Check, std::vector<Check>, std::greater<>> check_queue_;
+  std::vector<Time> check_times_;  // By filter. Other elements of `check_queue_` are void.
+  int64_t stalled_count_ = 0;      // The events in stalled attempts, at the last check.
+  int64_t max_stalled_count_ = 0;  // The same of one filter.
+  HedgeBudget hedge_budget_;
   uint64_t hedge_count_ = 0;
 };
 

@@ -272,6 +272,12 @@ class FarmNetwork::Port final : public Transport {
 
   uint64_t get_malformed_frame_count() const override { return 0; }
 
+  Duration get_message_cost() const override {
+    const CostModel& model = network_.costs_;
+    return process.scale_cpu_time((model.send_time + model.receive_time) / 2 +
+                                  2 * model.manager_message_time);
+  }
+
   bool check_datagram_path(NodeId peer, Time /*now*/) override {
     return network_.get_port(peer).get_peer(process.get_id()).is_announced;
   }

@@ -46,11 +46,11 @@ class SchedulerTest : public testing::Test {
   void connect_filter(uint16_t filter, FilterStatus status = {}) {
     status.slot_count = kSlotCount;
     if (status.byte_credits == 0) status.byte_credits = 1000 * kEventBytes;
-    scheduler.get_filters().handle_status(filter, status, now);
+    scheduler.handle_status(filter, status, now);
   }
 
   std::vector<Sent> assign_below(EventNumber end_event) {
-    scheduler.check_attempts([&](NodeId) { return is_peer_responsive; }, now);
+    scheduler.check_attempts([&](NodeId) { return is_peer_responsive; }, receive_delay, now);
     scheduler.assign_blocks(end_event, kEventBytes, now);
     return std::exchange(transport.assignments, {});
   }
@@ -103,13 +103,14 @@ class SchedulerTest : public testing::Test {
   RunClock clock;
   Time now{1h};
   bool is_peer_responsive = true;
+  Duration receive_delay{};
   Scheduler scheduler{config, 2, transport, ledger, clock, 1};
 };
 
 TEST_F(SchedulerTest, assign_by_build_credits_and_then_by_slots) {
   connect_filter(0);
   std::vector<Sent> blocks = assign_below(100);
-  ASSERT_EQ(blocks.size(), kBuildCredits);
+  ASSERT_EQ(blocks.size(), kMinBuildCredits);
   for (const Sent& block : blocks) reject_events(block, {});
   const std::vector<Sent> ahead = assign_below(100);
   ASSERT_EQ(ahead.size(), 1);
@@ -123,7 +124,7 @@ TEST_F(SchedulerTest, assign_by_build_credits_and_then_by_slots) {
 TEST_F(SchedulerTest, extend_build_credits_while_blocks_wait_for_a_slow_source) {
   config.block_events = 1;
   connect_filter(0, {.waiting_block_count = 3});
-  EXPECT_EQ(assign_below(100).size(), kBuildCredits + 3);
+  EXPECT_EQ(assign_below(100).size(), kMinBuildCredits + 3);
 }
 
 TEST_F(SchedulerTest, fit_blocks_into_memory_and_halve_an_oversized_one) {
@@ -259,38 +260,31 @@ TEST_F(SchedulerTest, refuse_outcomes_that_a_mask_overtakes_and_hold_back_undura
   EXPECT_THAT(retries[1].masked_sources, ElementsAre(3));
 }
 
-double compute_block_size(const CostModel& costs, uint32_t slot_count) {
-  return costs.get_block_size(costs.get_block_budget(), slot_count, kEventBytes, 1);
+TEST_F(SchedulerTest, refuse_outcomes_of_events_that_were_never_assigned) {
+  connect_filter(0);
+  Sent block = assign_below(4).at(0);
+  block.events = {4, 4};
+  reject_events(block, {4, 5});
+  store_events(block, {6, 1});
+  ++block.attempt;
+  block.events = {0, 4};
+  reject_events(block, {0});
+  block.attempt = 7;  // Of an earlier epoch.
+  block.events = {UINT32_MAX, 4};
+  reject_events(block, {UINT32_MAX});
+  commit_outcomes();
+  EXPECT_EQ(ledger.get_decided_end(), 0);
 }
 
-TEST(CostModelTest, size_blocks_by_slots_for_a_slow_selection_and_by_transfer_for_a_fast_one) {
-  CostModel slow;
-  slow.add_build({400ms, 400ms, 400 * kEventBytes}, 400, 4, {});
-  CostModel fast = slow;
-  for (const Duration time : {50ms, 110ms}) slow.add_selections(create_times(100, time));
-  fast.add_selections(create_times(100, 1us));
-  EXPECT_NEAR(compute_block_size(slow, kSlotCount), 4.5, 1);
-  EXPECT_NEAR(compute_block_size(fast, kSlotCount), 1e3 * to_seconds(fast.get_block_budget()), 1);
-}
-
-TEST(CostModelTest, grow_blocks_whose_transfer_is_mostly_the_cost_of_requests) {
-  CostModel costs;
-  EXPECT_LE(compute_block_size(costs, 320), 2);
-  for (const Duration time : {50ms, 110ms}) costs.add_selections(create_times(100, time));
-  for (int index = 0; index < 100; ++index) {
-    const auto size = static_cast<uint32_t>(compute_block_size(costs, kSlotCount));
-    costs.add_build({10ms, 10ms, size * kEventBytes}, size, 400, {});
-  }
-  EXPECT_GE(compute_block_size(costs, kSlotCount), 4);
-}
-
-TEST(CostModelTest, keep_the_block_size_under_contention) {
-  CostModel costs;
-  costs.add_selections(create_times(100, 1us));
-  costs.add_build({400ms, 400ms, 400 * kEventBytes}, 400, 4, {});
-  const double size = compute_block_size(costs, 1);
-  for (int index = 0; index < 10; ++index) costs.add_build({1s, 1s, 10 * kEventBytes}, 10, 4, {});
-  EXPECT_GT(compute_block_size(costs, 1), 0.8 * size);
+TEST_F(SchedulerTest, delay_a_hedge_by_the_receive_delay_without_cancelling_it) {
+  connect_filter(0);
+  reject_events(assign_below(4).at(0), {});
+  receive_delay = 500ms;
+  now += receive_delay;
+  connect_filter(1);
+  EXPECT_THAT(assign_below(4), IsEmpty());
+  now += 2 * config.hedge_timeout;
+  EXPECT_THAT(list_ranges(assign_below(4)), ElementsAre(EventRange{0, 4}));
 }
 
 }  // namespace

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "roles/manager/cost_model.h"
+
+namespace talvik {
+
+/// The measured costs that all filters share, and the limits that follow from them: the size of a
+/// block, the credits of a filter, the builds of the whole farm, and the interval between reports
+/// (docs/scheduling.md). Times that are not a Duration are seconds.
+class FarmModel {
+ public:
+  explicit FarmModel(Duration latency_limit);
+
+  /// Notes that the events below `available_below` can be assigned.
+  void add_available_events(EventNumber available_below, Time now);
+  void restart_event_rate() { rate_sample_ = {}; }
+  /// `costs` are the filter's. The report arrived `report_age` after the assignment, if known.
+  void add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
+                 std::optional<Duration> report_age, Time now);
+  void add_selections(const SelectionTimes& times) { mean_costs_.add_selections(times); }
+  void add_storage_time(Duration time) { storage_seconds_.add_sample(to_seconds(time)); }
+  /// `seconds` passed between the arrival of reports and their commit.
+  void add_commit_time(double seconds, Time now);
+  /// Of an assignment and a report, with their queues, and without the filter's work.
+  void add_round_trip(Duration time);
+  /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
+  void set_message_cost(Duration message_cost, int64_t busy_filter_count);
+
+  /// Of all filters together.
+  const CostModel& get_mean_costs() const { return mean_costs_; }
+  Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
+  /// The least time between two reports of a filter, apart from one for each block.
+  Duration get_report_interval() const { return report_interval_; }
+  /// How long after its assignment a block may hold back a verdict.
+  Duration get_max_hold_time() const;
+
+  /// The latency that an event may lose because it travels in a block.
+  Duration get_block_budget(const CostModel& costs) const;
+  /// The largest block whose transfer and wait for slots add at most `budget` to the latency of a
+  /// single event; or the smallest that the manager can afford, if that is larger.
+  double get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
+                        double free_slot_count, uint64_t event_bytes) const;
+  /// Call it once for each new block. True if that block should have a single event, to measure
+  /// the cost of requests.
+  bool take_probe();
+
+  /// The unselected events that keep a filter's slots busy until a further block can arrive.
+  double get_slot_credits(const CostModel& costs, uint32_t slot_count) const;
+  /// True if `unbuilt_bytes` keep a filter's link busy until a further block can arrive.
+  bool fills_link(const CostModel& costs, int64_t unbuilt_bytes) const;
+  /// True if the farm may start another build, beside `block_count` blocks of `event_count` events.
+  bool has_build_credit(int64_t block_count, int64_t event_count, size_t source_count) const;
+
+ private:
+  TransferCost get_transfer_cost(const CostModel& costs) const;
+  double get_reserved_seconds() const;
+
+  double limit_seconds_;
+  CostModel mean_costs_;
+  std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
+  MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
+  RecentMinimum peak_event_interval_;
+
+  RecentMinimum single_event_seconds_{kCostDoublingTime};
+  uint64_t block_count_ = 0;
+  int64_t build_count_ = 0;
+  MovingAverage request_queue_seconds_;
+  MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
+
+  MovingAverage storage_seconds_;
+  MovingAverage commit_seconds_;
+  MovingAverage round_trip_seconds_;
+  RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
+  double message_seconds_ = 0;
+  Duration report_interval_;
+};
+
+}  // namespace talvik
