@@ -78,7 +78,15 @@ void apply_record(LedgerSummary& summary, const RunPrune& prune) {
 }
 
 void apply_record(LedgerSummary& summary, const BlockPrune& prune) {
-  if (!summary.is_pruned(prune.run)) summary.retention.add_prune(prune);
+  if (!summary.is_pruned(prune.run)) add_block_prune(summary.retention.block_prunes, prune);
+}
+
+void apply_record(LedgerSummary& summary, const DestinationRecord& record) {
+  summary.destinations.apply(record);
+}
+
+void apply_record(LedgerSummary& summary, const DeletionReceipt& receipt) {
+  summary.destinations.apply(receipt);
 }
 
 void apply_record(LedgerSummary& summary, const RunCheckpoint& checkpoint) {
@@ -102,7 +110,9 @@ std::optional<LedgerSummary> read_summary(ByteView& input) {
   if (!body) return std::nullopt;
   if (std::optional<LedgerSummary> summary = decode<LedgerSummary>(*body)) return summary;
   Bytes extended(body->begin(), body->end());
-  Encoder(extended).write(Retention{});
+  Encoder(extended).write(DestinationTable{});
+  if (std::optional<LedgerSummary> summary = decode<LedgerSummary>(extended)) return summary;
+  Encoder(extended).write(Retention{});  // Both encode as zeros, so their order does not matter.
   return decode<LedgerSummary>(extended);
 }
 
@@ -150,8 +160,13 @@ std::optional<uint64_t> parse_ledger_file_name(std::string_view name) {
 
 void append_ledger_summary(Bytes& output, const LedgerSummary& summary) {
   Bytes body = encode(summary);
-  const Bytes retention = encode(summary.retention);
-  if (retention == encode(Retention{})) body.resize(body.size() - retention.size());
+  const auto omit_if_empty = [&body]<class Field>(const Field& last_field) {
+    const Bytes encoded = encode(last_field);
+    const bool is_empty = encoded == encode(Field{});
+    if (is_empty) body.resize(body.size() - encoded.size());
+    return is_empty;
+  };
+  if (omit_if_empty(summary.destinations)) omit_if_empty(summary.retention);
   append_record(output, kLedgerSummaryFormat, body);
 }
 

@@ -97,17 +97,18 @@ const RunIndex& LedgerIndex::get_run(RunNumber run) const {
 void LedgerIndexBuilder::add_entry(const LedgerEntry& entry, LedgerPosition position) {
   index_.position = position;
   has_first_entry_ |= position.sequence == 1;
-  bool prunes_blocks = false;
+  bool transfers_blocks = false;
   for (const LedgerRecord& record : entry.records) {
     if (const auto* checkpoint = std::get_if<RunCheckpoint>(&record)) inherit_outages(*checkpoint);
-    prunes_blocks |= std::holds_alternative<BlockPrune>(record);
+    transfers_blocks |= std::holds_alternative<BlockPrune>(record) ||
+                        std::holds_alternative<TransferProgress>(record);
   }
   if (!index_.runs.empty()) index_.runs.back().end_sequence = index_.position.sequence;
   for (const LedgerRecord& record : entry.records) {
     if (std::holds_alternative<OperatorAction>(record)) continue;
     std::visit([this](const auto& alternative) { this->add_record(alternative); }, record);
   }
-  if (prunes_blocks) return;  // One action for each luminosity block would hide the operators'.
+  if (transfers_blocks) return;  // One action for each luminosity block would hide the operators'.
   // The action that starts a run may precede its RunStart in the entry.
   for (const LedgerRecord& record : entry.records) {
     if (const auto* action = std::get_if<OperatorAction>(&record)) add_record(*action);

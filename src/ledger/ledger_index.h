@@ -121,6 +121,9 @@ class LedgerIndexBuilder {
   void add_record(const BlockPrune& /*prune*/) {}
   void add_record(const RunCheckpoint& /*checkpoint*/) {}
   void add_record(const RunRetirement& /*retirement*/) {}
+  void add_record(const DestinationRecord& /*record*/) {}
+  void add_record(const DeletionReceipt& /*receipt*/) {}
+  void add_record(const TransferProgress& /*progress*/) {}
   void inherit_outages(const RunCheckpoint& checkpoint);
   void add_record(const FilterChange& /*change*/) {}
   void add_record(const OperatorAction& action);

@@ -182,6 +182,9 @@ void LedgerState::apply(const Resync& resync) {
 }
 
 void LedgerState::apply(const LuminosityBlock& block) {
+  transfer_backlog.add_block(
+      run, luminosity.luminosity_block,
+      static_cast<int64_t>(trigger.run_id + block.interval.end_time.count()));
   luminosity.extend(block.interval);
   pending_blocks.release_below(++luminosity.luminosity_block);
   // Before version 4, a block has no TriggerProgress.
@@ -220,6 +223,27 @@ void LedgerState::apply(const StorageChange& change) {
 void LedgerState::apply(const Relocation& relocation) {
   if (relocation.kept_node >= storage.size()) return;
   storage[relocation.kept_node].relocation_sequence = position.sequence;
+}
+
+void LedgerState::apply(const RunPrune& prune) {
+  add_intervals(pruned_runs, std::array{EventInterval{prune.run, prune.run + uint64_t{1}}});
+  std::erase_if(block_prunes, [&](const BlockPrune& blocks) { return blocks.run == prune.run; });
+  transfer_backlog.remove_blocks(prune.run);
+}
+
+void LedgerState::apply(const BlockPrune& prune) {
+  add_block_prune(block_prunes, prune);
+  transfer_backlog.remove_blocks(prune.run, prune.block_count);
+}
+
+void LedgerState::apply(const DestinationRecord& record) {
+  destinations.apply(record);
+  if (record.followed_runs != EventInterval{})
+    transfer_backlog.followed_runs = record.followed_runs;
+}
+
+void LedgerState::apply(const TransferProgress& progress) {
+  transfer_backlog.remove_blocks(progress.run, progress.block_count);
 }
 
 void LedgerState::apply(const FilterChange& change) {

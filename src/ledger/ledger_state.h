@@ -56,11 +56,15 @@ struct LedgerState {
   MenuState menus;
   std::vector<Notice> open_alarms;
   PendingBlocks pending_blocks;  ///< This and all later fields are since version 4.
+  DestinationTable destinations;
+  TransferBacklog transfer_backlog;
+  /// The sum for each run that is partly pruned. It lacks what was pruned before version 4.
+  std::vector<BlockPrune> block_prunes;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
-                open_alarms, pending_blocks)
+                open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -90,10 +94,11 @@ struct LedgerState {
   void apply(const SourceChange& change);
   void apply(const StorageChange& change);
   void apply(const Relocation& relocation);
-  void apply(const RunPrune& prune) {
-    add_intervals(pruned_runs, std::array{EventInterval{prune.run, prune.run + uint64_t{1}}});
-  }
-  void apply(const BlockPrune& /*prune*/) {}
+  void apply(const RunPrune& prune);
+  void apply(const BlockPrune& prune);
+  void apply(const DestinationRecord& record);
+  void apply(const DeletionReceipt& receipt) { destinations.apply(receipt); }
+  void apply(const TransferProgress& progress);
   void apply(const RunCheckpoint& /*checkpoint*/) {}
   void apply(const RunRetirement& retirement) { last_retired_run = retirement.run; }
   void apply(const FilterChange& change);

@@ -6,6 +6,7 @@
 
 #include "format/event_batch.h"
 #include "format/trigger_record.h"
+#include "ledger/destinations.h"
 #include "ledger/menu.h"
 #include "ledger/notice.h"
 #include "ledger/rejected_events.h"
@@ -215,7 +216,7 @@ using LedgerRecord =
                  StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
                  TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
                  RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
-                 PathCounts, TriggerProgress>;
+                 PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -2,17 +2,17 @@
 
 namespace talvik {
 
-void Retention::add_prune(const BlockPrune& prune) {
-  const auto sum = std::ranges::find(block_prunes, prune.run, &BlockPrune::run);
-  if (sum == block_prunes.end()) return block_prunes.push_back(prune);
+void add_block_prune(std::vector<BlockPrune>& sums, const BlockPrune& prune) {
+  const auto sum = std::ranges::find(sums, prune.run, &BlockPrune::run);
+  if (sum == sums.end()) return sums.push_back(prune);
   sum->block_count = std::max(sum->block_count, prune.block_count);
   sum->end_event = std::max(sum->end_event, prune.end_event);
   sum->drops_raw_data |= prune.drops_raw_data;
 }
 
-BlockPrune Retention::get_prune(RunNumber run) const {
-  const auto sum = std::ranges::find(block_prunes, run, &BlockPrune::run);
-  return sum == block_prunes.end() ? BlockPrune{run} : *sum;
+BlockPrune get_block_prune(const std::vector<BlockPrune>& sums, RunNumber run) {
+  const auto sum = std::ranges::find(sums, run, &BlockPrune::run);
+  return sum == sums.end() ? BlockPrune{run} : *sum;
 }
 
 uint64_t Retention::get_first_file(RunNumber run) const {

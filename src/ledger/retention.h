@@ -16,6 +16,11 @@ struct BlockPrune {
   TALVIK_FIELDS(run, block_count, end_event, drops_raw_data)
 };
 
+/// `sums` has at most one element for each run.
+void add_block_prune(std::vector<BlockPrune>& sums, const BlockPrune& prune);
+/// Returns a prune of no block if `run` has none.
+BlockPrune get_block_prune(const std::vector<BlockPrune>& sums, RunNumber run);
+
 /// Shares an entry with the RunStart of `run`, so that reading the run needs no earlier file.
 struct RunCheckpoint {
   RunNumber run = 0;
@@ -44,9 +49,7 @@ struct Retention {
   std::vector<BlockPrune> block_prunes;
   TALVIK_FIELDS(last_retired_run, checkpoints, block_prunes)
 
-  void add_prune(const BlockPrune& prune);
-  /// Returns a prune of no block if `run` has none.
-  BlockPrune get_prune(RunNumber run) const;
+  BlockPrune get_prune(RunNumber run) const { return get_block_prune(block_prunes, run); }
   /// Returns the first ledger file that a reader of `run`, which is not retired, needs. That is
   /// file 0 for a run of a release that wrote no RunCheckpoint.
   uint64_t get_first_file(RunNumber run) const;

@@ -63,6 +63,10 @@ LEDGER_RECORDS = [
     ("path_counts", {"run": "I", "block": "I", "packed_counts": ["B"]}),
     ("trigger_progress", {"run": "I", **INTERVAL, **UNCERTAINTY, "ends_in_pause": "?",
                           "ends_block": "?", "ends_run": "?"}),
+    ("destination", {"id": "Q", "paths": ["string"], "first_run": "Q", "end_run": "Q"}),
+    ("deletion_receipt", {"run": "I", "run_id": "string", "destinations": ["Q"], "first_block": "I",
+                          "end_block": "I", "event_count": "Q", "size_bytes": "Q"}),
+    ("transfer_progress", {"run": "I", "block_count": "I"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
