@@ -38,6 +38,9 @@ class BuiltinSelection {
       std::this_thread::sleep_for(Duration(sampler_.get_parameters().create_time_ns));
   }
 
+  /// Every draw is a function of the seed and the event, so there is no state to renew.
+  static void reinitialize_after_fork() {}
+
   void select_event(const talvik_event& event, SelectionOutput output) {
     const CalorimeterSummary summary =
         trigger_.summarize_event({event.fragments, event.source_count});

@@ -14,6 +14,9 @@ class DijetSelection {
   explicit DijetSelection(const talvik_selection_context& context)
       : trigger_(nlohmann::json::parse(context.parameters).at("min_jet_pt_gev").get<double>()) {}
 
+  /// Declares the selection safe to fork. It draws no random numbers, so it has nothing to renew.
+  static void reinitialize_after_fork() {}
+
   void select_event(const talvik_event& event, talvik::SelectionOutput output) const {
     std::vector<Hit> hits;
     for (const talvik_fragment& fragment : std::span(event.fragments, event.source_count)) {

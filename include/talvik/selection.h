@@ -27,7 +27,8 @@ typedef struct talvik_selection_description {
   const char* version;
 } talvik_selection_description;
 
-/* The result of one `select` call, and valid only during it. */
+/* The result of one `select` call, and valid only during it. `select` must not assign to its
+ * fields. */
 typedef struct talvik_selection_output {
   uint32_t struct_size;
   uint32_t path_count;
@@ -50,8 +51,8 @@ static inline int talvik_fire_path(talvik_selection_output* output, uint32_t pat
   return TALVIK_OK;
 }
 
-/* One thread makes all calls on an instance. The host may copy an instance by forking its process
- * after `create`, unless `create` has left a thread, a socket or a device open. */
+/* One thread makes all calls on an instance. Each worker process calls `create`, unless the table
+ * has `reinitialize_after_fork`. */
 typedef struct talvik_selection_plugin_v2 {
   uint32_t abi_version; /* TALVIK_ABI_VERSION_2. */
   uint32_t struct_size;
@@ -68,6 +69,11 @@ typedef struct talvik_selection_plugin_v2 {
   /* Optional, for paths that depend on the parameters. It is called once after `create`, with the
    * values of this table in `description`. */
   void (*describe)(void* instance, talvik_selection_description* description);
+  /* Optional. Setting it declares that an instance is safe to fork: the host may call `create`
+   * once, and fork its workers from that process. Each worker calls this before its first `select`,
+   * to renew what must differ between workers, such as the seed of a random number generator.
+   * Returns TALVIK_OK, or TALVIK_FAILED with a NUL-terminated message in `error`. */
+  int (*reinitialize_after_fork)(void* instance, char* error, size_t error_capacity);
 } talvik_selection_plugin_v2;
 
 TALVIK_EXPORT const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2(void);

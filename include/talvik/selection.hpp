@@ -6,6 +6,7 @@
 #include <iterator>
 #include <stdexcept>
 #include <string>
+#include <type_traits>
 
 #include "talvik/selection.h"
 
@@ -31,10 +32,33 @@ class SelectionOutput {
   talvik_selection_output* output_;
 };
 
+namespace detail {
+
+template <class Selection, class = void>
+inline constexpr bool kIsForkSafe = false;
+template <class Selection>
+inline constexpr bool
+    kIsForkSafe<Selection, std::void_t<decltype(&Selection::reinitialize_after_fork)>> = true;
+
+/// Returns TALVIK_FAILED, with the message in `error`, if `function` throws.
+template <class Function>
+int call_selection(const Function& function, char* error, size_t error_capacity) {
+  try {
+    function();
+    return TALVIK_OK;
+  } catch (const std::exception& exception) {
+    std::snprintf(error, error_capacity, "%s", exception.what());
+    return TALVIK_FAILED;
+  }
+}
+
+}  // namespace detail
+
 /// Returns a table without paths; set `describe` in it. `Selection` has these members, which report
 /// failure by throwing:
 ///   explicit Selection(const talvik_selection_context& context);
 ///   void select_event(const talvik_event& event, talvik::SelectionOutput output);
+///   void reinitialize_after_fork();  // Optional. See talvik_selection_plugin_v2.
 template <class Selection>
 constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
                                                               const char* version) {
@@ -55,14 +79,17 @@ constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
   plugin.destroy = [](void* instance) { delete static_cast<Selection*>(instance); };
   plugin.select = [](void* instance, const talvik_event* event,
                      talvik_selection_output* output) -> int {
-    try {
-      static_cast<Selection*>(instance)->select_event(*event, SelectionOutput(output));
-      return TALVIK_OK;
-    } catch (const std::exception& exception) {
-      std::snprintf(output->error, output->error_capacity, "%s", exception.what());
-      return TALVIK_FAILED;
-    }
+    return detail::call_selection(
+        [&] { static_cast<Selection*>(instance)->select_event(*event, SelectionOutput(output)); },
+        output->error, output->error_capacity);
   };
+  if constexpr (detail::kIsForkSafe<Selection>) {
+    plugin.reinitialize_after_fork = [](void* instance, char* error, size_t error_capacity) -> int {
+      return detail::call_selection(
+          [&] { static_cast<Selection*>(instance)->reinitialize_after_fork(); }, error,
+          error_capacity);
+    };
+  }
   return plugin;
 }
 

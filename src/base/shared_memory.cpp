@@ -1,5 +1,6 @@
 #include "base/shared_memory.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
@@ -24,9 +25,12 @@ void* find_aligned_range(size_t size) {
 }  // namespace
 
 SharedMemory SharedMemory::create_memory(const char* name, size_t size) {
-  FileDescriptor file(memfd_create(name, MFD_CLOEXEC));
+  FileDescriptor file(memfd_create(name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   check_system_call(static_cast<bool>(file), "memfd_create");
   check_system_call(ftruncate(file.get(), static_cast<off_t>(size)) == 0, "ftruncate of a memfd");
+  // If another process truncated it, this one would get SIGBUS.
+  check_system_call(fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_GROW) == 0,
+                    "sealing of a memfd");
   return {std::move(file), Access::kReadWrite};
 }
 

@@ -10,7 +10,7 @@ Config parse_menu_file(const Config& cluster, std::string_view text, const std::
   config.scenario.selection = {};
   const auto read_menu = [&](TableReader& table) {
     for (const char* key : {"slots", "timeout", "create_timeout", "worker_start", "worker_threads",
-                            "spare_workers"}) {
+                            "spare_workers", "unchecked_libraries"}) {
       if (table.contains(key)) table.fail(key, "belongs in the cluster file, not in a menu");
     }
     read_selection(table, config);

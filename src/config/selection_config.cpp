@@ -73,6 +73,8 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
   table.read_enum("worker_start", selection.worker_start, {"auto", "fork", "spawn"});
   table.read_integer("worker_threads", selection.worker_threads, 1, 1024);
   table.read_integer("spare_workers", selection.spare_workers, 0, 1024);
+  table.read_list("unchecked_libraries", selection.unchecked_libraries,
+                  [](std::string_view text) { return std::string(text); });
   if (selection.slots % selection.worker_threads != 0) {
     table.fail("worker_threads", fmt::format("must divide selection.slots = {}", selection.slots));
   }

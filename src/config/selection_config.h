@@ -12,7 +12,7 @@ namespace talvik {
 
 /// How a filter starts a worker process.
 enum class WorkerStart : uint8_t {
-  kAuto,   ///< kFork if the initialized selection holds nothing that a fork would break.
+  kAuto,   ///< kFork if the selection declares that safe, and holds nothing that a fork breaks.
   kFork,   ///< As a copy of one process that has run `create`.
   kSpawn,  ///< As a new process that runs `create` itself.
 };
@@ -26,6 +26,8 @@ struct SelectionConfig {
   uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
   uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
   Duration create_timeout = 120s;
+  /// Shell patterns of the file names of dependencies that may differ between filters.
+  std::vector<std::string> unchecked_libraries;
   std::vector<MenuPath> paths;  ///< [[selection.path]]: settings of some of the plug-in's paths.
   std::vector<MenuStream> streams;  ///< [[selection.stream]].
 };

@@ -13,7 +13,7 @@ def find_plugin(name):
     directories = [prefix / "lib/talvik/tests"
                    for prefix in (BINARY.parents[1], REPOSITORY / "build")]
     return next(directory / f"lib{name}.so" for directory in directories
-                if (directory / "libwide_selection.so").exists())
+                if (directory / "librandom_selection.so").exists())
 
 
 def install_library(source, destination):

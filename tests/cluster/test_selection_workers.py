@@ -4,10 +4,12 @@ import os
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from harness import REPOSITORY
 from selection_support import find_plugin, list_accepted, stop_run
 
-ABORT = 2  # See tests/plugins/scripted_selection.h.
+ABORT, OVERWRITE_QUEUE = 2, 9  # See tests/plugins/scripted_selection.h.
 
 
 def create_settings(cluster, **parameters):
@@ -48,6 +50,25 @@ def test_replace_crashed_workers_without_repeating_create(cluster):
     cluster.down()
     assert [int(row["event"]) for row in cluster.read_outcomes()
             if "selection_error" in row["flags"]] == crashing_events
+
+
+@pytest.mark.parametrize("plugin", ["abi1_random", "abi2_random", "random"])
+def test_give_each_worker_its_own_random_sequence(cluster, plugin):
+    """The first two are built against the headers of cbf6d5c and 92b5397. The last is forked."""
+    draws_path = cluster.directory / "draws"
+    report = cluster.run({"selection.accept_fraction": None, "selection.slots": 8,
+                          "selection.plugin": find_plugin(f"{plugin}_selection"),
+                          "selection.parameters": {"draws": draws_path}})
+    draws = draws_path.read_text().split()
+    assert len(set(draws)) == len(draws) >= report["rejected"] == report["triggered"] > 0
+    log = (cluster.data_directory / "logs/filter-0.log").read_text()
+    assert ("each worker runs create" in log) == (plugin != "random")
+
+
+def test_treat_stray_write_to_shared_memory_as_crash(cluster):
+    cluster.run({**create_settings(cluster, scripts=[[20, OVERWRITE_QUEUE]]), "selection.slots": 4})
+    assert [int(row["event"]) for row in cluster.read_outcomes()
+            if "selection_error" in row["flags"]] == [20]
 
 
 def test_decide_events_if_first_select_exceeds_timeout(cluster):

@@ -1,8 +1,8 @@
-// A selection of ABI 1 that does what each event's payload says. Its parameters are:
-//   directory        It appends "EVENT PID" to the file "attempts" there for each event, and "PID"
-//   to
-//                    "creations" for each instance. While the file "create_gate" exists, `create`
-//                    waits.
+// A selection that does what each event's payload says. Its parameters are:
+//   directory        It appends "EVENT PID" to the file "attempts" there for each event, "PID" to
+//                    "creations" for each instance, and "PID" to "forks" for each forked copy.
+//                    While the file "create_gate" exists, `create` waits. The files "fork_gate",
+//                    "fork_throw" and "fork_abort" make reinitialize_after_fork wait or fail.
 //   create           What `create` does: see acquire_resource.
 //   first_select_ms  The duration of each instance's first call.
 //   scripts          Pairs of event number and Script, which replace the payloads.
@@ -15,6 +15,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <map>
@@ -23,14 +24,24 @@
 #include <thread>
 #include <utility>
 
-#include "talvik/plugin.hpp"
+#include "talvik/selection.hpp"
 
 namespace talvik {
 namespace {
 
+void overwrite_task_queue() {
+  std::ifstream file("/proc/self/maps");
+  for (std::string line; std::getline(file, line);) {
+    if (line.find("talvik-tasks") == std::string::npos) continue;
+    const uintptr_t first = std::stoull(line, nullptr, 16);
+    const uintptr_t end = std::stoull(line.substr(line.find('-') + 1), nullptr, 16);
+    std::memset(reinterpret_cast<void*>(first), 0x55, end - first);  // NOLINT(*-no-int-to-ptr)
+  }
+}
+
 class ScriptedSelection {
  public:
-  explicit ScriptedSelection(const talvik_plugin_context& context) {
+  explicit ScriptedSelection(const talvik_selection_context& context) {
     const auto parameters = nlohmann::json::parse(context.parameters);
     directory_ = parameters.value("directory", "");
     if (parameters.contains("scripts")) scripts_ = parameters["scripts"].get<ScriptMap>();
@@ -40,7 +51,24 @@ class ScriptedSelection {
     acquire_resource(parameters.value("create", ""));
   }
 
-  uint64_t select_event(const talvik_event& event) {
+  void reinitialize_after_fork() const {
+    std::ofstream(directory_ / "forks", std::ios::app) << getpid() << '\n';
+    while (exists(directory_ / "fork_gate")) usleep(1000);
+    if (exists(directory_ / "fork_throw")) throw std::runtime_error("no entropy source");
+    if (exists(directory_ / "fork_abort")) std::abort();
+  }
+
+  void select_event(const talvik_event& event, SelectionOutput output) {
+    const uint64_t paths = run_script(event);
+    for (uint32_t path = 0; paths >> path != 0; ++path) {
+      if ((paths >> path & 1) != 0) output.fire_path(path);
+    }
+  }
+
+ private:
+  using ScriptMap = std::map<uint64_t, Script>;
+
+  uint8_t run_script(const talvik_event& event) {
     std::ofstream(directory_ / "attempts", std::ios::app) << event.event << ' ' << getpid() << '\n';
     std::this_thread::sleep_for(std::exchange(first_select_time_, {}));
     auto* payload = static_cast<volatile uint8_t*>(const_cast<void*>(event.fragments[0].payload));
@@ -48,6 +76,7 @@ class ScriptedSelection {
     if (script == Script::kThrow) throw std::runtime_error("scripted exception");
     if (script == Script::kAbort) std::abort();
     if (script == Script::kWriteToPayload) payload[1] = 0;
+    if (script == Script::kOverwriteQueue) overwrite_task_queue();
     if (script == Script::kExit) _exit(0);
     if (script == Script::kKillWorker) raise(SIGKILL);
     while (script == Script::kHang) pause();
@@ -56,9 +85,6 @@ class ScriptedSelection {
       return byte;
     return scripts_ ? 0 : payload[1];
   }
-
- private:
-  using ScriptMap = std::map<uint64_t, Script>;
 
   void acquire_resource(const std::string& action) {
     if (action == "throw") throw std::runtime_error("no calibration file");
@@ -88,9 +114,9 @@ class ScriptedSelection {
 };
 
 constexpr std::array<const char*, 4> kPathNames{"bit0", "bit1", "bit2", "bit3"};
-constexpr auto kPlugin = make_selection_plugin<ScriptedSelection>("scripted", "2.5", kPathNames);
+constexpr auto kPlugin = make_selection_plugin_v2<ScriptedSelection>("scripted", "2.5", kPathNames);
 
 }  // namespace
 }  // namespace talvik
 
-const talvik_selection_plugin* talvik_get_selection_plugin() { return &talvik::kPlugin; }
+const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2() { return &talvik::kPlugin; }

@@ -16,6 +16,7 @@ enum class Script : uint8_t {
   kHang,
   kWaitForGate,  ///< Returns once the file "gate" exists.
   kReadInput,  ///< Returns the next byte of the file that `create` opened, as the value of `paths`.
+  kOverwriteQueue,  ///< Fills the task queue, which it shares with the filter, with the byte 0x55.
 };
 
 }  // namespace talvik

@@ -28,6 +28,8 @@ class WideSelection {
     description->path_names = selection.name_pointers_.data();
   }
 
+  static void reinitialize_after_fork() {}
+
   void select_event(const talvik_event& event, talvik::SelectionOutput output) const {
     if (event.event % period_ != 0) return;
     for (uint32_t path = 0; path < fired_count_; ++path) output.fire_path(path);

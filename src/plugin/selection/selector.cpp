@@ -9,7 +9,23 @@ namespace {
 
 static_assert(kMaxPathCount == TALVIK_MAX_PATH_COUNT);
 
-constexpr size_t count_words(size_t path_count) { return (path_count + 63) / 64; }
+constexpr size_t kMaxTextSize = 64 << 10;
+
+std::string copy_text(const char* text, std::string_view field,
+                      const std::filesystem::path& plugin) {
+  check_plugin_table(
+      text != nullptr && strnlen(text, kMaxTextSize) < kMaxTextSize, plugin,
+      fmt::format("{} must not be NULL, and must have fewer than {} bytes", field, kMaxTextSize));
+  return text;
+}
+
+/// Returns the highest fired path plus 1, or 0 if there is none.
+size_t find_end_path(const PathBits& bits) {
+  for (size_t word = bits.size(); word-- > 0;) {
+    if (bits[word] != 0) return 64 * word + std::bit_width(bits[word]);
+  }
+  return 0;
+}
 
 std::vector<std::string> copy_path_names(const char* const* names, uint32_t count, size_t max_count,
                                          const std::filesystem::path& plugin) {
@@ -51,7 +67,8 @@ SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
     const auto plugin = copy_sized_table<talvik_selection_plugin_v2>(found, library_path);
     check_plugin_table(plugin.select != nullptr, library_path, "select must not be NULL");
     table = plugin;
-    description = {plugin.name, plugin.version};
+    description = {copy_text(plugin.name, "name", library_path),
+                   copy_text(plugin.version, "version", library_path)};
     if (plugin.describe != nullptr) return;
     description.path_names =
         copy_path_names(plugin.path_names, plugin.path_count, kMaxPathCount, library_path);
@@ -67,13 +84,14 @@ SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
   check_plugin_table(plugin.select != nullptr, library_path, "select must not be NULL");
   table = plugin;
   description = {
-      plugin.name, plugin.version,
+      copy_text(plugin.name, "name", library_path),
+      copy_text(plugin.version, "version", library_path),
       copy_path_names(plugin.path_names, plugin.path_count, kMaskPathCount, library_path)};
 }
 
 PathList list_fired_paths(const PathBits& bits, size_t path_count) {
   PathList paths;
-  for (size_t word = 0; word < count_words(path_count); ++word)
+  for (size_t word = 0; word < count_path_words(path_count); ++word)
     append_mask_paths(paths, bits[word], 64 * word);
   return paths;
 }
@@ -87,24 +105,41 @@ Selector::Selector(SelectionPlugin plugin, const SelectionContext& context)
   talvik_selection_description description{sizeof description, table->path_count, table->path_names,
                                            table->version};
   table->describe(instance_.get(), &description);
-  check_plugin_table(description.version != nullptr, table->name, "version must not be NULL");
   plugin_.description = {
-      table->name, description.version,
+      plugin_.description.name, copy_text(description.version, "version", table->name),
       copy_path_names(description.path_names, description.path_count, kMaxPathCount, table->name)};
+}
+
+bool Selector::declares_fork_safety() const {
+  const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
+  return table != nullptr && table->reinitialize_after_fork != nullptr;
+}
+
+void Selector::reinitialize_after_fork() {
+  if (!declares_fork_safety()) return;
+  const int status =
+      std::get<talvik_selection_plugin_v2>(plugin_.table)
+          .reinitialize_after_fork(instance_.get(), plugin_error_.data(), plugin_error_.size() - 1);
+  check_plugin_table(
+      status == TALVIK_OK, plugin_.description.name,
+      fmt::format("reinitialize_after_fork returned {} {}", status, get_plugin_error()));
+}
+
+std::string_view Selector::get_plugin_error() const {
+  return {plugin_error_.data(), strnlen(plugin_error_.data(), plugin_error_.size())};
 }
 
 bool Selector::call_select(const talvik_event& event, PathBits& bits) {
   const size_t path_count = plugin_.description.path_names.size();
-  const size_t word_count = count_words(path_count);
-  std::fill_n(bits.begin(), word_count, 0);
+  bits.fill(0);
   products_.clear();
   last_error_.clear();
   plugin_error_[0] = '\0';
   try {
     const int status = call_plugin(event, bits);
-    const size_t end_path = 64 * (word_count - 1) + std::bit_width(bits[word_count - 1]);
+    const size_t end_path = find_end_path(bits);
     if (status != TALVIK_OK && last_error_.empty()) {
-      last_error_ = fmt::format("select returned {} {}", status, plugin_error_.data());
+      last_error_ = fmt::format("select returned {} {}", status, get_plugin_error());
     } else if (end_path > path_count) {
       // Ignoring the bit could reject a good event.
       last_error_ =
@@ -125,16 +160,22 @@ int Selector::call_plugin(const talvik_event& event, PathBits& bits) {
   if (const auto* table = std::get_if<talvik_selection_plugin>(&plugin_.table)) {
     return table->select(instance_.get(), &event, bits.data());
   }
-  talvik_selection_output output{
-      .struct_size = sizeof output,
+  const talvik_selection_output original{
+      .struct_size = sizeof original,
       .path_count = static_cast<uint32_t>(plugin_.description.path_names.size()),
       .path_bits = bits.data(),
       .add_product = add_product,
       .error = plugin_error_.data(),
       .error_capacity = plugin_error_.size() - 1,
       .host = this};
-  return std::get<talvik_selection_plugin_v2>(plugin_.table)
-      .select(instance_.get(), &event, &output);
+  talvik_selection_output output = original;
+  const int status =
+      std::get<talvik_selection_plugin_v2>(plugin_.table).select(instance_.get(), &event, &output);
+  // With another `path_count` or `path_bits`, a fired path could be missing from `bits`.
+  static_assert(std::has_unique_object_representations_v<talvik_selection_output>);
+  if (std::memcmp(&output, &original, sizeof output) != 0)
+    last_error_ = "select changed a field of its talvik_selection_output";
+  return status;
 }
 
 int Selector::add_product(talvik_selection_output* output, const char* name, const void* data,
@@ -143,6 +184,8 @@ int Selector::add_product(talvik_selection_output* output, const char* name, con
   const ProductView product{name != nullptr ? name : "", {static_cast<const uint8_t*>(data), size}};
   if (!is_valid_product_name(product.name)) {
     selector.last_error_ = fmt::format("product name=\"{:.80}\" is invalid", product.name);
+  } else if (data == nullptr && size > 0) {
+    selector.last_error_ = fmt::format("product {} has size={}, but data=NULL", product.name, size);
   } else if (size > kMaxProductsSize ||
              selector.products_.size() + get_encoded_size(product) > kMaxProductsSize) {
     selector.last_error_ =

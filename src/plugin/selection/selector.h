@@ -28,6 +28,7 @@ struct SelectionContext {
 /// Bit i % 64 of word i / 64 stands for path i.
 using PathBits = std::array<uint64_t, kMaxPathCount / 64>;
 
+constexpr size_t count_path_words(size_t path_count) { return (path_count + 63) / 64; }
 PathList list_fired_paths(const PathBits& bits, size_t path_count);
 
 /// One instance of a selection plug-in in this process. Each thread needs its own.
@@ -37,7 +38,10 @@ class Selector {
   Selector(SelectionPlugin plugin, const SelectionContext& context);
 
   const SelectionDescription& get_description() const { return plugin_.description; }
-  /// Sets the words of `bits` that have paths. Returns false if the plug-in failed.
+  bool declares_fork_safety() const;
+  /// Call it in each forked copy. Throws InputError if the plug-in fails.
+  void reinitialize_after_fork();
+  /// Overwrites `bits`. Returns false if the plug-in failed.
   [[nodiscard]] bool call_select(const talvik_event& event, PathBits& bits);
   /// The encoded products of the last successful call.
   const Bytes& get_products() const { return products_; }
@@ -49,6 +53,7 @@ class Selector {
   static int add_product(talvik_selection_output* output, const char* name, const void* data,
                          size_t size);
   int call_plugin(const talvik_event& event, PathBits& bits);
+  std::string_view get_plugin_error() const;
 
   SelectionPlugin plugin_;
   PluginInstance instance_;

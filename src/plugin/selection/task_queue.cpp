@@ -10,8 +10,9 @@ void TaskQueue::write_position(uint32_t position, TaskIndex task) {
   cells_[position % kCapacity].store({position, task, kUnclaimed}, std::memory_order_release);
 }
 
-void TaskQueue::publish_tasks(uint32_t end_position) {
-  wake_consumers(end_position - end_position_.exchange(end_position));
+void TaskQueue::publish_tasks(uint32_t first_position, uint32_t end_position) {
+  end_position_ = end_position;
+  wake_consumers(end_position - first_position);
 }
 
 // std::atomic::wait is private to one process, so the futex is used directly.
@@ -23,9 +24,9 @@ bool TaskQueue::withdraw_task(uint32_t position) {
   return set_owner(position, kWithdrawn).has_value();
 }
 
-std::optional<SlotIndex> TaskQueue::find_owner(uint32_t position) const {
-  const SlotIndex owner = cells_[position % kCapacity].load().owner;
-  return owner < kWithdrawn ? std::optional(owner) : std::nullopt;
+SlotIndex TaskQueue::get_owner(uint32_t position, TaskIndex task) const {
+  const Cell cell = cells_[position % kCapacity];
+  return cell.position == position && cell.task == task ? cell.owner : kWithdrawn;
 }
 
 std::optional<TaskIndex> TaskQueue::claim_task(SlotIndex slot) {

@@ -7,21 +7,49 @@
 
 namespace talvik {
 
-enum class TaskState : uint8_t { kQueued, kRunning, kCrashed, kDone, kFailed };
+/// The values differ in every byte, so a stray write is unlikely to turn one into another.
+enum class TaskState : uint32_t {
+  kQueued = 0x1b2d4e87,
+  kClaimed = 0x2d4e871b,  ///< It may wait for an exclusive task of the same process.
+  kRunning = 0x4e871b2d,
+  kCrashed = 0x871b2d4e,
+  kDone = 0xe4d2b178,
+};
 
-/// One attempt to select one event.
-struct alignas(64) Task {
+struct TaskInput {
   EventNumber event;
   uint64_t location_offset;  ///< Of the FragmentLocation of source 0, in event memory.
   uint32_t location_stride;  ///< In FragmentLocation entries, between two sources.
   uint32_t source_count;
   RunNumber run;
-  bool is_exclusive;  ///< No other task may run in its process meanwhile.
-  std::atomic<TaskState> state;
-  Duration selection_time;  ///< Valid in states kDone and kFailed.
-  /// Valid in state kDone. The products are in the product file, at get_products_offset.
-  uint64_t products_size;
+  uint32_t is_exclusive;  ///< If 1, no other task may run in its process meanwhile.
+
+  uint32_t compute_checksum() const { return compute_crc32c(view_object(*this)); }
+};
+
+struct TaskResult {
+  Duration selection_time;
+  uint32_t is_failed;
+  uint32_t products_size;  ///< The products are in the product file, at get_products_offset.
   PathBits path_bits;
+
+  /// Returns the size of a result without the words of `path_bits` that have no path.
+  static size_t get_size(size_t path_count) {
+    return offsetof(TaskResult, path_bits) + sizeof(uint64_t) * count_path_words(path_count);
+  }
+  uint32_t compute_checksum(size_t path_count, ByteView products, uint32_t input_checksum) const {
+    return compute_crc32c(
+        products, compute_crc32c(view_object(*this).first(get_size(path_count)), input_checksum));
+  }
+};
+
+/// One attempt to select one event. Each side copies what the other wrote, and checks the copy.
+struct alignas(64) Task {
+  TaskInput input;
+  uint32_t input_checksum;
+  std::atomic<TaskState> state;
+  uint32_t result_checksum;  ///< This and `result` are valid in state kDone.
+  TaskResult result;
 };
 
 using TaskIndex = uint16_t;
@@ -37,18 +65,24 @@ constexpr off_t get_products_offset(TaskIndex task) {
 class TaskQueue {
  public:
   static constexpr uint32_t kCapacity = 2048;
+  static constexpr SlotIndex kUnclaimed = UINT16_MAX;
+  static constexpr SlotIndex kWithdrawn = UINT16_MAX - 1;
 
   Task& get_task(TaskIndex index) { return tasks_[index % kCapacity]; }
 
   /// Writes `task` at `position`, once the position kCapacity before it is claimed or withdrawn.
   void write_position(uint32_t position, TaskIndex task);
-  /// Publishes the positions before `end_position`, and wakes a consumer for each new one.
-  void publish_tasks(uint32_t end_position);
+  /// Publishes [first_position, end_position), and wakes a consumer for each position.
+  void publish_tasks(uint32_t first_position, uint32_t end_position);
   void wake_consumers(uint32_t count);
   /// Returns false if a consumer has claimed the position.
   [[nodiscard]] bool withdraw_task(uint32_t position);
-  /// Returns the slot that has claimed the position.
-  std::optional<SlotIndex> find_owner(uint32_t position) const;
+  /// Returns the slot that has claimed `position`, or kUnclaimed. Returns kWithdrawn if the
+  /// position does not hold `task`.
+  SlotIndex get_owner(uint32_t position, TaskIndex task) const;
+  uint32_t get_end_position() const { return end_position_; }
+  /// Each earlier position is claimed or withdrawn.
+  uint32_t get_claim_position() const { return claim_position_; }
 
   /// Returns `std::nullopt` if the queue is empty.
   std::optional<TaskIndex> claim_task(SlotIndex slot);
@@ -56,10 +90,10 @@ class TaskQueue {
   void wait_for_task();
 
   /// Set by the consumer that notifies the producer, which clears it before it collects results.
-  std::atomic<bool> is_notified;
+  std::atomic<uint8_t> is_notified;
   /// While set, the producer collects results periodically. Only a consumer that finds the queue
   /// empty notifies it, and clears this.
-  std::atomic<bool> is_polled;
+  std::atomic<uint8_t> is_polled;
 
  private:
   struct alignas(8) Cell {
@@ -67,14 +101,12 @@ class TaskQueue {
     TaskIndex task;
     SlotIndex owner;
   };
-  static constexpr SlotIndex kUnclaimed = UINT16_MAX;
-  static constexpr SlotIndex kWithdrawn = UINT16_MAX - 1;
   static_assert(std::atomic<Cell>::is_always_lock_free);
 
   std::optional<TaskIndex> set_owner(uint32_t position, SlotIndex owner);
 
-  std::atomic<uint32_t> end_position_;    // Also the futex on which consumers wait.
-  std::atomic<uint32_t> claim_position_;  // Each earlier position is claimed or withdrawn.
+  std::atomic<uint32_t> end_position_;  // Also the futex on which consumers wait.
+  std::atomic<uint32_t> claim_position_;
   std::array<std::atomic<Cell>, kCapacity> cells_;
   std::array<Task, kCapacity> tasks_;
 };

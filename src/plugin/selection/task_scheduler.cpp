@@ -6,7 +6,6 @@
 
 #include <numeric>
 
-#include "base/assert.h"
 #include "base/log.h"
 
 namespace talvik {
@@ -17,8 +16,18 @@ constexpr int kMaxCrashCount = 2;
 constexpr int kMaxInterruptionCount = 3;
 // Added to the timeout of a worker's first event, until one of those has succeeded.
 constexpr Duration kInitializationTimeout = 10s;
+// A worker marks its task within a few instructions of claiming the position.
+constexpr Duration kClaimTimeout = 2s;
 // Larger products do not keep their pages.
 constexpr size_t kMaxResidentProductsSize = 64 << 10;
+
+bool has_started(TaskState state) {
+  return state == TaskState::kRunning || state == TaskState::kCrashed;
+}
+
+bool is_unfinished(TaskState state) {
+  return state == TaskState::kQueued || state == TaskState::kClaimed || has_started(state);
+}
 
 }  // namespace
 
@@ -41,6 +50,7 @@ TaskScheduler::~TaskScheduler() {
 }
 
 void TaskScheduler::add_job(const std::shared_ptr<SubmittedJob>& job) {
+  find_claimed_tasks();  // An earlier corruption must not fail these events.
   for (const uint32_t index : job->request.event_indices) waiting_.push_back({job, index});
   dispatch_tasks();
 }
@@ -73,6 +83,7 @@ void TaskScheduler::withdraw_events(const std::function<bool(const Event&)>& pre
 }
 
 void TaskScheduler::dispatch_tasks() {
+  if (is_corrupt_) return;
   const uint32_t first_position = end_position_;
   for (; !waiting_.empty() && !free_tasks_.empty() &&
          (queued_.empty() || end_position_ - queued_.front().position < TaskQueue::kCapacity);
@@ -83,69 +94,93 @@ void TaskScheduler::dispatch_tasks() {
     event.running_time.reset();
     const SelectionJob& job = event.job->request;
     Task& task = queue_.get_task(event.task);
-    task.event = job.first_event + event.index;
-    task.location_offset = job.table_offset + event.index * sizeof(FragmentLocation);
-    task.location_stride = job.event_count;
-    task.source_count = job.source_count;
-    task.run = job.run;
-    task.is_exclusive =
-        event.crash_count > 0 || event.interruption_count + 1 == kMaxInterruptionCount;
+    const TaskInput input{
+        .event = job.first_event + event.index,
+        .location_offset = job.table_offset + event.index * sizeof(FragmentLocation),
+        .location_stride = job.event_count,
+        .source_count = job.source_count,
+        .run = job.run,
+        .is_exclusive =
+            event.crash_count > 0 || event.interruption_count + 1 == kMaxInterruptionCount ? 1U
+                                                                                           : 0U};
+    task.input = input;
+    task.input_checksum = event.input_checksum = input.compute_checksum();
     task.state.store(TaskState::kQueued, std::memory_order_relaxed);
     queue_.write_position(event.position, event.task);
   }
-  if (end_position_ != first_position) queue_.publish_tasks(end_position_);
+  if (end_position_ != first_position) queue_.publish_tasks(first_position, end_position_);
 }
 
 void TaskScheduler::find_claimed_tasks() {
+  const uint32_t previous_distance = end_position_ - claim_position_;
+  claim_position_ = queue_.get_claim_position();
+  const uint32_t claim_distance = end_position_ - claim_position_;
+  if (queue_.get_end_position() != end_position_ || claim_distance > previous_distance)
+    return handle_corruption();
   for (; !queued_.empty(); queued_.pop_front()) {
-    const std::optional<SlotIndex> slot = queue_.find_owner(queued_.front().position);
-    if (!slot) return;
-    TALVIK_ASSERT(*slot < has_claimed_.size(), "the selection overwrote the task queue: slot={}",
-                  *slot);
+    const uint32_t position = queued_.front().position;
+    const SlotIndex slot = queue_.get_owner(position, queued_.front().task);
+    if (slot == TaskQueue::kUnclaimed && end_position_ - position <= claim_distance) return;
+    if (slot >= has_claimed_.size()) return handle_corruption();
     Event& event = claimed_.emplace_back(std::move(queued_.front()));
-    event.slot = *slot;
-    event.is_first_of_worker = !has_claimed_[*slot];
-    has_claimed_[*slot] = true;
+    event.slot = slot;
+    event.is_first_of_worker = !has_claimed_[slot];
+    has_claimed_[slot] = true;
   }
 }
 
+// Which event caused it is unknown. Abandoning that one would corrupt the next filter's queue.
+void TaskScheduler::handle_corruption() {
+  is_corrupt_ = true;
+  claimed_.insert(claimed_.end(), queued_.begin(), queued_.end());
+  queued_.clear();
+  for (const Event& event : std::exchange(claimed_, {}))
+    fail_event(event, "the selection has overwritten the task queue");
+}
+
 size_t TaskScheduler::collect_verdicts(bool is_polled) {
-  queue_.is_polled = is_polled;
-  queue_.is_notified = false;
+  queue_.is_polled = is_polled ? 1 : 0;
+  queue_.is_notified = 0;
   find_claimed_tasks();
   const size_t verdict_count = std::erase_if(claimed_, [this](const Event& event) {
-    const Task& task = queue_.get_task(event.task);
-    if (task.state < TaskState::kDone) return false;
-    Verdict verdict = read_verdict(event.task);
-    if (event.is_first_of_worker && !verdict.error) {
-      max_first_event_time_ = std::max(max_first_event_time_.value_or(0ns), task.selection_time);
+    const TaskState state = queue_.get_task(event.task).state;
+    if (is_unfinished(state)) return false;
+    std::optional<EventResult> result =
+        state == TaskState::kDone ? read_result(event) : std::nullopt;
+    is_corrupt_ |= !result;
+    if (!result) return false;
+    if (event.is_first_of_worker && !result->verdict.error) {
+      max_first_event_time_ = std::max(max_first_event_time_.value_or(0ns), result->selection_time);
     }
-    results_.add_result(event.job, {event.index, std::move(verdict), false, task.selection_time});
+    results_.add_result(event.job, std::move(*result));
     free_tasks_.push_back(event.task);
     return true;
   });
+  if (is_corrupt_) handle_corruption();
   dispatch_tasks();
   return verdict_count;
 }
 
-// The plug-in could write to all of this, so it is validated again.
-Verdict TaskScheduler::read_verdict(TaskIndex index) {
-  const Task& task = queue_.get_task(index);
-  const size_t size = task.products_size;
-  if (task.state != TaskState::kDone || size > kMaxProductsSize) return {.error = true};
-  Verdict verdict{.fired_paths = list_fired_paths(task.path_bits, path_count_),
-                  .products = Bytes(size)};
-  if (!is_valid_path_list(verdict.fired_paths, 0, path_count_)) return {.error = true};
-  if (size == 0) return verdict;
-  const off_t offset = get_products_offset(index);
-  const ssize_t read_size = pread(product_file_.get(), verdict.products.data(), size, offset);
-  if (size > kMaxResidentProductsSize) {
+std::optional<EventResult> TaskScheduler::read_result(const Event& event) {
+  const Task& task = queue_.get_task(event.task);
+  TaskResult result{};
+  std::memcpy(&result, &task.result, TaskResult::get_size(path_count_));
+  if (result.products_size > kMaxProductsSize) return std::nullopt;
+  Bytes products(result.products_size);
+  const off_t offset = get_products_offset(event.task);
+  if (!products.empty() &&
+      pread(product_file_.get(), products.data(), products.size(), offset) != std::ssize(products))
+    return std::nullopt;
+  if (products.size() > kMaxResidentProductsSize) {
     fallocate(product_file_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset,
               kMaxProductsSize);
   }
-  if (read_size != std::ssize(verdict.products) || !parse_products(verdict.products))
-    return {.error = true};
-  return verdict;
+  if (task.result_checksum != result.compute_checksum(path_count_, products, event.input_checksum))
+    return std::nullopt;
+  Verdict verdict{.error = true};
+  if (result.is_failed == 0)
+    verdict = {list_fired_paths(result.path_bits, path_count_), std::move(products)};
+  return EventResult{event.index, std::move(verdict), false, result.selection_time};
 }
 
 // A selection may initialize itself in its first event. If no first event ever ends, the selection
@@ -163,7 +198,9 @@ std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
   std::vector<SlotIndex> slots;
   for (Event& event : claimed_) {
     const TaskState state = queue_.get_task(event.task).state;
-    if (state != TaskState::kRunning && state != TaskState::kCrashed) continue;
+    if (state == TaskState::kQueued && (event.claim_time += interval) > kClaimTimeout)
+      slots.push_back(event.slot);
+    if (!has_started(state)) continue;
     // The task may have started just now, so its first interval does not count.
     event.running_time = event.running_time ? *event.running_time + interval : 0ns;
     event.is_timed_out |= event.running_time >= get_timeout(event);
@@ -179,16 +216,16 @@ void TaskScheduler::recover_tasks(SlotRange slots, const WorkerExit& exit, bool 
                             [&](const Event& event) { return !slots.contains(event.slot); });
   for (Event& event : std::span(first_lost, claimed_.end())) {
     const Task& task = queue_.get_task(event.task);
-    const bool has_started = task.state != TaskState::kQueued;
-    const bool was_alone = slots.count == 1 || task.is_exclusive;
+    const TaskState state = task.state;
+    const bool was_alone = slots.count == 1 || task.input.is_exclusive != 0;
     const bool has_crashed =
-        task.state == TaskState::kCrashed || (has_started && was_alone && !exit.is_external);
+        state == TaskState::kCrashed || (has_started(state) && was_alone && !exit.is_external);
     free_tasks_.push_back(event.task);
     if (event.is_timed_out) {
       if (event.is_first_of_worker) ++first_event_timeout_count_;
       fail_event(event, "it exceeded selection.timeout");
     } else if ((has_crashed && (++event.crash_count == kMaxCrashCount || !retries_crash)) ||
-               (has_started && ++event.interruption_count == kMaxInterruptionCount)) {
+               (has_started(state) && ++event.interruption_count == kMaxInterruptionCount)) {
       fail_event(event, "its worker ended with " + exit.description);
     } else {
       waiting_.push_front(std::move(event));

@@ -46,6 +46,9 @@ class TaskScheduler {
   /// Fails or requeues the tasks of a worker that has ended. An event that crashed it for the first
   /// time is requeued only if `retries_crash`.
   void recover_tasks(SlotRange slots, const WorkerExit& exit, bool retries_crash);
+  /// True once the queue has held a value that neither side writes. The events that were in it have
+  /// failed, and all others are abandoned. The workers and the scheduler must be replaced.
+  bool is_corrupt() const { return is_corrupt_; }
   bool has_queued_events() const { return !queued_.empty(); }
   bool is_idle() const { return waiting_.empty() && queued_.empty() && claimed_.empty(); }
 
@@ -58,16 +61,20 @@ class TaskScheduler {
     // The other members describe the current attempt.
     TaskIndex task = 0;
     uint32_t position = 0;
+    uint32_t input_checksum = 0;
     SlotIndex slot = 0;
     bool is_first_of_worker = false;
     bool is_timed_out = false;
+    Duration claim_time{};  // For which its position had an owner, and its task was still queued.
     std::optional<Duration> running_time;  // Since the first charge that found it running.
   };
 
   void withdraw_events(const std::function<bool(const Event&)>& predicate);
   void dispatch_tasks();
   void find_claimed_tasks();
-  Verdict read_verdict(TaskIndex index);
+  /// Returns `std::nullopt` if the result is corrupt.
+  std::optional<EventResult> read_result(const Event& event);
+  void handle_corruption();
   Duration get_timeout(const Event& event) const;
   void fail_event(const Event& event, std::string_view reason);
   void abandon_event(const Event& event);
@@ -83,6 +90,8 @@ class TaskScheduler {
   std::vector<Event> claimed_;
   std::vector<TaskIndex> free_tasks_;
   uint32_t end_position_ = 0;
+  uint32_t claim_position_ = 0;  // The queue's, when it was last read.
+  bool is_corrupt_ = false;
   std::vector<bool> has_claimed_;  // By slot: its present worker has claimed a task.
   std::optional<Duration> max_first_event_time_;
   uint64_t first_event_timeout_count_ = 0;

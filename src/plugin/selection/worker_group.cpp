@@ -28,8 +28,10 @@ WorkerGroup::WorkerGroup(WorkerEnvironment& environment, RequestedSelection requ
   start_processes();
 }
 
+WorkerGroup::~WorkerGroup() { end_processes(); }
+
 // Large processes take long to exit, and another selection may be in a run meanwhile.
-WorkerGroup::~WorkerGroup() {
+void WorkerGroup::end_processes() {
   for (const Process& process : processes_) {
     environment_.loop.unwatch(process.get_descriptor());
     if (start_method_ != WorkerStart::kFork || !process.is_ready) process.kill_process();
@@ -38,7 +40,7 @@ WorkerGroup::~WorkerGroup() {
     return cleanup.wait_for(0s) != std::future_status::timeout;
   });
   environment_.cleanups.push_back(std::async(
-      [processes = std::move(processes_), search = std::move(library_search_)]() mutable {
+      [processes = std::exchange(processes_, {}), search = std::move(library_search_)]() mutable {
         for (const Process& process : processes) process.request_exit(kExitTimeout);
         processes.clear();
         search = {};
@@ -51,7 +53,10 @@ SelectionState WorkerGroup::get_state() const {
 }
 
 uint32_t WorkerGroup::get_slot_count() const {
-  return has_filled_slots_ ? settings_.slots - vacant_slots_.size() * settings_.worker_threads : 0;
+  if (!has_filled_slots_) return 0;
+  // A fork takes milliseconds, so its slot counts unless the last start has failed.
+  return settings_.slots - vacant_slots_.size() * settings_.worker_threads -
+         (error_.empty() ? 0 : pending_forks_.size());
 }
 
 uint64_t WorkerGroup::get_memory_size() const {
@@ -61,13 +66,24 @@ uint64_t WorkerGroup::get_memory_size() const {
 }
 
 bool WorkerGroup::needs_checks() const {
-  return !scheduler_->is_idle() || !vacant_slots_.empty() ||
-         processes_.size() < get_target_process_count() ||
+  return !scheduler_->is_idle() || scheduler_->is_corrupt() || !vacant_slots_.empty() ||
+         !pending_forks_.empty() || processes_.size() < get_target_process_count() ||
          !std::ranges::all_of(processes_, &Process::is_ready);
 }
 
 void WorkerGroup::check_workers(Duration interval) {
-  const std::vector<SlotIndex> timed_out_slots = scheduler_->charge_running_time(interval);
+  if (scheduler_->is_corrupt()) {
+    spdlog::error("restarting the selection: it has overwritten the task queue");
+    environment_.lost_worker_count += get_slot_count() / settings_.worker_threads;
+    end_processes();
+    reset_slots();
+  }
+  std::vector<SlotIndex> timed_out_slots = scheduler_->charge_running_time(interval);
+  for (auto& [slot, fork] : pending_forks_) {
+    if ((fork.start_time += interval) <= settings_.create_timeout) continue;
+    fork.error = describe_start_timeout("reinitialize_after_fork");
+    timed_out_slots.push_back(slot);
+  }
   for (auto next = processes_.begin(); next != processes_.end();) {
     Process& process = *next++;
     for (const SlotIndex slot : timed_out_slots) {
@@ -76,9 +92,7 @@ void WorkerGroup::check_workers(Duration interval) {
       if (process.slots.contains(slot)) process.kill_process();
     }
     if (!process.is_ready && (process.start_time += interval) > settings_.create_timeout) {
-      process.start_error = fmt::format(
-          "the plug-in did not return from create within selection.create_timeout = {} s",
-          to_seconds(settings_.create_timeout));
+      process.start_error = describe_start_timeout("create");
       process.kill_process();
     }
     const WorkerProcess::Condition condition = process.get_condition();
@@ -93,6 +107,11 @@ void WorkerGroup::check_workers(Duration interval) {
   remaining_fork_count_ = kMaxForksPerSlotAndCheck * settings_.slots;
   start_processes();
   fill_slots();
+}
+
+std::string WorkerGroup::describe_start_timeout(std::string_view function_name) const {
+  return fmt::format("the plug-in did not return from {} within selection.create_timeout = {} s",
+                     function_name, to_seconds(settings_.create_timeout));
 }
 
 // Returns false while another thread reads the library.
@@ -146,15 +165,20 @@ void WorkerGroup::fill_slots() {
       vacant_slots_.pop_back();
       if (!process.send_message({WorkerMessage::kRunSlots, process.slots.first}))
         process.kill_process();
-    } else if (has_filled_slots_) {
-      for (; !vacant_slots_.empty() && remaining_fork_count_ > 0 &&
-             process.send_message({WorkerMessage::kForkSlots, vacant_slots_.back(), 1});
-           --remaining_fork_count_) {
-        vacant_slots_.pop_back();
-      }
+    } else {
+      fork_workers(process);
     }
   }
-  has_filled_slots_ |= vacant_slots_.empty();
+  has_filled_slots_ |= vacant_slots_.empty() && pending_forks_.empty();
+}
+
+void WorkerGroup::fork_workers(const Process& parent) {
+  for (; !vacant_slots_.empty() && remaining_fork_count_ > 0 && retry_delay_ == 0ns &&
+         parent.send_message({WorkerMessage::kForkSlots, vacant_slots_.back(), 1});
+       --remaining_fork_count_) {
+    pending_forks_.try_emplace(vacant_slots_.back());
+    vacant_slots_.pop_back();
+  }
 }
 
 void WorkerGroup::handle_messages(Process& process, bool has_exited) {
@@ -162,17 +186,35 @@ void WorkerGroup::handle_messages(Process& process, bool has_exited) {
   has_exited |= !process.read_messages(messages);
   for (const WorkerMessage& message : messages) {
     if (message.kind == WorkerMessage::kStartReport) handle_start_report(process);
-    if (message.kind == WorkerMessage::kSlotsForked) {
-      vacant_slots_.clear();
-      has_filled_slots_ = true;
-    }
     if (message.kind == WorkerMessage::kMemory) process.memory_size = message.value;
-    if (message.kind == WorkerMessage::kSlotEnded && message.first_slot < settings_.slots) {
-      handle_lost_worker({message.first_slot, 1},
-                         describe_wait_status(static_cast<int>(message.value)));
-    }
+    if (message.kind == WorkerMessage::kSlotStarted || message.kind == WorkerMessage::kSlotEnded)
+      handle_slot_message(message);
   }
   if (has_exited) handle_exit(process);
+}
+
+void WorkerGroup::handle_slot_message(const WorkerMessage& message) {
+  const SlotIndex slot = message.first_slot;
+  if (slot >= settings_.slots || std::ranges::count(vacant_slots_, slot) > 0) return;
+  const auto fork = pending_forks_.find(slot);
+  if (message.kind == WorkerMessage::kSlotEnded) {
+    const WorkerExit exit = describe_wait_status(static_cast<int>(message.value));
+    const auto ended = pending_forks_.extract(slot);
+    if (!ended || (ended.mapped().error.empty() && exit.is_external))
+      return handle_lost_worker({slot, 1}, exit);
+    vacant_slots_.push_back(slot);
+    handle_start_failure(!ended.mapped().error.empty()
+                             ? ended.mapped().error
+                             : "a selection worker ended with " + exit.description +
+                                   " in its fork or in reinitialize_after_fork");
+  } else if (fork != pending_forks_.end() && message.error[0] != '\0') {
+    fork->second.error = message.error.data();
+  } else {
+    pending_forks_.erase(slot);
+    if (!vacant_slots_.empty()) return;
+    error_.clear();
+    retry_interval_ = {};
+  }
 }
 
 void WorkerGroup::handle_start_report(Process& process) {
@@ -194,15 +236,16 @@ void WorkerGroup::handle_start_report(Process& process) {
   scheduler_->set_path_count(description_.path_names.size());
   error_.clear();
   retry_interval_ = {};
-  if (start_method_ == WorkerStart::kAuto && !report.fork_obstacle.empty()) {
+  if (start_method_ == WorkerStart::kAuto && !report.spawn_reason.empty()) {
     start_method_ = WorkerStart::kSpawn;
     spdlog::info("each worker runs create, with {} spares, because plug-in {} cannot be forked: {}",
-                 settings_.spare_workers, description_.name, report.fork_obstacle);
+                 settings_.spare_workers, description_.name, report.spawn_reason);
   }
   if (start_method_ == WorkerStart::kSpawn) return;
   start_method_ = WorkerStart::kFork;
   const auto slot_count = static_cast<SlotIndex>(settings_.slots);
   if (!process.send_message({WorkerMessage::kForkSlots, 0, slot_count})) process.kill_process();
+  for (const SlotIndex slot : std::exchange(vacant_slots_, {})) pending_forks_.try_emplace(slot);
 }
 
 void WorkerGroup::handle_exit(Process& process) {
@@ -238,7 +281,8 @@ void WorkerGroup::handle_lost_worker(SlotRange slots, const WorkerExit& exit) {
 
 void WorkerGroup::handle_start_failure(std::string error) {
   error.resize(std::min(error.size(), kMaxErrorSize));
-  if (!has_filled_slots_ && std::ranges::any_of(processes_, &Process::is_ready)) {
+  if (start_method_ == WorkerStart::kSpawn && !has_filled_slots_ &&
+      std::ranges::any_of(processes_, &Process::is_ready)) {
     error += " (another worker has started; if only one process can, see selection.worker_threads)";
   }
   if (error != error_) spdlog::error("cannot start the selection: {}", error);
@@ -252,6 +296,7 @@ void WorkerGroup::handle_start_failure(std::string error) {
 void WorkerGroup::reset_slots() {
   scheduler_.emplace(settings_.slots, settings_.timeout, environment_.results);
   has_filled_slots_ = false;
+  pending_forks_.clear();
   vacant_slots_.clear();
   for (uint32_t slot = 0; slot < settings_.slots; slot += settings_.worker_threads)
     vacant_slots_.push_back(slot);

@@ -2,6 +2,7 @@
 
 #include <future>
 #include <list>
+#include <map>
 
 #include "config/selection_config.h"
 #include "plugin/selection/library_store.h"
@@ -25,7 +26,7 @@ struct WorkerEnvironment {
   std::vector<std::future<void>> cleanups;  ///< They wait for the processes of destroyed groups.
 };
 
-/// Keeps a worker in each slot of one selection. If the initialized selection can be forked, one
+/// Keeps a worker in each slot of one selection. If the selection is safe to fork, one
 /// process runs `create`, and each worker is a copy of it. Otherwise each worker runs `create`, and
 /// spare ones wait to replace those that end. A start that fails is repeated, with back-off.
 class WorkerGroup {
@@ -58,11 +59,21 @@ class WorkerGroup {
     uint64_t memory_size = 0;
   };
 
+  /// A forked worker that has not returned from reinitialize_after_fork, or has failed in it.
+  struct PendingFork {
+    Duration start_time{};
+    std::string error;
+  };
+
   bool load_library();
   size_t get_target_process_count() const;
   void start_processes();
   void fill_slots();
+  void fork_workers(const Process& parent);
+  std::string describe_start_timeout(std::string_view function_name) const;
+  void end_processes();
   void handle_messages(Process& process, bool has_exited);
+  void handle_slot_message(const WorkerMessage& message);
   void handle_start_report(Process& process);
   void handle_exit(Process& process);
   void handle_lost_worker(SlotRange slots, const WorkerExit& exit);
@@ -81,7 +92,8 @@ class WorkerGroup {
   SelectionDescription description_;
   uint64_t description_id_ = 0;
   std::vector<SlotIndex> vacant_slots_;  // The first slot of each missing worker.
-  size_t remaining_fork_count_;          // Until the next check. It bounds a crash loop.
+  std::map<SlotIndex, PendingFork> pending_forks_;
+  size_t remaining_fork_count_;  // Until the next check. It bounds a crash loop.
   bool has_filled_slots_ = false;
   std::string error_;  // Of the last start, if it failed.
   Duration retry_interval_{};

@@ -103,6 +103,7 @@ bool WorkerProcess::read_messages(std::vector<WorkerMessage>& messages) {
     WorkerMessage message;
     const ssize_t size = read(socket_.get(), &message, sizeof message);
     if (size != sizeof message) return size < 0 && (errno == EAGAIN || errno == EINTR);
+    message.error.back() = '\0';
     messages.push_back(message);
   }
 }

@@ -29,8 +29,8 @@ struct WorkerSetup {
 struct StartReport {
   std::string error;  ///< If it is not empty, the other members are.
   SelectionDescription description;
-  std::string fork_obstacle;  ///< What a forked copy of the process would lack or share, if any.
-  TALVIK_FIELDS(error, description, fork_obstacle)
+  std::string spawn_reason;  ///< Why the process is not safe to fork. Empty if it is.
+  TALVIK_FIELDS(error, description, spawn_reason)
 };
 
 struct WorkerMessage {
@@ -41,7 +41,7 @@ struct WorkerMessage {
     kKillSlot,   ///< Kill the process of `first_slot`.
     // From the worker.
     kStartReport,
-    kSlotsForked,  ///< It has carried out its first kForkSlots.
+    kSlotStarted,  ///< The forked process of `first_slot` is ready, unless `error` has a text.
     kSlotEnded,    ///< The process of `first_slot` has ended with the wait status `value`.
     kMemory,       ///< It and its forked processes use `value` bytes.
   };
@@ -49,6 +49,7 @@ struct WorkerMessage {
   SlotIndex first_slot = 0;
   SlotIndex slot_count = 0;
   uint64_t value = 0;
+  std::array<char, 368> error{};  ///< NUL-terminated.
 };
 
 /// Returns false if the socket is closed, or non-blocking and full.

@@ -71,7 +71,7 @@ std::set<int> ForkSafety::list_new_descriptors() const {
   return descriptors;
 }
 
-std::string ForkSafety::find_obstacle() const {
+std::string ForkSafety::find_exclusive_resource() const {
   if (std::distance(fs::directory_iterator("/proc/self/task"), {}) > 1) return "it has a thread";
   if (siginfo_t child{}; waitid(P_ALL, 0, &child, WEXITED | WNOHANG | WNOWAIT) == 0)
     return "it has a child process";

@@ -14,7 +14,7 @@ class ForkSafety {
   /// Describes something acquired since then that a copy would lack (a thread, child or timer), or
   /// would share with other copies (a socket, device, written file or shared mapping). Returns an
   /// empty string if there is none.
-  std::string find_obstacle() const;
+  std::string find_exclusive_resource() const;
   /// Gives a forked process its own offset in each file that the plug-in has open for reading.
   /// Throws std::system_error on failure.
   void reopen_input_files() const;

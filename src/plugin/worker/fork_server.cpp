@@ -70,7 +70,6 @@ class ForkServer {
     workers_[slot] = worker;
     if (worker > 0) return;
     exit_with_parent(parent_id);
-    close(kSocketDescriptor);
     sigaction(SIGCHLD, &plugin_action_, nullptr);
     sigprocmask(SIG_SETMASK, &plugin_mask_, nullptr);
     run_slot_(slot);
@@ -109,7 +108,6 @@ void run_fork_server(const WorkerMessage& first_command,
                      const std::function<void(SlotIndex)>& run_slot) {
   ForkServer server(run_slot);
   server.handle_command(first_command);
-  send_worker_message(kSocketDescriptor, {WorkerMessage::kSlotsForked});
   server.wait_for_command();
   for (WorkerMessage command; read_command(command); server.wait_for_command())
     server.handle_command(command);

@@ -59,15 +59,15 @@ class Worker {
       std::thread(&Worker::run_thread, this, index, std::move(creation), first_slot_).detach();
       result.get();
     }
-    return {{}, selector_.get_description(), fork_safety_.find_obstacle()};
+    return {{},
+            selector_.get_description(),
+            selector_.declares_fork_safety() ? fork_safety_.find_exclusive_resource()
+                                             : "it has no reinitialize_after_fork"};
   }
 
   void run_command(const WorkerMessage& command) {
     if (command.kind == WorkerMessage::kForkSlots) {
-      return run_fork_server(command, [this](SlotIndex slot) {
-        fork_safety_.reopen_input_files();
-        runner_.run_slot(slot, selector_);
-      });
+      return run_fork_server(command, [this](SlotIndex slot) { run_forked_slot(slot); });
     }
     first_slot_promise_.set_value(command.first_slot);
     std::thread([] {
@@ -78,6 +78,20 @@ class Worker {
   }
 
  private:
+  void run_forked_slot(SlotIndex slot) {
+    WorkerMessage message{WorkerMessage::kSlotStarted, slot, 1};
+    try {
+      fork_safety_.reopen_input_files();
+      selector_.reinitialize_after_fork();
+    } catch (const std::exception& error) {
+      fmt::format_to_n(message.error.data(), message.error.size() - 1, "after the fork: {}",
+                       error.what());
+    }
+    send_worker_message(kSocketDescriptor, message);
+    close(kSocketDescriptor);
+    if (message.error[0] == '\0') runner_.run_slot(slot, selector_);
+  }
+
   void run_thread(uint32_t index, std::promise<void> creation,
                   const std::shared_future<SlotIndex>& first_slot) {
     std::optional<Selector> selector;

@@ -2,12 +2,17 @@
 
 #include <fmt/core.h>
 #include <sys/eventfd.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
 
 namespace talvik {
 namespace {
+
+// The two mprotect calls for an event take up to 10 us, so this keeps them within 1% of a slot.
+constexpr Duration kProtectionInterval = 1ms;
+constexpr Duration kProtectionBurst = 1s;
 
 thread_local Task* running_task = nullptr;
 
@@ -25,7 +30,9 @@ void notify_filter() { eventfd_write(kNotificationDescriptor, 1); }
 SlotRunner::SlotRunner(uint32_t thread_count)
     : queue_memory_(FileDescriptor(kQueueDescriptor), SharedMemory::Access::kReadWrite),
       event_memory_(FileDescriptor(kEventMemoryDescriptor), SharedMemory::Access::kReadOnly),
-      queue_(*reinterpret_cast<TaskQueue*>(queue_memory_.get_bytes().data())) {
+      queue_(*reinterpret_cast<TaskQueue*>(queue_memory_.get_bytes().data())),
+      thread_count_(thread_count) {
+  protect_queue(PROT_READ);
   if (thread_count == 1) return;
   struct sigaction action {};
   action.sa_handler = handle_crash;
@@ -37,13 +44,14 @@ SlotRunner::SlotRunner(uint32_t thread_count)
 
 void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
   std::vector<talvik_fragment> fragments;
+  protect_queue(PROT_READ | PROT_WRITE);
   prefault_pages();
   while (true) {
     if (const std::optional<TaskIndex> task = queue_.claim_task(slot)) {
       run_task(*task, selector, fragments);
-      if (!queue_.is_polled && !queue_.is_notified.exchange(true)) notify_filter();
+      if (queue_.is_polled == 0 && queue_.is_notified.exchange(1) == 0) notify_filter();
     } else {
-      if (queue_.is_polled.exchange(false)) notify_filter();
+      if (queue_.is_polled.exchange(0) != 0) notify_filter();
       queue_.wait_for_task();
     }
   }
@@ -58,12 +66,32 @@ void SlotRunner::prefault_pages() {
   static_cast<void>(*static_cast<volatile uint8_t*>(event_memory_.get_bytes().data()));
 }
 
+// The queue is read-only while the plug-in runs, so a stray write crashes the worker that makes it.
+// Threads, which share one mapping, and events beyond the rate limit rely on the filter's checks.
+bool SlotRunner::acquire_protection(Time now) {
+  if (thread_count_ > 1 || protection_time_ > now + kProtectionBurst) return false;
+  protection_time_ = std::max(protection_time_, now) + kProtectionInterval;
+  return true;
+}
+
+void SlotRunner::protect_queue(int protection) const {
+  check_system_call(mprotect(&queue_, sizeof queue_, protection) == 0,
+                    "mprotect of the task queue");
+}
+
 void SlotRunner::run_task(TaskIndex index, Selector& selector,
                           std::vector<talvik_fragment>& fragments) {
   Task& task = queue_.get_task(index);
+  const TaskInput input = task.input;
+  const uint32_t input_checksum = input.compute_checksum();
+  if (input_checksum != task.input_checksum) {
+    task.state = TaskState{};  // The filter treats an unknown state as corruption.
+    return;
+  }
+  task.state.store(TaskState::kClaimed, std::memory_order_relaxed);
   std::unique_lock entry_lock(entry_mutex_);
-  const auto exclusive_lock =
-      task.is_exclusive ? std::unique_lock(task_mutex_) : std::unique_lock<std::shared_mutex>();
+  const auto exclusive_lock = input.is_exclusive != 0 ? std::unique_lock(task_mutex_)
+                                                      : std::unique_lock<std::shared_mutex>();
   const auto shared_lock =
       exclusive_lock ? std::shared_lock<std::shared_mutex>() : std::shared_lock(task_mutex_);
   entry_lock.unlock();
@@ -71,30 +99,40 @@ void SlotRunner::run_task(TaskIndex index, Selector& selector,
   const Time start_time = get_monotonic_time();
   task.state = TaskState::kRunning;
   running_task = &task;
-  const bool is_decided = selector.call_select(make_event(task, fragments), task.path_bits);
+  TaskResult result{};
+  const bool is_protected = acquire_protection(start_time);
+  if (is_protected) protect_queue(PROT_READ);
+  const bool is_decided = selector.call_select(make_event(input, fragments), result.path_bits);
+  if (is_protected) protect_queue(PROT_READ | PROT_WRITE);
   running_task = nullptr;
   std::string error = selector.get_last_error();
-  const Bytes& products = selector.get_products();
-  task.products_size = 0;
-  if (is_decided && !products.empty() &&
-      !list_fired_paths(task.path_bits, selector.get_description().path_names.size()).empty()) {
-    task.products_size = products.size();
+  const size_t path_count = selector.get_description().path_names.size();
+  ByteView products;
+  if (is_decided && !selector.get_products().empty() &&
+      !list_fired_paths(result.path_bits, path_count).empty()) {
+    products = selector.get_products();
     if (pwrite(kProductDescriptor, products.data(), products.size(), get_products_offset(index)) !=
         std::ssize(products)) {
+      products = {};
       error = fmt::format("cannot write its products: {}", std::strerror(errno));
     }
   }
   if (!error.empty()) {
     // Unlike fmt::print, fputs does not throw if the write fails.
-    std::fputs(fmt::format("selection_error on run={} event={}: {}\n", task.run, task.event, error)
-                   .c_str(),
-               stderr);
+    std::fputs(
+        fmt::format("selection_error on run={} event={}: {}\n", input.run, input.event, error)
+            .c_str(),
+        stderr);
   }
-  task.selection_time = get_monotonic_time() - start_time;
-  task.state = error.empty() ? TaskState::kDone : TaskState::kFailed;
+  result.selection_time = get_monotonic_time() - start_time;
+  result.is_failed = error.empty() ? 0 : 1;
+  result.products_size = products.size();
+  std::memcpy(&task.result, &result, TaskResult::get_size(path_count));
+  task.result_checksum = result.compute_checksum(path_count, products, input_checksum);
+  task.state = TaskState::kDone;
 }
 
-talvik_event SlotRunner::make_event(const Task& task,
+talvik_event SlotRunner::make_event(const TaskInput& task,
                                     std::vector<talvik_fragment>& fragments) const {
   const uint8_t* memory = event_memory_.get_bytes().data();
   const auto* location = reinterpret_cast<const FragmentLocation*>(memory + task.location_offset);

@@ -20,11 +20,15 @@ class SlotRunner {
  private:
   void prefault_pages();
   void run_task(TaskIndex index, Selector& selector, std::vector<talvik_fragment>& fragments);
-  talvik_event make_event(const Task& task, std::vector<talvik_fragment>& fragments) const;
+  bool acquire_protection(Time now);
+  void protect_queue(int protection) const;
+  talvik_event make_event(const TaskInput& task, std::vector<talvik_fragment>& fragments) const;
 
   SharedMemory queue_memory_;
   SharedMemory event_memory_;
   TaskQueue& queue_;
+  uint32_t thread_count_;
+  Time protection_time_;          // Each protected event advances it by kProtectionInterval.
   std::shared_mutex task_mutex_;  // An exclusive task holds it alone.
   std::mutex entry_mutex_;        // Keeps other tasks from starving an exclusive one.
 };

@@ -22,11 +22,10 @@ std::string get_select_error(const std::string& parameters) {
 }
 
 TEST(Selector, treat_undeclared_path_as_error) {
-  Selector selector = create_selector("scripted", R"({"directory": "/dev/null"})");
-  const std::array<uint8_t, 2> payload{0, 0b10000};
-  const talvik_fragment fragment{payload.data(), payload.size()};
-  EXPECT_TRUE(selector.select_event({0, 0, 1, 1, &fragment}).error);
-  EXPECT_EQ(selector.get_last_error(), "select fired path=4, but path_count=4");
+  setenv("TALVIK_TEST_CORRUPTION", "select.paths 0 16", 1);
+  Selector selector = create_selector("abi1_corrupting", "{}");
+  EXPECT_TRUE(selector.select_event({.event = 3}).error);
+  EXPECT_EQ(selector.get_last_error(), "select fired path=4, but path_count=2");
 }
 
 TEST(Selector, return_the_highest_path_and_products) {
