@@ -40,6 +40,8 @@ void read_costs(TableReader& table, CostModel& costs) {
   table.read_number("commit_ns_per_byte", costs.commit_ns_per_byte, 0, kMaxNsPerByte);
   table.read_duration("sync_time", costs.sync_time);
   table.read_number("disk_bytes_per_second", costs.disk_bytes_per_second, 1, 1e15);
+  table.read_size("io_thread_inbox_size", costs.io_thread_inbox_size, 0, 1 << 30);
+  table.read_boolean("trigger_hardware", costs.trigger_hardware);
   table.read_tables("machines", [&](TableReader& entry) {
     read_machine_group(entry, costs.machines.emplace_back());
   });

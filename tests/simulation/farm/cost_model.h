@@ -43,6 +43,9 @@ struct CostModel {
   Duration sync_time = 1500us;     ///< The mean of one sync.
   double disk_bytes_per_second = 1e9;
 
+  uint64_t io_thread_inbox_size = 128 << 10;  ///< As in src/transport/io_thread.cpp.
+  /// Poisson triggers at `trigger.rate` come from hardware, not from the generator.
+  bool trigger_hardware = false;
   std::vector<MachineGroup> machines;
 
   Duration get_message_time(Role role) const {

@@ -50,6 +50,10 @@ Farm::Farm(Config config, const FarmOptions& options)
       network_(simulator_, config_, options_.costs, machines_),
       log_(simulator_, options_.costs.commit_time) {
   network_.on_send = std::bind_front(&Farm::observe_message, this);
+  if (options_.costs.trigger_hardware) {
+    hardware_ =
+        std::make_unique<TriggerHardware>(simulator_, HardwareSettings{}, config_.trigger.rate);
+  }
   log_.write_ns_per_byte = options_.costs.commit_ns_per_byte;
   log_.on_request = [](const LogWrite&) {};
   log_.on_commit = std::bind_front(&Farm::observe_commit, this);
@@ -89,7 +93,8 @@ void Farm::start_node(NodeId node) {
                          return create_farm_disk_queue(context_, host.process,
                                                        host.disk.get_file_system(),
                                                        extra_sync_times_[node]);
-                       }});
+                       },
+                   .hardware = hardware_.get()});
   network_.handle_start(node);
 }
 

@@ -61,6 +61,7 @@ class Farm {
   FarmContext context_;
   FarmNetwork network_;
   LogModel log_;
+  std::unique_ptr<TriggerHardware> hardware_;
   std::map<NodeId, Duration> extra_sync_times_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   MessageCounts message_counts_;

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "simulation/farm/io_thread_model.h"
 #include "simulation/farm/tcp_stream.h"
 
 namespace talvik::simulation {
@@ -12,18 +13,6 @@ constexpr size_t kDatagramHeaderSize = 24;
 constexpr size_t kDatagramOverhead = kDatagramHeaderSize + 52;  // The fabric assumes TCP's headers.
 constexpr Duration kLinuxRetransmissionTimeout = 200ms;
 constexpr Duration kRedialDelay = 20ms;
-
-/// A thread that makes the system calls of some of a manager's connections.
-struct IoThreadModel {
-  Duration idle_time{};
-  Duration cpu_time{};
-
-  /// Returns the end of a system call of `duration` that is requested at `time`.
-  Duration run_call(Duration time, Duration duration) {
-    cpu_time += duration;
-    return idle_time = std::max(idle_time, time) + duration;
-  }
-};
 
 }  // namespace
 
@@ -82,13 +71,16 @@ class FarmNetwork::Channel final : public TcpStream {
   void handle_delivery() override {
     if (!has_message_below(get_delivered_offset()) || std::exchange(is_submitted_, true)) return;
     if (reader_ == nullptr) return process_.submit([this](Time) { receive_messages(); });
-    const Duration now = network_.simulator_.get_time();
-    const Duration read_time =
-        reader_->run_call(now, process_.scale_cpu_time(network_.costs_.receive_time));
-    network_.simulator_.schedule(read_time - now, [this] {
+    reader_->request_read(process_.scale_cpu_time(network_.costs_.receive_time), [this] {
       if (is_closed()) return;
       is_submitted_ = false;
-      process_.submit([this, offset = get_delivered_offset()](Time) { handle_messages(offset); });
+      const uint64_t offset = get_delivered_offset();
+      const auto size = static_cast<int64_t>(offset - std::exchange(read_offset_, offset));
+      reader_->change_inbox_size(size);
+      process_.submit([this, offset, size](Time) {
+        handle_messages(offset);
+        reader_->change_inbox_size(-size);
+      });
     });
   }
 
@@ -133,6 +125,7 @@ class FarmNetwork::Channel final : public TcpStream {
   std::list<Message> messages_;  // Unlike a deque, it allocates nothing while empty.
   uint64_t end_offset_ = 0;
   uint64_t flushed_offset_ = 0;
+  uint64_t read_offset_ = 0;  // Of `reader_`.
   bool is_submitted_ = false;
   bool is_deferred_ = false;
 };
@@ -199,7 +192,8 @@ class FarmNetwork::Port final : public Transport {
   Port(FarmNetwork& network, Process& process)
       : process(process),
         attachment(network.fabric_.get_attachment(process.get_id())),
-        io_threads(process.get_id().role == Role::kManager ? network.manager_io_thread_count_ : 0),
+        io_threads(process.get_id().role == Role::kManager ? network.manager_io_thread_count_ : 0,
+                   {network.simulator_, network.costs_.io_thread_inbox_size}),
         network_(network) {}
 
   Process& process;
@@ -354,7 +348,7 @@ void FarmNetwork::flush_output(NodeId node) { get_port(node).flush_channels(); }
 Duration FarmNetwork::get_io_thread_time(NodeId node) {
   Duration time{};
   for (const IoThreadModel& thread : get_port(node).io_threads) {
-    time = std::max(time, thread.cpu_time);
+    time = std::max(time, thread.get_cpu_time());
   }
   return time;
 }
@@ -369,6 +363,7 @@ void FarmNetwork::handle_start(NodeId node) {
 
 void FarmNetwork::handle_stop(NodeId node) {
   Port& port = get_port(node);
+  for (IoThreadModel& thread : port.io_threads) thread.clear_inbox();
   for (const auto& remote : ports_) {
     port.disconnect(remote->process.get_id());
     port.get_peer(remote->process.get_id()).is_announced = false;
