@@ -29,6 +29,8 @@ EventLoop::EventLoop()
 
 void EventLoop::watch(int descriptor, uint32_t epoll_events, Handler handler) {
   handlers_.resize(std::max<size_t>(handlers_.size(), descriptor + 1));
+  handled_times_.resize(handlers_.size());
+  handled_times_[descriptor] = get_monotonic_time();
   handlers_[descriptor] = std::make_unique<Handler>(std::move(handler));
   epoll_event event{epoll_events, {.fd = descriptor}};
   check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event) == 0, "epoll_ctl");
@@ -50,7 +52,9 @@ void EventLoop::post(Task task) {
   const std::lock_guard lock(task_mutex_);
   tasks_.push_back(std::move(task));
   has_tasks_ = true;
-  if (tasks_.size() == 1) eventfd_write(wakeup_.get(), 1);
+  if (tasks_.size() > 1) return;
+  first_task_time_ = get_monotonic_time();
+  eventfd_write(wakeup_.get(), 1);
 }
 
 void EventLoop::stop() {
@@ -66,6 +70,8 @@ void EventLoop::run_tasks() {
     eventfd_read(wakeup_.get(), &count);
     tasks.swap(tasks_);
     has_tasks_ = false;
+    if (!tasks.empty())
+      batch_delay_ = std::max(batch_delay_, get_monotonic_time() - first_task_time_);
   }
   for (const Task& task : tasks) task(get_monotonic_time());
 }
@@ -76,16 +82,39 @@ void EventLoop::run_pollers() {
   for (const Poller& poller : pollers_) request_poll(poller(now));
 }
 
+LoopTimes EventLoop::get_times() const {
+  const std::lock_guard lock(times_mutex_);
+  LoopTimes times = times_;
+  timespec cpu_time{};
+  if (cpu_clock_ && clock_gettime(*cpu_clock_, &cpu_time) == 0)
+    times.cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec);
+  return times;
+}
+
+void EventLoop::record_batch(Duration busy_time) {
+  const std::lock_guard lock(times_mutex_);
+  times_.busy_time += busy_time;
+  times_.queue_delay += std::exchange(batch_delay_, 0ns);
+  ++times_.batch_count;
+}
+
 void EventLoop::run() {
+  if (clockid_t clock{}; pthread_getcpuclockid(pthread_self(), &clock) == 0) {
+    const std::lock_guard lock(times_mutex_);
+    cpu_clock_ = clock;
+  }
   std::array<epoll_event, kMaxBatchSize> events{};
-  Time batch_time;
+  Time batch_time = get_monotonic_time();
+  Time drain_time = batch_time;  // Of the last batch that held all ready descriptors.
   bool should_coalesce = false;
   while (!stopped_) {
     run_pollers();
     if (stopped_) break;
+    const Time work_end_time = get_monotonic_time();
+    record_batch(work_end_time - batch_time);
     if (should_coalesce)
       std::this_thread::sleep_until(std::min(deadline_, batch_time + coalescing_interval_));
-    const Time wait_time = get_monotonic_time();
+    const Time wait_time = should_coalesce ? get_monotonic_time() : work_end_time;
     const int count = epoll_wait(epoll_.get(), events.data(), events.size(),
                                  get_timeout_ms(deadline_, wait_time));
     batch_time = get_monotonic_time();
@@ -93,10 +122,14 @@ void EventLoop::run() {
         count > 0 && count < kMaxBatchSize && batch_time - wait_time < coalescing_interval_ / 2;
     check_system_call(count >= 0 || errno == EINTR, "epoll_wait");
     for (int index = 0; index < count; ++index) {
+      // The first descriptor became ready first, at an unknown time since it was last seen empty.
+      const Time handled_time = std::exchange(handled_times_[events[index].data.fd], batch_time);
+      if (index == 0) batch_delay_ = (wait_time - std::max(handled_time, drain_time)) / 2;
       if (const Handler* handler = handlers_[events[index].data.fd].get()) {
         (*handler)(events[index].events, get_monotonic_time());
       }
     }
+    if (count < kMaxBatchSize) drain_time = batch_time;
     // epoll returns ready descriptors in turn. A commit must not wait behind thousands of sockets.
     if (has_tasks_) run_tasks();
     removed_handlers_.clear();

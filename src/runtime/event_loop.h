@@ -4,12 +4,15 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 
+#include "base/loop_times.h"
 #include "base/system.h"
 
 namespace talvik {
 
-/// A single-threaded, level-triggered epoll loop. Only `post` and `stop` are thread-safe.
+/// A single-threaded, level-triggered epoll loop. Only `post`, `stop` and `get_times` are
+/// thread-safe.
 class EventLoop {
  public:
   using Handler = std::function<void(uint32_t epoll_events, Time now)>;
@@ -36,9 +39,12 @@ class EventLoop {
   void run_tasks();
   void run();
   void stop();
+  /// `cpu_time` is 0 unless the thread that called `run` still exists.
+  LoopTimes get_times() const;
 
  private:
   void run_pollers();
+  void record_batch(Duration busy_time);
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
@@ -49,7 +55,13 @@ class EventLoop {
   Duration coalescing_interval_{};
   std::atomic<bool> stopped_ = false;
   std::atomic<bool> has_tasks_ = false;
+  std::vector<Time> handled_times_;  // Indexed by descriptor.
+  Duration batch_delay_{};           // The longest wait of an input of the current batch.
+  mutable std::mutex times_mutex_;
+  LoopTimes times_;                     // Guarded by times_mutex_.
+  std::optional<clockid_t> cpu_clock_;  // Guarded by times_mutex_.
   std::mutex task_mutex_;
+  Time first_task_time_;     // Guarded by task_mutex_.
   std::vector<Task> tasks_;  // Guarded by task_mutex_.
 };
 

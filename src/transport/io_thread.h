@@ -38,6 +38,7 @@ class IoThread {
   void flush();
   /// The recent processor time of one read or write, in this thread and in the node's handler.
   Duration get_message_cost() const { return message_cost_; }
+  LoopTimes get_times() const { return loop_.get_times(); }
 
  private:
   class Connection;

@@ -360,6 +360,11 @@ Duration TcpTransport::get_message_cost() const {
   return sum / std::max<int64_t>(std::ssize(io_threads_), 1);
 }
 
+void TcpTransport::read_load_counters(LoadCounters& counters) const {
+  counters.loops.push_back(loop_.get_times());
+  for (const auto& thread : io_threads_) counters.loops.push_back(thread->get_times());
+}
+
 void TcpTransport::start_io_thread() {
   io_threads_.push_back(std::make_unique<IoThread>(
       loop_, kMaxQueuedSize, [this](IoThread::ConnectionId id, auto... arguments) {

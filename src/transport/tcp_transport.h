@@ -10,7 +10,7 @@
 #include "transport/host_resolver.h"
 #include "transport/io_thread.h"
 #include "transport/sockets.h"
-#include "wire/node.h"
+#include "wire/load_meter.h"
 
 namespace talvik {
 
@@ -39,6 +39,7 @@ class TcpTransport final : public Transport {
   void disconnect(NodeId peer) override;
   void resume_receive(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override;
+  void read_load_counters(LoadCounters& counters) const override;
   void send_frame_by_reference(NodeId peer, MessageType type, ByteView body,
                                std::span<const ByteView> payload) override;
   bool check_datagram_path(NodeId peer, Time now) override;

@@ -55,12 +55,23 @@ struct EventRange {
   bool operator==(const EventRange&) const = default;
 };
 
-/// Counters of the current process.
+/// The recent load of a node; see LoadMeter.
+struct NodeLoad {
+  uint8_t busy_percent = 0;
+  uint8_t cpu_percent = 0;
+  uint8_t link_percent = 0;  ///< Of the busier direction; 0 if the rate of the link is unknown.
+  Duration queue_delay{};
+  TALVIK_FIELDS(busy_percent, cpu_percent, link_percent, queue_delay)
+  double get_utilization() const { return busy_percent / 100.0; }
+};
+
+/// The counters and the load of the current process.
 struct NodeCounters {
   uint64_t malformed_frames = 0;
   uint64_t other_run_messages = 0;
   uint64_t discarded_fragments = 0;
-  TALVIK_FIELDS(malformed_frames, other_run_messages, discarded_fragments)
+  NodeLoad load;
+  TALVIK_FIELDS(malformed_frames, other_run_messages, discarded_fragments, load)
 };
 
 }  // namespace talvik

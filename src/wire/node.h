@@ -6,6 +6,7 @@
 namespace talvik {
 
 enum class MessageType : uint16_t;
+struct LoadCounters;
 
 /// A message is a type, an encoded body of at most kMaxBodySize bytes, and an optional payload.
 inline constexpr size_t kMaxBodySize = 4 << 20;
@@ -77,6 +78,8 @@ class Transport {
   /// to it, in all of its threads. 0 if it is unknown.
   virtual Duration get_message_cost() const { return {}; }
 
+  /// Use it through a LoadMeter.
+  virtual void read_load_counters(LoadCounters& /*counters*/) const {}
   virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
 
   template <class Message>

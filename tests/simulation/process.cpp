@@ -30,7 +30,8 @@ void Process::consume_cpu(Duration duration) {
   const Duration time = scale_cpu_time(duration);
   work_end_time_ = get_work_end_time() + time;
   ready_time_ = std::max(ready_time_, work_end_time_);
-  cpu_time_ += time;
+  times_.cpu_time += time;
+  times_.busy_time += time;
 }
 
 void Process::start(std::unique_ptr<Node> node) {
@@ -57,8 +58,8 @@ void Process::resume() {
   if (!std::exchange(is_paused_, false)) return;
   if (model_) return schedule_batch();
   post(simulator_.draw_duration(0ns, 100us), [](Time) {});
-  for (auto& task : std::exchange(backlog_, {})) {
-    post(simulator_.draw_duration(0ns, 200us), std::move(task));
+  for (auto& queued : std::exchange(backlog_, {})) {
+    post(simulator_.draw_duration(0ns, 200us), std::move(queued.task));
   }
 }
 
@@ -68,6 +69,7 @@ void Process::begin_batch() {
   if (time - ready_time_ < model_->coalescing_interval / 2 && backlog_.size() < kMaxBatchSize) {
     ready_time_ = time + model_->coalescing_interval;
   }
+  ++times_.batch_count;
   consume_cpu(model_->wakeup_time);
 }
 
@@ -82,9 +84,16 @@ void Process::schedule_batch() {
 void Process::run_batch() {
   is_batch_scheduled_ = false;
   if (!is_responsive()) return;
+  if (!backlog_.empty()) {
+    const Duration submit_time = backlog_.front().submit_time;
+    times_.queue_delay += simulator_.get_time() - submit_time;
+    // A loop that has not become idle is busy while it waits for a core.
+    if (submit_time <= work_end_time_)
+      times_.busy_time += std::max(0ns, simulator_.get_time() - ready_time_);
+  }
   begin_batch();
   for (size_t count = 0; count < kMaxBatchSize && !backlog_.empty(); ++count) {
-    backlog_.front()(get_local_time());
+    backlog_.front().task(get_local_time());
     backlog_.pop_front();
   }
   advance_node();

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/loop_times.h"
 #include "simulation/core_pool.h"
 #include "wire/node.h"
 
@@ -39,7 +40,8 @@ class Process {
   }
   /// The simulated time at which the work that was charged so far ends; never in the past.
   Duration get_work_end_time() const { return std::max(simulator_.get_time(), work_end_time_); }
-  Duration get_cpu_time() const { return cpu_time_; }
+  Duration get_cpu_time() const { return times_.cpu_time; }
+  const LoopTimes& get_loop_times() const { return times_; }
 
   void start(std::unique_ptr<Node> node);
   /// Destroys the node and drops its tasks.
@@ -64,7 +66,7 @@ class Process {
   void submit(Task task) {
     if (is_paused_ || !backlog_.empty() || simulator_.get_time() < ready_time_ ||
         (model_ && model_->cores != nullptr && !model_->cores->has_idle_core())) {
-      backlog_.emplace_back(std::move(task));
+      backlog_.push_back({std::move(task), simulator_.get_time()});
       schedule_batch();
     } else {
       begin_batch();
@@ -74,6 +76,11 @@ class Process {
   }
 
  private:
+  struct QueuedTask {
+    std::function<void(Time)> task;
+    Duration submit_time;
+  };
+
   void begin_batch();
   void schedule_batch();
   void run_batch();
@@ -86,11 +93,11 @@ class Process {
   std::unique_ptr<Node> node_;
   uint64_t generation_ = 0;
   bool is_paused_ = false;
-  std::deque<std::function<void(Time)>> backlog_;
+  std::deque<QueuedTask> backlog_;
   std::optional<LoopModel> model_;
   Duration work_end_time_{};
   Duration ready_time_{};  // The earliest start of the next batch.
-  Duration cpu_time_{};
+  LoopTimes times_;
   bool is_batch_scheduled_ = false;
   Duration clock_offset_{};
   int64_t drift_ppm_ = 0;

@@ -268,6 +268,8 @@ Time Readout::send_status_if_due(Time now) {
   is_status_owed_ = false;
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
+  load_meter_.update_load(now);
+  counters_.load = load_meter_.get_load();
   status_.run = buffer_->get_run();
   status_.resolved_below = buffer_->get_resolved_below();
   status_.room_below = room_below;

@@ -6,6 +6,7 @@
 #include "roles/readout/request_server.h"
 #include "roles/readout/source_controller.h"
 #include "roles/readout/trigger_queue.h"
+#include "wire/load_meter.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
@@ -59,6 +60,7 @@ class Readout final : public Node, private FragmentStore {
   RequestServer server_;
   ChunkPool pool_;
   NodeCounters counters_;
+  LoadMeter load_meter_{transport_};
 
   RunNumber run_ = 0;
   RunTimeBound run_clock_;

@@ -4,6 +4,7 @@
 
 #include "simulation/farm/io_thread_model.h"
 #include "simulation/farm/tcp_stream.h"
+#include "wire/load_meter.h"
 
 namespace talvik::simulation {
 namespace {
@@ -270,6 +271,13 @@ class FarmNetwork::Port final : public Transport {
     const CostModel& model = network_.costs_;
     return process.scale_cpu_time((model.send_time + model.receive_time) / 2 +
                                   2 * model.manager_message_time);
+  }
+
+  void read_load_counters(LoadCounters& counters) const override {
+    counters.loops.push_back(process.get_loop_times());
+    for (const IoThreadModel& thread : io_threads) counters.loops.push_back(thread.get_times());
+    counters.link_send_time = attachment.link.outbound.busy_time;
+    counters.link_receive_time = attachment.link.inbound.busy_time;
   }
 
   bool check_datagram_path(NodeId peer, Time /*now*/) override {

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "base/loop_times.h"
 #include "simulation/simulator.h"
 
 namespace talvik::simulation {
@@ -13,7 +14,8 @@ class IoThreadModel {
   IoThreadModel(Simulator& simulator, uint64_t max_inbox_size)
       : simulator_(simulator), max_inbox_size_(static_cast<int64_t>(max_inbox_size)) {}
 
-  Duration get_cpu_time() const { return cpu_time_; }
+  Duration get_cpu_time() const { return times_.cpu_time; }
+  const LoopTimes& get_times() const { return times_; }
   /// Returns the end of a system call of `duration` that is requested at `time`.
   Duration run_call(Duration time, Duration duration);
   /// Runs `read` after the earlier reads and a system call of `duration`, never inside the call.
@@ -22,15 +24,21 @@ class IoThreadModel {
   void clear_inbox() { change_inbox_size(-inbox_size_); }
 
  private:
+  struct Read {
+    Duration request_time;
+    Duration duration;
+    Simulator::Task task;
+  };
+
   void start_read();
 
   Simulator& simulator_;
   int64_t max_inbox_size_;
   int64_t inbox_size_ = 0;
-  std::deque<std::pair<Duration, Simulator::Task>> reads_;
+  std::deque<Read> reads_;
   bool is_reading_ = false;
   Duration idle_time_{};
-  Duration cpu_time_{};
+  LoopTimes times_;
 };
 
 }  // namespace talvik::simulation
