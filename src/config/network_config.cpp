@@ -69,7 +69,7 @@ void read_pull(TableReader& table, Config& config) {
     if (pull.window) table.fail("window", "requires filter.shaping = true");
     pull = {kMaxWindow, 0};
   }
-  table.read_size("max_datagram_response", pull.max_datagram_response, 0, 48'000);
+  table.read_size("max_datagram_response", pull.max_datagram_response, 0, 1'000'000);
   if (pull.max_datagram_response == 0 && !pull.window) pull.window = kWindowWithoutDatagrams;
 }
 

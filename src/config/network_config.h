@@ -20,9 +20,9 @@ struct PullConfig {
   /// A fixed window in bytes. It avoids the adaptive window's probing losses, but no one size suits
   /// both a shallow port and a long path; set it only for a known network (journal/incast.md).
   std::optional<uint64_t> window;
-  /// A response that is expected to be larger uses TCP. With 0 all do, and the window is fixed,
-  /// because only datagrams show losses.
-  uint64_t max_datagram_response = 32'000;
+  /// A response that is expected to be larger uses TCP, except after a loss. With 0 all do, and the
+  /// window is fixed, because only datagrams show losses.
+  uint64_t max_datagram_response = 64'000;
 };
 
 }  // namespace talvik

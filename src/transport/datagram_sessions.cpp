@@ -8,8 +8,11 @@ namespace {
 
 constexpr int kIpAndUdpHeaderSize = 28;
 constexpr uint16_t kMinDatagramSize = 576 - kIpAndUdpHeaderSize;
-// Larger datagrams save nothing, and would enlarge the path tests.
-constexpr uint16_t kMaxDatagramSize = 16 << 10;
+constexpr uint16_t kMaxDatagramSize =
+    sizeof(DatagramHeader) + kMaxDatagramBodySize + kMaxDatagramPayloadSize;
+// Exceeds any Ethernet frame. A tunnel's larger MTU is tested in full only after losses, because
+// each pair of a filter and a readout makes a test.
+constexpr uint16_t kFirstPaddingSize = 10'000;
 // The interval between the tests of a path doubles from 50 ms to 12.8 s.
 constexpr Duration kMinTestInterval = 50ms;
 constexpr uint16_t kMaxTestBackoffCount = 8;
@@ -68,12 +71,17 @@ bool DatagramSessions::check_path(uint16_t peer, Time now) {
         peer, ntohs(session->address.sin_port), failed_path_count_);
   }
   send_message(peer, MessageType::kPathTest,
-               encode(PathTest{read_max_datagram_size(session->connection)}), {});
+               encode(PathTest{read_max_datagram_size(session->connection),
+                               session->has_failed ? kMaxDatagramSize : kFirstPaddingSize}),
+               {});
   return false;
 }
 
 void DatagramSessions::reset_path(uint16_t peer) {
-  if (Session* session = find_session(peer)) session->max_datagram_size = 0;
+  if (Session* session = find_session(peer)) {
+    session->max_datagram_size = 0;
+    session->has_failed = true;
+  }
 }
 
 void DatagramSessions::send_message(uint16_t peer, MessageType type, ByteView body,
@@ -156,16 +164,19 @@ void DatagramSessions::handle_datagram(const sockaddr_in& sender, ByteView bytes
 }
 
 bool DatagramSessions::handle_path_test(Session& session, const Datagram& datagram, size_t size) {
-  static constexpr std::array<uint8_t, kMaxDatagramSize> kPadding{};
+  static constexpr std::array<uint8_t, kMaxDatagramPayloadSize> kPadding{};
   const std::optional<PathTest> test = decode<PathTest>(datagram.body);
   if (!test || test->max_datagram_size < kMinDatagramSize) return false;
   if (!is_filter()) {
     session.max_datagram_size =
         std::min(test->max_datagram_size, read_max_datagram_size(session.connection));
-    const ByteView padding(kPadding.data(), session.max_datagram_size);
+    const ByteView padding(
+        kPadding.data(),
+        std::min<size_t>({session.max_datagram_size, test->padding_size, kPadding.size()}));
     send_message(datagram.header.sender_index, MessageType::kPathTest,
                  encode(PathTest{session.max_datagram_size}), {&padding, 1});
-  } else if (size == test->max_datagram_size) {
+  } else if (size == test->max_datagram_size ||
+             datagram.payload.size() == datagram.header.total_payload_size) {
     session.max_datagram_size = test->max_datagram_size;
     session.test_count = 0;
     session.test_time = {};

@@ -41,6 +41,7 @@ class DatagramSessions {
     sockaddr_in address{};
     uint16_t max_datagram_size = 0;  // 0 until the path test has arrived.
     uint16_t test_count = 0;
+    bool has_failed = false;
     uint64_t token = 0;
     Time test_time;  // No test starts before it.
   };

@@ -36,8 +36,9 @@ struct DatagramOffer {
 
 /// A datagram of a filter, which the readout returns with a payload of more than one datagram.
 struct PathTest {
-  uint16_t max_datagram_size = 0;  ///< That the sender's route carries.
-  TALVIK_FIELDS(max_datagram_size)
+  uint16_t max_datagram_size = 0;      ///< That the sender's route carries.
+  uint16_t padding_size = UINT16_MAX;  ///< The limit of the returned payload.
+  TALVIK_FIELDS(max_datagram_size, padding_size)
 };
 
 }  // namespace talvik

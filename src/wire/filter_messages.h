@@ -4,6 +4,7 @@
 
 #include "ledger/records.h"
 #include "wire/message_types.h"
+#include "wire/pull_counters.h"
 
 namespace talvik {
 
@@ -35,9 +36,10 @@ struct FilterStatus {
   NodeCounters counters;
   uint64_t worker_bytes = 0;  ///< This and the next field are the pool's WorkerUsage.
   uint64_t lost_worker_count = 0;
+  PullCounters pull;
   TALVIK_FIELDS(slot_count, byte_credits, is_selection_stalled, blocked_on, slowest_source,
                 slowest_source_lag, block_count, waiting_block_count, held_bytes, peak_bytes,
-                counters, worker_bytes, lost_worker_count)
+                counters, worker_bytes, lost_worker_count, pull)
 };
 
 /// When a filter reports. It always does so when it has ended all events of a block.

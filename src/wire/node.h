@@ -14,7 +14,7 @@ inline constexpr size_t kMaxPayloadSize = size_t{1} << 30;
 
 /// The limits of a message that is sent as datagrams.
 inline constexpr size_t kMaxDatagramBodySize = 128;
-inline constexpr size_t kMaxDatagramPayloadSize = 47 << 10;
+inline constexpr size_t kMaxDatagramPayloadSize = 56 << 10;
 /// Each datagram of a message but the last has at least this much of its payload.
 inline constexpr size_t kMinPayloadPartSize = 256;
 

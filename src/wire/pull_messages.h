@@ -9,6 +9,17 @@ namespace talvik {
 /// A filter numbers its requests and probes consecutively, from a random start.
 using RequestId = uint64_t;
 
+/// The bytes of a response's payload from offset `begin` up to `end`.
+struct PayloadRange {
+  uint32_t begin = 0;
+  uint32_t end = 0;
+  bool operator==(const PayloadRange&) const = default;
+  TALVIK_FIELDS(begin, end)
+};
+
+/// Keeps a request within kMaxDatagramBodySize.
+inline constexpr size_t kMaxRequestedRangeCount = 8;
+
 /// Filter to readout. The response holds as many of `events` as fit in `max_bytes`, at least one.
 struct FragmentRequest {
   static constexpr MessageType kType = MessageType::kFragmentRequest;
@@ -22,21 +33,20 @@ struct FragmentRequest {
   /// Empty, or the trigger stamp of each of `events`; negative if it is unknown. A request with
   /// stamps never waits.
   std::vector<Duration> trigger_times;
-  TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times)
+  /// Of a datagram request: the parts of the payload to send, in ascending order. Empty means all.
+  std::vector<PayloadRange> ranges;
+  TALVIK_FIELDS(run, events, max_bytes, id, may_wait, needs_copy, trigger_times, ranges)
 };
 
-/// Of a kTruncated response: enough for the filter to see whether its port drops packets.
-inline constexpr size_t kTruncatedPayloadSize = 16'000;
-
-/// Readout to filter, one for each request that arrives.
+/// Readout to filter. On the connection, one message answers a request. As datagrams, there is one
+/// for each requested range, or for each kMaxDatagramPayloadSize bytes of it.
 struct FragmentResponse {
   static constexpr MessageType kType = MessageType::kFragmentResponse;
   enum Status : uint8_t {
     /// The payload is a fragment, or a kFragmentLost or kFragmentReleased placeholder, for each of
     /// `events`.
     kData,
-    kNotYet,     ///< An event is pending. There is no payload.
-    kTruncated,  ///< The payload is the start of a fragment that exceeds kMaxDatagramPayloadSize.
+    kNotYet,  ///< An event is pending. There is no payload.
   };
   RunNumber run = 0;
   EventRange events;
@@ -44,7 +54,9 @@ struct FragmentResponse {
   EventNumber gap_end = 0;  ///< With kData: see ReadoutStatus.
   RequestId id = 0;
   bool has_waited = false;
-  TALVIK_FIELDS(run, events, status, gap_end, id, has_waited)
+  uint32_t total_size = 0;  ///< Of the whole payload.
+  uint32_t offset = 0;      ///< Of this message's part of it.
+  TALVIK_FIELDS(run, events, status, gap_end, id, has_waited, total_size, offset)
 };
 
 /// Filter to readout, when a response is late. The echo follows the responses to all earlier

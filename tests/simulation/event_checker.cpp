@@ -161,10 +161,12 @@ void EventChecker::observe_record_damage() {
 void EventChecker::check_response(SourceId source, const FragmentResponse& response,
                                   ByteView payload) {
   if (response.run == get_run() && runs_.back().state == RunState::kStopped) return;
+  if (response.offset > 0) return;  // A later part may begin within a fragment.
   for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
        ++event) {
     const auto& fragment = *reinterpret_cast<const FragmentHeader*>(payload.data());
-    payload = payload.subspan(std::min(payload.size(), get_fragment_size(fragment.payload_size)));
+    if (payload.size() < get_fragment_size(fragment.payload_size)) return;
+    payload = payload.subspan(get_fragment_size(fragment.payload_size));
     simulator_.require(fragment.flags != kFragmentReleased || is_decided(response.run, event),
                        "release before commit: source={} released run={} event={}", source,
                        response.run, event);

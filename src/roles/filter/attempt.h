@@ -26,7 +26,7 @@ struct Attempt {
   std::optional<BlockReturn::Reason> failure;  ///< Set if the block has to be returned.
   std::optional<BlockBuilder> builder;
   PullProgress pull;
-  Time phase_time;
+  Time phase_time;  ///< When the phase began, postponed by any wait for a slow source since.
   Time start_time;
   std::vector<SourceChange> gaps;  ///< See OutcomeReport.
 

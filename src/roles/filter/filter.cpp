@@ -11,8 +11,8 @@ Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transpo
       selection_(selection),
       manager_(transport),
       memory_(selection.get_event_memory()),
-      puller_(settings.pull, settings.source_count, transport, memory_, attempts_, counters_,
-              combine_seeds(seed, 0)),
+      puller_(settings.pull, settings.latency_limit, settings.source_count, transport, memory_,
+              attempts_, counters_, combine_seeds(seed, 0)),
       writer_(settings.members, transport, combine_seeds(seed, 1)),
       sender_(manager_, settings.hedge_timeout),
       selector_(settings, selection, writer_, sender_, sampler_) {}
@@ -193,7 +193,8 @@ void Filter::send_status(Time now) {
              .peak_bytes = memory_.get_peak_bytes(),
              .counters = counters_,
              .worker_bytes = selection_.get_usage().memory_size,
-             .lost_worker_count = selection_.get_usage().lost_worker_count};
+             .lost_worker_count = selection_.get_usage().lost_worker_count,
+             .pull = puller_.get_counters()};
   if (status_.slowest_source) {
     status_.slowest_source_lag = puller_.get_latency().get_lag(*status_.slowest_source);
   }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/log.h"
+
 namespace talvik {
 namespace {
 
@@ -12,8 +14,11 @@ constexpr size_t kMaxAwaitedCount = 16;
 constexpr uint8_t kMaxLossCount = 4;
 // For an awaited source that is disconnected, or could not hold the request.
 constexpr Duration kRetryInterval = 10ms;
-// Of the requests for one window, at least this many are datagrams, whose losses show.
-constexpr size_t kSamplesPerWindow = 4;
+// Only datagrams show losses, so at least one of this many bytes travels in one.
+constexpr size_t kBytesPerSampledByte = 32;
+// A longer build leaves too little of the latency limit for the selection and the commit.
+constexpr double kLateBuildShare = 0.4;
+constexpr Duration kLogInterval = 1s;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
@@ -24,8 +29,12 @@ bool is_awaited(const PullProgress& progress, SourceId source) {
 }
 
 void add_unsent_pull(PullProgress& progress, SourcePull pull) {
-  progress.unsent_pulls.push_back(pull);
   if (is_awaited(progress, pull.source)) progress.retry_time = {};
+  progress.unsent_pulls.push_back(std::move(pull));
+}
+
+void discard_response(Attempt& attempt, SourcePull& pull) {
+  attempt.builder->recycle_response(std::exchange(pull.response, {}).payload);
 }
 
 // Returns null if the attempt no longer needs an answer to `request`.
@@ -36,12 +45,21 @@ std::shared_ptr<Attempt> find_attempt(const PullRequest& request) {
   return nullptr;
 }
 
+BuildWait find_wait(const Attempt& attempt, bool has_memory) {
+  const PullProgress& progress = attempt.pull;
+  if (!progress.awaited_sources.empty()) return BuildWait::kSlowSource;
+  if (attempt.phase == Attempt::kProbing && !has_memory) return BuildWait::kMemory;
+  return progress.unsent_pulls.empty() && progress.unrequested_count == 0 ? BuildWait::kResponses
+                                                                          : BuildWait::kWindow;
+}
+
 }  // namespace
 
-FragmentPuller::FragmentPuller(const PullConfig& settings, uint16_t source_count,
-                               Transport& transport, EventMemory& memory,
+FragmentPuller::FragmentPuller(const PullConfig& settings, Duration latency_limit,
+                               uint16_t source_count, Transport& transport, EventMemory& memory,
                                const AttemptList& attempts, NodeCounters& counters, uint64_t seed)
     : max_datagram_response_(settings.max_datagram_response),
+      late_build_time_(from_seconds(kLateBuildShare * to_seconds(latency_limit))),
       transport_(transport),
       memory_(memory),
       attempts_(attempts),
@@ -49,7 +67,8 @@ FragmentPuller::FragmentPuller(const PullConfig& settings, uint16_t source_count
       random_(seed),
       window_(settings.window),
       latency_(source_count),
-      tracker_(source_count, transport, window_, latency_, *this, random_.draw_bits()),
+      tracker_(source_count, transport, window_, latency_, pull_counters_, *this,
+               random_.draw_bits()),
       sources_(source_count) {}
 
 void FragmentPuller::handle_status(const ManagerStatus& status) {
@@ -86,56 +105,63 @@ void FragmentPuller::handle_reachability_change() {
   }
 }
 
-void FragmentPuller::handle_answer(const PullRequest& request, const FragmentResponse& response,
+void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& response,
                                    Time now) {
   const std::shared_ptr<Attempt> attempt = find_attempt(request);
   if (!attempt) return;
   PullProgress& progress = attempt->pull;
-  SourcePull pull{.source = request.pull.source,
-                  .needs_connection = response.status == FragmentResponse::kTruncated,
-                  .needs_copy = request.pull.needs_copy};
-  if (response.status == FragmentResponse::kData) {
-    pull.needs_copy |= !add_fragments(*attempt, request, response);
-    if (!is_unresolved(*attempt, pull.source)) return;
+  SourcePull& pull = request.pull;
+  pull.loss_count = 0;
+  pull.needs_connection = false;
+  if (pull.response.size == 0) {
+    discard_response(*attempt, pull);
+  } else if (pull.response.missing_ranges.empty()) {
+    pull.needs_copy |= !add_fragments(*attempt, pull, response);
+    if (!is_unresolved(*attempt, pull.source))
+      return progress.trace.add_source(pull.source, pull.trace, now);
+    pull.response = {};
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
   if ((is_pending || latency_.is_slow(pull.source)) && progress.awaited_sources.empty())
     progress.awaited_sources = {pull.source};
-  add_unsent_pull(progress, pull);
+  add_unsent_pull(progress, std::move(pull));
   if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
 }
 
 // Returns false if a fragment was bad.
-bool FragmentPuller::add_fragments(Attempt& attempt, const PullRequest& request,
+bool FragmentPuller::add_fragments(Attempt& attempt, const SourcePull& pull,
                                    const FragmentResponse& response) {
-  const SourceId source = request.pull.source;
+  const SourceId source = pull.source;
   const auto count = static_cast<double>(response.events.count);
-  sources_[source].mean_fragment_bytes.add_sample(
-      static_cast<double>(request.payload.size()) / count, count);
+  const double fragment_bytes = pull.response.size / count;
+  MovingAverage& mean_bytes = sources_[source].mean_fragment_bytes;
+  if (!mean_bytes.has_samples()) first_fragment_bytes_.add_sample(fragment_bytes);
+  mean_bytes.add_sample(fragment_bytes, count);
   if (response.gap_end > response.events.first) {
     attempt.gaps.push_back({response.run, source, SourceChange::kGap, response.gap_end});
   }
-  const size_t bad_count = attempt.builder->add_response(source, response.events, request.payload,
-                                                         request.pull.needs_copy);
+  const size_t bad_count = attempt.builder->add_response(source, response.events,
+                                                         pull.response.payload, pull.needs_copy);
   counters_.discarded_fragments += bad_count;
   return bad_count == 0;
 }
 
-void FragmentPuller::handle_lost_request(const PullRequest& request) {
+void FragmentPuller::handle_lost_request(PullRequest request) {
   const std::shared_ptr<Attempt> attempt = find_attempt(request);
   if (!attempt) return;
-  attempt->builder->recycle_response(request.payload);
-  SourcePull pull = request.pull;
-  if (request.is_datagram && ++pull.loss_count == kMaxLossCount) {
+  SourcePull& pull = request.pull;
+  if (request.is_datagram && pull.loss_count == kMaxLossCount) {
     pull.needs_connection = true;
     transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.
   }
-  add_unsent_pull(attempt->pull, pull);
+  add_unsent_pull(attempt->pull, std::move(pull));
 }
 
 Time FragmentPuller::advance(Time now) {
   tracker_.check_timeouts(now);
+  const Duration pause = tracker_.get_paused_time() - traced_pause_;
+  traced_pause_ += pause;
   Time retry_time = kNever;
   bool has_room = true;
   bool has_memory = true;
@@ -143,23 +169,43 @@ Time FragmentPuller::advance(Time now) {
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
     if (!attempt->is_building()) continue;
+    attempt->phase_time += attempt->pull.trace.get_elapsed_time(BuildWait::kSlowSource, now);
     if (attempt->builder->is_complete()) request_minority_sources(*attempt);
     if (!request_awaited_sources(attempt, now) && has_room) {
       if (attempt->phase == Attempt::kProbing) {
         // A younger block must not take the memory, but one that has it must finish to release it.
         has_memory = has_memory && reserve_memory(*attempt);
-        if (!has_memory) continue;
-        attempt->phase = Attempt::kPulling;
-        attempt->phase_time = now;
+        if (has_memory) {
+          attempt->phase = Attempt::kPulling;
+          attempt->phase_time = now;
+        }
       }
-      has_room = request_other_sources(attempt, now);
+      if (attempt->phase == Attempt::kPulling) has_room = request_other_sources(attempt, now);
     }
+    attempt->pull.trace.start_wait(find_wait(*attempt, has_memory), pause, now);
+    if (attempt->builder->is_complete()) record_build(*attempt, now);
     if (attempt->pull.awaited_sources.empty()) continue;
     ++waiting_count_;
     retry_time = std::min(retry_time, std::max(attempt->pull.retry_time, now));
   }
   return std::min(
       {retry_time, tracker_.get_deadline(), has_room ? kNever : window_.get_pacing_time(now)});
+}
+
+void FragmentPuller::record_build(const Attempt& attempt, Time now) {
+  const BuildTrace& trace = attempt.pull.trace;
+  if (trace.get_total_time() <= late_build_time_) return;
+  const auto cause = static_cast<size_t>(trace.find_longest_wait());
+  ++pull_counters_.late_builds[cause];
+  if (now < next_log_time_) return;
+  next_log_time_ = now + kLogInterval;
+  spdlog::info(
+      "late build: cause={} time_ms={} event={} event_count={} {} window={} round_trip_us={} "
+      "median_us={} timeout_us={} (count={})",
+      kBuildWaitNames[cause], trace.get_total_time() / 1ms, attempt.assignment.events.first,
+      attempt.assignment.events.count, trace.format_details(), window_.get_size(),
+      window_.get_round_trip() / 1us, latency_.get_typical_time() / 1us,
+      latency_.get_timeout() / 1us, pull_counters_.late_builds[cause]);
 }
 
 void FragmentPuller::start_attempt(Attempt& attempt) {
@@ -234,7 +280,7 @@ bool FragmentPuller::request_other_sources(const std::shared_ptr<Attempt>& attem
       --progress.unrequested_count;
       if (++progress.next_source == attempt->builder->get_source_count()) progress.next_source = 0;
     }
-    const SourcePull pull = progress.unsent_pulls.back();
+    SourcePull& pull = progress.unsent_pulls.back();
     if (is_unresolved(*attempt, pull.source)) {
       if (!is_connected(pull.source)) {
         progress.awaited_sources = {pull.source};
@@ -248,56 +294,58 @@ bool FragmentPuller::request_other_sources(const std::shared_ptr<Attempt>& attem
   return true;
 }
 
-// Returns false if the window has no room.
-bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, SourcePull pull,
-                                  bool is_awaited, Time now) {
-  const Assignment& assignment = attempt->assignment;
-  const EventRange events = attempt->builder->get_unresolved_events(pull.source);
-  auto fragment_bytes = static_cast<size_t>(sources_[pull.source].mean_fragment_bytes.get_value());
-  if (fragment_bytes == 0) {
-    fragment_bytes = std::clamp<size_t>(
-        assignment.estimated_bytes / assignment.events.count / attempt->builder->get_source_count(),
-        sizeof(FragmentHeader), kMaxPayloadSize);
-  }
-  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes(sources_.size());
-  const auto estimate_response_bytes = [&] {
-    return std::clamp<size_t>(max_bytes / fragment_bytes, 1, events.count) * fragment_bytes;
-  };
-  const bool is_datagram =
-      !pull.needs_connection && !pull.needs_copy &&
-      (is_awaited ? estimate_response_bytes() <= max_datagram_response_
-                  : prefers_datagram(estimate_response_bytes(), fragment_bytes, now)) &&
-      transport_.check_datagram_path({Role::kReadout, pull.source}, now);
-  if (is_datagram) max_bytes = std::min<uint32_t>(max_bytes, kMaxDatagramPayloadSize);
-  const size_t response_bytes = is_datagram && fragment_bytes > kMaxDatagramPayloadSize
-                                    ? kTruncatedPayloadSize
-                                    : estimate_response_bytes();
-
-  PullRequest request{attempt, pull, assignment.run, events, is_datagram, is_awaited};
-  if (!is_awaited) {
-    const std::optional<PullWindow::Share> share = window_.acquire_share(response_bytes, now);
-    if (!share) return false;
-    request.share = *share;
-    request.sampled_bytes = unsampled_bytes_;
-    unsampled_bytes_ = is_datagram ? 0 : unsampled_bytes_ + response_bytes;
-  }
-  tracker_.send_request(
-      std::move(request), max_bytes,
-      pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>(),
-      now);
-  return true;
+size_t FragmentPuller::estimate_fragment_bytes(const Attempt& attempt, SourceId source) const {
+  const MovingAverage& mean_bytes = sources_[source].mean_fragment_bytes;
+  if (mean_bytes.has_samples())
+    return std::max<size_t>(static_cast<size_t>(mean_bytes.get_value()), 1);
+  // The manager's estimate is 0 until a first block is built.
+  const Assignment& assignment = attempt.assignment;
+  const size_t bytes = std::max<size_t>(
+      assignment.estimated_bytes / assignment.events.count / attempt.builder->get_source_count(),
+      static_cast<size_t>(first_fragment_bytes_.get_value()));
+  return std::clamp(bytes, sizeof(FragmentHeader), kMaxPayloadSize);
 }
 
-// Datagrams cost less for a small response, and their losses show at once and are repaired in a
-// round trip. The connection costs less for a large one, which it does not copy.
-bool FragmentPuller::prefers_datagram(size_t response_bytes, size_t fragment_bytes,
-                                      Time now) const {
-  if (max_datagram_response_ == 0) return false;
-  const bool can_fill_window = fragment_bytes <= max_datagram_response_ &&
-                               window_.get_size() <= source_count_ * kMaxDatagramPayloadSize;
-  return response_bytes <= max_datagram_response_ ||
-         (can_fill_window && window_.is_congested(now)) ||
-         unsampled_bytes_ >= window_.get_size() / kSamplesPerWindow;
+// Moves from `pull`, or returns false if the window has no room.
+//
+// Datagrams cost less for a small response, and their losses show at once and are repaired in two
+// round trips. The connection costs less for a large one, which it does not copy.
+bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull,
+                                  bool is_awaited, Time now) {
+  EventRange events = attempt->builder->get_unresolved_events(pull.source);
+  const size_t fragment_bytes = estimate_fragment_bytes(*attempt, pull.source);
+  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes(sources_.size());
+  size_t expected_bytes =
+      std::clamp<size_t>(max_bytes / fragment_bytes, 1, events.count) * fragment_bytes;
+  const bool is_begun = pull.response.size > 0;
+  const bool prefers_datagram =
+      is_begun || expected_bytes <= max_datagram_response_ ||
+      (!is_awaited &&
+       (window_.has_recent_loss(now) || unsampled_bytes_ >= kBytesPerSampledByte * expected_bytes));
+  const bool is_datagram = prefers_datagram && max_datagram_response_ > 0 &&
+                           !pull.needs_connection && !pull.needs_copy &&
+                           transport_.check_datagram_path({Role::kReadout, pull.source}, now);
+  PayloadRanges ranges;
+  if (is_datagram) {
+    if (is_awaited) max_bytes = std::max(max_datagram_response_, kMaxDatagramPayloadSize);
+    ranges = is_begun ? get_first_ranges(pull.response.missing_ranges, max_bytes)
+                      : PayloadRanges{{0, max_bytes}};
+    expected_bytes = is_begun ? count_bytes(ranges) : std::min<size_t>(expected_bytes, max_bytes);
+    if (is_begun) std::tie(events, max_bytes) = std::pair(pull.response.events, pull.response.size);
+  } else {
+    discard_response(*attempt, pull);
+  }
+
+  const std::optional<PullWindow::Share> share =
+      is_awaited ? PullWindow::Share{} : window_.acquire_share(expected_bytes, now);
+  if (!share) return false;
+  unsampled_bytes_ = is_datagram ? 0 : unsampled_bytes_ + expected_bytes;
+  const std::span<const Duration> trigger_times =
+      pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>();
+  tracker_.send_request(
+      {attempt, std::move(pull), attempt->assignment.run, events, is_datagram, is_awaited, *share},
+      max_bytes, std::move(ranges), trigger_times, now);
+  return true;
 }
 
 }  // namespace talvik

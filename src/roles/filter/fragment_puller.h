@@ -15,9 +15,9 @@ namespace talvik {
 class FragmentPuller final : private RequestTracker::Listener {
  public:
   /// `attempts` is ordered by first event. All references must outlive the puller.
-  FragmentPuller(const PullConfig& settings, uint16_t source_count, Transport& transport,
-                 EventMemory& memory, const AttemptList& attempts, NodeCounters& counters,
-                 uint64_t seed);
+  FragmentPuller(const PullConfig& settings, Duration latency_limit, uint16_t source_count,
+                 Transport& transport, EventMemory& memory, const AttemptList& attempts,
+                 NodeCounters& counters, uint64_t seed);
 
   void handle_connect(SourceId source) { tracker_.handle_connect(source); }
   void handle_disconnect(SourceId source) { tracker_.handle_disconnect(source); }
@@ -41,6 +41,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   uint32_t count_waiting_attempts() const { return waiting_count_; }
   const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
+  const PullCounters& get_counters() const { return pull_counters_; }
 
  private:
   struct Source {
@@ -49,12 +50,10 @@ class FragmentPuller final : private RequestTracker::Listener {
     MovingAverage mean_fragment_bytes{16};
   };
 
-  void handle_answer(const PullRequest& request, const FragmentResponse& response,
-                     Time now) override;
-  void handle_lost_request(const PullRequest& request) override;
+  void handle_answer(PullRequest request, const FragmentResponse& response, Time now) override;
+  void handle_lost_request(PullRequest request) override;
   void handle_reachability_change() override;
-  bool add_fragments(Attempt& attempt, const PullRequest& request,
-                     const FragmentResponse& response);
+  bool add_fragments(Attempt& attempt, const SourcePull& pull, const FragmentResponse& response);
 
   void abandon_down_sources(BlockBuilder& builder) const;
   bool is_connected(SourceId source) const;
@@ -63,25 +62,31 @@ class FragmentPuller final : private RequestTracker::Listener {
   void request_minority_sources(Attempt& attempt);
   bool request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now);
   bool request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now);
-  bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull pull, bool is_awaited,
+  bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull, bool is_awaited,
                     Time now);
-  bool prefers_datagram(size_t response_bytes, size_t fragment_bytes, Time now) const;
+  size_t estimate_fragment_bytes(const Attempt& attempt, SourceId source) const;
+  void record_build(const Attempt& attempt, Time now);
 
   size_t max_datagram_response_;
+  Duration late_build_time_;
   Transport& transport_;
   EventMemory& memory_;
   const AttemptList& attempts_;
   NodeCounters& counters_;
+  PullCounters pull_counters_;
   Random random_;
   PullWindow window_;
   SourceLatency latency_;
   RequestTracker tracker_;
   std::vector<Source> sources_;
+  MovingAverage first_fragment_bytes_{16, 8000};  // Of the first response of each source.
   std::vector<SourceId> down_sources_;
   uint16_t source_count_ = 0;  // Of the current run.
   std::optional<SourceId> blocking_source_ = 0;
   uint32_t waiting_count_ = 0;
-  size_t unsampled_bytes_ = 0;  // See PullRequest::sampled_bytes.
+  size_t unsampled_bytes_ = 0;  // Requested on connections since the last datagram request.
+  Duration traced_pause_{};
+  Time next_log_time_;
 };
 
 }  // namespace talvik

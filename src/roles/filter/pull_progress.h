@@ -1,15 +1,26 @@
 #pragma once
 
-#include "base/types.h"
+#include "roles/filter/build_trace.h"
+#include "roles/filter/payload_ranges.h"
 
 namespace talvik {
+
+/// What has arrived of a response. Further datagram requests ask for its missing bytes.
+struct PartialResponse {
+  EventRange events;
+  uint32_t size = 0;        ///< 0 until the first byte arrives.
+  MutableByteView payload;  ///< In the attempt's memory; empty if the attempt does not take it.
+  PayloadRanges missing_ranges;
+};
 
 /// What earlier requests of an attempt to a source mean for its next one.
 struct SourcePull {
   SourceId source = 0;
-  uint8_t loss_count = 0;  ///< Of consecutive datagram requests.
+  uint8_t loss_count = 0;  ///< Consecutive datagram requests of which nothing arrived.
   bool needs_connection = false;
   bool needs_copy = false;  ///< See FragmentRequest.
+  PartialResponse response;
+  SourceTrace trace;
 };
 
 /// FragmentPuller's state of one attempt. An unresolved source has one outstanding request, or is
@@ -21,6 +32,7 @@ struct PullProgress {
   SourceId next_source = 0;        ///< Of the rotation.
   uint16_t unrequested_count = 0;  ///< The sources that the rotation has not reached.
   Time retry_time;                 ///< Of the unsent pulls of awaited sources.
+  BuildTrace trace;
 };
 
 }  // namespace talvik

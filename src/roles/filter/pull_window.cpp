@@ -14,17 +14,14 @@ constexpr size_t kMaxSize = 64 << 20;
 constexpr size_t kResponsesPerSmallWindow = 4;
 constexpr size_t kResponsesPerLargeWindow = 32;
 constexpr size_t kGrowthDivisor = 20;
-// After a loss, only responses that met no queue enlarge the window for this long.
+// After congestion, only responses that met no queue enlarge the window for this long.
 constexpr Duration kHoldTime = 1s;
-constexpr Duration kCongestionLifetime = 5s;
-constexpr Duration kBaseTimeLifetime = 10s;
-// A response met no queue if it exceeds the base time by at most a quarter, and at most this delay.
-constexpr Duration kMaxUnqueuedDelay = 250us;
+constexpr Duration kLossLifetime = 5s;
 // A longer queue gains nothing. It delays the filter's other messages and the repair of a loss.
 constexpr Duration kMaxQueueDelay = 5ms;
 // The event loop has no finer timer.
-constexpr Duration kMinPacedBaseTime = 1ms;
-constexpr size_t kBurstsPerWindow = 8;
+constexpr Duration kMinPacedRoundTrip = 1ms;
+constexpr int kBurstsPerWindow = 8;
 
 }  // namespace
 
@@ -37,22 +34,25 @@ uint32_t PullWindow::get_max_response_bytes(size_t source_count) const {
   return static_cast<uint32_t>(std::min<size_t>(bytes, UINT32_MAX));
 }
 
-bool PullWindow::is_congested(Time now) const {
-  return loss_time_ && now - *loss_time_ < kCongestionLifetime;
-}
-
 std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time now) {
-  if ((held_bytes_ > 0 && held_bytes_ + bytes > size_) || pacing_time_ > now) return std::nullopt;
-  if (base_time_ >= kMinPacedBaseTime) {
+  const bool was_paced = std::exchange(is_paced_, pacing_time_ > now);
+  if ((held_bytes_ > 0 && held_bytes_ + bytes > size_) || is_paced_) return std::nullopt;
+  if (!is_fixed_ && get_round_trip() >= kMinPacedRoundTrip) {
     const auto get_send_time = [&](size_t size) {
-      return from_seconds(to_seconds(base_time_) * static_cast<double>(size) /
+      return from_seconds(to_seconds(get_round_trip()) * static_cast<double>(size) /
                           static_cast<double>(size_));
     };
-    const Duration burst_time = get_send_time(std::max(size_ / kBurstsPerWindow, kMinSize));
-    pacing_time_ = std::max(pacing_time_, now - burst_time) + get_send_time(std::min(bytes, size_));
+    if (now != burst_start_) {
+      // A burst makes up for a late timer, but not for idle time.
+      const Duration lateness =
+          was_paced ? std::min(get_round_trip() / kBurstsPerWindow, kMinPacedRoundTrip) : 0ns;
+      pacing_time_ = std::max(pacing_time_, now - std::max(lateness, get_send_time(kMinSize)));
+      burst_start_ = now;
+    }
+    pacing_time_ += get_send_time(std::min(bytes, size_));
   }
-  held_bytes_ += bytes;
-  return Share{bytes, size_, received_bytes_, true, held_bytes_ > size_ / 2};
+  return Share{bytes, size_,
+               path_.mark_request(std::exchange(held_bytes_, held_bytes_ + bytes), now), true};
 }
 
 void PullWindow::release_share(Share& share) {
@@ -61,29 +61,40 @@ void PullWindow::release_share(Share& share) {
   held_bytes_ -= share.bytes;
 }
 
-void PullWindow::handle_response(const Share& share, size_t bytes, Duration response_time,
-                                 Time now) {
-  received_bytes_ += bytes;
-  if (is_fixed_ || !share.is_held) return;
-  if (now >= base_expiry_) {
-    base_time_ = response_time;
-    base_expiry_ = now + kBaseTimeLifetime;
-  }
-  base_time_ = std::min(base_time_, response_time);
-  const bool is_holding = loss_time_ && now - *loss_time_ < kHoldTime;
-  const Duration max_delay =
-      is_holding ? std::min(base_time_ / 4, kMaxUnqueuedDelay) : kMaxQueueDelay;
-  if (received_bytes_ - share.received_bytes <= share.window_size / 2 ||
-      response_time > base_time_ + max_delay)
+bool PullWindow::can_queue(size_t window_size, size_t response_bytes) const {
+  return window_size > path_.get_transit_bytes() + std::max(response_bytes, kMinSize);
+}
+
+void PullWindow::handle_arrival(size_t bytes) {
+  path_.add_bytes(bytes);
+  excess_lost_bytes_ -= std::min(excess_lost_bytes_, bytes / kGrowthDivisor);
+}
+
+void PullWindow::handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now) {
+  if (share.bytes == 0) return;
+  path_.add_response(share.mark, first_byte_time, now);
+  const bool is_holding = congestion_time_ && now - *congestion_time_ < kHoldTime;
+  if (is_fixed_ || !share.is_held || path_.count_bytes_since(share.mark) <= share.window_size / 2 ||
+      now - share.mark.send_time > get_round_trip() + kMaxQueueDelay ||
+      (is_holding && can_queue(size_, share.bytes))) {
     return;
-  size_ = std::min(size_ + bytes / (loss_time_ ? kGrowthDivisor : 1), kMaxSize);
+  }
+  size_ = std::min(size_ + bytes / (congestion_time_ ? kGrowthDivisor : 1), kMaxSize);
 }
 
 void PullWindow::handle_loss(const Share& share, size_t lost_bytes, Time now) {
-  if (share.bytes == 0) return;
-  loss_time_ = now;
+  loss_expiry_ = now + kLossLifetime;
+  if (is_fixed_ || share.bytes == 0) return;
+  if (!can_queue(share.window_size, share.bytes)) {
+    if (excess_lost_bytes_ < size_) {
+      excess_lost_bytes_ += lost_bytes;
+      return;
+    }
+    path_.reset_unloaded_time();
+  }
+  congestion_time_ = now;
   const size_t floor = std::max(share.window_size / 2, kMinSize);
-  if (!is_fixed_ && size_ > floor) size_ -= std::min(lost_bytes, size_ - floor);
+  if (size_ > floor) size_ -= std::min(lost_bytes, size_ - floor);
 }
 
 }  // namespace talvik

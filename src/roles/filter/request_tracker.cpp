@@ -8,37 +8,48 @@
 namespace talvik {
 namespace {
 
-constexpr int kTimeoutFactor = 3;
-// Probes add to the load of a readout that is behind, so they come early only where a loss is
-// likely.
-constexpr Duration kCongestedTimeoutMargin = 2ms;
-constexpr Duration kTimeoutMargin = 20ms;
+// Of the event loop.
+constexpr Duration kTimerResolution = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
-constexpr Duration kMaxLagAllowance = 1s;
-// A channel is silent after this many unanswered probes, and this much longer than twice the
-// source's last response time. The count keeps a pause of the filter itself from counting.
+// A channel is silent after this many unanswered probes, and this much longer than two responses
+// would take.
 constexpr uint32_t kSilenceProbeCount = 2;
-constexpr Duration kSilenceTime = 40ms;
+constexpr Duration kSilenceTime = 60ms;
 
 Delivery get_delivery(bool is_datagram) {
   return is_datagram ? Delivery::kDatagram : Delivery::kCopy;
 }
 
+size_t get_payload_offset(const Frame& frame, const FragmentResponse& response) {
+  return size_t{response.offset} + (frame.datagram ? frame.datagram->offset : 0);
+}
+
 bool is_valid_answer(const Frame& frame, const FragmentResponse& response, EventRange events) {
   return response.events.is_valid() && response.events.first == events.first &&
-         response.events.count <= events.count && response.status <= FragmentResponse::kTruncated &&
+         response.events.count <= events.count && response.status <= FragmentResponse::kNotYet &&
          (response.status == FragmentResponse::kNotYet) == (frame.payload_size == 0) &&
-         (response.status != FragmentResponse::kTruncated || frame.datagram);
+         (response.total_size == frame.payload_size ||
+          (frame.datagram && frame.payload_size > 0)) &&
+         response.total_size <= kMaxPayloadSize &&
+         get_payload_offset(frame, response) + frame.payload_size <= response.total_size;
+}
+
+// A readout composes a response anew for each request, and may have released a fragment meanwhile.
+bool has_changed(const PartialResponse& partial, const FragmentResponse& response) {
+  return partial.size != response.total_size || partial.events != response.events;
 }
 
 }  // namespace
 
 RequestTracker::RequestTracker(size_t source_count, Transport& transport, PullWindow& window,
-                               SourceLatency& latency, Listener& listener, uint64_t seed)
+                               SourceLatency& latency, PullCounters& counters, Listener& listener,
+                               uint64_t seed)
     : transport_(transport),
       window_(window),
       latency_(latency),
+      counters_(counters),
       listener_(listener),
+      budget_(source_count),
       links_(source_count),
       next_id_(seed / 2) {}
 
@@ -50,7 +61,7 @@ void RequestTracker::handle_connect(SourceId source) {
 void RequestTracker::handle_disconnect(SourceId source) {
   Link& link = links_[source];
   while (!link.entries.empty()) {
-    listener_.handle_lost_request(remove_entry(link, link.entries.size() - 1).request);
+    listener_.handle_lost_request(remove_entry(link, link.entries.size() - 1));
   }
   link = {};
   listener_.handle_reachability_change();
@@ -66,10 +77,11 @@ void RequestTracker::set_deadline(Entry& entry, Time deadline) {
   deadline_ = std::min(deadline_, deadline);
 }
 
-void RequestTracker::send_request(PullRequest request, uint32_t max_bytes,
+void RequestTracker::send_request(PullRequest request, uint32_t max_bytes, PayloadRanges ranges,
                                   std::span<const Duration> trigger_times, Time now) {
   const SourceId source = request.pull.source;
   TALVIK_ASSERT(is_connected(source), "source={}", source);
+  const uint32_t requested_end = ranges.empty() ? 0 : ranges.back().end;
   transport_.send({Role::kReadout, source},
                   FragmentRequest{request.run,
                                   request.events,
@@ -77,22 +89,26 @@ void RequestTracker::send_request(PullRequest request, uint32_t max_bytes,
                                   next_id_,
                                   request.may_wait,
                                   request.pull.needs_copy,
-                                  {trigger_times.begin(), trigger_times.end()}},
+                                  {trigger_times.begin(), trigger_times.end()},
+                                  std::move(ranges)},
                   {}, get_delivery(request.is_datagram));
-  const bool expects_loss = request.share.fills_window || window_.is_congested(now);
-  Duration timeout = kTimeoutFactor * latency_.get_typical_time() +
-                     (expects_loss ? kCongestedTimeoutMargin : kTimeoutMargin);
-  if (request.may_wait || !window_.is_congested(now)) {
-    timeout += std::min(2 * latency_.get_last_time(source), kMaxLagAllowance);
-  }
+  ++counters_.requests;
+  SourceTrace& trace = request.pull.trace;
+  if (trace.request_count++ == 0) trace.start_time = now;
+  trace.has_used_connection |= !request.is_datagram;
+  Duration timeout = latency_.get_timeout(source) + kTimerResolution;
   if (!request.may_wait) {
     // While nothing arrives, each window of requests waits twice as long as the previous one.
     stall_time_ = stall_time_.value_or(now);
     timeout += std::min(now - *stall_time_, kMaxProbeInterval);
   }
   if (request_count_++ == 0) deadline_ = kNever;
-  set_deadline(links_[source].entries.emplace_back(Entry{next_id_++, std::move(request), now}),
-               now + timeout);
+  Entry& entry = links_[source].entries.emplace_back(Entry{.id = next_id_++,
+                                                           .request = std::move(request),
+                                                           .send_time = now,
+                                                           .paused_time = paused_time_,
+                                                           .requested_end = requested_end});
+  set_deadline(entry, now + timeout);
 }
 
 // Returns null for a duplicate, and for the answer to a request that was taken for lost.
@@ -102,12 +118,6 @@ RequestTracker::Entry* RequestTracker::find_entry(const Frame& frame,
   const auto entry = std::ranges::lower_bound(entries, response.id, {}, &Entry::id);
   if (entry == entries.end() || entry->id != response.id ||
       entry->request.is_datagram != frame.datagram.has_value()) {
-    return nullptr;
-  }
-  // A request that the network duplicates has two responses, which may differ.
-  if (frame.datagram && entry->received_size > 0 &&
-      (frame.datagram->total_size != entry->response_size ||
-       entry->received_parts.test(frame.datagram->offset / kMinPayloadPartSize))) {
     return nullptr;
   }
   return &*entry;
@@ -120,25 +130,28 @@ PayloadTarget RequestTracker::get_payload_target(const Frame& frame) {
   if (entry == nullptr) return {PayloadTarget::kDiscard};
   PullRequest& request = entry->request;
   if (!is_valid_answer(frame, *response, request.events)) return {};
-  std::shared_ptr<Attempt> attempt = request.attempt.lock();
-  if (!attempt || !attempt->is_building() || response->status != FragmentResponse::kData) {
-    return {PayloadTarget::kDiscard};
+  PartialResponse& partial = request.pull.response;
+  if (partial.size == 0) {
+    partial = {response->events, response->total_size};
+    if (frame.datagram) partial.missing_ranges = {{0, partial.size}};
   }
-  if (request.payload.empty()) {
-    const size_t size = frame.datagram ? frame.datagram->total_size : frame.payload_size;
-    uint8_t* buffer = attempt->builder->allocate_response(size);
+  std::shared_ptr<Attempt> attempt = request.attempt.lock();
+  if (!attempt || !attempt->is_building() || has_changed(partial, *response))
+    return {PayloadTarget::kDiscard};
+  if (partial.payload.empty()) {
+    uint8_t* buffer = attempt->builder->allocate_response(partial.size);
     if (buffer == nullptr) {
       attempt->failure = BlockReturn::kOversized;
       return {PayloadTarget::kDiscard};
     }
-    request.payload = {buffer, size};
+    partial.payload = {buffer, partial.size};
   }
-  if (frame.datagram) return {PayloadTarget::kReceive, &request.payload[frame.datagram->offset]};
-  links_[frame.peer.index].receiver = std::move(attempt);
-  return {PayloadTarget::kReceive, request.payload.data()};
+  if (!frame.datagram) links_[frame.peer.index].receiver = std::move(attempt);
+  return {PayloadTarget::kReceive, &partial.payload[get_payload_offset(frame, *response)]};
 }
 
 bool RequestTracker::handle_message(const Frame& frame, Time now) {
+  detect_pause(now);
   Channel& channel = links_[frame.peer.index].channels[frame.datagram ? 1 : 0];
   if (channel.probe_count > 0 && std::exchange(channel, {}).is_silent)
     listener_.handle_reachability_change();
@@ -156,24 +169,51 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   if (entry == nullptr) return true;
   if (!is_valid_answer(frame, response, entry->request.events)) return false;
   stall_time_.reset();
-  if (const std::optional<DatagramPart> part = frame.datagram) {
-    entry->response_size = part->total_size;
-    entry->received_size += frame.payload_size;
-    entry->received_parts.set(part->offset / kMinPayloadPartSize);
-    if (entry->received_size < part->total_size) {
-      if (part->offset + frame.payload_size == part->total_size) set_deadline(*entry, now);
-      return true;
+  if (entry->received_size == 0) entry->first_byte_time = now;
+  entry->received_size += frame.payload_size;
+  window_.handle_arrival(frame.payload_size);
+  SourcePull& pull = entry->request.pull;
+  pull.trace.has_waited |= response.has_waited || response.status == FragmentResponse::kNotYet;
+  if (response.status == FragmentResponse::kNotYet || has_changed(pull.response, response)) {
+    pull.response.size = 0;
+  } else if (!frame.datagram) {
+    record_response_time(*entry, response, now);
+  } else if (!add_datagram(*entry, frame, response, now)) {
+    return true;
+  }
+  budget_.handle_response();
+  listener_.handle_answer(remove_entry(link, entry - link.entries.data()), response, now);
+  return true;
+}
+
+// Returns true if all the requested ranges have arrived.
+bool RequestTracker::add_datagram(Entry& entry, const Frame& frame,
+                                  const FragmentResponse& response, Time now) {
+  PayloadRanges& missing_ranges = entry.request.pull.response.missing_ranges;
+  const auto begin = static_cast<uint32_t>(get_payload_offset(frame, response));
+  const auto end = static_cast<uint32_t>(begin + frame.payload_size);
+  const size_t missing_size = count_bytes(missing_ranges, entry.requested_end);
+  remove_range(missing_ranges, {begin, end});
+  const size_t remaining_size = count_bytes(missing_ranges, entry.requested_end);
+  if (remaining_size < missing_size && end == std::min(entry.requested_end, response.total_size)) {
+    record_response_time(entry, response, now);
+    if (remaining_size > 0) {  // The echo tells a lost datagram from one that was overtaken.
+      mark_late(entry);
+      set_deadline(entry, now);
     }
   }
-  const Duration response_time = now - entry->send_time;
-  if (response.status != FragmentResponse::kNotYet) {
-    window_.handle_response(entry->request.share,
-                            frame.datagram ? entry->received_size : frame.payload_size,
-                            response_time, now);
-    latency_.add_sample(frame.peer.index, response_time, response.has_waited);
-  }
-  listener_.handle_answer(remove_entry(link, entry - link.entries.data()).request, response, now);
-  return true;
+  return remaining_size == 0;
+}
+
+void RequestTracker::record_response_time(Entry& entry, const FragmentResponse& response,
+                                          Time now) {
+  window_.handle_response(entry.request.share, entry.received_size, entry.first_byte_time, now);
+  const SourceId source = entry.request.pull.source;
+  const bool overlaps = entry.send_time < links_[source].sample_time;
+  if (!overlaps) links_[source].sample_time = now;
+  latency_.add_sample(source,
+                      std::max(now - entry.send_time - (paused_time_ - entry.paused_time), 0ns),
+                      response.has_waited, overlaps);
 }
 
 void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time now) {
@@ -185,78 +225,137 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     link.channels[1] = {};
     listener_.handle_reachability_change();
   }
-  for (size_t index = link.entries.size(); index-- > 0;) {
-    const Entry& entry = link.entries[index];
-    const PullRequest& request = entry.request;
+  const size_t request_count = link.entries.size();
+  for (size_t index = request_count; index-- > 0;) {
+    Entry& entry = link.entries[index];
+    PullRequest& request = entry.request;
     if (entry.id > echo.id) continue;
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
     if (request.is_datagram && frame.datagram && !is_waiting) {
-      const size_t lost_bytes =
-          entry.received_size > 0 ? entry.response_size - entry.received_size : request.share.bytes;
-      window_.handle_loss(request.share, lost_bytes + request.sampled_bytes, now);
+      SourcePull& pull = request.pull;
+      const bool is_partial = entry.received_size > 0;
+      window_.handle_loss(request.share,
+                          is_partial
+                              ? count_bytes(pull.response.missing_ranges, entry.requested_end)
+                              : request.share.bytes,
+                          now);
+      pull.loss_count = is_partial ? 0 : pull.loss_count + 1;
+      ++pull.trace.loss_count;
+      ++counters_.lost_requests;
     } else if (!(request.is_datagram && is_path_broken) && !request.attempt.expired()) {
       continue;
     }
-    listener_.handle_lost_request(remove_entry(link, index).request);
+    listener_.handle_lost_request(remove_entry(link, index));
   }
+  if (link.entries.size() < request_count) budget_.handle_useful_probe();
 }
 
-RequestTracker::Entry RequestTracker::remove_entry(Link& link, size_t index) {
-  Entry entry = std::move(link.entries[index]);
+PullRequest RequestTracker::remove_entry(Link& link, size_t index) {
+  PullRequest request = std::move(link.entries[index].request);
   link.entries.erase(link.entries.begin() + static_cast<ptrdiff_t>(index));
-  window_.release_share(entry.request.share);
+  window_.release_share(request.share);
   --request_count_;
   // An unanswered probe says nothing about the requests of a later time.
   if (link.entries.empty() && !link.channels[1].is_silent) link.channels[1] = {};
-  return entry;
+  return request;
+}
+
+void RequestTracker::mark_late(Entry& entry) {
+  entry.is_late = true;
+  window_.release_share(entry.request.share);
+}
+
+// After a pause, the responses may be unread, or held up by whatever stopped the filter. They get
+// more time, but only once, so that a filter that is always late still repairs its losses.
+void RequestTracker::detect_pause(Time now) {
+  if (!has_requests() || now - deadline_ <= 2 * kTimerResolution) return;
+  const Duration pause = now - std::exchange(deadline_, now);
+  paused_time_ += pause;
+  if (!std::exchange(is_check_deferred_, true))
+    deadline_ += std::min(pause, latency_.get_timeout() + kTimerResolution);
 }
 
 void RequestTracker::check_timeouts(Time now) {
+  detect_pause(now);
   if (now < get_deadline()) return;
-  deadline_ = kNever;
-  for (size_t source = 0; source < links_.size(); ++source) {
-    if (!links_[source].entries.empty()) check_link(source, now);
+  is_check_deferred_ = false;
+  std::vector<DueSource> due_sources = list_due_sources(now);
+  std::ranges::stable_sort(due_sources, {}, &DueSource::deadline);
+  const std::optional<SourceId> oldest = due_sources.empty() ? std::nullopt : find_oldest_source();
+  for (const auto [deadline, source] : due_sources) {
+    if (source == oldest || budget_.acquire_token(now)) probe_source(source, now);
   }
+  deadline_ = kNever;
+  for (const Link& link : links_) {
+    for (const Entry& entry : link.entries) deadline_ = std::min(deadline_, entry.deadline);
+  }
+  deadline_ = std::max(deadline_, now + kTimerResolution);
 }
 
-void RequestTracker::check_link(SourceId source, Time now) {
-  Link& link = links_[source];
-  std::array<bool, 2> needs_probe{};
-  for (Entry& entry : link.entries) {
-    if (entry.deadline > now) continue;
-    needs_probe[entry.request.is_datagram ? 1 : 0] = true;
-    window_.release_share(entry.request.share);
+// Also marks the requests that have become late.
+std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now) {
+  std::vector<DueSource> due_sources;
+  for (Link& link : links_) {
+    Time deadline = kNever;
+    for (Entry& entry : link.entries) {
+      if (!entry.is_late && entry.deadline <= now) {
+        // The timeout has grown since the request if all responses have become slower.
+        const Duration timeout = latency_.get_timeout(entry.request.pull.source);
+        entry.deadline = std::max(entry.deadline, entry.send_time + timeout);
+        if (entry.deadline <= now) mark_late(entry);
+      }
+      deadline = std::min(deadline, entry.deadline);
+    }
+    if (deadline <= now) due_sources.push_back({deadline, link.entries[0].request.pull.source});
   }
+  return due_sources;
+}
+
+// Returns the source of the oldest request that an attempt still waits for.
+std::optional<SourceId> RequestTracker::find_oldest_source() const {
+  const Entry* oldest = nullptr;
+  for (const Link& link : links_) {
+    for (const Entry& entry : link.entries) {
+      if ((oldest == nullptr || entry.id < oldest->id) && !entry.request.attempt.expired())
+        oldest = &entry;
+    }
+  }
+  return oldest ? std::optional(oldest->request.pull.source) : std::nullopt;
+}
+
+void RequestTracker::probe_source(SourceId source, Time now) {
+  Link& link = links_[source];
   // On a congested link a connection stalls for long, so datagrams tell whether the source lives.
   const bool uses_datagram =
-      needs_probe[1] ||
-      (needs_probe[0] && transport_.check_datagram_path({Role::kReadout, source}, now));
-  if (needs_probe[0] || needs_probe[1]) probe_channel(source, uses_datagram, now);
+      std::ranges::any_of(
+          link.entries,
+          [](const Entry& entry) { return entry.is_late && entry.request.is_datagram; }) ||
+      transport_.check_datagram_path({Role::kReadout, source}, now);
+  probe_channel(source, uses_datagram, now);
+  const Channel& channel = link.channels[uses_datagram ? 1 : 0];
   // On the connection, a probe reveals a readout that has restarted or closed it.
-  if (uses_datagram && link.channels[1].is_silent)
+  if (uses_datagram && channel.is_silent)
     transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
+  const Duration max_interval = channel.is_silent
+                                    ? kMaxProbeInterval
+                                    : std::min(kMaxProbeInterval, channel.silence_time - now);
   for (Entry& entry : link.entries) {
-    const size_t index = entry.request.is_datagram ? 1 : 0;
-    Time deadline = entry.deadline;
-    // One probe serves all the late requests of its channel.
-    if (needs_probe[index] && !entry.request.share.is_held) {
-      const Channel& channel = link.channels[uses_datagram ? 1 : 0];
-      const Duration interval =
-          std::min(now - entry.send_time,
-                   channel.is_silent ? kMaxProbeInterval : channel.silence_time - now);
-      deadline = std::max(deadline,
-                          now + std::clamp(interval, kCongestedTimeoutMargin, kMaxProbeInterval));
-    }
-    set_deadline(entry, deadline);
+    if (!entry.is_late) continue;  // One probe serves all the late requests.
+    ++entry.request.pull.trace.probe_count;
+    entry.deadline = now + std::max(std::min(now - entry.send_time, max_interval),
+                                    latency_.get_timeout() + kTimerResolution);
   }
 }
 
 void RequestTracker::probe_channel(SourceId source, bool is_datagram, Time now) {
   transport_.send({Role::kReadout, source}, PullProbe{next_id_++}, {}, get_delivery(is_datagram));
   Channel& channel = links_[source].channels[is_datagram ? 1 : 0];
-  if (channel.probe_count == 0)
-    channel.silence_time = now + kSilenceTime + 2 * latency_.get_path_time(source);
+  ++counters_.probes;
+  if (channel.probe_count == 0) {
+    channel.silence_time =
+        now + kSilenceTime + 2 * std::max(latency_.get_path_time(source), latency_.get_timeout());
+  }
   if (channel.probe_count++ >= kSilenceProbeCount && now >= channel.silence_time &&
       !std::exchange(channel.is_silent, true)) {
     listener_.handle_reachability_change();

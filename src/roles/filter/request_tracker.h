@@ -1,8 +1,7 @@
 #pragma once
 
-#include <bitset>
-
 #include "roles/filter/attempt.h"
+#include "roles/filter/probe_budget.h"
 #include "roles/filter/pull_window.h"
 #include "roles/filter/source_latency.h"
 #include "wire/pull_messages.h"
@@ -18,26 +17,22 @@ struct PullRequest {
   bool is_datagram = false;
   bool may_wait = false;
   PullWindow::Share share;
-  /// The bytes requested on connections since the previous datagram request. Their losses are
-  /// invisible, so a loss of this request counts for them too.
-  size_t sampled_bytes = 0;
-  MutableByteView payload;  ///< In the attempt's memory, once the response has begun.
 };
 
 /// Follows a filter's outstanding requests until each is answered or known to be lost, and feeds
 /// the window and the latencies with what it sees.
 ///
-/// A request is late after three times the median response time and a margin. It then leaves the
-/// window, and its readout gets probes at doubling intervals. Only the echo of a probe, or a closed
+/// A request is late after its source's timeout. It then leaves the window, and its readout gets
+/// probes at doubling intervals, as far as the budget allows. Only the echo of a probe, or a closed
 /// connection, makes it lost; so no delay, however long, makes a readout send anything twice.
 class RequestTracker {
  public:
   class Listener {
    public:
-    /// `request.payload` is complete, or empty if the attempt no longer takes one.
-    virtual void handle_answer(const PullRequest& request, const FragmentResponse& response,
-                               Time now) = 0;
-    virtual void handle_lost_request(const PullRequest& request) = 0;
+    /// All that `request` asked for has arrived, which may be a part of its response. If the
+    /// response has changed since its first part, `request.pull.response` has a size of 0.
+    virtual void handle_answer(PullRequest request, const FragmentResponse& response, Time now) = 0;
+    virtual void handle_lost_request(PullRequest request) = 0;
     /// The result of `is_reachable` has changed for some source.
     virtual void handle_reachability_change() = 0;
 
@@ -47,7 +42,7 @@ class RequestTracker {
 
   /// The references must outlive the tracker. `listener` must not send requests in its calls.
   RequestTracker(size_t source_count, Transport& transport, PullWindow& window,
-                 SourceLatency& latency, Listener& listener, uint64_t seed);
+                 SourceLatency& latency, PullCounters& counters, Listener& listener, uint64_t seed);
 
   void handle_connect(SourceId source);
   void handle_disconnect(SourceId source);
@@ -57,13 +52,17 @@ class RequestTracker {
   bool is_reachable(SourceId source) const;
   bool has_requests() const { return request_count_ > 0; }
 
-  /// The source must be connected.
-  void send_request(PullRequest request, uint32_t max_bytes,
+  /// The source must be connected. The other parameters are those of FragmentRequest; a datagram
+  /// request has at least one of `ranges`.
+  void send_request(PullRequest request, uint32_t max_bytes, PayloadRanges ranges,
                     std::span<const Duration> trigger_times, Time now);
   PayloadTarget get_payload_target(const Frame& frame);
   [[nodiscard]] bool handle_message(const Frame& frame, Time now);
   /// Releases the shares of late requests, and sends the probes that are due.
   void check_timeouts(Time now);
+  /// The total time by which the filter has run later than `get_deadline()`. It is part of no
+  /// response time.
+  Duration get_paused_time() const { return paused_time_; }
   Time get_deadline() const { return has_requests() ? deadline_ : kNever; }
 
  private:
@@ -71,10 +70,12 @@ class RequestTracker {
     RequestId id = 0;
     PullRequest request;
     Time send_time;
+    Duration paused_time{};  // At `send_time`.
     Time deadline;
-    size_t response_size = 0;  // These three describe the datagrams that have arrived.
+    bool is_late = false;
+    uint32_t requested_end = 0;  // Of the last range of a datagram request.
     size_t received_size = 0;
-    std::bitset<kMaxDatagramPayloadSize / kMinPayloadPartSize> received_parts;
+    Time first_byte_time;
   };
   /// The connection to a source, or its datagram path.
   struct Channel {
@@ -85,27 +86,44 @@ class RequestTracker {
   struct Link {
     std::vector<Entry> entries;  // Ordered by id.
     bool is_connected = false;
+    Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
     std::shared_ptr<Attempt> receiver;  // Owns the payload that arrives on the connection.
   };
 
+  /// A source with a late request whose deadline has passed.
+  struct DueSource {
+    Time deadline;
+    SourceId source;
+  };
+
   Entry* find_entry(const Frame& frame, const FragmentResponse& response);
   bool handle_response(const Frame& frame, const FragmentResponse& response, Time now);
+  bool add_datagram(Entry& entry, const Frame& frame, const FragmentResponse& response, Time now);
+  void record_response_time(Entry& entry, const FragmentResponse& response, Time now);
   void handle_echo(const Frame& frame, const PullEcho& echo, Time now);
-  Entry remove_entry(Link& link, size_t index);
+  PullRequest remove_entry(Link& link, size_t index);
   void set_deadline(Entry& entry, Time deadline);
-  void check_link(SourceId source, Time now);
+  void detect_pause(Time now);
+  void mark_late(Entry& entry);
+  std::optional<SourceId> find_oldest_source() const;
+  std::vector<DueSource> list_due_sources(Time now);
+  void probe_source(SourceId source, Time now);
   void probe_channel(SourceId source, bool is_datagram, Time now);
 
   Transport& transport_;
   PullWindow& window_;
   SourceLatency& latency_;
+  PullCounters& counters_;
   Listener& listener_;
+  ProbeBudget budget_;
   std::vector<Link> links_;
   RequestId next_id_;
   size_t request_count_ = 0;
   std::optional<Time> stall_time_;  // Of the first request in the window since the last response.
   Time deadline_ = kNever;
+  Duration paused_time_{};
+  bool is_check_deferred_ = false;
 };
 
 }  // namespace talvik

@@ -1,6 +1,7 @@
 #include "roles/filter/source_latency.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace talvik {
 namespace {
@@ -8,13 +9,24 @@ namespace {
 constexpr int kSlowFactor = 4;
 constexpr Duration kMinLag = 15ms;
 constexpr int kMedianStepDivisor = 16;
+constexpr double kTimeoutSampleCount = 64;
+constexpr Duration kMaxLagAllowance = 1s;
 
 }  // namespace
 
-void SourceLatency::add_sample(SourceId source, Duration response_time, bool has_waited) {
+SourceLatency::SourceLatency(size_t source_count)
+    : sources_(source_count),
+      mean_seconds_(kTimeoutSampleCount),
+      deviation_seconds_(kTimeoutSampleCount),
+      timeout_(get_late_time()) {}
+
+void SourceLatency::add_sample(SourceId source, Duration response_time, bool has_waited,
+                               bool overlaps) {
   Source& state = sources_[source];
-  state.recent_time = std::min(state.last_time, response_time);
-  state.last_time = response_time;
+  if (!overlaps) {
+    state.recent_time = std::min(state.last_time, response_time);
+    state.last_time = response_time;
+  }
   state.wait_history = static_cast<uint8_t>(state.wait_history << 1 | (has_waited ? 1 : 0));
   if (slowest_ && !is_late(sources_[*slowest_])) slowest_.reset();
   if (is_late(state) && (!slowest_ || get_lag(source) > get_lag(*slowest_))) slowest_ = source;
@@ -23,11 +35,19 @@ void SourceLatency::add_sample(SourceId source, Duration response_time, bool has
   // Equal steps in both directions settle at the median, however late a minority is.
   const Duration step = typical_time_ / kMedianStepDivisor + 1us;
   typical_time_ += std::clamp(response_time - typical_time_, -step, step);
+  // TCP's estimator (RFC 6298). Its samples are capped, so that stragglers delay no repair by much.
+  const double seconds = to_seconds(std::min(response_time, get_late_time()));
+  deviation_seconds_.add_sample(std::abs(seconds - mean_seconds_.get_value()));
+  mean_seconds_.add_sample(seconds);
+  const double mean = mean_seconds_.get_value();
+  timeout_ = from_seconds(mean + std::max(4 * deviation_seconds_.get_value(), mean / 4));
 }
 
-bool SourceLatency::is_late(const Source& source) const {
-  return source.recent_time > kSlowFactor * typical_time_ + kMinLag;
+Duration SourceLatency::get_timeout(SourceId source) const {
+  return timeout_ + std::clamp(2 * get_lag(source), 0ns, kMaxLagAllowance);
 }
+
+Duration SourceLatency::get_late_time() const { return kSlowFactor * typical_time_ + kMinLag; }
 
 bool SourceLatency::is_slow(SourceId source) const {
   return sources_[source].wait_history != 0 || is_late(sources_[source]);

@@ -2,22 +2,28 @@
 
 #include <optional>
 
+#include "base/moving_average.h"
 #include "base/types.h"
 
 namespace talvik {
 
-/// Tracks the median response time, and finds the slow sources: those that answer much later than
-/// that, and those whose fragments arrive after their requests.
+/// Tracks the distribution of response times, and finds the slow sources: those that answer much
+/// later than the median, and those whose fragments arrive after their requests.
 class SourceLatency {
  public:
-  explicit SourceLatency(size_t source_count) : sources_(source_count) {}
+  explicit SourceLatency(size_t source_count);
 
-  /// `has_waited` means that the readout waited for a fragment before it answered.
-  void add_sample(SourceId source, Duration response_time, bool has_waited);
+  /// `has_waited` means that the readout waited for a fragment before it answered. `overlaps` means
+  /// that the request was already outstanding at the source's last sample, so one stall may delay
+  /// both.
+  void add_sample(SourceId source, Duration response_time, bool has_waited, bool overlaps = false);
   bool is_slow(SourceId source) const;
   Duration get_typical_time() const { return typical_time_; }
-  /// The time of the last response, and that of the last one that did not wait.
-  Duration get_last_time(SourceId source) const { return sources_[source].last_time; }
+  /// The time that few responses exceed, apart from those of late sources.
+  Duration get_timeout() const { return timeout_; }
+  /// The same with an allowance for the lag of `source`.
+  Duration get_timeout(SourceId source) const;
+  /// The time of the last response that did not wait.
   Duration get_path_time(SourceId source) const { return sources_[source].path_time; }
   /// How much later than the typical source it answers.
   Duration get_lag(SourceId source) const { return sources_[source].recent_time - typical_time_; }
@@ -32,11 +38,15 @@ class SourceLatency {
     uint8_t wait_history = 0;  // One bit for each of the last responses.
   };
 
-  bool is_late(const Source& source) const;
+  Duration get_late_time() const;
+  bool is_late(const Source& source) const { return source.recent_time > get_late_time(); }
 
   std::vector<Source> sources_;
   std::optional<SourceId> slowest_;
   Duration typical_time_ = 5ms;
+  MovingAverage mean_seconds_;
+  MovingAverage deviation_seconds_;
+  Duration timeout_;
 };
 
 }  // namespace talvik

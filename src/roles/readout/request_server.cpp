@@ -1,19 +1,27 @@
 #include "roles/readout/request_server.h"
 
+#include <utility>
+
 namespace talvik {
 namespace {
 
 constexpr size_t kMaxWaitingCount = 65536;
 constexpr size_t kMaxResponseSize = 16 << 20;
 
+bool is_valid_request(const FragmentRequest& request) {
+  uint32_t end = 0;
+  for (const PayloadRange range : request.ranges) {
+    if (range.begin < std::exchange(end, range.end) || range.end <= range.begin) return false;
+  }
+  return request.events.is_valid() &&
+         (request.trigger_times.empty() || request.trigger_times.size() == request.events.count);
+}
+
 }  // namespace
 
 bool RequestServer::handle_message(const Frame& frame, Time now) {
   const auto handle_request = [&](const FragmentRequest& request) {
-    if (!request.events.is_valid() ||
-        (!request.trigger_times.empty() && request.trigger_times.size() != request.events.count)) {
-      return false;
-    }
+    if (!is_valid_request(request)) return false;
     // The fragments may have arrived since the store last read its source.
     const bool is_early =
         find_fragment(request, request.events.count - 1).state == FragmentLookup::kPending;
@@ -77,25 +85,55 @@ bool RequestServer::serve_request(const Request& request, bool has_waited) {
       return false;
     }
     response.status = FragmentResponse::kNotYet;
+    response.total_size = 0;
     response_parts_.clear();
   }
-  const Delivery frame_delivery = message.needs_copy ? Delivery::kCopy : Delivery::kReference;
-  transport_.send(request.filter, response, response_parts_,
-                  request.is_datagram ? Delivery::kDatagram : frame_delivery);
+  if (!request.is_datagram) {
+    transport_.send(request.filter, response, response_parts_,
+                    message.needs_copy ? Delivery::kCopy : Delivery::kReference);
+  } else if (message.ranges.empty()) {
+    send_range(request.filter, response, {0, response.total_size});
+  } else if (message.ranges[0].begin >= response.total_size) {
+    // An event is pending, or the payload has shrunk since its first part. Any part says so.
+    send_range(request.filter, response, {0, 1});
+  } else {
+    for (const PayloadRange range : message.ranges) {
+      if (range.begin < response.total_size) send_range(request.filter, response, range);
+    }
+  }
   return !pending_event;
 }
 
-// Fills response_parts_ and sets the status and events of `response`, or returns a pending event.
+// Sends `range` of response_parts_ as datagrams, in at least one message.
+void RequestServer::send_range(NodeId filter, FragmentResponse response, PayloadRange range) {
+  range.end = std::min(range.end, response.total_size);
+  auto part = response_parts_.begin();
+  size_t part_offset = 0;
+  size_t offset = range.begin;
+  do {
+    response.offset = static_cast<uint32_t>(offset);
+    message_parts_.clear();
+    for (const size_t end = std::min<size_t>(offset + kMaxDatagramPayloadSize, range.end);
+         offset < end; offset += message_parts_.back().size()) {
+      while (part_offset + part->size() <= offset) part_offset += part++->size();
+      const ByteView rest = part->subspan(offset - part_offset);
+      message_parts_.push_back(rest.first(std::min(rest.size(), end - offset)));
+    }
+    transport_.send(filter, response, message_parts_, Delivery::kDatagram);
+  } while (offset < range.end);
+}
+
+// Fills response_parts_ and sets the events and total_size of `response`, or returns a pending
+// event.
 std::optional<EventNumber> RequestServer::collect_fragments(const Request& request,
                                                             FragmentResponse& response) {
   const FragmentRequest& message = request.message;
-  const size_t limit = request.is_datagram ? kMaxDatagramPayloadSize : kMaxResponseSize;
+  const size_t max_size = std::min<size_t>(message.max_bytes, kMaxResponseSize);
   response_parts_.clear();
   placeholders_.clear();
   if (find_fragment(message, message.events.count - 1).state == FragmentLookup::kPending) {
     return message.events.get_end() - 1;
   }
-  size_t size = 0;
   for (uint32_t index = 0; index < message.events.count; ++index) {
     auto [state, fragment] = find_fragment(message, index);
     if (state == FragmentLookup::kPending) return message.events.first + index;
@@ -103,16 +141,11 @@ std::optional<EventNumber> RequestServer::collect_fragments(const Request& reque
       fragment = add_placeholder(
           message, index, state == FragmentLookup::kReleased ? kFragmentReleased : kFragmentLost);
     }
-    size += fragment.size();
-    if (index > 0 && size > std::min<size_t>(message.max_bytes, limit)) {
+    if (index > 0 && response.total_size + fragment.size() > max_size) {
       response.events.count = index;
       break;
     }
-    if (request.is_datagram && size > limit) {
-      response.status = FragmentResponse::kTruncated;
-      response_parts_.push_back(fragment.first(kTruncatedPayloadSize));
-      break;
-    }
+    response.total_size += fragment.size();
     ByteView* last = response_parts_.empty() ? nullptr : &response_parts_.back();
     if (last != nullptr && last->data() + last->size() == fragment.data()) {
       *last = {last->data(), last->size() + fragment.size()};

@@ -32,6 +32,7 @@ class RequestServer {
   void handle_probe(const Frame& frame, const PullProbe& probe, Time now);
   FragmentLookup find_fragment(const FragmentRequest& request, uint32_t index) const;
   bool serve_request(const Request& request, bool has_waited);
+  void send_range(NodeId filter, FragmentResponse response, PayloadRange range);
   std::optional<EventNumber> collect_fragments(const Request& request, FragmentResponse& response);
   ByteView add_placeholder(const FragmentRequest& request, uint32_t index, uint16_t flags);
 
@@ -40,6 +41,7 @@ class RequestServer {
   FragmentStore& store_;
   std::multimap<std::pair<RunNumber, EventNumber>, Request> waiting_requests_;  // By pending event.
   std::vector<ByteView> response_parts_;
+  std::vector<ByteView> message_parts_;
   std::vector<FragmentHeader> placeholders_;
 };
 

@@ -147,6 +147,27 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_node_values(Role::kFilter, status.filters, std::mem_fn(&FilterReport::decided_events));
 }
 
+// Sums, because a series for each filter and cause would be 13,500 in a production farm.
+void add_pull_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  const auto sum_counts = [&](auto get_count) {
+    uint64_t sum = 0;
+    for (const FilterReport& filter : status.filters)
+      sum += std::invoke(get_count, filter.status.pull);
+    return sum;
+  };
+  metrics.add_family("pull_requests_total", "Requests that the filters have sent to readouts.")
+      .add_value(sum_counts(&PullCounters::requests));
+  metrics.add_family("pull_probes_total", "Probes that the filters have sent for late requests.")
+      .add_value(sum_counts(&PullCounters::probes));
+  metrics.add_family("pull_lost_requests_total", "Requests that were repeated after a packet loss.")
+      .add_value(sum_counts(&PullCounters::lost_requests));
+  metrics.add_family("late_builds_total", "Builds that took over 40% of the latency limit.");
+  for (size_t cause = 0; cause < kBuildWaitNames.size(); ++cause) {
+    metrics.add_value(sum_counts([&](const PullCounters& pull) { return pull.late_builds[cause]; }),
+                      {{"cause", std::string(kBuildWaitNames[cause])}});
+  }
+}
+
 void add_quality_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("readout_lost_fragments_total", "Events for which it had no fragment.")
       .add_node_values(Role::kReadout, status.readouts,
@@ -210,6 +231,7 @@ std::string format_metrics(const ClusterStatus& status, const RecentActivity& ac
     add_timing_metrics(status, metrics);
     add_farm_metrics(status.farm, metrics);
     add_node_metrics(status, metrics);
+    add_pull_metrics(status, metrics);
     add_quality_metrics(status, metrics);
     add_path_metrics(status, metrics);
     add_storage_metrics(status, metrics);

@@ -7,6 +7,10 @@ namespace {
 
 constexpr SourceId kStraggler = 5;
 
+uint32_t count_late_builds(const PullModel& model, BuildWait cause) {
+  return model.get_puller().get_counters().late_builds.at(static_cast<size_t>(cause));
+}
+
 TEST(FragmentPullerTest, fill_link_with_few_drops_on_any_path) {
   for (const double queue_bytes : {64e3, 128e3, 1e6}) {
     for (const Duration round_trip : {Duration(50us), Duration(2ms), Duration(10ms)}) {
@@ -46,6 +50,96 @@ TEST(FragmentPullerTest, fill_link_despite_random_loss) {
   PullModel model({.round_trip = 2ms, .part_size = 1400, .loss_probability = 0.01});
   model.run_for(1s, 3);
   EXPECT_GT(model.run_for(1s, 3), 0.75);
+}
+
+TEST(FragmentPullerTest, repeat_only_the_lost_bytes_of_fragments_of_any_size) {
+  for (const uint32_t payload_size : {2500, 100'000}) {
+    const auto source_count = static_cast<uint16_t>(1'000'000 / payload_size);
+    PullModel model({.source_count = source_count,
+                     .payload_size = payload_size,
+                     .queue_bytes = 128e3,
+                     .round_trip = 1ms,
+                     .part_size = 1400,
+                     .loss_probability = 0.01});
+    EXPECT_GT(model.run_for(2s, 2), 0.75) << payload_size;
+    size_t sent_bytes = 0;
+    for (SourceId source = 0; source < source_count; ++source)
+      sent_bytes += model.get_source(source).sent_bytes;
+    EXPECT_LT(sent_bytes, (model.built_count + 2) * model.get_block_bytes() * 103 / 100);
+  }
+}
+
+TEST(FragmentPullerTest, restart_response_that_changes_between_its_parts) {
+  PullModel model(
+      {.source_count = 4, .round_trip = 1ms, .part_size = 1400, .loss_probability = 0.1});
+  size_t built_count = 0;
+  for (int step = 0; step < 200; ++step) {
+    model.settings.payload_size = step % 2 == 0 ? 500 : 4000;
+    model.run_for(3ms, 2);
+    built_count += model.built_count;
+  }
+  EXPECT_GT(built_count, 20);
+  EXPECT_EQ(model.get_counters().discarded_fragments, 0);
+}
+
+TEST(FragmentPullerTest, send_few_probes_to_readouts_that_are_overloaded) {
+  PullModel model({.link_bytes_per_second = 1.25e9, .queue_bytes = 16e6});
+  model.run_for(20ms, 2);
+  const PullCounters initial = model.get_puller().get_counters();
+  Random random(1);
+  for (int step = 0; step < 20; ++step) {
+    for (SourceId source = 0; source < model.settings.source_count; ++source)
+      model.get_source(source).response_delay = random.draw_below(3) == 0 ? 30ms : 0ms;
+    model.build_block();
+    model.run_for(30ms);
+  }
+  const PullCounters& counters = model.get_puller().get_counters();
+  EXPECT_EQ(counters.lost_requests, 0);
+  EXPECT_LT(counters.probes - initial.probes, (counters.requests - initial.requests) / 4);
+}
+
+TEST(FragmentPullerTest, send_no_probe_for_responses_that_arrived_during_a_pause) {
+  PullModel model({.round_trip = 2ms});
+  for (int block = 0; block < 5; ++block) model.build_block();
+  const uint64_t probe_count = model.get_puller().get_counters().probes;
+  model.assign_block();
+  model.run_for(500us);
+  model.pause_filter(200ms);
+  model.run_for(100ms);
+  EXPECT_EQ(model.built_count, 1);
+  EXPECT_EQ(model.get_puller().get_counters().probes, probe_count);
+  EXPECT_EQ(count_late_builds(model, BuildWait::kCpu), 1);
+  EXPECT_LT(model.get_puller().get_latency().get_timeout(), 100ms);
+}
+
+TEST(FragmentPullerTest, name_no_straggler_after_one_stall_that_delays_two_blocks) {
+  PullModel model({.source_count = 8});
+  model.build_block();
+  model.get_source(kStraggler).response_delay = 200ms;
+  model.assign_block();
+  EXPECT_GT(model.build_block(), 200ms);
+  EXPECT_EQ(model.get_puller().get_latency().find_slowest(), std::nullopt);
+}
+
+TEST(FragmentPullerTest, count_late_builds_by_cause) {
+  PullModel model({.source_count = 8});
+  model.build_block();
+  EXPECT_EQ(model.get_puller().get_counters().late_builds, PullCounters().late_builds);
+  PullModel::Source& source = model.get_source(kStraggler);
+  source.drops_datagrams = source.drops_frames = true;
+  model.run_for(150ms, 1);
+  source.drops_datagrams = false;
+  model.run_for(150ms);
+  EXPECT_EQ(count_late_builds(model, BuildWait::kLoss), 1);
+  source.drops_frames = false;
+  source.response_delay = 150ms;
+  for (int block = 0; block < 3; ++block) model.build_block();
+  EXPECT_EQ(count_late_builds(model, BuildWait::kResponses), 2);
+  EXPECT_EQ(count_late_builds(model, BuildWait::kSlowSource), 1);
+
+  PullModel slow_link_model({.link_bytes_per_second = 5e6});
+  slow_link_model.build_block();
+  EXPECT_EQ(count_late_builds(slow_link_model, BuildWait::kWindow), 1);
 }
 
 TEST(FragmentPullerTest, build_despite_loss_duplication_and_reordering) {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <utility>
+
 namespace talvik {
 namespace {
 
@@ -15,6 +17,7 @@ FragmentLookup PullModel::Source::find_fragment(RunNumber run, EventNumber event
                                                 std::optional<Duration> /*stamp*/) const {
   if (event >= pending_from) return {FragmentLookup::kPending};
   const uint32_t payload_size = model_.settings.payload_size;
+  if (fragments_.size() > model_.settings.block_events) fragments_.pop_front();
   Bytes& bytes = fragments_.emplace_back(get_fragment_size(payload_size));
   auto* header = new (bytes.data()) FragmentHeader{0, payload_size, event, 0, run, id_, 0};
   header->checksum = compute_fragment_checksum(*header);
@@ -24,7 +27,6 @@ FragmentLookup PullModel::Source::find_fragment(RunNumber run, EventNumber event
 Bytes PullModel::Source::join_parts(std::span<const ByteView> payload) {
   Bytes bytes;
   for (const ByteView part : payload) Encoder(bytes).write_bytes(part);
-  fragments_.clear();
   sent_bytes += bytes.size();
   ++sent_message_count;
   return bytes;
@@ -163,6 +165,13 @@ double PullModel::run_for(Duration duration, size_t block_count) {
   }
   return static_cast<double>(built_count * get_block_bytes()) / settings.link_bytes_per_second /
          to_seconds(duration);
+}
+
+void PullModel::pause_filter(Duration duration) {
+  now_ += duration;
+  for (auto& [time, deliver] : std::exchange(deliveries_, {}))
+    deliveries_.emplace(time + duration, std::move(deliver));
+  deadline_ = puller_.advance(now_);
 }
 
 Duration PullModel::build_block() {

@@ -58,7 +58,7 @@ class PullModel {
 
     PullModel& model_;
     SourceId id_;
-    mutable std::list<Bytes> fragments_;  // Of the next response.
+    mutable std::list<Bytes> fragments_;  // Of the last response.
   };
 
   explicit PullModel(const Settings& initial_settings);
@@ -66,6 +66,7 @@ class PullModel {
   Source& get_source(SourceId source) { return *sources_[source]; }
   const FragmentPuller& get_puller() const { return puller_; }
   const EventMemory& get_memory() const { return memory_; }
+  const NodeCounters& get_counters() const { return counters_; }
   size_t get_block_bytes() const;
 
   void assign_block();
@@ -73,6 +74,8 @@ class PullModel {
   double run_for(Duration duration, size_t block_count = 0);
   /// Assigns a block, and returns the time until no block is left. Fails the test after 10 s.
   Duration build_block();
+  /// Stops the filter and its path, and then runs its timers before any message arrives.
+  void pause_filter(Duration duration);
 
   Settings settings;
   size_t built_count = 0;
@@ -115,7 +118,8 @@ class PullModel {
   EventMemory memory_{memory_bytes_};
   AttemptList attempts_;
   NodeCounters counters_;
-  FragmentPuller puller_{{}, settings.source_count, transport_, memory_, attempts_, counters_, 1};
+  FragmentPuller puller_{{},        250ms, settings.source_count, transport_, memory_, attempts_,
+                         counters_, 1};
   EventNumber next_event_ = 0;
 };
 

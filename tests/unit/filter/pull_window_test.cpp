@@ -7,57 +7,79 @@ namespace talvik {
 namespace {
 
 constexpr size_t kResponseBytes = 8000;
-constexpr Time kStartTime{1s};
+constexpr Duration kRoundTrip = 100us;
+// Of one response at 1 Gbit/s, where a window of 100 kB queues, and at a rate where it does not.
+constexpr Duration kSlowTransferTime = 64us;
+constexpr Duration kFastTransferTime = 100ns;
 
-std::vector<PullWindow::Share> fill_window(PullWindow& window) {
-  std::vector<PullWindow::Share> shares;
-  while (const auto share = window.acquire_share(kResponseBytes, kStartTime))
-    shares.push_back(*share);
-  return shares;
-}
-
-void deliver_window(PullWindow& window, Duration response_time, Time now) {
-  for (PullWindow::Share& share : fill_window(window)) {
-    window.handle_response(share, share.bytes, response_time, now);
-    window.release_share(share);
+class AdaptiveWindowTest : public testing::Test {
+ protected:
+  std::vector<PullWindow::Share> fill_window() {
+    std::vector<PullWindow::Share> shares;
+    while (const auto share = window.acquire_share(kResponseBytes, now)) shares.push_back(*share);
+    return shares;
   }
-}
 
-TEST(PullWindowTest, grow_only_while_in_use) {
-  PullWindow window(std::nullopt);
+  void deliver_responses(std::vector<PullWindow::Share> shares, Duration transfer_time) {
+    now += kRoundTrip;
+    for (PullWindow::Share& share : shares) {
+      window.handle_arrival(share.bytes);
+      window.handle_response(share, share.bytes, now, now + transfer_time);
+      window.release_share(share);
+      now += transfer_time;
+    }
+  }
+
+  /// Returns a share of the last window.
+  PullWindow::Share deliver_windows(int count, Duration transfer_time) {
+    std::vector<PullWindow::Share> shares;
+    while (count-- > 0) deliver_responses(shares = fill_window(), transfer_time);
+    return shares.back();
+  }
+
+  PullWindow window{std::nullopt};
+  Time now{1s};
+};
+
+TEST_F(AdaptiveWindowTest, grow_only_while_in_use) {
   const size_t initial_size = window.get_size();
-  PullWindow::Share share = window.acquire_share(kResponseBytes, kStartTime).value();
-  window.handle_response(share, share.bytes, 100us, kStartTime);
-  window.release_share(share);
+  deliver_responses({window.acquire_share(kResponseBytes, now).value()}, kSlowTransferTime);
   EXPECT_EQ(window.get_size(), initial_size);
-  deliver_window(window, 100us, kStartTime);
+  deliver_windows(1, kSlowTransferTime);
   EXPECT_EQ(window.get_size(), initial_size * 3 / 2);
 }
 
-TEST(PullWindowTest, shrink_by_lost_bytes_to_no_less_than_half) {
-  PullWindow window(std::nullopt);
-  for (int round = 0; round < 5; ++round) deliver_window(window, 100us, kStartTime);
+TEST_F(AdaptiveWindowTest, shrink_by_bytes_lost_in_queue_to_no_less_than_half) {
+  const PullWindow::Share share = deliver_windows(4, kSlowTransferTime);
   const size_t size = window.get_size();
-  const std::vector<PullWindow::Share> shares = fill_window(window);
-  window.handle_loss(shares[0], 1500, kStartTime);
+  window.handle_loss(share, 1500, now);
   EXPECT_EQ(window.get_size(), size - 1500);
-  for (const PullWindow::Share& share : shares) window.handle_loss(share, share.bytes, kStartTime);
-  EXPECT_EQ(window.get_size(), size / 2);
-  EXPECT_TRUE(window.is_congested(kStartTime + 1s));
-  EXPECT_FALSE(window.is_congested(kStartTime + 1min));
+  for (int count = 0; count < 100; ++count) window.handle_loss(share, share.bytes, now);
+  EXPECT_EQ(window.get_size(), share.window_size / 2);
+  EXPECT_TRUE(window.has_recent_loss(now + 1s));
+  EXPECT_FALSE(window.has_recent_loss(now + 1min));
 }
 
-TEST(PullWindowTest, hold_size_after_loss_unless_queue_is_empty) {
-  PullWindow window(std::nullopt);
-  deliver_window(window, 100us, kStartTime);
-  window.handle_loss({kResponseBytes, window.get_size()}, kResponseBytes, kStartTime);
-  size_t size = window.get_size();
-  deliver_window(window, 200us, kStartTime + 500ms);
+TEST_F(AdaptiveWindowTest, ignore_losses_without_queue_unless_they_are_many) {
+  const PullWindow::Share share = deliver_windows(4, kFastTransferTime);
+  const size_t size = window.get_size();
+  window.handle_loss(share, share.bytes, now);
   EXPECT_EQ(window.get_size(), size);
-  deliver_window(window, 100us, kStartTime + 500ms);
-  EXPECT_GT(window.get_size(), size);
-  size = window.get_size();
-  deliver_window(window, 200us, kStartTime + 1s);
+  deliver_windows(1, kFastTransferTime);
+  EXPECT_GT(window.get_size(), size * 4 / 3);
+  for (int count = 0; count < 200; ++count) window.handle_loss(share, share.bytes, now);
+  EXPECT_LT(window.get_size(), size);
+}
+
+TEST_F(AdaptiveWindowTest, hold_size_for_one_second_after_congestion) {
+  const PullWindow::Share share = deliver_windows(4, kSlowTransferTime);
+  window.handle_loss(share, share.bytes, now);
+  const size_t size = window.get_size();
+  now += 500ms;
+  deliver_windows(1, kSlowTransferTime);
+  EXPECT_EQ(window.get_size(), size);
+  now += 500ms;
+  deliver_windows(1, kSlowTransferTime);
   EXPECT_GT(window.get_size(), size);
 }
 

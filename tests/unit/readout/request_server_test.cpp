@@ -33,6 +33,15 @@ class RequestServerTest : public testing::Test, public Transport, public Fragmen
       }
     }
   }
+  void send_datagrams(NodeId /*peer*/, MessageType /*type*/, ByteView body,
+                      std::span<const ByteView> payload) override {
+    const FragmentResponse response =
+        responses.emplace_back(decode<FragmentResponse>(body).value());
+    PayloadRange& range = sent_ranges.emplace_back(PayloadRange{response.offset, response.offset});
+    for (const ByteView part : payload) {
+      for (const uint8_t byte : part) ASSERT_EQ(byte, fragment[range.end++ % fragment.size()]);
+    }
+  }
   void disconnect(NodeId /*peer*/) override {}
   void resume_receive(NodeId /*peer*/) override {}
   uint64_t get_malformed_frame_count() const override { return 0; }
@@ -48,6 +57,7 @@ class RequestServerTest : public testing::Test, public Transport, public Fragmen
   EventNumber fired_end = 0;
   size_t arrived_count = 0;  // At the source.
   std::vector<FragmentResponse> responses;
+  std::vector<PayloadRange> sent_ranges;
   std::vector<uint16_t> flags;
   std::vector<PullEcho> echoes;
   RequestServer server{0, *this, *this};
@@ -65,6 +75,29 @@ TEST_F(RequestServerTest, send_one_fragment_even_beyond_max_bytes) {
   ASSERT_TRUE(deliver_message(FragmentRequest{1, {0, 3}, 2 * sizeof(FragmentHeader)}));
   EXPECT_EQ(responses.at(0).events.count, 1);
   EXPECT_EQ(responses.at(1).events.count, 2);
+}
+
+TEST_F(RequestServerTest, send_requested_ranges_as_datagram_messages) {
+  using Ranges = std::vector<PayloadRange>;
+  states.assign(2, FragmentLookup::kHeld);
+  fragment.resize(40'000);
+  for (size_t index = 0; index < fragment.size(); ++index) fragment[index] = index % 251;
+  const auto request_ranges = [&](const Ranges& ranges) {
+    sent_ranges.clear();
+    const Bytes body =
+        encode(FragmentRequest{.events = {0, 2}, .max_bytes = 80'000, .ranges = ranges});
+    const bool is_valid =
+        server.handle_message({kFilter, FragmentRequest::kType, body, 0, DatagramPart{}}, {});
+    return is_valid ? std::optional(sent_ranges) : std::nullopt;
+  };
+  constexpr uint32_t kLimit = kMaxDatagramPayloadSize;
+  EXPECT_EQ(request_ranges({}), (Ranges{{0, kLimit}, {kLimit, 80'000}}));
+  EXPECT_EQ(request_ranges({{5, 9}, {39'990, 40'010}, {79'000, 90'000}, {95'000, 96'000}}),
+            (Ranges{{5, 9}, {39'990, 40'010}, {79'000, 80'000}}));
+  EXPECT_EQ(request_ranges({{80'000, 90'000}}), (Ranges{{0, 1}}));
+  EXPECT_EQ(responses.back().total_size, 80'000);
+  EXPECT_EQ(request_ranges({{5, 5}}), std::nullopt);
+  EXPECT_EQ(request_ranges({{5, 9}, {8, 12}}), std::nullopt);
 }
 
 TEST_F(RequestServerTest, hold_only_requests_that_may_wait) {
