@@ -60,8 +60,8 @@ typedef struct talvik_fragment_batch {
   talvik_fragment_header** fragments; /* Output: the addresses, in the order of writing. */
   size_t max_fragment_count;          /* The capacity of `fragments`, at least 1. */
   size_t max_fragment_size; /* A header and `max_payload_size`, rounded up to a multiple of 8. */
-  /* The lowest event that still lacks its fragment, and an estimate of the time since the start of
-   * the run, or 0 if there is none. They let a source extend a narrow counter and time stamp. */
+  /* Estimates of the next fragment's event, and of the time since the start of the run or 0 if
+   * there is none. They let a source extend a narrow counter and time stamp. */
   uint64_t reference_event;
   int64_t run_time_ns;
 } talvik_fragment_batch;
@@ -90,7 +90,8 @@ typedef struct talvik_source_plugin_v2 {
                          size_t error_capacity);
   /* Optional. Returns TALVIK_OK, TALVIK_PENDING or TALVIK_FAILED. The readout grants no trigger
    * credit until START, JOIN or RESYNC has returned TALVIK_OK. After a failure it raises an alarm
-   * and repeats the call once a second. STOP follows the last outcome of the run. */
+   * and repeats the call once a second. STOP follows the last outcome of the run. Another
+   * transition may replace one that has been pending for half of manager.source_timeout. */
   int (*apply_transition)(void* instance, const talvik_transition* transition, int64_t now_ns,
                           char* error, size_t error_capacity);
   /* Optional. Announces `count` triggers in event order. Leave it NULL if the front end gets its

@@ -115,13 +115,16 @@ bool ChunkPool::spill_fragment(FragmentIndex& index, EventNumber event) {
   const ByteView fragment = index.find_fragment(event);
   if (fragment.empty() || spilled_fragments_.contains(fragment.data())) return true;
   if (spilled_bytes_ >= kMaxSpilledBytes) return false;
-  Bytes copy(fragment.begin(), fragment.end());
+  index.set_fragment(event, add_spilled_copy(fragment));
   remove_fragment(fragment);
-  index.set_fragment(event, copy);
+  return true;
+}
+
+MutableByteView ChunkPool::add_spilled_copy(ByteView fragment) {
+  Bytes copy(fragment.begin(), fragment.end());
   spilled_bytes_ += copy.size();
   const uint8_t* address = copy.data();
-  spilled_fragments_.emplace(address, std::move(copy));
-  return true;
+  return spilled_fragments_.emplace(address, std::move(copy)).first->second;
 }
 
 ChunkPool::Chunk& ChunkPool::find_chunk(ByteView fragment) {

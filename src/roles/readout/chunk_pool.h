@@ -41,6 +41,8 @@ class ChunkPool {
   /// Moves the fragment of `event` to the heap, and updates `index`. Returns false if the heap
   /// already holds as much as the pool may use.
   bool spill_fragment(FragmentIndex& index, EventNumber event);
+  /// Keeps a copy of `fragment` on the heap, until remove_fragment gets the result.
+  MutableByteView add_spilled_copy(ByteView fragment);
 
  private:
   struct Chunk {

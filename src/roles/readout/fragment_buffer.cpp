@@ -30,7 +30,7 @@ uint64_t count_events(EventNumber first, EventNumber end) { return end - std::mi
 
 FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& source,
                                ChunkPool& pool, const ReleasedEvents& released, RunNumber run,
-                               EventNumber first_event)
+                               EventNumber first_event, std::optional<Contents> contents)
     : settings_(settings),
       source_(source),
       properties_(source.get_properties()),
@@ -45,6 +45,12 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
       accepted_below_(first_event),
       credit_limit_(first_event),
       first_stamp_event_(first_event) {
+  if (contents) {
+    index_ = std::move(contents->index);
+    mean_size_ = contents->mean_size;
+    conflicting_fragments_ = std::move(contents->conflicting_fragments);
+    conflicting_bytes_ = contents->conflicting_bytes;
+  }
   resolve_below(first_event);
 }
 
@@ -53,6 +59,18 @@ FragmentBuffer::~FragmentBuffer() { close(); }
 void FragmentBuffer::close() {
   is_closed_ = true;
   remove_fragments({0, UINT64_MAX});
+}
+
+size_t FragmentBuffer::discard_from(EventNumber event) {
+  const size_t count = index_.get_count();
+  remove_fragments({event, UINT64_MAX});
+  resolve_below(resolved_below_);
+  return count - index_.get_count();
+}
+
+FragmentBuffer::Contents FragmentBuffer::take_contents() {
+  return {std::exchange(index_, FragmentIndex(0)), mean_size_,
+          std::exchange(conflicting_fragments_, {}), std::exchange(conflicting_bytes_, 0)};
 }
 
 FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
@@ -107,6 +125,12 @@ void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
   if (!properties_.needs_triggers) start_timeouts(end_event, now);
 }
 
+void FragmentBuffer::mark_last_trigger(EventNumber event, Duration stamp, bool is_final) {
+  if (properties_.needs_triggers) return;
+  position_.add_trigger(event, stamp.count(), resolved_below_);
+  final_event_ = is_final ? std::optional(event) : std::nullopt;
+}
+
 void FragmentBuffer::mark_requested(EventNumber end_event, Time now) {
   requested_end_ = std::max(requested_end_, end_event);
   mark_triggered(end_event, now);
@@ -131,7 +155,7 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
         std::max({accepted_below_, timeouts_.get_triggered_end(), index_.get_end_event()});
   }
   ReadResult result;
-  std::array<FragmentHeader*, kBatchSize> fragments;  // NOLINT(*-member-init): an output.
+  std::array<FragmentHeader*, kBatchSize> fragments{};
   for (size_t count = 1; count > 0;) {
     if (is_full_) make_room_for_request(now);
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
@@ -144,13 +168,14 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
                                       .fragments = fragments.data(),
                                       .max_fragment_count = fragments.size(),
                                       .max_fragment_size = pool_.get_max_fragment_size(),
-                                      .reference_event = resolved_below_,
+                                      .reference_event = position_.begin_read(resolved_below_),
                                       .run_time_ns = run_time.value_or(0ns).count()};
     count = std::min(source_.read_fragments(batch, now), fragments.size());
     result.fragment_count += count;
     if (count > 0) result.discarded_count += store_batch(std::span(fragments).first(count));
   }
   find_overtaken_events();
+  resolve_final_events();
   timeouts_.expire_events();
   is_source_silent_ = timeouts_.is_source_silent();
   expire_below(timeouts_.get_expired_end());
@@ -175,7 +200,17 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
   const size_t initial_count = index_.get_count();
   const size_t initial_bytes = pool_.get_held_bytes();
   size_t discarded_count = 0;
-  for (FragmentHeader* header : fragments) discarded_count += store_fragment(header) ? 0 : 1;
+  for (FragmentHeader* header : fragments) {
+    const MutableByteView fragment = receive_fragment(header);
+    if (fragment.empty()) ++discarded_count;
+    if (fragment.empty() || !position_.add_fragment(*header)) continue;
+    if (position_.has_withheld_fragments()) {
+      for (Bytes& withheld : position_.take_withheld_fragments(header->event)) {
+        discarded_count += store_fragment(withheld, false) ? 0 : 1;
+      }
+    }
+    discarded_count += store_fragment(fragment, true) ? 0 : 1;
+  }
   if (const auto count = static_cast<double>(index_.get_count() - initial_count); count > 0) {
     mean_size_.add_sample(static_cast<double>(pool_.get_held_bytes() - initial_bytes) / count,
                           count);
@@ -191,19 +226,25 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
   return discarded_count;
 }
 
-// Returns false if the fragment is invalid, repeated or late.
-bool FragmentBuffer::store_fragment(FragmentHeader* header) {
+// Returns an empty view if the fragment's address or header is invalid.
+MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
   auto* start = reinterpret_cast<uint8_t*>(header);
-  if (!pool_.take_back({start, sizeof *header})) return false;
-  if (header->payload_size > settings_.max_payload_size) return false;
+  if (!pool_.take_back({start, sizeof *header})) return {};
+  if (header->payload_size > settings_.max_payload_size) return {};
   const MutableByteView fragment(start, get_fragment_size(header->payload_size));
-  if (!pool_.take_back(fragment.subspan(sizeof *header))) return false;
-  if (is_closed_ || header->run != run_) return false;
-  if (header->source != settings_.source || header->flags != 0) return false;
-  const EventNumber event = header->event;
+  if (!pool_.take_back(fragment.subspan(sizeof *header))) return {};
+  if (is_closed_ || header->run != run_) return {};
+  if (header->source != settings_.source || header->flags != 0) return {};
+  return fragment;
+}
+
+// Returns false if the fragment is implausible, repeated or late.
+bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
+  const EventNumber event = get_header(fragment).event;
   if (event >= get_plausible_end() || event < first_stamp_event_) return false;
   const bool is_verified = event < get_announced_end();
-  if (is_verified && header->trigger_time_ns != stamps_[event - first_stamp_event_]) return false;
+  if (is_verified && get_stamp(fragment).count() != stamps_[event - first_stamp_event_])
+    return false;
 
   if (const ByteView held = index_.find_fragment(event); !held.empty()) {
     return get_stamp(held) != get_stamp(fragment) && store_conflicting_fragment(fragment);
@@ -212,8 +253,8 @@ bool FragmentBuffer::store_fragment(FragmentHeader* header) {
   // The events of a source that is masked or down may be decided before their fragments arrive.
   if (released_.contains(event)) return true;
   if (event < resolved_below_) return false;
-  pool_.keep_fragment(event, fragment);
-  index_.set_fragment(event, fragment);
+  if (is_in_pool) pool_.keep_fragment(event, fragment);
+  index_.set_fragment(event, is_in_pool ? fragment : pool_.add_spilled_copy(fragment));
   ++early_count_;
   return true;
 }
@@ -287,6 +328,16 @@ void FragmentBuffer::find_overtaken_events() {
   EventNumber end = std::min(timeouts_.get_triggered_end(), source_position + 1);
   while (end > lowest && index_.find_fragment(end - 1).empty()) --end;
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
+}
+
+// Once the fragment of the last trigger is here, the source has no further one to send.
+void FragmentBuffer::resolve_final_events() {
+  if (!final_event_) return;
+  const std::optional<EventNumber> number = position_.find_delivered_number(*final_event_);
+  if (!number) return;
+  timeouts_.mark_overtaken(*final_event_ + 1);
+  // A counter that lags never reaches the last events.
+  if (*number + 1 == resolved_below_) expire_below(*final_event_ + 1);
 }
 
 bool FragmentBuffer::has_stamp_expired(EventNumber event) const {

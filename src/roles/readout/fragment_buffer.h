@@ -8,6 +8,7 @@
 #include "roles/readout/fragment_store.h"
 #include "roles/readout/fragment_timeouts.h"
 #include "roles/readout/released_events.h"
+#include "roles/readout/source_position.h"
 
 namespace talvik {
 
@@ -30,10 +31,19 @@ class FragmentBuffer {
     bool has_more_input = false;  ///< The call ended only to bound its duration.
   };
 
-  /// Starts empty at `first_event`; lower events are lost. With a `run` of 0 it discards every
-  /// fragment. The references must outlive the buffer.
+  /// What outlasts a resync: the fragments of the undecided events before it.
+  struct Contents {
+    FragmentIndex index;
+    MovingAverage mean_size;
+    std::multimap<EventNumber, Bytes> conflicting_fragments;
+    size_t conflicting_bytes = 0;
+  };
+
+  /// Starts at `first_event`; lower events are lost unless `contents` has them. With a `run` of 0
+  /// it discards every fragment. The references must outlive the buffer.
   FragmentBuffer(const BufferSettings& settings, FragmentSource& source, ChunkPool& pool,
-                 const ReleasedEvents& released, RunNumber run, EventNumber first_event);
+                 const ReleasedEvents& released, RunNumber run, EventNumber first_event,
+                 std::optional<Contents> contents = {});
   FragmentBuffer(const FragmentBuffer&) = delete;
   FragmentBuffer& operator=(const FragmentBuffer&) = delete;
   ~FragmentBuffer();
@@ -67,6 +77,9 @@ class FragmentBuffer {
   /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
   /// that needs triggers, only add_triggers does so.
   void mark_triggered(EventNumber end_event, Time now);
+  /// Notes the `stamp` of the latest known trigger, that of `event`. `is_final` means that the
+  /// trigger has stopped firing, so that no later fragment will show a gap.
+  void mark_last_trigger(EventNumber event, Duration stamp, bool is_final);
   /// Like mark_triggered, for events that a filter waits for. A full buffer makes room for them.
   void mark_requested(EventNumber end_event, Time now);
   /// Records that a filter waits for a fragment of `event` with another stamp than the held one. A
@@ -84,12 +97,17 @@ class FragmentBuffer {
   void release_events(std::span<const EventInterval> events, Time now);
   /// Frees the fragments beyond the end of a stopped run, and discards all further ones.
   void close();
+  /// Frees the fragments from `event` on, and returns their number.
+  size_t discard_from(EventNumber event);
+  /// Leaves the buffer empty.
+  Contents take_contents();
 
  private:
   EventNumber get_announced_end() const { return first_stamp_event_ + stamps_.size(); }
   EventNumber get_plausible_end() const;
   size_t store_batch(std::span<FragmentHeader* const> fragments);
-  bool store_fragment(FragmentHeader* header);
+  MutableByteView receive_fragment(FragmentHeader* header);
+  bool store_fragment(MutableByteView fragment, bool is_in_pool);
   bool store_conflicting_fragment(ByteView fragment);
   ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
   void record_delivery(EventNumber event, bool is_verified);
@@ -97,6 +115,7 @@ class FragmentBuffer {
   uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
+  void resolve_final_events();
   bool has_stamp_expired(EventNumber event) const;
   bool is_stamp_awaited() const;
   void make_room_for_request(Time now);
@@ -113,6 +132,8 @@ class FragmentBuffer {
   FragmentIndex index_;
   FragmentTimeouts timeouts_;
   MovingAverage mean_size_;
+  SourcePosition position_;
+  std::optional<EventNumber> final_event_;  // The last trigger, while no further one fires.
 
   EventNumber resolved_below_;
   size_t early_count_ = 0;  // Of the held fragments from `resolved_below_` on.

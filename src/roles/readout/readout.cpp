@@ -33,7 +33,8 @@ Readout::Readout(const ReadoutSettings& settings, Transport& transport,
       transport_(transport),
       source_(fragment_source),
       properties_(fragment_source.get_properties()),
-      controller_(fragment_source),
+      // The next run must be able to start before this readout counts as down.
+      controller_(fragment_source, settings_.source_timeout / 2),
       manager_(transport),
       server_(settings_.source, transport, *this),
       pool_(memory, get_fragment_size(settings_.max_payload_size)),
@@ -68,6 +69,10 @@ Time Readout::advance(Time now) {
   fire_triggers(now);
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
   server_.answer_waiting_requests();
+  if (const ManagerStatus& status = manager_.get_status(); status.is_held_for_resync) {
+    is_status_owed_ |= status_.resolved_below < status.fired_end &&
+                       status.fired_end <= buffer_->get_resolved_below();
+  }
   return std::min({transition_time, send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever});
 }
@@ -126,7 +131,9 @@ bool Readout::enter_run(RunNumber run) {
 }
 
 void Readout::create_buffer(RunNumber run, EventNumber first_event) {
-  buffer_.emplace(settings_, source_, pool_, released_, run, first_event);
+  std::optional<FragmentBuffer::Contents> contents;
+  if (run != 0 && run == buffer_->get_run()) contents = buffer_->take_contents();
+  buffer_.emplace(settings_, source_, pool_, released_, run, first_event, std::move(contents));
   triggers_ = TriggerQueue(first_event);
   read_time_ = Time{};
   is_status_owed_ = true;
@@ -149,6 +156,11 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   buffer_->mark_requested(fired_end_, now);
   // With requests alone, the timeouts of several sources or blocks would run one after another.
   if (controller_.is_started()) buffer_->mark_triggered(status.fired_end, now);
+  if (status.last_stamp && status.fired_end > controller_.get_target().counter_origin) {
+    const bool is_final = status.is_held_for_resync || status.state != RunState::kRunning;
+    buffer_->mark_last_trigger(status.fired_end - 1, *status.last_stamp, is_final);
+    if (is_final) read_time_ = Time{};
+  }
   if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
   if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
@@ -161,16 +173,19 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
 void Readout::handle_query(const TriggerBatch& query, Time now) {
   has_query_ = is_credit_owed_ = true;
   if (has_position() && query.resync_count <= controller_.get_target().resync_count) return;
-  // The events before a resync are decided, so it opens no gap, and what the buffer holds is stale.
   const EventNumber first_event = std::max(query.first_event, query.counter_origin);
   const bool is_new = !has_position();
-  if (is_new || first_event > query.counter_origin) gap_end_ = first_event;
   // A resync does not wait for a source that is down or masked, so events may have fired since.
   bool may_be_late =
       !is_new && (buffer_->expects_gaps(now) || buffer_->get_resolved_below() > first_event);
   const uint64_t discarded_count = counters_.discarded_fragments;
-  create_buffer(0, 0);
+  // The fragments before a resync stay until their events are decided. Later ones are stale.
+  buffer_->discard_from(query.counter_origin);
   read_source(now);
+  counters_.discarded_fragments += buffer_->discard_from(query.counter_origin);
+  if (is_new || first_event > std::min(query.counter_origin, buffer_->get_resolved_below())) {
+    gap_end_ = first_event;
+  }
   may_be_late |=
       is_new ? query.run_time.has_value() : counters_.discarded_fragments > discarded_count;
   create_buffer(run_, first_event);

@@ -16,6 +16,11 @@ const char* get_transition_name(uint32_t kind) {
   return kNames.at(kind - TALVIK_TRANSITION_START);
 }
 
+bool is_same_transition(const talvik_transition& left, const talvik_transition& right) {
+  return left.kind == right.kind && left.run == right.run &&
+         left.resync_count == right.resync_count;
+}
+
 }  // namespace
 
 void SourceController::request_start(RunNumber run, uint32_t resync_count,
@@ -39,7 +44,10 @@ Time SourceController::advance(Time now) {
     health_time_ = now + kHealthInterval;
   }
   while (now >= retry_time_) {
-    if (!transition_) transition_ = find_next_transition();
+    if (!transition_) {
+      transition_ = find_next_transition();
+      transition_start_time_ = now;
+    }
     if (!transition_) {
       failure_.reset();
       return kNever;
@@ -47,22 +55,31 @@ Time SourceController::advance(Time now) {
     const TransitionResult result = source_.apply_transition(*transition_, now);
     if (result.status == TransitionResult::kDone) {
       complete_transition();
-    } else if (result.status == TransitionResult::kPending) {
-      retry_time_ = now + kPendingInterval;
-    } else {
-      const SourceHealth failure{
-          SourceHealth::kError,
-          fmt::format("the source failed to {} run {}: {}", get_transition_name(transition_->kind),
-                      transition_->run, result.error)};
-      if (failure_ != failure) spdlog::error("{}", failure.message);
-      failure_ = failure;
-      // A failed stop must not keep the source out of the next run.
-      state_.is_stopped |= transition_->run != target_.run;
+    } else if (result.status == TransitionResult::kFailed) {
+      report_failure(result.error);
       transition_.reset();
       retry_time_ = now + kRetryInterval;
+    } else {
+      retry_time_ = now + kPendingInterval;
+      if (now - transition_start_time_ < pending_timeout_) break;
+      report_failure(fmt::format("it is still pending after {:g} s", to_seconds(pending_timeout_)));
+      const std::optional<talvik_transition> next = find_next_transition();
+      if (!next || !is_same_transition(*next, *transition_)) transition_.reset();
     }
   }
   return retry_time_;
+}
+
+void SourceController::report_failure(std::string_view reason) {
+  const SourceHealth failure{
+      SourceHealth::kError,
+      fmt::format("the source failed to {} run {}: {}", get_transition_name(transition_->kind),
+                  transition_->run, reason)};
+  if (failure_ != failure) spdlog::error("{}", failure.message);
+  failure_ = failure;
+  // A failed stop must not keep the source out of the next run.
+  state_.is_stopped |=
+      transition_->kind == TALVIK_TRANSITION_STOP && transition_->run != target_.run;
 }
 
 std::optional<talvik_transition> SourceController::find_next_transition() const {

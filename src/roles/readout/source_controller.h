@@ -17,8 +17,10 @@ class SourceController {
     bool is_stopped = true;
   };
 
-  /// `source` must outlive the controller.
-  explicit SourceController(FragmentSource& source) : source_(source) {}
+  /// `source` must outlive the controller. A transition that is pending for `pending_timeout` is a
+  /// fault, and no longer delays the next one.
+  SourceController(FragmentSource& source, Duration pending_timeout)
+      : source_(source), pending_timeout_(pending_timeout) {}
 
   /// Sets the target to a new run or resync, in which this readout begins at `first_event`.
   void request_start(RunNumber run, uint32_t resync_count, EventNumber counter_origin,
@@ -41,12 +43,15 @@ class SourceController {
  private:
   std::optional<talvik_transition> find_next_transition() const;
   void complete_transition();
+  void report_failure(std::string_view reason);
 
   FragmentSource& source_;
+  Duration pending_timeout_;
   State state_;
   State target_;
   bool is_joining_ = false;                      // Triggers fired before the latest request_start.
   std::optional<talvik_transition> transition_;  // It has returned TALVIK_PENDING.
+  Time transition_start_time_;
   Time retry_time_;
   std::optional<SourceHealth> failure_;
   SourceHealth health_;

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "format/fragment.h"
+
+namespace talvik {
+
+/// Tells from the stamps of its fragments which event a source has reached. Their event numbers
+/// cannot show that: a narrow counter wraps during an outage, and a front end may miss a trigger.
+class SourcePosition {
+ public:
+  /// Notes that `event` has fired with `stamp_ns`, and forgets the events below `resolved_below`.
+  void add_trigger(EventNumber event, int64_t stamp_ns, EventNumber resolved_below);
+  /// Returns the `reference_event` of the next read, which is at least `resolved_below`.
+  EventNumber begin_read(EventNumber resolved_below);
+  /// Notes a fragment of that read. Returns false, and keeps a copy, if the reference was so far
+  /// behind that the fragment's number lacks some periods of the front end's counter.
+  bool add_fragment(const FragmentHeader& header) {
+    recent_[next_index_++ % recent_.size()] = {header.event, header.trigger_time_ns};
+    return header.trigger_time_ns < distant_stamp_ns_ || !withhold_fragment(header);
+  }
+
+  bool has_withheld_fragments() const { return !withheld_.empty(); }
+  /// Returns the kept copies, with the periods added that make them precede `next_event`.
+  std::vector<Bytes> take_withheld_fragments(EventNumber next_event);
+
+  /// Returns the number that the source gave to the fragment of `event`, if that is the latest
+  /// trigger and its fragment is among the latest.
+  std::optional<EventNumber> find_delivered_number(EventNumber event) const;
+
+ private:
+  struct StampedEvent {
+    EventNumber event = 0;
+    int64_t stamp_ns = INT64_MIN;
+  };
+
+  EventNumber find_lowest_event(int64_t stamp_ns) const;
+  bool withhold_fragment(const FragmentHeader& header);
+
+  std::deque<StampedEvent> triggers_;  // About one for each ManagerStatus, ascending.
+  // The latest fragments. One wild stamp does not raise their minimum.
+  std::array<StampedEvent, 4> recent_{};
+  size_t next_index_ = 0;
+  int64_t distant_stamp_ns_ = INT64_MAX;  // The lowest that may be far beyond the reference.
+  std::vector<Bytes> withheld_;
+};
+
+}  // namespace talvik
