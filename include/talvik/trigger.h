@@ -92,7 +92,8 @@ typedef struct talvik_trigger_plugin_v2 {
   /* Sets the credit limit, under the token of the latest transition. It may decrease. */
   void (*set_credit_limit)(void* instance, uint64_t limit, int64_t now_ns);
   /* Gives the latest counters for which every record below `next_event` can be read, has been read,
-   * or is lost for good. Returns TALVIK_OK, TALVIK_PENDING if there are none, or TALVIK_NO_RUN. */
+   * or is lost for good. Returns TALVIK_OK, TALVIK_PENDING if there are none, or TALVIK_NO_RUN. The
+   * host accepts a reading only once a later one has confirmed it, so pass each on unfiltered. */
   int (*read_counters)(void* instance, talvik_trigger_counters* counters, int64_t now_ns);
   /* Writes the next records in event order, at most `capacity`, and returns their number. An event
    * whose record is skipped is still built. */

@@ -14,6 +14,13 @@ DeviceDriver::DeviceDriver(const TriggerSettings& settings, TriggerDevice& devic
       reading_time_(now),
       sequence_(origin.transition_sequence) {}
 
+void DeviceDriver::fill_status(TriggerStatus& status, Time now) const {
+  status.reading_error = reading_errors_.get_error(now);
+  if (!is_finished_) status.credit = credit_;
+  status.unmask_id = unmask_id_;
+  status.unmask_event = unmask_event_;
+}
+
 bool DeviceDriver::has_run_started(const Conditions& conditions) const {
   return has_record_ended_ || builder_.get_counters().time_ns > 0 ||
          builder_.get_counters().luminosity_block > 0 ||
@@ -67,30 +74,33 @@ int DeviceDriver::apply_transition(uint32_t kind, const Conditions& conditions,
   return result;
 }
 
-void DeviceDriver::read_records() {
-  std::array<talvik_trigger_record, 256> records;  // NOLINT(*-member-init): the device fills it.
-  while (const size_t count = device_.read_records(records)) {
-    records_.insert(records_.end(), records.begin(), records.begin() + count);
-  }
+void DeviceDriver::reset_mode() {
+  mode_ = pending_kind_ = 0;
+  final_count_.reset();
 }
 
-bool DeviceDriver::accept_counters(const talvik_trigger_counters& counters) {
-  if (const std::string defect = builder_.check_counters(counters); !defect.empty()) {
-    error_ = "invalid counters: " + defect;
-    return false;
+int DeviceDriver::read_counters(talvik_trigger_counters& counters, Time now) {
+  counters = {.struct_size = sizeof counters};
+  const int result = device_.read_counters(counters, now);
+  if (result == TALVIK_OK) {
+    records_.read_records(device_, builder_.get_counters(), now);
+  } else if (result != TALVIK_PENDING && result != TALVIK_NO_RUN) {
+    reading_errors_.add_error(fmt::format("read_counters returned {}", result), now);
   }
-  if (mode_ == TALVIK_TRANSITION_HOLD || mode_ == TALVIK_TRANSITION_PAUSE) {
-    final_count_ = counters.next_event;
-  }
-  return true;
+  return result;
+}
+
+void DeviceDriver::update_credit(const Conditions& conditions) {
+  const std::optional<EventNumber> limit = conditions.credit_limit;
+  highest_limit_ = std::max(highest_limit_, limit.value_or(0));
+  credit_.reset();
+  if (limit) credit_ = *limit - std::min(*limit, get_next_event());
 }
 
 void DeviceDriver::add_reading(const talvik_trigger_counters& counters,
-                               std::span<const TimeInterval> pauses, NodeId cause) {
-  builder_.add_reading(counters, records_, pauses, cause);
-  std::erase_if(records_, [&](const talvik_trigger_record& record) {
-    return record.event < counters.next_event || record.time_ns < counters.time_ns;
-  });
+                               std::span<const TimeInterval> pauses, NodeId cause, Time now) {
+  builder_.add_reading(counters, records_.get_records(), pauses, cause);
+  records_.release_records(counters, now);
 }
 
 void DeviceDriver::finish_run() {

@@ -5,6 +5,7 @@
 #include "plugin/interface/trigger_device.h"
 #include "roles/common/run_time_bound.h"
 #include "roles/trigger/chunk_builder.h"
+#include "roles/trigger/record_queue.h"
 #include "roles/trigger/trigger_settings.h"
 #include "wire/manager_messages.h"
 
@@ -50,6 +51,8 @@ class DeviceDriver {
   /// The time at which the device last gave new counters.
   Time get_reading_time() const { return reading_time_; }
   const std::string& get_error() const { return error_; }
+  /// Sets `reading_error`, `credit`, `unmask_id` and `unmask_event`.
+  void fill_status(TriggerStatus& status, Time now) const;
 
  protected:
   DeviceDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin, Time now);
@@ -61,12 +64,14 @@ class DeviceDriver {
   /// Begins or repeats the transition `kind`, and returns the device's result.
   int apply_transition(uint32_t kind, const Conditions& conditions,
                        const talvik_trigger_counters& counters, Time now);
-  /// Appends the device's new records to those that wait for `add_reading`.
-  void read_records();
-  /// Returns false, and sets the error, if the device's latest `counters` are invalid.
-  bool accept_counters(const talvik_trigger_counters& counters);
+  /// Makes the next `apply_transition` a new transition, also if it has the kind of the last.
+  void reset_mode();
+  uint64_t get_sequence() const { return sequence_; }
+  /// Returns the device's result. Its new records then wait for `add_reading`.
+  int read_counters(talvik_trigger_counters& counters, Time now);
+  void update_credit(const Conditions& conditions);
   void add_reading(const talvik_trigger_counters& counters, std::span<const TimeInterval> pauses,
-                   NodeId cause);
+                   NodeId cause, Time now);
   void finish_run();
 
   const TriggerSettings& settings_;
@@ -79,13 +84,18 @@ class DeviceDriver {
   bool has_record_ended_;
   Time reading_time_;
   std::string error_;
+  ReadingErrors reading_errors_;
+  RecordQueue records_{reading_errors_};
+  std::optional<EventNumber> final_count_;
+  EventNumber highest_limit_ = 0;  // That this process has written.
+  std::optional<uint64_t> credit_;
+  uint64_t unmask_id_ = 0;  // See TriggerStatus.
+  EventNumber unmask_event_ = 0;
 
  private:
   bool is_finished_ = false;
-  std::optional<EventNumber> final_count_;
   uint32_t pending_kind_ = 0;
   uint64_t& sequence_;
-  std::vector<talvik_trigger_record> records_;
 };
 
 /// For a device with a clock and counters of its own, which outlive this process.

@@ -1,19 +1,23 @@
-// Follows trigger hardware, whose counters are the truth about the run.
+// Follows trigger hardware, whose checked counters are the truth about the run.
 #include "base/log.h"
 #include "roles/trigger/device_driver.h"
+#include "roles/trigger/reading_checker.h"
 
 namespace talvik {
 namespace {
 
 constexpr Duration kPollInterval = 1ms;
 constexpr Duration kResponseTimeout = 1s;
+constexpr Duration kBusyTimeout = 1s;
+constexpr int kNoRunResultCount = 50;
 
 class HardwareDriver final : public DeviceDriver {
  public:
   HardwareDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin,
                  bool is_first_process, Time now)
       : DeviceDriver(settings, device, std::move(origin), now),
-        phase_(is_first_process ? Phase::kStarting : Phase::kJoining) {}
+        phase_(is_first_process ? Phase::kStarting : Phase::kJoining),
+        checker_(settings, builder_.get_counters(), !is_first_process, records_, reading_errors_) {}
 
   Duration poll_device(const Conditions& conditions, Time now) override {
     if (is_finished()) {
@@ -21,15 +25,26 @@ class HardwareDriver final : public DeviceDriver {
       return settings_.tick;
     }
     error_.clear();
+    update_credit(conditions);
+    if (conditions.previous_clock) {
+      checker_.expect_run_time(std::max(*conditions.previous_clock, conditions.start_time), now);
+    }
     if (phase_ == Phase::kJoining) join_run(conditions, now);
     if (phase_ == Phase::kStarting) start_run(conditions, now);
     if (phase_ == Phase::kRunning) {
       const bool was_enabled = mode_ == TALVIK_TRANSITION_RESUME;
       update_mode(conditions, now);
-      read_device(conditions, was_enabled ? conditions.busy_cause : kTriggerId, now);
+      if (!read_device(conditions, was_enabled, now)) interrupt_run(conditions);
     }
-    if (error_.empty() && !is_finished() && now - reading_time_ > kResponseTimeout) {
-      error_ = "the hardware does not answer";
+    while (!is_finished()) {
+      const std::optional<Reading> reading = checker_.take_reading(now);
+      if (!reading) break;
+      handle_reading(conditions, *reading, now);
+    }
+    if (is_finished()) {
+      error_.clear();
+    } else if (error_.empty()) {
+      error_ = find_error(now);
     }
     return kPollInterval;
   }
@@ -40,14 +55,11 @@ class HardwareDriver final : public DeviceDriver {
   void join_run(const Conditions& conditions, Time now) {
     const int result =
         apply_transition(TALVIK_TRANSITION_JOIN, conditions, builder_.get_counters(), now);
-    if (result == TALVIK_OK) {
-      phase_ = Phase::kRunning;
-    } else if (result == TALVIK_NO_RUN) {
-      if (has_run_started(conditions) || conditions.previous_clock) {
-        return interrupt_run(conditions);
-      }
-      phase_ = Phase::kStarting;
-    }
+    if (result == TALVIK_OK) phase_ = Phase::kRunning;
+    if (!confirm_lost_run(result, now)) return;
+    if (has_run_started(conditions) || conditions.previous_clock) return interrupt_run(conditions);
+    no_run_count_ = 0;
+    phase_ = Phase::kStarting;
   }
 
   void start_run(const Conditions& conditions, Time now) {
@@ -57,6 +69,7 @@ class HardwareDriver final : public DeviceDriver {
       return;
     }
     has_sent_start_ = true;
+    checker_.expect_run_time(conditions.start_time, now);
     talvik_trigger_counters counters = builder_.get_counters();
     counters.clock_ns = counters.time_ns = counters.dead_time_ns = conditions.start_time.count();
     if (apply_transition(TALVIK_TRANSITION_START, conditions, counters, now) == TALVIK_OK) {
@@ -68,7 +81,13 @@ class HardwareDriver final : public DeviceDriver {
     const TriggerState& state = conditions.control.state;
     const Duration duration = conditions.status.run_duration;
     is_stopping_ |= has_record_ended_ || conditions.status.state >= RunState::kDraining ||
-                    (duration > 0ns && get_run_time(now) >= duration);
+                    (duration > 0ns && get_run_time(now) >= duration + checker_.get_skipped_time());
+    hold_reason_ = checker_.find_hold_reason(conditions.credit_limit.value_or(0), now);
+    // Only a transition shows when a lower limit has taken effect.
+    if (const uint64_t id = conditions.control.unmask_id; id != 0 && id != requested_unmask_id_) {
+      requested_unmask_id_ = id;
+      reset_mode();
+    }
     uint32_t kind = TALVIK_TRANSITION_RESUME;
     if (is_stopping_) {
       kind = TALVIK_TRANSITION_STOP;
@@ -76,7 +95,7 @@ class HardwareDriver final : public DeviceDriver {
       kind = TALVIK_TRANSITION_RESYNC;
     } else if (conditions.status.state == RunState::kPaused) {
       kind = TALVIK_TRANSITION_PAUSE;
-    } else if (state.is_resync_requested) {
+    } else if (state.is_resync_requested || !hold_reason_.empty()) {
       kind = TALVIK_TRANSITION_HOLD;
     }
     if (kind != mode_ &&
@@ -87,20 +106,97 @@ class HardwareDriver final : public DeviceDriver {
     device_.set_credit_limit(conditions.credit_limit.value_or(0), now);
   }
 
-  void read_device(const Conditions& conditions, NodeId cause, Time now) {
-    talvik_trigger_counters counters{.struct_size = sizeof counters};
-    const int result = device_.read_counters(counters, now);
-    if (result == TALVIK_NO_RUN) return interrupt_run(conditions);
-    if (result != TALVIK_OK || !accept_counters(counters)) return;
-    read_records();
-    const int64_t clock_ns =
-        std::clamp(counters.clock_ns, counters.time_ns, kMaxEncodedDuration.count());
-    if (clock_ns > clock_ns_) {
-      clock_ns_ = clock_ns;
-      clock_.add_sample(Duration(clock_ns), now);
+  // True once the hardware has given TALVIK_NO_RUN for long enough to rule out a corrupt result.
+  bool confirm_lost_run(int result, Time now) {
+    if (result == TALVIK_OK && std::exchange(no_run_count_, 0) > 0) {
+      reading_errors_.add_error("the result TALVIK_NO_RUN did not last", now);
+    }
+    return result == TALVIK_NO_RUN && ++no_run_count_ >= kNoRunResultCount;
+  }
+
+  // Returns false if the hardware has lost the run.
+  bool read_device(const Conditions& conditions, bool was_enabled, Time now) {
+    talvik_trigger_counters counters{};
+    const int result = read_counters(counters, now);
+    if (result == TALVIK_OK) {
+      // Hardware that is busy while the buffers are less than half full is so by itself.
+      const bool has_room =
+          credit_ >
+              get_next_event() - std::min(get_next_event(), conditions.status.decided_below) &&
+          conditions.credit_limit > counters.next_event;
+      const NodeId cause = was_enabled && !has_room ? conditions.busy_cause : kTriggerId;
+      checker_.add_reading({counters, now, get_sequence(), mode_, cause, highest_limit_});
+    }
+    return !confirm_lost_run(result, now);
+  }
+
+  void handle_reading(const Conditions& conditions, const Reading& reading, Time now) {
+    const talvik_trigger_counters& counters = reading.counters;
+    if (counters.clock_ns > clock_ns_) {
+      clock_ns_ = counters.clock_ns;
+      clock_.add_sample(Duration(clock_ns_), reading.time);
       reading_time_ = now;
     }
+    if (std::exchange(event_count_, counters.next_event) != counters.next_event) firing_time_ = now;
     resync_count_ = applied_resync_count_;
+    check_busy_level(conditions, counters, now);
+    record_counters(conditions, counters, reading.busy_cause, now);
+    if (mode_ != 0 && reading.mode == mode_ && reading.sequence == get_sequence()) {
+      confirm_mode(reading, now);
+    }
+  }
+
+  // `reading` follows the acknowledgement of the present mode and of the limit that came with it.
+  void confirm_mode(const Reading& reading, Time now) {
+    if (std::exchange(unmask_id_, requested_unmask_id_) != requested_unmask_id_) {
+      unmask_event_ = reading.counters.next_event;
+    }
+    if (mode_ == TALVIK_TRANSITION_RESUME) return;
+    if (mode_ == TALVIK_TRANSITION_STOP) {
+      if (!stop_time_) stop_time_ = now;
+      // Hardware whose other counters do not freeze must not keep the run open.
+      if (reading.is_steady || now - std::max(*stop_time_, firing_time_) > kResponseTimeout) {
+        return finish_run();
+      }
+    }
+    if (reading.is_steady) {
+      final_count_ = reading.counters.next_event;
+    } else {
+      reading_errors_.add_error("the counters changed after PAUSE, HOLD or STOP was acknowledged",
+                                now);
+      reset_mode();
+    }
+  }
+
+  // With every event decided, the credit cannot grow, so hardware that needs more waits forever.
+  void check_busy_level(const Conditions& conditions, const talvik_trigger_counters& counters,
+                        Time now) {
+    const int64_t live_time_ns = counters.time_ns - counters.dead_time_ns;
+    if (std::exchange(live_time_ns_, live_time_ns) != live_time_ns ||
+        mode_ != TALVIK_TRANSITION_RESUME || credit_.value_or(0) == 0 ||
+        conditions.status.decided_below < counters.next_event) {
+      busy_start_time_.reset();
+    } else if (!busy_start_time_) {
+      busy_start_time_ = now;
+    }
+  }
+
+  std::string find_error(Time now) const {
+    if (now - reading_time_ > kResponseTimeout) {
+      return reading_errors_.get_error(now).empty()
+                 ? "the hardware does not answer"
+                 : "the hardware does not answer with valid counters";
+    }
+    if (!hold_reason_.empty()) return "the hardware is held, because " + hold_reason_;
+    if (!busy_start_time_ || reading_time_ - *busy_start_time_ < kBusyTimeout) return {};
+    return fmt::format(
+        "the hardware stays busy although it has credit={} and all buffers are empty; if it needs "
+        "a larger margin, raise readout.buffer_size",
+        credit_.value_or(0));
+  }
+
+  void record_counters(const Conditions& conditions, talvik_trigger_counters counters, NodeId cause,
+                       Time now) {
     const std::vector<TimeInterval> pauses = find_pauses(conditions, *get_run_time(now));
     const bool is_paused = conditions.status.state == RunState::kPaused && !is_stopping_;
     // Whether inhibited time is paused or dead is known only once a later status has arrived.
@@ -110,9 +206,8 @@ class HardwareDriver final : public DeviceDriver {
       counters = *unconfirmed_counters_;
     }
     unconfirmed_counters_.reset();
-    add_reading(counters, pauses, cause);
+    add_reading(counters, pauses, cause, now);
     was_paused_ = is_paused;
-    if (mode_ == TALVIK_TRANSITION_STOP) finish_run();
   }
 
   // Only the ledger's count is left, and every outcome lies within it.
@@ -127,6 +222,15 @@ class HardwareDriver final : public DeviceDriver {
   }
 
   Phase phase_;
+  ReadingChecker checker_;
+  std::string hold_reason_;
+  int no_run_count_ = 0;
+  uint64_t requested_unmask_id_ = 0;
+  EventNumber event_count_ = 0;
+  Time firing_time_;  // At which `event_count_` last changed.
+  std::optional<Time> stop_time_;
+  int64_t live_time_ns_ = 0;
+  std::optional<Time> busy_start_time_;
   bool has_sent_start_ = false;
   bool is_stopping_ = false;
   uint32_t applied_resync_count_ = 0;

@@ -1,6 +1,7 @@
 // Schedules a software trigger `trigger.lookahead` ahead, so that each trigger is synced, committed
 // and announced before its time.
 #include "base/log.h"
+#include "roles/trigger/counter_rules.h"
 #include "roles/trigger/device_driver.h"
 
 namespace talvik {
@@ -11,6 +12,8 @@ constexpr Duration kResumeTimeout = 250ms;
 // A restarted trigger waits this long for the readouts, whose run clock may beat the manager's.
 constexpr Duration kClockQueryTimeout = 1s;
 constexpr Duration kStartPollInterval = 1ms;
+// Enough for two equal readings in a row, if one is corrupt.
+constexpr int kMaxReadingCount = 4;
 
 class SoftwareDriver final : public DeviceDriver {
  public:
@@ -20,6 +23,9 @@ class SoftwareDriver final : public DeviceDriver {
   Duration poll_device(const Conditions& conditions, Time now) override {
     reading_time_ = now;
     error_.clear();
+    update_credit(conditions);
+    // Its triggers reach each readout only within that readout's credit.
+    unmask_id_ = conditions.control.unmask_id;
     const uint32_t resync_count = conditions.control.state.resync_count;
     if (!get_run_time(now) || is_finished() ||
         (resync_count_ != resync_count && set_mode(TALVIK_TRANSITION_RESYNC, conditions, now))) {
@@ -115,15 +121,46 @@ class SoftwareDriver final : public DeviceDriver {
     if (!set_mode(mode, conditions, now)) return false;
     device_.set_credit_limit(is_outage ? 0 : conditions.credit_limit.value_or(0), now);
     device_.schedule_triggers(std::min(run_time, end_time), end_time);
-    talvik_trigger_counters counters{.struct_size = sizeof counters};
-    if (device_.read_counters(counters, now) != TALVIK_OK || !accept_counters(counters))
-      return false;
-    read_records();
-    add_reading(counters, pauses, is_outage ? outage_cause_ : conditions.busy_cause);
+    highest_horizon_ = std::max(highest_horizon_, end_time);
+    const std::optional<talvik_trigger_counters> counters = read_valid_counters(now);
+    if (!counters) return false;
+    if (mode != TALVIK_TRANSITION_RESUME) final_count_ = counters->next_event;
+    add_reading(*counters, pauses, is_outage ? outage_cause_ : conditions.busy_cause, now);
     return get_horizon() > start_time;
   }
 
+  // The counters change only in `schedule_triggers`, so two readings in a row must be equal.
+  std::optional<talvik_trigger_counters> read_valid_counters(Time now) {
+    std::optional<talvik_trigger_counters> previous;
+    for (int attempt = 0; attempt < kMaxReadingCount; ++attempt) {
+      talvik_trigger_counters counters{};
+      if (read_counters(counters, now) != TALVIK_OK) continue;
+      if (previous && are_counts_equal(*previous, counters)) {
+        const std::string defect = find_defect(counters);
+        if (defect.empty()) return counters;
+        error_ = "invalid counters: " + defect;
+        break;
+      }
+      if (previous) reading_errors_.add_error("two readings of the same counters differ", now);
+      previous = counters;
+    }
+    return std::nullopt;
+  }
+
+  std::string find_defect(const talvik_trigger_counters& counters) const {
+    if (Duration(counters.time_ns) > highest_horizon_) {
+      return fmt::format("time_ns={} exceeds horizon_ns={}", counters.time_ns,
+                         highest_horizon_.count());
+    }
+    if (counters.next_event > std::max(highest_limit_, get_next_event())) {
+      return fmt::format("next_event={} exceeds credit_limit={}", counters.next_event,
+                         highest_limit_);
+    }
+    return find_sequence_defect(builder_.get_counters(), counters).description;
+  }
+
   Time creation_time_;
+  Duration highest_horizon_{};
   Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.
   NodeId outage_cause_;
 };

@@ -1,0 +1,333 @@
+#include "roles/trigger/reading_checker.h"
+
+#include <utility>
+
+#include "roles/common/run_time_bound.h"
+
+namespace talvik {
+namespace {
+
+// A reading that no record supports is accepted after this time and this many readings.
+constexpr Duration kConfirmationTime = 20ms;
+constexpr size_t kConfirmationReadingCount = 5;
+// Likewise, an impossible value counts as a fault of the counter and not of the reading.
+constexpr Duration kFaultTime = 200ms;
+constexpr size_t kFaultReadingCount = 8;
+// After STOP nothing need change, so an equal reading counts as a new one after this time.
+constexpr Duration kRepetitionTime = 250ms;
+// Exceeds the error of the run clock that the other nodes give to a restarted trigger.
+constexpr Duration kClockTolerance = 200ms;
+constexpr Duration kMaxClockStep = 2h;
+constexpr Duration kOverrunHoldTime = 1s;
+// Of events that lie beyond the limit and the readouts' buffers, and have no record.
+constexpr uint64_t kMaxUnrecordedExcess = 1 << 20;
+// The hardware may have a block length of its own, which only the end of its first block shows.
+constexpr Duration kFirstBlockTimeout = 10min;
+
+int64_t add_wrapping(int64_t left, int64_t right) {
+  return static_cast<int64_t>(static_cast<uint64_t>(left) + static_cast<uint64_t>(right));
+}
+
+int64_t subtract_wrapping(int64_t left, int64_t right) {
+  return static_cast<int64_t>(static_cast<uint64_t>(left) - static_cast<uint64_t>(right));
+}
+
+}  // namespace
+
+ReadingChecker::ReadingChecker(const TriggerSettings& settings,
+                               const talvik_trigger_counters& counters, bool is_joining,
+                               RecordQueue& records, ReadingErrors& errors)
+    : settings_(settings),
+      records_(records),
+      errors_(errors),
+      accepted_(counters),
+      is_limit_known_(!is_joining),
+      block_length_(
+          std::max(settings.luminosity_block, Duration(counters.luminosity_block_start_ns) /
+                                                  std::max(counters.luminosity_block, 1U))) {}
+
+void ReadingChecker::expect_run_time(Duration run_time, Time now) {
+  if (has_accepted_reading_ || get_expected_run_time(now) >= run_time) return;
+  expected_run_time_ = run_time;
+  expectation_time_ = now;
+}
+
+void ReadingChecker::add_reading(const Reading& reading) {
+  const talvik_trigger_counters& counters = reading.counters;
+  if (pending_.empty()) return pending_.push_back(reading);
+  const talvik_trigger_counters& previous = pending_.back().counters;
+  // A plug-in repeats its last counters until it gets new ones, which confirms nothing.
+  if (are_counts_equal(previous, counters) && previous.clock_ns == counters.clock_ns &&
+      (reading.mode != TALVIK_TRANSITION_STOP ||
+       reading.time < pending_.back().time + kRepetitionTime)) {
+    return;
+  }
+  CounterDefect defect = find_sequence_defect(previous, counters);
+  if (!defect && counters.luminosity_block == previous.luminosity_block &&
+      counters.luminosity_block_start_ns != previous.luminosity_block_start_ns &&
+      correct_counters(previous).luminosity_block != accepted_.luminosity_block) {
+    defect = {CounterDefect::kLuminosityBlock,
+              fmt::format("luminosity_block_start_ns changed from {} to {} within one block",
+                          previous.luminosity_block_start_ns, counters.luminosity_block_start_ns)};
+  }
+  if (defect) {
+    // Either may be the wrong one. The new one is next compared with the accepted counters.
+    errors_.add_error(defect.description, reading.time);
+    pending_.clear();
+  } else {
+    records_.discard_late_records(correct_counters(previous).next_event,
+                                  correct_counters(counters).time_ns, reading.time);
+  }
+  pending_.push_back(reading);
+}
+
+std::optional<Reading> ReadingChecker::take_reading(Time now) {
+  while (pending_.size() >= 2) {
+    const CounterDefect defect = find_defect(0);
+    const bool is_confirmed = has_lasted(kConfirmationTime, kConfirmationReadingCount);
+    if (!defect) {
+      return is_confirmed || !needs_confirmation() ? std::optional(accept_reading(now))
+                                                   : std::nullopt;
+    }
+    is_count_disputed_ |= defect.kind == CounterDefect::kEventCount;
+    // Any jump of a count becomes possible once enough time has passed.
+    if (!find_defect(pending_.size() - 2) && !find_jump(0)) {
+      errors_.add_error(defect.description, now);
+      pending_.pop_front();
+    } else if (defect.kind == CounterDefect::kOverrun
+                   ? is_confirmed
+                   : has_lasted(kFaultTime, kFaultReadingCount)) {
+      errors_.add_error(defect.description, now);
+      correct_defect(defect, now);
+    } else {
+      break;
+    }
+  }
+  return std::nullopt;
+}
+
+std::string ReadingChecker::find_hold_reason(EventNumber limit, Time now) {
+  if (now >= overrun_time_ + kOverrunHoldTime && limit > accepted_.next_event) {
+    overrun_fault_.clear();
+  }
+  if (!clock_fault_.empty()) return clock_fault_;
+  return count_fault_.empty() ? overrun_fault_ : count_fault_;
+}
+
+std::optional<Duration> ReadingChecker::get_expected_run_time(Time now) const {
+  if (!expected_run_time_) return std::nullopt;
+  const Duration interval = now - expectation_time_;
+  return *expected_run_time_ + interval + 2 * get_max_drift(interval);
+}
+
+talvik_trigger_counters ReadingChecker::correct_counters(const talvik_trigger_counters& raw) const {
+  talvik_trigger_counters counters = raw;
+  counters.luminosity_block += offsets_.luminosity_block;
+  counters.luminosity_block_start_ns =
+      add_wrapping(raw.luminosity_block_start_ns, offsets_.time_ns);
+  counters.time_ns = add_wrapping(raw.time_ns, offsets_.time_ns);
+  counters.clock_ns = std::max(add_wrapping(raw.clock_ns, offsets_.time_ns), counters.time_ns);
+  counters.vetoed_count += offsets_.vetoed_count;
+  counters.dead_time_ns = add_wrapping(raw.dead_time_ns, offsets_.dead_time_ns);
+  if (!count_fault_.empty()) {
+    counters.next_event = records_.find_recorded_end(accepted_.next_event, counters.time_ns);
+  }
+  return counters;
+}
+
+// This process may have stalled between reading its own clock and the counters, so only the time of
+// the next reading bounds the time of `pending_[index]`.
+CounterDefect ReadingChecker::find_defect(size_t index) const {
+  const talvik_trigger_counters counters = correct_counters(pending_[index].counters);
+  const std::optional<Duration> expected = get_expected_run_time(pending_[index + 1].time);
+  if (expected && counters.time_ns > accepted_.time_ns &&
+      Duration(counters.time_ns) > *expected + kClockTolerance) {
+    const bool is_step = Duration(counters.time_ns) <= *expected + kMaxClockStep;
+    return {
+        is_step ? CounterDefect::kClockStep : CounterDefect::kTime,
+        fmt::format("time_ns={} is {:.3f} s ahead of the time that has passed", counters.time_ns,
+                    to_seconds(Duration(counters.time_ns)) - to_seconds(*expected))};
+  }
+  if (CounterDefect defect = find_sequence_defect(accepted_, counters)) return defect;
+  if (CounterDefect defect = find_jump(index)) return defect;
+  return find_count_defect(counters, pending_[index].highest_limit);
+}
+
+CounterDefect ReadingChecker::find_jump(size_t index) const {
+  const talvik_trigger_counters counters = correct_counters(pending_[index].counters);
+  // The time of this reading may be the wrong value.
+  const int64_t end_ns = correct_counters(pending_[index + 1].counters).time_ns;
+  return find_rate_defect(accepted_, counters,
+                          records_.count_records(accepted_.next_event, counters.next_event),
+                          Duration(std::max(end_ns, accepted_.time_ns) - accepted_.time_ns));
+}
+
+CounterDefect ReadingChecker::find_count_defect(const talvik_trigger_counters& counters,
+                                                EventNumber limit) const {
+  const EventNumber first = accepted_.next_event;
+  const EventNumber end = counters.next_event;
+  const std::span<const talvik_trigger_record> records =
+      records_.find_records(first, counters.time_ns);
+  const bool has_last_record = end == (records.empty() ? first : records.back().event + 1);
+  if (records_.count_records(first, end) > records.size() ||
+      records_.find_recorded_end(first, counters.time_ns - 1) > end ||
+      (is_count_disputed_ && count_fault_.empty() && end > first && !has_last_record)) {
+    return {CounterDefect::kEventCount,
+            fmt::format("next_event={} at time_ns={} contradicts the trigger records", end,
+                        counters.time_ns)};
+  }
+  const uint64_t excess = end - std::min(end, std::max(first, limit));
+  const bool is_credible = std::min(excess, end - first - records_.count_records(first, end)) <=
+                           settings_.buffer_event_count + kMaxUnrecordedExcess;
+  if (is_credible && (excess == 0 || !is_limit_known_)) return {};
+  return {is_credible ? CounterDefect::kOverrun : CounterDefect::kEventCount,
+          fmt::format("next_event={} exceeds credit_limit={}", end, limit)};
+}
+
+bool ReadingChecker::has_lasted(Duration duration, size_t reading_count) const {
+  return pending_.size() >= reading_count &&
+         pending_.back().time - pending_.front().time >= duration;
+}
+
+// False if the next reading is enough to confirm the first pending one.
+bool ReadingChecker::needs_confirmation() const {
+  const Reading& reading = pending_.front();
+  const talvik_trigger_counters counters = correct_counters(reading.counters);
+  return (reading.mode != 0 && reading.mode != TALVIK_TRANSITION_RESUME) || !expected_run_time_ ||
+         records_.find_recorded_end(accepted_.next_event, counters.time_ns) < counters.next_event ||
+         Duration(counters.time_ns) > *get_expected_run_time(reading.time) + kConfirmationTime ||
+         counters.luminosity_block != accepted_.luminosity_block ||
+         (counters.vetoed_count > accepted_.vetoed_count &&
+          counters.dead_time_ns == accepted_.dead_time_ns);
+}
+
+// Removes `defect` from the first pending reading and all later ones.
+void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
+  const talvik_trigger_counters counters = correct_counters(pending_.front().counters);
+  switch (defect.kind) {
+    case CounterDefect::kTime:
+      // The stamps no longer fit the run, so this only lets it count the last events and stop.
+      offsets_.time_ns = subtract_wrapping(accepted_.time_ns, pending_.front().counters.time_ns);
+      clock_fault_ = "its clock is invalid until a new run starts: " + defect.description;
+      break;
+    case CounterDefect::kClockStep: {
+      // The front ends share the clock, so the run clock follows it.
+      const Duration step = Duration(counters.time_ns) - *get_expected_run_time(pending_[1].time);
+      *expected_run_time_ += step;
+      skipped_time_ += step;
+      surplus_time_ += std::max(step - Duration(counters.time_ns - accepted_.time_ns), 0ns);
+      count_as_dead(counters, Duration::max());
+      break;
+    }
+    case CounterDefect::kEventCount:
+      count_fault_ = "its trigger counter is invalid: " + defect.description;
+      break;
+    case CounterDefect::kOverrun:
+      pending_.front().highest_limit = counters.next_event;
+      overrun_fault_ = "it fired beyond its limit: " + defect.description;
+      overrun_time_ = now;
+      break;
+    case CounterDefect::kDeadTime:
+      count_as_dead(counters, Duration::max());
+      break;
+    case CounterDefect::kVetoCount:
+      offsets_.vetoed_count += accepted_.vetoed_count - counters.vetoed_count;
+      break;
+    default: {
+      const bool is_new_block = counters.luminosity_block_start_ns > accepted_.time_ns &&
+                                counters.luminosity_block_start_ns <= counters.time_ns;
+      offsets_.luminosity_block +=
+          accepted_.luminosity_block + (is_new_block ? 1 : 0) - counters.luminosity_block;
+    }
+  }
+}
+
+// Counts `max_time` of the interval up to `counters` as dead, or all of it if that is shorter.
+void ReadingChecker::count_as_dead(const talvik_trigger_counters& counters, Duration max_time) {
+  const Duration dead_time = std::min(Duration(counters.time_ns - accepted_.time_ns), max_time);
+  offsets_.dead_time_ns = subtract_wrapping(accepted_.dead_time_ns + dead_time.count(),
+                                            pending_.front().counters.dead_time_ns);
+  unmeasured_time_ = dead_time;
+}
+
+Reading ReadingChecker::accept_reading(Time now) {
+  Reading reading = pending_.front();
+  const talvik_trigger_counters raw = reading.counters;
+  talvik_trigger_counters& counters = reading.counters = correct_counters(raw);
+  // A clock that runs fast gains its time over many readings.
+  if (surplus_time_ > 0ns) {
+    const Duration dead_time(counters.dead_time_ns - accepted_.dead_time_ns);
+    count_as_dead(counters, dead_time + surplus_time_);
+    surplus_time_ -= unmeasured_time_ - dead_time;
+    counters = correct_counters(raw);
+  }
+  counters.dead_time_ns = std::min(counters.dead_time_ns,
+                                   accepted_.dead_time_ns + counters.time_ns - accepted_.time_ns);
+  const talvik_trigger_counters& latest = pending_.back().counters;
+  reading.is_steady = reading.mode == TALVIK_TRANSITION_STOP ? are_counts_equal(raw, latest)
+                                                             : raw.next_event == latest.next_event;
+  reading.unmeasured_time = std::exchange(unmeasured_time_, 0ns);
+  update_luminosity_block(counters, now);
+  update_clock(reading, now);
+  if (counters.next_event == raw.next_event) {
+    is_count_disputed_ = false;
+    count_fault_.clear();
+  }
+  // The limit of an acknowledged transition has replaced that of the earlier process.
+  is_limit_known_ |= reading.mode != 0;
+  has_accepted_reading_ = true;
+  accepted_ = counters;
+  pending_.pop_front();
+  return reading;
+}
+
+void ReadingChecker::update_luminosity_block(talvik_trigger_counters& counters, Time now) {
+  int64_t& start_ns = counters.luminosity_block_start_ns;
+  const int64_t previous_start_ns = accepted_.luminosity_block_start_ns;
+  if (const uint32_t count = counters.luminosity_block - accepted_.luminosity_block; count > 0) {
+    start_ns = std::clamp(start_ns, accepted_.time_ns, counters.time_ns);
+    block_length_ = std::max(block_length_, Duration(start_ns - previous_start_ns) / count);
+    is_block_counter_stuck_ = false;
+    return;
+  }
+  start_ns = previous_start_ns;
+  Duration timeout = is_block_counter_stuck_ ? block_length_ : 2 * block_length_;
+  if (counters.luminosity_block == 0) timeout = std::max(timeout, kFirstBlockTimeout);
+  if (Duration(counters.time_ns - start_ns) <= timeout) return;
+  errors_.add_error(fmt::format("luminosity_block={} does not advance, so the trigger node ends "
+                                "the blocks",
+                                pending_.front().counters.luminosity_block),
+                    now);
+  is_block_counter_stuck_ = true;
+  ++offsets_.luminosity_block;
+  ++counters.luminosity_block;
+  start_ns = counters.time_ns;
+}
+
+// Makes `reading` a lower bound of the run clock even if one of its two clock values is wrong.
+void ReadingChecker::update_clock(Reading& reading, Time now) {
+  talvik_trigger_counters& counters = reading.counters;
+  const Reading& next = pending_[1];
+  const Duration next_clock(correct_counters(next.counters).clock_ns);
+  Duration clock =
+      std::min(Duration(counters.clock_ns), std::max(next_clock, 0ns) - (next.time - reading.time));
+  const Duration time(counters.time_ns);
+  // The first reading may have waited for any time, which a later one shows.
+  if (const size_t index = pending_.size() - 2; !has_accepted_reading_) {
+    const Reading& latest = pending_[find_defect(index) ? 0 : index];
+    expect_run_time(Duration(correct_counters(latest.counters).time_ns), latest.time);
+  }
+  const Duration expected = *get_expected_run_time(reading.time);
+  if (clock > std::max(expected, time) + kClockTolerance) {
+    errors_.add_error(
+        fmt::format("clock_ns={} is ahead of the time that has passed", clock.count()), now);
+    clock = time;
+  }
+  counters.clock_ns = std::max(clock, 0ns).count();
+  // The expectation follows the clock only as fast as two clocks can drift apart.
+  const Duration drift = 4 * get_max_drift(std::chrono::abs(reading.time - expectation_time_));
+  expected_run_time_ = std::clamp(clock, expected - drift, expected);
+  expectation_time_ = reading.time;
+}
+
+}  // namespace talvik

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "base/node_id.h"
+#include "roles/trigger/counter_rules.h"
+#include "roles/trigger/record_queue.h"
+#include "roles/trigger/trigger_settings.h"
+
+namespace talvik {
+
+/// One reading of the hardware's counters, and the state of the driver when it arrived.
+struct Reading {
+  talvik_trigger_counters counters{};
+  Time time;
+  uint64_t sequence = 0;  ///< Of the latest transition.
+  uint32_t mode = 0;      ///< RESUME, PAUSE, HOLD or STOP once acknowledged, and else 0.
+  NodeId busy_cause;
+  EventNumber highest_limit = 0;  ///< That this process has written.
+
+  // ReadingChecker sets these.
+  /// In a mode that fires nothing: the later readings show that the hardware obeys it.
+  bool is_steady = false;
+  /// The time that counts as dead since the last reading, because its live time is unknown.
+  Duration unmeasured_time{};
+};
+
+/// Passes on only those readings that the credit limit, the elapsed time, the records and the
+/// neighbouring readings allow. The counters are cumulative, so a discarded reading loses nothing.
+/// A wrong value that lasts is corrected in all later readings. See journal/hardware-input.md.
+class ReadingChecker {
+ public:
+  /// `counters` are the last true ones. If `is_joining`, an earlier process has written a limit
+  /// that this one does not know. The references must outlive the checker.
+  ReadingChecker(const TriggerSettings& settings, const talvik_trigger_counters& counters,
+                 bool is_joining, RecordQueue& records, ReadingErrors& errors);
+
+  /// Notes that the hardware's clock may have reached `run_time`. Has no effect once a reading has
+  /// been accepted.
+  void expect_run_time(Duration run_time, Time now);
+  /// `records` must already have the records that the device gave with `reading`.
+  void add_reading(const Reading& reading);
+  /// Returns the next confirmed reading. Its counters can follow those of the last result.
+  std::optional<Reading> take_reading(Time now);
+
+  /// Returns why the trigger must be held, or an empty string. `limit` is the present credit limit.
+  std::string find_hold_reason(EventNumber limit, Time now);
+  /// The time that the hardware's clock has skipped.
+  Duration get_skipped_time() const { return skipped_time_; }
+
+ private:
+  std::optional<Duration> get_expected_run_time(Time now) const;
+  talvik_trigger_counters correct_counters(const talvik_trigger_counters& raw) const;
+  CounterDefect find_defect(size_t index) const;
+  CounterDefect find_jump(size_t index) const;
+  CounterDefect find_count_defect(const talvik_trigger_counters& counters, EventNumber limit) const;
+  bool has_lasted(Duration duration, size_t reading_count) const;
+  bool needs_confirmation() const;
+  void correct_defect(const CounterDefect& defect, Time now);
+  void count_as_dead(const talvik_trigger_counters& counters, Duration max_time);
+  Reading accept_reading(Time now);
+  void update_luminosity_block(talvik_trigger_counters& counters, Time now);
+  void update_clock(Reading& reading, Time now);
+
+  const TriggerSettings& settings_;
+  RecordQueue& records_;
+  ReadingErrors& errors_;
+  talvik_trigger_counters accepted_;
+  bool has_accepted_reading_ = false;
+  std::deque<Reading> pending_;        // As they were read. Each can follow the one before it.
+  talvik_trigger_counters offsets_{};  // Added to each reading, modulo the size of the field.
+
+  bool is_limit_known_;
+  bool is_count_disputed_ = false;  // A record contradicts the counter, so only records confirm it.
+  std::string count_fault_;         // While it is set, the records give the count.
+  std::string overrun_fault_;
+  Time overrun_time_;
+
+  std::string clock_fault_;
+  std::optional<Duration> expected_run_time_;  // At `expectation_time_`.
+  Time expectation_time_;
+  Duration skipped_time_{};
+  Duration surplus_time_{};  // The part of `skipped_time_` that is not yet counted as dead.
+  Duration unmeasured_time_{};
+
+  Duration block_length_;  // The longest known.
+  bool is_block_counter_stuck_ = false;
+};
+
+}  // namespace talvik

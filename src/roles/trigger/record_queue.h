@@ -1,0 +1,41 @@
+#pragma once
+
+#include <vector>
+
+#include "plugin/interface/trigger_device.h"
+#include "roles/trigger/reading_errors.h"
+
+namespace talvik {
+
+/// The trigger records that wait for the counters that count them. They ascend strictly in event
+/// and time: a record that contradicts its neighbours is discarded, and its event has no record.
+class RecordQueue {
+ public:
+  /// `errors` must outlive the queue.
+  explicit RecordQueue(ReadingErrors& errors) : errors_(errors) {}
+
+  /// Appends the new records of `device`, which must follow the counters `previous`.
+  void read_records(TriggerDevice& device, const talvik_trigger_counters& previous, Time now);
+  /// Discards the records below `end_event` that are later than `time_ns`.
+  void discard_late_records(EventNumber end_event, int64_t time_ns, Time now);
+  /// Removes the records that cannot follow `counters`.
+  void release_records(const talvik_trigger_counters& counters, Time now);
+
+  std::span<const talvik_trigger_record> get_records() const { return records_; }
+  /// Returns the records from `first_event` on that are not later than `time_ns`.
+  std::span<const talvik_trigger_record> find_records(EventNumber first_event,
+                                                      int64_t time_ns) const;
+  /// Returns the first event from `first_event` on that has no record by `time_ns`.
+  EventNumber find_recorded_end(EventNumber first_event, int64_t time_ns) const;
+  uint64_t count_records(EventNumber first_event, EventNumber end_event) const;
+
+ private:
+  void add_record(const talvik_trigger_record& record, const talvik_trigger_counters& previous,
+                  Time now);
+  void report_record(const talvik_trigger_record& record, Time now);
+
+  ReadingErrors& errors_;
+  std::vector<talvik_trigger_record> records_;
+};
+
+}  // namespace talvik

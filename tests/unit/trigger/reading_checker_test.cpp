@@ -1,0 +1,180 @@
+#include "roles/trigger/reading_checker.h"
+
+#include <gmock/gmock.h>
+
+#include "base/random.h"
+
+namespace talvik {
+namespace {
+
+using testing::HasSubstr;
+
+/// Fires periodically, at 125 kHz. `counters` and `clock_factor` may be changed at any time.
+struct PeriodicHardware final : TriggerDevice {
+  static constexpr Duration kPeriod = 8us;
+
+  int apply_transition(const talvik_trigger_transition& /*transition*/, Time /*now*/,
+                       std::string& /*error*/) override {
+    return TALVIK_OK;
+  }
+  void set_credit_limit(EventNumber /*limit*/, Time /*now*/) override {}
+  int read_counters(talvik_trigger_counters& output, Time /*now*/) override {
+    output = counters;
+    return TALVIK_OK;
+  }
+  size_t read_records(std::span<talvik_trigger_record> output) override {
+    size_t count = 0;
+    for (; count < output.size() && !records.empty(); records.pop_front()) {
+      output[count++] = records.front();
+    }
+    return count;
+  }
+
+  void step_clock(Duration length) { counters.clock_ns = counters.time_ns += length.count(); }
+  void run_for(Duration duration) {
+    for (; duration > 0ns; duration -= kPeriod) {
+      step_clock(kPeriod * clock_factor);
+      if (is_busy) {
+        ++counters.vetoed_count;
+        counters.dead_time_ns += kPeriod.count();
+      } else {
+        records.push_back({counters.next_event++, counters.time_ns});
+      }
+    }
+  }
+
+  talvik_trigger_counters counters{};
+  std::deque<talvik_trigger_record> records;
+  int clock_factor = 1;
+  bool is_busy = false;
+};
+
+class ReadingCheckerTest : public testing::Test {
+ protected:
+  ReadingCheckerTest() {
+    checker.expect_run_time(0ns, now);
+    run_for(1s);
+  }
+
+  /// The process stalls for `stall` between reading its own clock and the counters.
+  void poll_hardware(Duration stall = {}) {
+    hardware.run_for(stall);
+    records.read_records(hardware, accepted, now);
+    checker.add_reading({.counters = hardware.counters,
+                         .time = now,
+                         .mode = TALVIK_TRANSITION_RESUME,
+                         .highest_limit = UINT32_MAX});
+    while (const std::optional<Reading> reading = checker.take_reading(now)) {
+      ASSERT_EQ(find_sequence_defect(accepted, reading->counters).description, "");
+      record_count += records.count_records(accepted.next_event, reading->counters.next_event);
+      accepted = reading->counters;
+      records.release_records(accepted, now);
+      clock_lead = std::max(clock_lead, Duration(accepted.clock_ns) - (reading->time - kStartTime));
+    }
+    now += stall;
+  }
+  void pass_time(Duration duration) {
+    hardware.run_for(duration);
+    now += duration;
+  }
+  void run_for(Duration duration) {
+    for (const Time end = now + duration; now < end; poll_hardware()) pass_time(1ms);
+  }
+  double get_live_time_s() const {
+    return to_seconds(Duration(accepted.time_ns - accepted.dead_time_ns));
+  }
+  std::string find_hold_reason() { return checker.find_hold_reason(UINT32_MAX, now); }
+
+  static constexpr Time kStartTime = Time{} + 1h;
+  Time now = kStartTime;
+  PeriodicHardware hardware;
+  TriggerSettings settings{.luminosity_block = 10s};
+  ReadingErrors errors;
+  RecordQueue records{errors};
+  talvik_trigger_counters accepted{};
+  ReadingChecker checker{settings, accepted, false, records, errors};
+  uint64_t record_count = 0;
+  Duration clock_lead{};  // Of an accepted clock over the true one.
+};
+
+TEST_F(ReadingCheckerTest, accept_every_trigger_although_process_and_link_stall) {
+  Random random(1);
+  for (int step = 0; step < 60; ++step) {
+    const Duration stall = 1ms * static_cast<int64_t>(random.draw_below(600));
+    if (step % 3 == 0) pass_time(stall);
+    if (step % 3 == 1) poll_hardware(stall);
+    if (step % 3 == 2) {
+      for (const Time end = now + stall; now < end; now += 1ms) poll_hardware();
+      hardware.run_for(stall);
+    }
+    run_for(1ms * static_cast<int64_t>(1 + random.draw_below(30)));
+  }
+  run_for(100ms);
+  EXPECT_EQ(errors.get_error(kStartTime), "");
+  EXPECT_EQ(accepted.dead_time_ns, 0);
+  EXPECT_EQ(record_count, accepted.next_event);
+  EXPECT_EQ(Duration(hardware.counters.time_ns - accepted.time_ns), 1ms);
+  EXPECT_EQ(clock_lead, 0ns);
+}
+
+TEST_F(ReadingCheckerTest, count_forward_step_of_clock_as_dead_time) {
+  for (const Duration step : {Duration(300ms), Duration(60s)}) {
+    const double live_time_s = get_live_time_s();
+    hardware.step_clock(step);
+    run_for(1s);
+    EXPECT_NEAR(get_live_time_s(), live_time_s + 1, 0.002);
+  }
+  EXPECT_THAT(errors.get_error(now), HasSubstr("ahead of the time that has passed"));
+  EXPECT_EQ(record_count, accepted.next_event);
+  EXPECT_EQ(find_hold_reason(), "");
+  EXPECT_EQ(errors.get_error(now + 1min), "");
+}
+
+TEST_F(ReadingCheckerTest, count_gain_of_fast_clock_as_dead_time) {
+  hardware.clock_factor = 2;
+  run_for(4s);
+  hardware.clock_factor = 1;
+  run_for(1s);
+  EXPECT_NEAR(get_live_time_s(), 6, 0.21);
+  EXPECT_NE(errors.get_error(now), "");
+}
+
+TEST_F(ReadingCheckerTest, hold_trigger_and_go_on_counting_after_clock_restarts) {
+  hardware.step_clock(-1s);
+  run_for(500ms);
+  EXPECT_THAT(find_hold_reason(), HasSubstr("clock is invalid"));
+  hardware.is_busy = true;
+  run_for(100ms);
+  EXPECT_EQ(accepted.next_event, hardware.counters.next_event);
+  EXPECT_NEAR(get_live_time_s(), 1.5, 0.003);
+}
+
+TEST_F(ReadingCheckerTest, continue_vetoes_and_dead_time_after_their_counters_jump) {
+  hardware.is_busy = true;
+  for (const int64_t value : {int64_t{0}, int64_t{1} << 40, INT64_MIN}) {
+    run_for(500ms);
+    hardware.counters.vetoed_count = hardware.counters.dead_time_ns = value;
+  }
+  run_for(500ms);
+  EXPECT_NEAR(get_live_time_s(), 1, 1e-9);
+  // Each jump hides the vetoes of two readings.
+  EXPECT_EQ(accepted.vetoed_count, (2s - 3 * 2ms - 1ms) / PeriodicHardware::kPeriod);
+  EXPECT_NE(errors.get_error(now), "");
+  EXPECT_EQ(find_hold_reason(), "");
+}
+
+TEST_F(ReadingCheckerTest, return_only_valid_sequences_whatever_the_counters_hold) {
+  Random random(2);
+  hardware.is_busy = true;
+  for (int step = 0; step < 200; ++step) {
+    // The two highest bits stay, so that the hardware's signed counters do not overflow.
+    const size_t bit = random.draw_below(sizeof hardware.counters / 8) * 64 + random.draw_below(62);
+    reinterpret_cast<uint8_t*>(&hardware.counters)[bit / 8] ^= 1U << bit % 8;
+    run_for(1ms * static_cast<int64_t>(random.draw_below(400)));
+  }
+  EXPECT_LE(get_live_time_s(), to_seconds(now - kStartTime));
+  EXPECT_NE(find_hold_reason(), "");
+}
+
+}  // namespace
+}  // namespace talvik
