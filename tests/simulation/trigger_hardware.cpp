@@ -7,6 +7,10 @@ constexpr int64_t kMaxDriftPpm = 250;
 constexpr Duration kMaxLateDelay = 600ms;
 constexpr Duration kWriteInterval = 2ms;
 
+void call_if_set(const auto& function, auto&&... arguments) {
+  if (function) function(arguments...);
+}
+
 }  // namespace
 
 /// Sends its whole state every kWriteInterval, so a lost message needs no other repair.
@@ -20,7 +24,9 @@ class TriggerHardware::Device final : public TriggerDevice {
       begin_transition(transition);
     if (result_ != TALVIK_OK) send_write(now);
     if (result_ == TALVIK_FAILED) error = "the hardware has a higher fencing token";
-    return result_;
+    int result = result_;
+    call_if_set(hardware_.plugin_faults.on_trigger_transition, transition.kind, result);
+    return result;
   }
 
   void set_credit_limit(EventNumber limit, Time now) override {
@@ -32,7 +38,13 @@ class TriggerHardware::Device final : public TriggerDevice {
     if (result_ == TALVIK_NO_RUN) return TALVIK_NO_RUN;
     if (!counters_) return TALVIK_PENDING;
     counters = *counters_;
-    return TALVIK_OK;
+    const PluginFaults& faults = hardware_.plugin_faults;
+    hardware_.has_misbehaved_ |= faults.on_counters || faults.on_records ||
+                                 faults.on_trigger_transition || hardware_.overrun_count > 0;
+    hardware_.has_corrupted_records_ |= faults.on_records != nullptr;
+    int result = TALVIK_OK;
+    call_if_set(faults.on_counters, counters, result);
+    return result;
   }
 
   size_t read_records(std::span<talvik_trigger_record> records) override {
@@ -40,6 +52,7 @@ class TriggerHardware::Device final : public TriggerDevice {
     for (; count < records.size() && !records_.empty(); records_.pop_front()) {
       records[count++] = records_.front();
     }
+    call_if_set(hardware_.plugin_faults.on_records, records, count);
     return count;
   }
 
@@ -131,8 +144,17 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
 
   TransitionResult apply_transition(const talvik_transition& transition, Time /*now*/) override {
     if (is_stalled() || hardware_.simulator_.draw_chance(0.5)) return {TransitionResult::kPending};
-    run_ = transition.run;
-    return {};
+    TransitionResult result;
+    call_if_set(hardware_.plugin_faults.on_source_transition, process_.get_id().index,
+                transition.kind, result);
+    if (result.status == TransitionResult::kDone) run_ = transition.run;
+    return result;
+  }
+
+  size_t read_fragments(const talvik_fragment_batch& batch, Time now) override {
+    size_t count = FragmentSource::read_fragments(batch, now);
+    call_if_set(hardware_.plugin_faults.on_fragments, process_.get_id().index, batch, count);
+    return count;
   }
 
   bool read_fragment(FragmentHeader* fragment, Time now) override {
@@ -145,6 +167,11 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
     if (is_stalled()) return false;
     const bool has_fragment = source_->read_fragment(fragment, now);
     unread_count_ = has_fragment && unread_count_ > 0 ? unread_count_ - 1 : 0;
+    if (has_fragment && !missed_events_.empty()) {
+      fragment->event -=
+          std::ranges::lower_bound(missed_events_, fragment->event) - missed_events_.begin();
+      fragment->checksum = compute_fragment_checksum(*fragment);
+    }
     return has_fragment;
   }
 
@@ -153,9 +180,15 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
         unread_count_ >= hardware_.settings_.max_unread_fragments) {
       return;
     }
+    if (hardware_.should_miss_trigger &&
+        hardware_.should_miss_trigger(process_.get_id().index, trigger.event)) {
+      return missed_events_.push_back(trigger.event);
+    }
     ++unread_count_;
     source_->add_triggers({&trigger, 1}, process_.get_local_time());
   }
+
+  void reset_counter() { missed_events_.clear(); }
 
  private:
   bool is_stalled() const {
@@ -168,6 +201,7 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
   std::unique_ptr<FragmentSource> source_;
   RunNumber run_ = 0;
   uint64_t unread_count_ = 0;
+  std::vector<EventNumber> missed_events_;  // Since the last reset.
 };
 
 TriggerHardware::TriggerHardware(Simulator& simulator, const HardwareSettings& settings,
@@ -246,10 +280,14 @@ int TriggerHardware::apply_transition(const talvik_trigger_transition& transitio
     time_ns_ = initial_counters.time_ns;
     clock_offset_ns_ += time_ns_ - read_clock_ns();
     records_.clear();
+    reset_front_ends();
   }
   HardwareRun& run = runs_[run_];
   if (transition.kind == TALVIK_TRANSITION_RESYNC) {
-    if (transition.resync_count != resync_count_) run.reset_events.push_back(run.get_next_event());
+    if (transition.resync_count != resync_count_) {
+      run.reset_events.push_back(run.get_next_event());
+      reset_front_ends();
+    }
     resync_count_ = transition.resync_count;
   } else if (transition.kind != TALVIK_TRANSITION_START &&
              transition.kind != TALVIK_TRANSITION_JOIN && !run.is_stopped) {
@@ -257,6 +295,10 @@ int TriggerHardware::apply_transition(const talvik_trigger_transition& transitio
     run.is_stopped = mode_ == TALVIK_TRANSITION_STOP;
   }
   return TALVIK_OK;
+}
+
+void TriggerHardware::reset_front_ends() {
+  for (const auto& [source, front_end] : front_ends_) front_end->reset_counter();
 }
 
 void TriggerHardware::offer_trigger() {
@@ -287,7 +329,8 @@ int64_t TriggerHardware::read_clock_ns() const {
 }
 
 bool TriggerHardware::can_fire() {
-  return mode_ == TALVIK_TRANSITION_RESUME && runs_[run_].get_next_event() < credit_limit_;
+  return mode_ == TALVIK_TRANSITION_RESUME &&
+         runs_[run_].get_next_event() + credit_margin < credit_limit_ + overrun_count;
 }
 
 void TriggerHardware::advance_counters() {

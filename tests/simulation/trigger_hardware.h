@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "plugin/interface/fragment_source.h"
 #include "plugin/interface/trigger_device.h"
@@ -16,6 +17,15 @@ struct HardwareSettings {
   /// A front end's further fragments are lost until the readout has read some.
   uint64_t max_unread_fragments = UINT64_MAX;
   bool has_flow_control = false;
+};
+
+/// Each function that is set may change what the plug-in's call returns.
+struct PluginFaults {
+  std::function<void(uint32_t kind, int& result)> on_trigger_transition;
+  std::function<void(talvik_trigger_counters&, int& result)> on_counters;
+  std::function<void(std::span<talvik_trigger_record>, size_t& count)> on_records;
+  std::function<void(SourceId, uint32_t kind, TransitionResult&)> on_source_transition;
+  std::function<void(SourceId, const talvik_fragment_batch&, size_t& count)> on_fragments;
 };
 
 /// The hardware's own log of a run.
@@ -49,6 +59,18 @@ class TriggerHardware {
   std::function<bool(SourceId)> is_front_end_stalled;
   /// Fragments that the front end of their `source` delivers next.
   std::deque<Bytes> injected_fragments;
+  PluginFaults plugin_faults;
+  /// It fires this many events beyond its credit limit.
+  uint64_t overrun_count = 0;
+  /// It is busy unless it has more credit than this, as hardware with a busy level is.
+  uint64_t credit_margin = 0;
+  /// For the checkers: one bit for each source whose fragments an injected fault may lose, and the
+  /// events whose record has got a wrong time.
+  uint64_t faulty_sources = 0;
+  std::set<EventNumber> wrongly_stamped_events;
+  /// If set, and it returns true: the front end misses the trigger, and its counter lags until the
+  /// next reset.
+  std::function<bool(SourceId, EventNumber)> should_miss_trigger;
 
   /// The plug-in of a trigger process.
   std::unique_ptr<TriggerDevice> create_device(Process& trigger);
@@ -59,6 +81,10 @@ class TriggerHardware {
 
   /// Forgets the run, its counters and records, and the fencing token.
   void lose_power();
+  /// True if an injected fault may have broken the contract of talvik/trigger.h.
+  bool has_misbehaved() const { return has_misbehaved_; }
+  bool has_corrupted_records() const { return has_corrupted_records_; }
+  EventNumber get_credit_limit() const { return credit_limit_; }
 
   /// An empty log if the hardware never started `run`.
   const HardwareRun& get_run(RunNumber run) { return runs_[run]; }
@@ -87,6 +113,7 @@ class TriggerHardware {
   std::optional<Reply> apply_write(const Write& write);
   int apply_transition(const talvik_trigger_transition& transition,
                        const talvik_trigger_counters& initial_counters);
+  void reset_front_ends();
   void offer_trigger();
   int64_t read_clock_ns() const;
   bool can_fire();
@@ -101,6 +128,8 @@ class TriggerHardware {
   std::deque<talvik_trigger_record> records_;
   std::pair<uint64_t, uint64_t> last_write_;  // Its token and number.
   Duration ready_time_{};
+  bool has_misbehaved_ = false;
+  bool has_corrupted_records_ = false;
   RunNumber run_ = 0;
   uint64_t run_id_ = 0;
   uint32_t mode_ = TALVIK_TRANSITION_STOP;  // PAUSE, HOLD, RESUME or STOP.
