@@ -17,6 +17,9 @@ foreach(name IN ITEMS control_headroom node_duty)
   add_dependencies(${name} talvik)
 endforeach()
 
+add_executable(connect_farm connect_farm.cpp)
+target_link_libraries(connect_farm PRIVATE CLI11::CLI11 talvik_transport)
+
 pkg_check_modules(liburing REQUIRED IMPORTED_TARGET liburing)
 add_executable(pull_variants pull_variants.cpp pull_variants_udp.cpp)
 target_link_libraries(pull_variants PRIVATE CLI11::CLI11 PkgConfig::liburing talvik_base)

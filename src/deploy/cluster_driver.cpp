@@ -20,6 +20,9 @@ std::vector<uint64_t> get_progress_marks(const ClusterStatus& status) {
   std::vector<uint64_t> marks = {static_cast<uint64_t>(status.state), count_decided_events(status),
                                  find_silent_nodes(status).size(),
                                  find_blocked_filters(status).size()};
+  // A filter names the lowest readout that it has yet to connect to.
+  for (const FilterReport& filter : status.filters)
+    marks.push_back(filter.status.blocked_on.value_or(NodeId{}).index);
   for (const StorageReport& node : status.storage_nodes) {
     marks.insert(marks.end(),
                  {std::min(node.status.archived.sequence, status.run_stop_sequence),

@@ -22,6 +22,10 @@ class HostResolver {
   /// Returns the last known address of `endpoint`, and requests a new lookup unless the host is a
   /// literal address. Lookups start within these calls, so call it again until a dial succeeds.
   std::optional<sockaddr_in> find_address(const Endpoint& endpoint, Time now);
+  /// No lookup of `host`, which `find_address` has seen, starts before this time.
+  Time get_next_lookup_time(const std::string& host) const {
+    return hosts_.at(host).next_lookup_time;
+  }
 
  private:
   struct Result {

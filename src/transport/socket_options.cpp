@@ -21,8 +21,14 @@ constexpr int kStorageUserTimeoutMs = 10'000;
 // Below 2 s, one lost keepalive probe closes an idle connection. Between managers, which send each
 // other nothing, a standby would take that for the exit of the active one.
 constexpr int kManagerPairUserTimeoutMs = 10'000;
+// A filter sends no keepalive probe to a readout, so it would not learn that the readout has given
+// up on their handshake or on its FIN. After a partition, the filter's own timeout applies.
+constexpr int kReadoutToFilterUserTimeoutMs = 30'000;
 // Leaves time for two probes within kStorageUserTimeoutMs.
-constexpr int kFarmKeepaliveIdleSeconds = 8;
+constexpr int kMaxDialerKeepaliveSeconds = 8;
+constexpr int kCleanupKeepaliveSeconds = 60;
+// From all the nodes of one role, to one listener.
+constexpr size_t kMaxProbesPerSecond = 250;
 // Lets the first large responses of a run arrive without waiting for TCP's autotuning.
 constexpr int kMinPullReceiveBufferSize = 2'000'000;
 
@@ -31,15 +37,16 @@ int get_user_timeout_ms(Role local, Role remote) {
   if (local == Role::kManager && remote == Role::kManager) return kManagerPairUserTimeoutMs;
   if (involves(Role::kStorage) && !involves(Role::kManager)) return kStorageUserTimeoutMs;
   if (involves(Role::kReadout) && !involves(Role::kFilter)) return kReadoutControlUserTimeoutMs;
+  if (local == Role::kReadout) return kReadoutToFilterUserTimeoutMs;
   return kUserTimeoutMs;
 }
 
-// A farm has thousands of idle connections. Only a filter must find a lost one quickly, and only
-// that to a standby manager, which may need it at any moment. The other ends merely release memory.
-int get_keepalive_idle_seconds(Role local, Role remote) {
-  const bool is_urgent =
-      remote != Role::kFilter && (local != Role::kFilter || remote == Role::kManager);
-  return is_urgent ? 1 : kFarmKeepaliveIdleSeconds;
+// A farm has thousands of idle connections. The other end of a filter's merely releases memory.
+int get_keepalive_idle_seconds(Role local, Role remote, size_t dialer_count) {
+  if (remote == Role::kFilter) return kCleanupKeepaliveSeconds;
+  if (local == Role::kFilter && remote == Role::kStorage) return kMaxDialerKeepaliveSeconds;
+  return std::min(1 + static_cast<int>(dialer_count / kMaxProbesPerSecond),
+                  kMaxDialerKeepaliveSeconds);
 }
 
 }  // namespace
@@ -63,7 +70,11 @@ void set_common_options(int socket, const TcpConfig& config) {
   }
 }
 
-void set_peer_options(int socket, Role local, Role remote) {
+void set_delayed_acknowledgements(int socket, bool is_enabled) {
+  set_option(socket, IPPROTO_TCP, TCP_QUICKACK, is_enabled ? 0 : 1);
+}
+
+void set_peer_options(int socket, Role local, Role remote, size_t dialer_count) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));
   if (local == Role::kFilter && remote == Role::kReadout) {
@@ -76,7 +87,8 @@ void set_peer_options(int socket, Role local, Role remote) {
   // costly.
   if (involves(Role::kReadout) && involves(Role::kFilter)) return;
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, get_keepalive_idle_seconds(local, remote));
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE,
+             get_keepalive_idle_seconds(local, remote, dialer_count));
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 1);
 }
 

@@ -11,7 +11,13 @@ bool set_option(int socket, int level, int name, int value);
 /// Throws InputError if the kernel refuses a configured option.
 void set_common_options(int socket, const TcpConfig& config);
 
-/// Sets the options that depend on the roles at the two ends.
-void set_peer_options(int socket, Role local, Role remote);
+/// Lets the next message carry each acknowledgement, which Linux otherwise sends as a packet of its
+/// own early in a connection. Accepted sockets inherit this. `listen` and the answer to `connect`
+/// reset it.
+void set_delayed_acknowledgements(int socket, bool is_enabled);
+
+/// Sets the options that depend on the roles at the two ends, and on the number of nodes that have
+/// the role of the dialer.
+void set_peer_options(int socket, Role local, Role remote, size_t dialer_count = 1);
 
 }  // namespace talvik

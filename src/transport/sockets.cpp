@@ -63,6 +63,7 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config) 
     throw InputError(fmt::format("cannot listen on {}:{}: {}", endpoint.host, endpoint.port,
                                  std::strerror(errno)));
   }
+  set_delayed_acknowledgements(listener.get(), true);
   return listener;
 }
 
@@ -72,6 +73,7 @@ FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
   if (!connection) return connection;
   // Lets connect() choose the port, so that connections to different peers can share one.
   setsockopt(connection.get(), IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, &kEnabled, sizeof kEnabled);
+  set_delayed_acknowledgements(connection.get(), true);
   local.sin_port = 0;
   if (bind(connection.get(), as_generic(local), sizeof local) != 0 ||
       (connect(connection.get(), as_generic(remote), sizeof remote) != 0 && errno != EINPROGRESS) ||
@@ -79,6 +81,12 @@ FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
     return FileDescriptor();
   }
   return connection;
+}
+
+bool is_connected(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  return getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
 }
 
 std::string format_peer_address(int socket) {

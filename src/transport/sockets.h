@@ -19,6 +19,9 @@ FileDescriptor open_listener(const Endpoint& endpoint, const TcpConfig& config);
 FileDescriptor start_connection(sockaddr_in local, const sockaddr_in& remote,
                                 const TcpConfig& config);
 
+/// True if the TCP handshake of `socket` has succeeded.
+bool is_connected(int socket);
+
 /// Returns "ADDRESS:PORT" of the other end of a connected socket.
 std::string format_peer_address(int socket);
 

@@ -13,16 +13,10 @@
 namespace talvik {
 namespace {
 
-constexpr Duration kConnectTimeout = 250ms;
-// TCP repeats a lost SYN only after 1 s. A readout that has lost a connection makes this many dials
-// with a short timeout and no backoff, so that it finds the end of a brief partition at once.
-constexpr int kQuickDialCount = 15;
-constexpr Duration kQuickConnectTimeout = 20ms;
-constexpr Duration kHandshakeTimeout = 20s;
-constexpr Duration kHandshakeCheckInterval = 50ms;
-constexpr Duration kMinRedialDelay = 10ms;
-constexpr Duration kMaxRedialDelay = 100ms;
-constexpr Duration kRedialDelayPerPeer = 2ms;  // Bounds the dial rate when many peers are down.
+// A handshake times out after this many checks, so a pause of this process counts as one.
+constexpr int kMaxHandshakeCheckCount = 20;
+constexpr Duration kHandshakeCheckInterval = 1s;
+constexpr Duration kLookupPollInterval = 10ms;
 constexpr Duration kRefusalRedialDelay = 1s;
 constexpr Duration kAcceptRetryDelay = 50ms;
 // Accepted connections in their handshake are limited to this many plus one per node.
@@ -52,8 +46,7 @@ class TcpTransport::Connection final : public FrameHandler {
         dialed_(dialed_peer.has_value()),
         connecting_(dialed_),
         watched_events_(dialed_ ? EPOLLOUT : EPOLLIN),
-        now_(now),
-        start_time_(now) {
+        now_(now) {
     ++owner_.handshake_count_;
     if (!dialed_) owner_.unauthenticated_.push_back(this);
     owner_.loop_.watch(socket_.get(), watched_events_,
@@ -69,9 +62,12 @@ class TcpTransport::Connection final : public FrameHandler {
     now_ = now;
     if (closing_) return;
     if (connecting_) {
-      connecting_ = false;
+      finish_dial();
+      if ((events & (EPOLLERR | EPOLLHUP)) != 0) return close();
+      owner_.get_dial_queue(peer_.role).handle_answer(peer_.index, now);
+      set_delayed_acknowledgements(socket_.get(), true);
       // A partition that begins during the handshake must not be prolonged by TCP's backoff.
-      set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
+      apply_peer_options();
       send(MessageType::kHello, handshake_->create_greeting(), {});
     } else if ((events & EPOLLOUT) != 0) {
       schedule_flush();
@@ -142,12 +138,19 @@ class TcpTransport::Connection final : public FrameHandler {
     close();
   }
 
-  void expire_handshake(Time now) {
-    if (!handshake_) return;
-    const bool is_quick = connecting_ && owner_.find_peer(peer_)->quick_dial_count > 0;
-    const Duration connect_timeout = is_quick ? kQuickConnectTimeout : kConnectTimeout;
-    if (now - start_time_ > (connecting_ ? connect_timeout : kHandshakeTimeout)) close();
+  void expire_handshake() {
+    if (!handshake_ || closing_ || ++handshake_check_count_ <= kMaxHandshakeCheckCount) return;
+    if (connecting_) finish_dial();
+    close();
   }
+
+  /// Closes an unanswered dial in favour of another one to the same peer.
+  void cancel_dial() {
+    is_cancelled_ = true;
+    close();
+  }
+
+  int get_socket() const { return socket_.get(); }
 
   /// Tells the node of the disconnection, and returns the key of this connection.
   int detach(Time now) {
@@ -158,7 +161,10 @@ class TcpTransport::Connection final : public FrameHandler {
       peer.connection = nullptr;
       owner_.node_->handle_disconnect(peer_, now);
     }
-    if (dialed_) owner_.schedule_dial(peer_, is_refused ? now + kRefusalRedialDelay : now);
+    if (dialed_ && !is_cancelled_) {
+      owner_.get_dial_queue(peer_.role)
+          .handle_failure(peer_.index, is_refused ? kRefusalRedialDelay : 0s, now);
+    }
     return socket_.get();
   }
 
@@ -185,6 +191,22 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
  private:
+  void apply_peer_options() {
+    const Role local = owner_.self_.role;
+    set_peer_options(socket_.get(), local, peer_.role,
+                     owner_.count_nodes(dialed_ ? local : peer_.role));
+  }
+
+  // The first dial that ends decides for both of its peer.
+  void finish_dial() {
+    connecting_ = false;
+    Peer& peer = *owner_.find_peer(peer_);
+    for (Connection* dial : {peer.first_dial, peer.latest_dial}) {
+      if (dial != nullptr && dial != this) dial->cancel_dial();
+    }
+    peer.first_dial = peer.latest_dial = nullptr;
+  }
+
   void schedule_flush() {
     if (!std::exchange(unflushed_, true)) owner_.unflushed_.push_back(this);
   }
@@ -242,15 +264,17 @@ class TcpTransport::Connection final : public FrameHandler {
   void establish() {
     peer_ = handshake_->get_peer();
     finish_handshake();
-    if (!dialed_) set_peer_options(socket_.get(), owner_.self_.role, peer_.role);
+    if (!dialed_) apply_peer_options();
     Peer& peer = owner_.add_peer(peer_);
     if (Connection* replaced = std::exchange(peer.connection, nullptr)) {
       replaced->close();
       owner_.node_->handle_disconnect(peer_, now_);
     }
     peer.connection = this;
-    peer.redial_delay = {};
-    peer.quick_dial_count = owner_.self_.role == Role::kReadout ? kQuickDialCount : 0;
+    if (dialed_) {
+      set_delayed_acknowledgements(socket_.get(), false);  // The last Hello has no answer.
+      owner_.get_dial_queue(peer_.role).handle_connect(peer_.index);
+    }
     if (!dialed_ && owner_.has_datagrams(peer_)) offer_datagrams();
     owner_.node_->handle_connect(peer_, now_);
   }
@@ -268,9 +292,10 @@ class TcpTransport::Connection final : public FrameHandler {
   bool deferred_ = false;
   bool unflushed_ = false;
   bool closing_ = false;
+  bool is_cancelled_ = false;
+  int handshake_check_count_ = 0;
   uint32_t watched_events_;
   Time now_;
-  Time start_time_;
 };
 
 TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId self,
@@ -293,6 +318,7 @@ TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId s
       config.pull.max_datagram_response > 0) {
     open_datagram_socket();
   }
+  while (dial_queues_.size() < kRoleCount) dial_queues_.emplace_back(draw_system_random());
   set_members(members);
 }
 
@@ -300,10 +326,13 @@ void TcpTransport::set_members(const Config& members) {
   admission_.set_members(members.nodes);
   // A retired storage node may still need ledger files from its peers before it can empty itself.
   if (self_.role == Role::kFilter) retired_nodes_ = members.retired_nodes;
+  const Time now = get_monotonic_time();
   for (const auto& [id, node] : members.nodes) {
-    if (find_peer(id) == nullptr && should_dial(self_, id)) dial_times_.emplace(Time{}, id);
+    if (find_peer(id) == nullptr && should_dial(self_, id))
+      get_dial_queue(id.role).add_peer(id.index, now);
     add_peer(id);
   }
+  for (DialQueue& queue : dial_queues_) queue.set_dialer_count(count_nodes(self_.role));
 }
 
 TcpTransport::~TcpTransport() = default;
@@ -418,9 +447,6 @@ TcpTransport::Connection* TcpTransport::find_connection(NodeId peer) {
 }
 
 Time TcpTransport::poll(Time now) {
-  while (!dial_times_.empty() && dial_times_.begin()->first <= now) {
-    dial(dial_times_.extract(dial_times_.begin()).mapped(), now);
-  }
   if (now >= accept_retry_time_) {
     accept_retry_time_ = kNever;
     loop_.modify(listener_.get(), EPOLLIN);
@@ -429,12 +455,11 @@ Time TcpTransport::poll(Time now) {
   for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
   remove_closed_connections(now);
 
-  Time deadline = std::min(node_->advance(now), accept_retry_time_);
+  Time deadline = std::min({dial_due_peers(now), node_->advance(now), accept_retry_time_});
   flush_connections();
   if (datagrams_) datagrams_->flush();
   for (const auto& thread : io_threads_) thread->flush();
   if (!closing_.empty() || !resumed_.empty()) return now;
-  if (!dial_times_.empty()) deadline = std::min(deadline, dial_times_.begin()->first);
   return handshake_count_ > 0 ? std::min(deadline, handshake_check_time_) : deadline;
 }
 
@@ -457,37 +482,49 @@ void TcpTransport::accept_connections(Time now) {
   }
 }
 
-void TcpTransport::dial(NodeId peer, Time now) {
-  if (retired_nodes_.contains(peer)) return schedule_dial(peer, now + kRefusalRedialDelay);
-  const auto address = resolver_.find_address(admission_.get_members().at(peer).endpoint, now);
-  if (auto socket =
-          address ? start_connection(local_address_, *address, config_.tcp) : FileDescriptor()) {
-    add_connection(std::move(socket), peer, get_monotonic_time());
-  } else {
-    schedule_dial(peer, now);
+Time TcpTransport::dial_due_peers(Time now) {
+  Time deadline = kNever;
+  for (const Role role : {Role::kManager, Role::kTrigger, Role::kStorage, Role::kReadout}) {
+    DialQueue& queue = get_dial_queue(role);
+    while (const auto index = queue.take_due_peer(now)) dial_peer({role, *index}, now);
+    deadline = std::min(deadline, queue.get_deadline());
   }
+  return deadline;
 }
 
-void TcpTransport::schedule_dial(NodeId peer, Time now) {
+void TcpTransport::dial_peer(NodeId peer, Time now) {
+  DialQueue& queue = get_dial_queue(peer.role);
+  if (retired_nodes_.contains(peer))
+    return queue.postpone_dial(peer.index, kRefusalRedialDelay, now);
   Peer& state = *find_peer(peer);
-  Duration& delay = state.redial_delay;
-  if (state.quick_dial_count > 0 && --state.quick_dial_count > 0) delay = {};
-  const Duration max_delay = kMaxRedialDelay + kRedialDelayPerPeer * std::ssize(dial_times_);
-  delay = std::clamp(2 * delay, kMinRedialDelay, max_delay);
-  dial_times_.emplace(now + delay, peer);
+  for (const Connection* dial : {state.first_dial, state.latest_dial}) {
+    // The answer has arrived, but this process has not handled it yet.
+    if (dial != nullptr && is_connected(dial->get_socket())) return;
+  }
+  const Endpoint& endpoint = admission_.get_members().at(peer).endpoint;
+  const std::optional<sockaddr_in> address = resolver_.find_address(endpoint, now);
+  if (!address) {
+    const Duration delay = resolver_.get_next_lookup_time(endpoint.host) - now;
+    return queue.postpone_dial(peer.index, std::max(delay, kLookupPollInterval), now);
+  }
+  FileDescriptor socket = start_connection(local_address_, *address, config_.tcp);
+  if (!socket) return queue.handle_failure(peer.index, 0s, now);
+  if (state.latest_dial != nullptr) state.latest_dial->cancel_dial();
+  (state.first_dial == nullptr ? state.first_dial : state.latest_dial) =
+      add_connection(std::move(socket), peer, now);
 }
 
-void TcpTransport::add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer,
-                                  Time now) {
-  // The loop sees the results of a burst of dials before their timeouts are checked.
-  if (handshake_count_ == 0) handshake_check_time_ = now + kHandshakeCheckInterval;
-  const int key = socket.get();
-  connections_[key] = std::make_unique<Connection>(*this, std::move(socket), dialed_peer, now);
+TcpTransport::Connection* TcpTransport::add_connection(FileDescriptor socket,
+                                                       std::optional<NodeId> dialed_peer,
+                                                       Time now) {
+  std::unique_ptr<Connection>& connection = connections_[socket.get()];
+  connection = std::make_unique<Connection>(*this, std::move(socket), dialed_peer, now);
+  return connection.get();
 }
 
 void TcpTransport::expire_handshakes(Time now) {
   handshake_check_time_ = now + kHandshakeCheckInterval;
-  for (const auto& [key, connection] : connections_) connection->expire_handshake(now);
+  for (const auto& [key, connection] : connections_) connection->expire_handshake();
 }
 
 void TcpTransport::flush_connections() {

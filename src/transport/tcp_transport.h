@@ -1,12 +1,12 @@
 #pragma once
 
-#include <map>
 #include <unordered_map>
 
 #include "base/shared_memory.h"
 #include "runtime/event_loop.h"
 #include "transport/admission.h"
 #include "transport/datagram_sessions.h"
+#include "transport/dial_queue.h"
 #include "transport/host_resolver.h"
 #include "transport/io_thread.h"
 #include "transport/sockets.h"
@@ -55,10 +55,12 @@ class TcpTransport final : public Transport {
   class Connection;
   struct Peer {
     Connection* connection = nullptr;  // Set from the end of the handshake.
-    Duration redial_delay{};
-    int quick_dial_count = 0;  // That remain.
+    // The unanswered dials. A retry replaces only the latest, so a slow path still connects.
+    Connection* first_dial = nullptr;
+    Connection* latest_dial = nullptr;
   };
 
+  size_t count_nodes(Role role) const { return peers_.at(static_cast<size_t>(role)).size(); }
   Peer& add_peer(NodeId peer);
   Peer* find_peer(NodeId peer);
   Connection* find_connection(NodeId peer);
@@ -68,9 +70,10 @@ class TcpTransport final : public Transport {
   void handle_datagram(const Frame& frame, ByteView payload, Time now);
   Time poll(Time now);
   void accept_connections(Time now);
-  void dial(NodeId peer, Time now);
-  void schedule_dial(NodeId peer, Time now);
-  void add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
+  DialQueue& get_dial_queue(Role role) { return dial_queues_.at(static_cast<size_t>(role)); }
+  Time dial_due_peers(Time now);
+  void dial_peer(NodeId peer, Time now);
+  Connection* add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
   void expire_handshakes(Time now);
   void flush_connections();
   void remove_closed_connections(Time now);
@@ -89,7 +92,7 @@ class TcpTransport final : public Transport {
   std::vector<std::unique_ptr<IoThread>> io_threads_;  // They outlive the connections.
   uint32_t last_serial_ = 0;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
-  std::multimap<Time, NodeId> dial_times_;
+  std::vector<DialQueue> dial_queues_;                                // By the role of the peers.
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
   Time accept_retry_time_ = kNever;

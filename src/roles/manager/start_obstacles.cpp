@@ -19,16 +19,26 @@ std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
   } else if (!status.trigger.status.device_error.empty()) {
     add_obstacle(Role::kTrigger, {0}, "reports: " + status.trigger.status.device_error);
   }
-  add_obstacle(Role::kReadout,
-               find_nodes_if(status.readouts,
-                             [](const auto& node) { return !node.masked && !is_reporting(node); }),
-               "not reporting, and not masked");
+  const IndexList silent_readouts = find_nodes_if(
+      status.readouts, [](const auto& node) { return !node.masked && !is_reporting(node); });
+  add_obstacle(Role::kReadout, silent_readouts, "not reporting, and not masked");
+  const auto ready_count = std::ranges::count_if(status.filters, [](const auto& filter) {
+    const std::optional<NodeId>& peer = filter.status.blocked_on;
+    return is_available(filter) && !(peer && peer->role == Role::kReadout);
+  });
+  const auto in_service_count = std::ranges::count_if(status.filters, [](const auto& filter) {
+    return !filter.retired && !filter.draining && filter.menu_error.empty();
+  });
   if (!status.menu.next_run_error.empty()) {
     obstacles.push_back(status.menu.next_run_error);
   } else if (std::ranges::none_of(status.filters, is_available)) {
     obstacles.emplace_back("every filter is drained or not reporting");
   } else if (!status.menu.is_next_run_prepared) {
     obstacles.emplace_back("the filters are still starting the selection");
+  } else if (2 * ready_count < in_service_count && silent_readouts.empty()) {
+    obstacles.push_back(
+        fmt::format("only {} of {} filters report and reach every readout, and a run needs half",
+                    ready_count, in_service_count));
   }
   if (!status.has_storage_pair) {
     add_obstacle(Role::kStorage, find_nodes_if(status.storage_nodes, std::not_fn(is_writable)),

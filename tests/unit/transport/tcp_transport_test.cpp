@@ -295,6 +295,27 @@ TEST_F(TcpTransportTest, redial_late_listener_and_closed_connection) {
   expect_delivery({});
 }
 
+TEST_F(TcpTransportTest, connect_once_after_several_unanswered_dials) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  const auto count_descriptors = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/fd"));
+  };
+  start_dialer();
+  const auto initial_count = count_descriptors();
+  {
+    const PacketLoss loss(server);
+    const Time end_time = get_monotonic_time() + 300ms;
+    wait_until([&] { return get_monotonic_time() > end_time; });
+    // The first dial stays open beside the latest.
+    wait_until([&] { return count_descriptors() == initial_count + 2; });
+  }
+  const FileDescriptor connection = accept_connection(server);
+  FrameHeader header;
+  wait_until([&] { return recv(connection.get(), &header, sizeof header, MSG_DONTWAIT) >= 0; });
+  EXPECT_EQ(header.type, MessageType::kHello);
+  wait_until([&] { return count_descriptors() == initial_count + 2; });  // Its two ends.
+}
+
 TEST_F(TcpTransportTest, redial_if_partition_begins_during_the_handshake) {
   config.nodes[kTriggerId] = std::exchange(config.nodes[kListenerId], config.nodes[kDialerId]);
   const FileDescriptor server = open_listener(config.nodes[kTriggerId].endpoint, config.tcp);
@@ -319,10 +340,10 @@ TEST_F(TcpTransportTest, keep_connection_between_managers_after_a_lost_keepalive
   EXPECT_EQ(poll(&events, 1, 1000), 0);
 }
 
-TEST(SocketOptions, probe_farm_connections_each_second_only_from_filter_to_manager) {
-  const auto get_idle_seconds = [](Role local, Role remote) {
+TEST(SocketOptions, probe_idle_connections_less_often_in_a_larger_farm) {
+  const auto get_idle_seconds = [](Role local, Role remote, size_t dialer_count = 1) {
     const FileDescriptor connection(socket(AF_INET, SOCK_STREAM, 0));
-    set_peer_options(connection.get(), local, remote);
+    set_peer_options(connection.get(), local, remote, dialer_count);
     int value = 0;
     socklen_t size = sizeof value;
     getsockopt(connection.get(), IPPROTO_TCP, TCP_KEEPIDLE, &value, &size);
@@ -330,7 +351,8 @@ TEST(SocketOptions, probe_farm_connections_each_second_only_from_filter_to_manag
   };
   EXPECT_EQ(get_idle_seconds(Role::kFilter, Role::kManager), 1);
   EXPECT_EQ(get_idle_seconds(Role::kManager, Role::kReadout), 1);
-  EXPECT_EQ(get_idle_seconds(Role::kManager, Role::kFilter), 8);
+  EXPECT_EQ(get_idle_seconds(Role::kManager, Role::kFilter), 60);
+  EXPECT_EQ(get_idle_seconds(Role::kFilter, Role::kManager, 1500), 7);
   EXPECT_EQ(get_idle_seconds(Role::kFilter, Role::kStorage), 8);
 }
 
