@@ -14,7 +14,7 @@ SubcommandAction define_replay(CLI::App& parser) {
   parser.add_option("--set", options->overrides, "Override TABLE.KEY=VALUE of the run's settings")
       ->allow_extra_args(false);
   parser.add_flag("--include-errors", options->include_errors,
-                  "Also replay the events with selection_error, which may crash the plug-in");
+                  "Also replay the events with selection_error, which may hang the plug-in");
   return [run, options] {
     const ReplayCounts counts = replay_run(run->open_run(), *options, stdout);
     std::fflush(stdout);

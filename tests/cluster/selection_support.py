@@ -16,6 +16,13 @@ def find_plugin(name):
                 if (directory / "librandom_selection.so").exists())
 
 
+def compile_library(path, source, *options):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-DREMAINDER=0", "-I", REPOSITORY / "tests/plugins",
+                    "-o", path, "-x", "c", "-", *options], input=source, text=True, check=True)
+    return path
+
+
 def install_library(source, destination):
     """Replaces `destination` by a rename, as a package manager does, and returns its SHA-256."""
     shutil.copy(source, destination.with_suffix(".new")).replace(destination)

@@ -1,13 +1,11 @@
 """Selections that start slowly, fail, print a lot, or need other libraries."""
 
 import os
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness import REPOSITORY
-from selection_support import find_plugin, list_accepted, stop_run
+from selection_support import compile_library, find_plugin, list_accepted, stop_run
 
 ABORT, OVERWRITE_QUEUE = 2, 9  # See tests/plugins/scripted_selection.h.
 
@@ -66,9 +64,11 @@ def test_give_each_worker_its_own_random_sequence(cluster, plugin):
 
 
 def test_treat_stray_write_to_shared_memory_as_crash(cluster):
-    cluster.run({**create_settings(cluster, scripts=[[20, OVERWRITE_QUEUE]]), "selection.slots": 4})
+    writing_events = list(range(20, 300, 40))
+    scripts = [[event, OVERWRITE_QUEUE] for event in writing_events]
+    cluster.run({**create_settings(cluster, scripts=scripts), "selection.slots": 4})
     assert [int(row["event"]) for row in cluster.read_outcomes()
-            if "selection_error" in row["flags"]] == [20]
+            if "selection_error" in row["flags"]] == writing_events
 
 
 def test_decide_events_if_first_select_exceeds_timeout(cluster):
@@ -82,24 +82,6 @@ def test_name_failure_in_create(cluster):
     scenario = cluster.write_scenario(create_settings(cluster, create="throw"))
     result = cluster.call("run", scenario, "--data", cluster.data_directory, check=False)
     assert result.returncode == 2 and "no calibration file" in result.stderr
-
-
-def compile_library(path, source, *options):
-    path.parent.mkdir(exist_ok=True)
-    subprocess.run(["cc", "-shared", "-fPIC", "-DREMAINDER=0", "-I", REPOSITORY / "tests/plugins",
-                    "-o", path, "-x", "c", "-", *options], input=source, text=True, check=True)
-    return path
-
-
-def test_find_dependency_relative_to_library(cluster):
-    helper = compile_library(cluster.directory / "lib/libhelper.so", "int remainder_value = 1;")
-    library = compile_library(
-        cluster.directory / "plugins/libselection.so",
-        'extern int remainder_value;\n#undef REMAINDER\n#define REMAINDER remainder_value\n'
-        '#include "modulo_plugins.c"', "-L", helper.parent, "-lhelper",
-        "-Wl,-rpath,$ORIGIN/../lib")
-    cluster.run({"selection.accept_fraction": None, "selection.plugin": library})
-    assert list_accepted(cluster)[0][:4] == [1, 5, 9, 11]
 
 
 def test_bound_output_of_selection(cluster):

@@ -3,7 +3,7 @@
 #include "config/menu_file.h"
 #include "fuzz/fuzz_input.h"
 #include "ledger/menu_request.h"
-#include "plugin/selection/sealed_library.h"
+#include "plugin/selection/origin_expansion.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -31,7 +31,9 @@ void parse_input(ByteView input) {
   }
   std::vector<PathCount> counts;
   add_path_counts(counts, input);
-  check_invariant(counts.size() <= kMaxPathCount && read_run_path(input).size() <= input.size());
+  check_invariant(counts.size() <= kMaxPathCount);
+  for (const auto& [offset, bytes] : plan_origin_expansion(input, "/origin"))
+    check_invariant(offset >= input.size() || offset + bytes.size() <= input.size());
 }
 
 }  // namespace

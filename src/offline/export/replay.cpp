@@ -9,20 +9,10 @@
 
 #include "offline/export/replay_menu.h"
 #include "plugin/selection/library_store.h"
-#include "plugin/selection/selector.h"
+#include "plugin/selection/offline_worker.h"
 
 namespace talvik {
 namespace {
-
-Verdict select_event(Selector& selector, const StoredEvent& event) {
-  std::vector<talvik_fragment> fragments;
-  fragments.reserve(event.fragments.size());
-  for (const ByteView payload : event.fragments) {
-    fragments.push_back({payload.data(), static_cast<uint32_t>(payload.size())});
-  }
-  return selector.select_event({event.event, event.trigger_time_ns.value_or(0), event.run,
-                                static_cast<uint32_t>(fragments.size()), fragments.data()});
-}
 
 /// Returns the sorted names of the paths that pass, as a CSV field. Plug-ins may number them
 /// differently.
@@ -46,10 +36,10 @@ std::string format_verdict(PathView paths, bool has_error,
 ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std::FILE* output) {
   const RunInfo& info = run.get_info();
   ReplayMenu menu(info, run.read_menus(), options);
-  Selector selector(SelectionPlugin(get_selection_library_path(menu.get_code().library)),
-                    {menu.get_code().parameters, info.source_count});
+  OfflineWorker worker(get_selection_library_path(menu.get_code().library),
+                       {menu.get_code().parameters, info.source_count});
   const std::vector<std::string> online_names = run.list_paths();
-  const SelectionDescription& selection = selector.get_description();
+  const SelectionDescription& selection = worker.get_description();
   menu.set_selection(selection);
   const std::unique_ptr<EventReader> reader = run.open_events(options.span, options.stream);
   ReplayCounts counts;
@@ -62,7 +52,8 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
     }
     const std::string online =
         format_verdict(event->path_indices, event->selection_error, online_names);
-    const Verdict verdict = select_event(selector, *event);
+    const Verdict verdict =
+        worker.select_event({event->event, *event->trigger_time_ns, event->run}, event->fragments);
     const PathList kept = apply_prescales(verdict.fired_paths, menu.get_prescales(event->event),
                                           info.run, event->event);
     const std::string replayed = format_verdict(kept, verdict.error, selection.path_names);

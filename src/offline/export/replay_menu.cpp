@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/load.h"
+#include "ledger/selection_version.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/selection/sealed_library.h"
 
@@ -63,6 +64,8 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
     throw InputError(fmt::format(
         "{} is no longer the library of run={}, which had sha256={}; name a library with --plugin",
         code.library, run.run, format_digest(code.digest)));
+  } else {
+    required_dependencies_ = parse_selection_version(menus_.menu.version).dependencies;
   }
   if (was_builtin && !options.plugin.empty())
     parameters =
@@ -73,6 +76,14 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
 }
 
 void ReplayMenu::set_selection(const SelectionDescription& selection) {
+  const std::vector<std::string> loaded = parse_selection_version(selection.version).dependencies;
+  for (const std::string& dependency : required_dependencies_) {
+    if (std::ranges::binary_search(loaded, dependency)) continue;
+    throw InputError(
+        fmt::format("the run's selection had the dependency {}, but here it loads another build or "
+                    "none; to replay with that, name the selection with --plugin {}",
+                    dependency, get_code().library));
+  }
   path_names_ = selection.path_names;
   if (overridden_paths_) menus_ = {resolve_menu({get_code(), *overridden_paths_}, selection)};
 }

@@ -12,13 +12,15 @@ class ReplayMenu {
   ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& options);
 
   const SelectionCode& get_code() const { return menus_.menu.code; }
-  /// Throws InputError if an override names a path that `selection` lacks.
+  /// Throws InputError if an override names a path that `selection` lacks, or if it is the run's
+  /// library, and lacks a dependency that the run recorded.
   void set_selection(const SelectionDescription& selection);
   /// Returns the prescale of each path of that selection: that of the run's path of the same name.
   const std::vector<double>& get_prescales(EventNumber event);
 
  private:
   RunMenu menus_;
+  std::vector<std::string> required_dependencies_;
   std::optional<std::vector<MenuPath>> overridden_paths_;
   std::vector<std::string> path_names_;
   std::optional<size_t> version_;

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ledger/selection_version.h"
+
 namespace talvik {
 namespace {
 
@@ -9,8 +11,10 @@ using nlohmann::json;
 
 json format_menu(const Menu& menu) {
   const json parameters = json::parse(menu.code.parameters, nullptr, /*allow_exceptions=*/false);
+  const SelectionVersion version = parse_selection_version(menu.version);
   return {{"name", menu.name},
-          {"version", menu.version},
+          {"version", version.plugin_version},
+          {"dependencies", version.dependencies},
           {"library", menu.code.library},
           {"sha256", menu.code.library.empty() ? "" : format_digest(menu.code.digest)},
           {"parameters", parameters.is_discarded() ? json() : parameters}};

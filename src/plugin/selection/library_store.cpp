@@ -5,7 +5,6 @@
 #include "base/log.h"
 #include "base/paths.h"
 #include "plugin/plugin_library.h"
-#include "plugin/selection/worker_protocol.h"
 
 namespace talvik {
 namespace {
@@ -26,7 +25,7 @@ LibraryStore::LibraryStore(fs::path own_path, fs::path cache_directory)
       own_library_(std::make_shared<SealedLibrary>(get_selection_library_path(own_path_))) {}
 
 LibraryDigest LibraryStore::get_own_digest() const {
-  return own_path_.empty() ? LibraryDigest{} : own_library_->digest;
+  return own_path_.empty() ? LibraryDigest{} : own_library_->get_digest();
 }
 
 LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request) {
@@ -36,22 +35,22 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
                              : std::make_shared<SealedLibrary>(get_selection_library_path({}));
   }
   const std::lock_guard lock(cache_mutex_);
-  const fs::path path = request.uses_own_path ? own_library_->path : fs::path(code.library);
+  const fs::path path = request.uses_own_path ? own_library_->get_path() : fs::path(code.library);
   try {
-    const bool is_own = own_library_->digest == code.digest && own_library_->path == path;
+    const bool is_own =
+        own_library_->get_digest() == code.digest && own_library_->get_path() == path;
     Library library = is_own ? own_library_ : std::make_shared<SealedLibrary>(path);
-    if (library->digest != code.digest) {
+    if (library->get_digest() != code.digest) {
       throw InputError(fmt::format("{} has sha256={:.16}, but the menu has {} with sha256={:.16}",
-                                   path.string(), format_digest(library->digest), code.library,
-                                   format_digest(code.digest)));
+                                   path.string(), format_digest(library->get_digest()),
+                                   code.library, format_digest(code.digest)));
     }
     cache_library(*library);
     return library;
   } catch (const InputError&) {
     if (cache_directory_.empty() || !exists(get_cache_path(code.digest))) throw;
-    auto copy = std::make_shared<SealedLibrary>(get_cache_path(code.digest));
-    if (copy->digest != code.digest) throw;
-    copy->path = path;
+    auto copy = std::make_shared<SealedLibrary>(path, get_cache_path(code.digest));
+    if (copy->get_digest() != code.digest) throw;
     return copy;
   }
 }
@@ -60,8 +59,8 @@ void LibraryStore::cache_library(const SealedLibrary& library) const {
   if (cache_directory_.empty()) return;
   try {
     create_directories(cache_directory_);
-    const Bytes bytes = read_memory_file(library.file.get());
-    replace_file(get_cache_path(library.digest),
+    const Bytes bytes = library.read_original_bytes();
+    replace_file(get_cache_path(library.get_digest()),
                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
     std::multimap<fs::file_time_type, fs::path> copies;
     for (const auto& entry : fs::directory_iterator(cache_directory_))
@@ -69,7 +68,7 @@ void LibraryStore::cache_library(const SealedLibrary& library) const {
     for (; copies.size() > kMaxCachedLibraries; copies.erase(copies.begin()))
       fs::remove(copies.begin()->second);
   } catch (const std::system_error& error) {
-    spdlog::warn("cannot keep a copy of {}: {}", library.path.string(), error.what());
+    spdlog::warn("cannot keep a copy of {}: {}", library.get_path().string(), error.what());
   }
 }
 

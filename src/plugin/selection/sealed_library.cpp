@@ -9,9 +9,9 @@
 #include <unistd.h>
 
 #include <functional>
-#include <sstream>
 
 #include "base/assert.h"
+#include "plugin/selection/worker_protocol.h"
 
 namespace talvik {
 namespace {
@@ -48,75 +48,56 @@ LibraryDigest read_library(const std::filesystem::path& path,
   return digest;
 }
 
-/// Returns zeros if the object is not within `file`.
-template <class T>
-T read_object(ByteView file, uint64_t offset) {
-  T object{};
-  if (offset <= file.size() && sizeof object <= file.size() - offset)
-    std::memcpy(&object, &file[offset], sizeof object);
-  return object;
-}
-
 }  // namespace
 
-SealedLibrary::SealedLibrary(const std::filesystem::path& file_path)
-    : path(file_path), file(memfd_create("talvik-selection", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
-  check_system_call(static_cast<bool>(file), "memfd_create");
-  digest = read_library(file_path, [this](ByteView chunk) {
-    check_system_call(write(file.get(), chunk.data(), chunk.size()) == std::ssize(chunk),
+SealedLibrary::SealedLibrary(std::filesystem::path path, const std::filesystem::path& copy_path)
+    : path_(std::move(path)),
+      file_(memfd_create("talvik-selection", MFD_CLOEXEC | MFD_ALLOW_SEALING)) {
+  check_system_call(static_cast<bool>(file_), "memfd_create");
+  digest_ = read_library(copy_path, [this](ByteView chunk) {
+    check_system_call(write(file_.get(), chunk.data(), chunk.size()) == std::ssize(chunk),
                       "write to a memfd");
+    original_size_ += chunk.size();
   });
-  check_system_call(
-      fcntl(file.get(), F_ADD_SEALS, F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE) == 0,
-      "sealing of a memfd");
+  expand_origin();
+  check_system_call(fcntl(file_.get(), F_ADD_SEALS,
+                          F_SEAL_SEAL | F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_WRITE) == 0,
+                    "sealing of a memfd");
 }
 
-std::vector<std::string> SealedLibrary::list_origin_directories() const {
-  const size_t size = lseek(file.get(), 0, SEEK_END);
-  void* address = mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file.get(), 0);
+void SealedLibrary::expand_origin() {
+  void* address = mmap(nullptr, original_size_, PROT_READ, MAP_PRIVATE, file_.get(), 0);
   check_system_call(address != MAP_FAILED, "mmap of a memfd");
-  std::istringstream run_path(read_run_path({static_cast<const uint8_t*>(address), size}));
-  munmap(address, size);
-  std::vector<std::string> directories;
-  for (std::string entry; std::getline(run_path, entry, ':');) {
-    for (const std::string_view token : {"$ORIGIN", "${ORIGIN}"}) {
-      if (entry.starts_with(token))
-        directories.push_back(path.parent_path().string() + entry.substr(token.size()));
-    }
+  const ByteView original(static_cast<const uint8_t*>(address), original_size_);
+  const std::string directory = absolute(path_).parent_path();
+  const std::vector<FileEdit> edits = plan_origin_expansion(original, directory);
+  for (const auto& [offset, bytes] : edits) {
+    if (offset >= original_size_) continue;
+    const ByteView replaced = original.subspan(offset, bytes.size());
+    inverse_edits_.push_back({offset, {replaced.begin(), replaced.end()}});
   }
-  return directories;
+  munmap(address, original_size_);
+  if (!edits.empty() && directory.find(':') != std::string::npos) {
+    throw InputError(fmt::format(
+        "cannot load plug-in {}: it uses $ORIGIN, so its directory must not contain ':'",
+        path_.string()));
+  }
+  for (const auto& [offset, bytes] : edits) {
+    check_system_call(pwrite(file_.get(), bytes.data(), bytes.size(), static_cast<off_t>(offset)) ==
+                          std::ssize(bytes),
+                      "write to a memfd");
+  }
+}
+
+Bytes SealedLibrary::read_original_bytes() const {
+  Bytes original = read_memory_file(file_.get());
+  original.resize(original_size_);
+  for (const auto& [offset, bytes] : inverse_edits_) std::ranges::copy(bytes, &original[offset]);
+  return original;
 }
 
 LibraryDigest compute_library_digest(const std::filesystem::path& path) {
   return read_library(path, [](ByteView) {});
-}
-
-std::string read_run_path(ByteView library) {
-  const auto header = read_object<Elf64_Ehdr>(library, 0);
-  std::vector<Elf64_Phdr> segments;
-  for (size_t index = 0; index < header.e_phnum; ++index) {
-    segments.push_back(
-        read_object<Elf64_Phdr>(library, header.e_phoff + index * sizeof(Elf64_Phdr)));
-  }
-  const auto dynamic = std::ranges::find(segments, Elf64_Word{PT_DYNAMIC}, &Elf64_Phdr::p_type);
-  if (dynamic == segments.end()) return {};
-  uint64_t strings_address = 0;
-  std::optional<uint64_t> string_offset;
-  for (uint64_t offset = dynamic->p_offset;; offset += sizeof(Elf64_Dyn)) {
-    const auto entry = read_object<Elf64_Dyn>(library, offset);
-    if (entry.d_tag == DT_NULL) break;
-    if (entry.d_tag == DT_STRTAB) strings_address = entry.d_un.d_ptr;
-    if (entry.d_tag == DT_RUNPATH || (entry.d_tag == DT_RPATH && !string_offset))
-      string_offset = entry.d_un.d_val;
-  }
-  const auto strings = std::ranges::find_if(segments, [&](const Elf64_Phdr& segment) {
-    return segment.p_type == PT_LOAD && strings_address - segment.p_vaddr < segment.p_filesz;
-  });
-  if (!string_offset || strings == segments.end()) return {};
-  std::string run_path;
-  uint64_t offset = strings->p_offset + (strings_address - strings->p_vaddr) + *string_offset;
-  while (const char character = read_object<char>(library, offset++)) run_path += character;
-  return run_path;
 }
 
 }  // namespace talvik

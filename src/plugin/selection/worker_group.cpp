@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include "base/log.h"
+#include "ledger/selection_version.h"
 
 namespace talvik {
 namespace {
@@ -138,7 +139,8 @@ void WorkerGroup::start_processes() {
          ++count) {
       const WorkerSetup setup{.context = {request_.code.parameters, environment_.source_count,
                                           environment_.filter_index, false},
-                              .thread_count = settings_.worker_threads};
+                              .thread_count = settings_.worker_threads,
+                              .unchecked_libraries = settings_.unchecked_libraries};
       Process& process = processes_.emplace_back(
           *library_, setup,
           std::vector{environment_.event_memory_descriptor, scheduler_->get_queue_descriptor(),
@@ -223,7 +225,8 @@ void WorkerGroup::handle_start_report(Process& process) {
   if (report.error.empty() && !description_.path_names.empty() &&
       description_id != description_id_) {
     report.error = fmt::format(
-        "a new instance of plug-in {} has another version or other paths than the first",
+        "a new instance of plug-in {} has another version, other dependencies or other paths than "
+        "the first",
         description_.name);
   }
   if (!report.error.empty()) {
@@ -231,6 +234,11 @@ void WorkerGroup::handle_start_report(Process& process) {
     return process.kill_process();
   }
   process.is_ready = true;
+  const SelectionVersion version = parse_selection_version(report.description.version);
+  if (description_.path_names.empty() && !version.dependencies.empty()) {
+    spdlog::info("plug-in {} has the dependencies {}", report.description.name,
+                 fmt::join(version.dependencies, ", "));
+  }
   description_ = std::move(report.description);
   description_id_ = description_id;
   scheduler_->set_path_count(description_.path_names.size());

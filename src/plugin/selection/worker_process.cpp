@@ -16,25 +16,8 @@
 namespace talvik {
 namespace {
 
-/// Returns this process's environment, with `directories` at the end of the library path.
-std::vector<std::string> make_environment(std::vector<std::string> directories) {
-  constexpr std::string_view kPrefix = "LD_LIBRARY_PATH=";
-  std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    const std::string_view text = *entry;
-    if (!text.starts_with(kPrefix)) {
-      environment.emplace_back(text);
-    } else if (text != kPrefix) {
-      directories.emplace(directories.begin(), text.substr(kPrefix.size()));
-    }
-  }
-  if (!directories.empty())
-    environment.push_back(fmt::format("{}{}", kPrefix, fmt::join(directories, ":")));
-  return environment;
-}
-
 /// Passes `descriptors` as the values of WorkerDescriptor, in order.
-pid_t spawn_worker(const std::vector<int>& descriptors, std::vector<std::string> environment) {
+pid_t spawn_worker(const std::vector<int>& descriptors) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   // The copies have higher numbers, so no dup2 overwrites the input of a later one.
@@ -55,12 +38,9 @@ pid_t spawn_worker(const std::vector<int>& descriptors, std::vector<std::string>
 
   std::string program = get_private_file_path("talvik-selection-worker");
   const std::array<char*, 2> arguments{program.data(), nullptr};
-  std::vector<char*> variables(environment.size() + 1);
-  std::ranges::transform(environment, variables.begin(),
-                         [](std::string& entry) { return entry.data(); });
   pid_t process_id = 0;
-  const int error = posix_spawn(&process_id, program.c_str(), &actions, &attributes,
-                                arguments.data(), variables.data());
+  const int error =
+      posix_spawn(&process_id, program.c_str(), &actions, &attributes, arguments.data(), environ);
   posix_spawnattr_destroy(&attributes);
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) throw std::system_error(error, std::generic_category(), "start " + program);
@@ -80,7 +60,7 @@ WorkerProcess::WorkerProcess(const SealedLibrary& library, WorkerSetup setup,
                              std::vector<int> descriptors)
     : setup_file_(memfd_create("talvik-worker-setup", MFD_CLOEXEC)) {
   check_system_call(static_cast<bool>(setup_file_), "memfd_create");
-  setup.library_path = library.path;
+  setup.library_path = library.get_path();
   setup.parent_process_id = getpid();
   replace_memory_file(setup_file_.get(), encode(setup));
   std::array<int, 2> sockets{};
@@ -90,8 +70,8 @@ WorkerProcess::WorkerProcess(const SealedLibrary& library, WorkerSetup setup,
   const FileDescriptor worker_socket(sockets[1]);
   check_system_call(fcntl(socket_.get(), F_SETFL, O_NONBLOCK) == 0, "fcntl");
   descriptors.insert(descriptors.begin(),
-                     {worker_socket.get(), setup_file_.get(), library.file.get()});
-  process_id_ = spawn_worker(descriptors, make_environment(library.list_origin_directories()));
+                     {worker_socket.get(), setup_file_.get(), library.get_descriptor()});
+  process_id_ = spawn_worker(descriptors);
 }
 
 WorkerProcess::~WorkerProcess() {
@@ -140,20 +120,25 @@ WorkerExit WorkerProcess::reap_process() {
   return describe_wait_status(status);
 }
 
-SelectionDescription inspect_selection_library(const std::filesystem::path& path,
-                                               Duration timeout) {
-  WorkerProcess worker(SealedLibrary(path), {.only_inspects = true}, {});
-  pollfd request{worker.get_descriptor(), POLLIN, 0};
+SelectionDescription WorkerProcess::wait_for_description(const std::filesystem::path& path,
+                                                         Duration timeout) {
+  pollfd request{socket_.get(), POLLIN, 0};
   const int timeout_ms = static_cast<int>(std::min<int64_t>(timeout / 1ms, INT32_MAX));
   check_plugin_table(TEMP_FAILURE_RETRY(poll(&request, 1, timeout_ms)) > 0, path,
                      "it did not load within selection.create_timeout");
   std::vector<WorkerMessage> messages;
-  std::ignore = worker.read_messages(messages);
-  check_plugin_table(!messages.empty(), path,
-                     "its process ended with " + worker.reap_process().description);
-  StartReport report = worker.read_start_report();
+  std::ignore = read_messages(messages);
+  if (messages.empty())
+    check_plugin_table(false, path, "its process ended with " + reap_process().description);
+  StartReport report = read_start_report();
   if (!report.error.empty()) throw InputError(report.error);
   return std::move(report.description);
+}
+
+SelectionDescription inspect_selection_library(const std::filesystem::path& path,
+                                               Duration timeout) {
+  return WorkerProcess(SealedLibrary(path), {.only_inspects = true}, {})
+      .wait_for_description(path, timeout);
 }
 
 }  // namespace talvik

@@ -31,6 +31,9 @@ class WorkerProcess {
   }
   /// Call it after the message kStartReport.
   StartReport read_start_report() const;
+  /// Blocks until the start report of the library `path`. Throws InputError if it has an error, or
+  /// after `timeout`.
+  SelectionDescription wait_for_description(const std::filesystem::path& path, Duration timeout);
   Condition get_condition() const;
   /// Sends SIGKILL without waiting.
   void kill_process() const;

@@ -23,7 +23,9 @@ struct WorkerSetup {
   uint32_t thread_count = 1;
   bool only_inspects = false;  ///< It describes the library's table, and does not call `create`.
   int32_t parent_process_id = 0;
-  TALVIK_FIELDS(library_path, context, thread_count, only_inspects, parent_process_id)
+  std::vector<std::string> unchecked_libraries;  ///< As in SelectionConfig.
+  TALVIK_FIELDS(library_path, context, thread_count, only_inspects, parent_process_id,
+                unchecked_libraries)
 };
 
 struct StartReport {

@@ -10,8 +10,10 @@
 #include <future>
 #include <thread>
 
+#include "ledger/selection_version.h"
 #include "plugin/worker/fork_safety.h"
 #include "plugin/worker/fork_server.h"
+#include "plugin/worker/loaded_libraries.h"
 #include "plugin/worker/memory_reporter.h"
 #include "plugin/worker/slot_runner.h"
 
@@ -59,8 +61,12 @@ class Worker {
       std::thread(&Worker::run_thread, this, index, std::move(creation), first_slot_).detach();
       result.get();
     }
+    SelectionDescription description = selector_.get_description();
+    description.version = format_selection_version(
+        {description.version,
+         libraries_.list_dependencies(setup_.library_path, setup_.unchecked_libraries)});
     return {{},
-            selector_.get_description(),
+            description,
             selector_.declares_fork_safety() ? fork_safety_.find_exclusive_resource()
                                              : "it has no reinitialize_after_fork"};
   }
@@ -107,6 +113,7 @@ class Worker {
   const WorkerSetup& setup_;
   SlotRunner runner_;
   ForkSafety fork_safety_;
+  LoadedLibraries libraries_;
   SelectionPlugin plugin_;
   Selector selector_;
   std::promise<SlotIndex> first_slot_promise_;

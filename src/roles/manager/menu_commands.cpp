@@ -3,6 +3,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ledger/selection_version.h"
 #include "roles/manager/menu_controller.h"
 
 namespace talvik {
@@ -14,7 +15,10 @@ constexpr size_t kMaxPendingChanges = 64;
 std::string add_selection_description(const std::string& plugins, const Menu& menu) {
   using nlohmann::json;
   json document = json::parse(plugins);
-  json& selection = document["selection"] = {{"name", menu.name}, {"version", menu.version}};
+  const SelectionVersion version = parse_selection_version(menu.version);
+  json& selection =
+      document["selection"] = {{"name", menu.name}, {"version", version.plugin_version}};
+  if (!version.dependencies.empty()) selection["dependencies"] = version.dependencies;
   if (!menu.code.library.empty()) selection["sha256"] = format_digest(menu.code.digest);
   for (const MenuPath& path : menu.paths) {
     selection["paths"].push_back(

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/log.h"
+#include "ledger/selection_version.h"
 
 namespace talvik {
 namespace {
@@ -11,6 +12,11 @@ namespace {
 constexpr Duration kUpdateInterval = 1s;
 // A draining run waits this long for a filter that can run its selection.
 constexpr Duration kUnrunnableTimeout = 10s;
+
+uint64_t compute_id_without_dependencies(SelectionDescription description) {
+  description.version = parse_selection_version(description.version).plugin_version;
+  return description.compute_id();
+}
 
 }  // namespace
 
@@ -53,12 +59,7 @@ void MenuController::update(std::optional<uint32_t> next_luminosity_block, Time 
   uses_file_ = latest_menu_.paths.empty() ||
                (is_file_newer() &&
                 monitor_.has_majority(file_settings_hash_, file_menu_.code.compute_id(), now));
-  if (uses_file_) {
-    next_run_ = prepare_request(file_menu_, now);
-  } else {
-    next_run_ = {latest_menu_, monitor_.summarize_selection(latest_menu_.code.compute_id(),
-                                                            latest_description_id_, now)};
-  }
+  next_run_ = uses_file_ ? prepare_request(file_menu_, now) : prepare_latest_menu(now);
   if (candidate_request_) candidate_ = prepare_request(*candidate_request_, now);
   update_selections(now);
   for (size_t filter = 0; filter < filters_.get_size(); ++filter) update_exclusion(filter);
@@ -78,6 +79,25 @@ bool MenuController::is_file_newer() const {
   const MenuOrigin& origin = ledger_.menus.origin;
   return origin.settings_hash != file_settings_hash_ ||
          (!origin.is_configured && latest_menu_.code.digest != file_menu_.code.digest);
+}
+
+// The menu takes the dependencies that most filters have, so a library can be upgraded between
+// runs.
+MenuController::Preparation MenuController::prepare_latest_menu(Time now) {
+  const uint64_t selection_id = latest_menu_.code.compute_id();
+  Preparation unchanged{latest_menu_,
+                        monitor_.summarize_selection(selection_id, latest_description_id_, now)};
+  if (unchanged.describe_failure().empty()) return unchanged;
+  Preparation changed{.farm = monitor_.summarize_selection(selection_id, std::nullopt, now)};
+  if (!changed.describe_failure().empty()) return unchanged;
+  const SelectionDescription* description =
+      monitor_.fetch_description(selection_id, changed.farm, now);
+  if (description == nullptr) return changed;
+  if (compute_id_without_dependencies(*description) !=
+      compute_id_without_dependencies(describe_selection(latest_menu_)))
+    return unchanged;
+  changed.menu.emplace(latest_menu_).version = description->version;
+  return changed;
 }
 
 MenuController::Preparation MenuController::prepare_request(const MenuRequest& request, Time now) {
@@ -140,7 +160,7 @@ void MenuController::fill_cluster_status(ClusterStatus& status) const {
   const Menu unresolved{file_menu_.code};
   const Menu& menu = has_run_menu() ? run_menu : next_run_.menu ? *next_run_.menu : unresolved;
   status.menu = {.name = menu.name,
-                 .version = menu.version,
+                 .version = parse_selection_version(menu.version).plugin_version,
                  .library = menu.code.library,
                  .sha256 = menu.code.library.empty() ? "" : format_digest(menu.code.digest),
                  .is_configured = get_next_origin().is_configured,

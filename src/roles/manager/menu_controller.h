@@ -58,6 +58,7 @@ class MenuController {
   }
   bool is_file_newer() const;
   void read_ledger();
+  Preparation prepare_latest_menu(Time now);
   Preparation prepare_request(const MenuRequest& request, Time now);
   void update_selections(Time now);
   void update_exclusion(uint16_t filter);

@@ -17,7 +17,8 @@ constexpr size_t kMaxDescriptionCount = 16;
 std::string describe_mismatch(const SelectionState& state, uint64_t description_id) {
   if (state.phase == SelectionState::kFailed) return state.error;
   if (state.phase != SelectionState::kReady || state.description_id == description_id) return {};
-  return "its plug-in reports another version or other paths than the menu has";
+  return "its plug-in reports another version or other paths than the menu has, or has loaded "
+         "other dependencies, which its log lists";
 }
 
 void SelectionMonitor::handle_status(uint16_t filter, SelectionStatus status) {

@@ -1,0 +1,87 @@
+#include "plugin/worker/loaded_libraries.h"
+
+#include <fmt/format.h>
+#include <fnmatch.h>
+#include <link.h>
+
+#include <algorithm>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "base/checksum.h"
+
+namespace talvik {
+namespace {
+
+std::vector<dl_phdr_info> list_libraries() {
+  std::vector<dl_phdr_info> libraries;
+  dl_iterate_phdr(
+      [](dl_phdr_info* library, size_t, void* output) {
+        static_cast<std::vector<dl_phdr_info>*>(output)->push_back(*library);
+        return 0;
+      },
+      &libraries);
+  return libraries;
+}
+
+/// Returns the hash that the linker wrote, or nothing. Unlike a file, memory cannot have been
+/// replaced since the library was loaded.
+ByteView find_build_id(const dl_phdr_info& library) {
+  for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
+    if (segment.p_type != PT_NOTE) continue;
+    // NOLINTNEXTLINE(performance-no-int-to-ptr)
+    const ByteView notes(reinterpret_cast<const uint8_t*>(library.dlpi_addr + segment.p_vaddr),
+                         segment.p_memsz);
+    const size_t alignment = segment.p_align == 8 ? 8 : 4;
+    for (size_t offset = 0; offset + sizeof(Elf64_Nhdr) <= notes.size();) {
+      Elf64_Nhdr note{};
+      std::memcpy(&note, &notes[offset], sizeof note);
+      const size_t data_offset = round_up(offset + sizeof note + note.n_namesz, alignment);
+      if (data_offset + note.n_descsz > notes.size()) break;
+      if (note.n_type == NT_GNU_BUILD_ID && note.n_namesz == sizeof ELF_NOTE_GNU &&
+          std::memcmp(&notes[offset + sizeof note], ELF_NOTE_GNU, note.n_namesz) == 0) {
+        return notes.subspan(data_offset, note.n_descsz);
+      }
+      offset = round_up(data_offset + note.n_descsz, alignment);
+    }
+  }
+  return {};
+}
+
+std::string identify_library(const dl_phdr_info& library) {
+  if (const ByteView id = find_build_id(library); !id.empty())
+    return fmt::format("{:02x}", fmt::join(id, ""));
+  std::ifstream file(library.dlpi_name, std::ios::binary);
+  std::string chunk(64 << 10, '\0');
+  uint64_t checksum = 0;
+  while (file.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
+    checksum = compute_crc64(view_text(chunk).first(file.gcount()), checksum);
+  if (!file.eof())
+    throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
+  return fmt::format("{:016x}", checksum);
+}
+
+}  // namespace
+
+LoadedLibraries::LoadedLibraries() {
+  for (const dl_phdr_info& library : list_libraries()) initial_paths_.insert(library.dlpi_name);
+}
+
+std::vector<std::string> LoadedLibraries::list_dependencies(
+    const std::string& plugin_path, std::span<const std::string> unchecked_patterns) const {
+  std::vector<std::string> dependencies;
+  for (const dl_phdr_info& library : list_libraries()) {
+    if (library.dlpi_name == plugin_path || initial_paths_.contains(library.dlpi_name)) continue;
+    const std::string name = std::filesystem::path(library.dlpi_name).filename();
+    const auto matches_name = [&](const std::string& pattern) {
+      return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
+    };
+    if (std::ranges::none_of(unchecked_patterns, matches_name))
+      dependencies.push_back(name + '=' + identify_library(library));
+  }
+  std::ranges::sort(dependencies);
+  return dependencies;
+}
+
+}  // namespace talvik

@@ -1,0 +1,100 @@
+"""Filters and `talvik replay` resolve a selection's libraries alike, and notice other builds."""
+
+import json
+import signal
+
+import pytest
+
+from harness import wait_until
+from selection_support import (compile_library, find_alarm, install_library, list_accepted,
+                               stop_run)
+
+SELECTION = ('extern int remainder_value;\n#undef REMAINDER\n#define REMAINDER remainder_value\n'
+             '#include "modulo_plugins.c"')
+
+
+def install_helper(directory, remainder, *options, name="libhelper.so"):
+    install_library(compile_library(directory / "built.so", f"int remainder_value = {remainder};",
+                                    f"-Wl,-soname,{name}", *options), directory / name)
+    return directory / name
+
+
+def create_settings(cluster, dependency, *options):
+    library = compile_library(cluster.directory / "plugins/libselection.so", SELECTION,
+                              "-x", "none", "-Wl,--no-as-needed", dependency, *options)
+    return {"selection.accept_fraction": None, "selection.plugin": library, "cluster.filters": 3}
+
+
+def check_verdicts(cluster, remainder, run=1):
+    accepted, event_count = list_accepted(cluster, run)
+    assert accepted == [event for event in range(event_count)
+                        if remainder in (event % 4, event % 10)] != []
+
+
+def replay_run(cluster, *options):
+    return cluster.call("replay", cluster.data_directory, "--run", 1, *options, check=False)
+
+
+def restart_filter(cluster, index):
+    node = f"filter:{index}"
+    old_process = wait_until(lambda: cluster.find_node(node))
+    cluster.signal_node(node, signal.SIGKILL)
+    wait_until(lambda: cluster.find_node(node) not in (None, old_process))
+
+
+@pytest.mark.parametrize("run_path, name, expected_remainder", [
+    ("SITE:$ORIGIN/../lib", "libhelper.so", 0),
+    ("${ORIGIN}/../lib:SITE", "libhelper.so", 1),
+    ("$ORIGIN/../lib", "libz.so.1", 1),  # The program talvik links a library of this name.
+])
+def test_search_run_path_in_order_online_and_in_replay(cluster, run_path, name, expected_remainder):
+    site = install_helper(cluster.directory / "site", 0, name=name).parent
+    helper = install_helper(cluster.directory / "lib", 1, name=name)
+    run_path = run_path.replace("SITE", str(site))
+    cluster.run(create_settings(cluster, helper, f"-Wl,-rpath,{run_path}"))
+    check_verdicts(cluster, expected_remainder)
+    assert replay_run(cluster).returncode == 0
+
+
+def test_resolve_indirect_dependency_by_the_run_path_of_its_parent(cluster):
+    helper = install_helper(cluster.directory / "site", 0)
+    install_helper(cluster.directory / "lib", 1)
+    parent = compile_library(
+        cluster.directory / "lib/libparent.so", "int parent_value;", "-Wl,-soname,libparent.so",
+        "-x", "none", "-Wl,--no-as-needed", helper, f"-Wl,-rpath,{helper.parent}")
+    cluster.run(create_settings(cluster, parent, "-Wl,-rpath,$ORIGIN/../lib"))
+    check_verdicts(cluster, 0)
+    assert replay_run(cluster).returncode == 0
+
+
+@pytest.mark.parametrize("build_id", ["sha1", "none"])
+def test_exclude_filter_with_another_dependency_until_most_have_it(cluster, build_id):
+    option = f"-Wl,--build-id={build_id}"
+    helper = install_helper(cluster.directory / "site", 0, option)
+    settings = create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}")
+    cluster.up(settings)
+    cluster.control("start")
+    install_helper(helper.parent, 1, option)
+    restart_filter(cluster, 1)
+    status = cluster.wait_for_status(lambda status: find_alarm(status, "filter_mismatched"))
+    assert [bool(node["menu_error"]) for node in status["filters"]] == [False, True, False]
+    cluster.wait_for_events(300)
+    stop_run(cluster)
+    cluster.down()
+
+    cluster.run(settings)
+    check_verdicts(cluster, 0, run=1)
+    check_verdicts(cluster, 1, run=2)
+    summary = cluster.call("summary", cluster.data_directory, "--run", 1, "--json").stdout
+    [dependency] = json.loads(summary)["runs"][0]["menu"]["dependencies"]
+    refused = replay_run(cluster)
+    assert refused.returncode == 2 and dependency in refused.stderr
+    assert replay_run(cluster, "--plugin", settings["selection.plugin"]).returncode == 1
+
+
+def test_do_not_record_unchecked_library(cluster):
+    helper = install_helper(cluster.directory / "site", 0)
+    cluster.run({**create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}"),
+                 "selection.unchecked_libraries": ["libhelper.*"]})
+    install_helper(helper.parent, 0, "-Wl,--build-id=md5")
+    assert replay_run(cluster).returncode == 0
