@@ -93,6 +93,7 @@ class EmulatedTrigger final : public EmulatedNode {
                          .seen_state = manager.state};
     if (has_reservation) {
       status.run_time = now - emulation_.run_start.load();
+      status.progress = {{manager.run, status.totals}};
       TriggerSpan span{{emulation_.sent_end, status.totals.end_event}};
       for (EventNumber event = span.events.first; event < span.events.end; ++event) {
         span.times.push_back(from_seconds(static_cast<double>(event) / config_.trigger.rate));

@@ -29,6 +29,8 @@ struct PendingBlocks {
   TriggerProgress open;                 ///< It stays empty after the run's end.
   TALVIK_FIELDS(closed, open)
 
+  /// Returns `closed`, and `open` unless it is empty.
+  std::vector<TriggerProgress> list_blocks() const;
   void add_progress(const TriggerProgress& progress);
   /// Erases the closed blocks below `luminosity_block`.
   void release_below(uint32_t luminosity_block);

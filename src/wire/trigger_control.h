@@ -1,7 +1,7 @@
 // The part of a ManagerStatus that only the trigger gets.
 #pragma once
 
-#include "format/trigger_record.h"
+#include "ledger/trigger_progress.h"
 #include "ledger/trigger_state.h"
 
 namespace talvik {
@@ -26,14 +26,14 @@ struct TriggerControl {
   TriggerState state;
   /// Empty, at the end of the committed luminosity blocks.
   TriggerInterval next_block;
-  uint64_t vetoed_count = 0;     ///< In the committed luminosity blocks.
-  Duration inactive_time{};      ///< Their dead and paused time.
+  TriggerInterval luminosity;  ///< Their sum.
+  PendingBlocks pending_blocks;
   Duration start_age{};          ///< A lower bound of the time since the run's start was committed.
   std::vector<RunPause> pauses;  ///< The latest ones, in order.
   std::vector<MaskEnd> mask_ends;
   /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
   uint64_t unmask_id = 0;
-  TALVIK_FIELDS(incarnation, issued_end, state, next_block, vetoed_count, inactive_time, start_age,
+  TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
                 pauses, mask_ends, unmask_id)
 };
 

@@ -75,7 +75,8 @@ struct TriggerRecords {
 struct TriggerClaim {
   uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
   bool is_record_missing = false;     ///< The disk lacks the run, or its last committed block.
-  TALVIK_FIELDS(previous_incarnation, is_record_missing)
+  RecordPosition committed_end;  ///< Of the TriggerProgress records that its record agrees with.
+  TALVIK_FIELDS(previous_incarnation, is_record_missing, committed_end)
 };
 
 /// Trigger to the active manager, after each sync and in answer to each ManagerStatus.
@@ -85,14 +86,16 @@ struct TriggerStatus {
   uint64_t incarnation = 0;
   std::optional<Duration> run_time;  ///< Unset with `finished` if the run clock is lost.
   std::optional<Duration> echoed_send_time;
-  /// Synced so far, from the first uncommitted luminosity block. With a software trigger it ends up
-  /// to `trigger.lookahead` after `run_time`.
+  /// The whole run so far, synced or not; `luminosity_block` is the open one. With a software
+  /// trigger it ends up to `trigger.lookahead` after `run_time`.
   TriggerInterval totals;
+  Duration block_start_time{};  ///< Of the open luminosity block.
+  Duration block_length{};      ///< Of the last one that ended, or else the configured length.
   std::optional<NodeId> busy_cause;
   bool finished = false;  ///< It will issue nothing more, and has synced that.
   RunState seen_state = RunState::kReady;
-  uint32_t luminosity_block_count = 0;  ///< Closed and synced.
-  std::vector<TriggerInterval> uncommitted_blocks;
+  uint32_t luminosity_block_count = 0;    ///< Closed and synced.
+  std::vector<TriggerProgress> progress;  ///< The first synced blocks that the ledger may lack.
   std::vector<SourceId> silent_sources;
   NodeCounters counters;
   std::optional<TriggerClaim> claim;
@@ -110,10 +113,11 @@ struct TriggerStatus {
   /// TriggerControl with this `unmask_id` lists.
   uint64_t unmask_id = 0;
   EventNumber unmask_event = 0;
-  TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, busy_cause, finished,
-                seen_state, luminosity_block_count, uncommitted_blocks, silent_sources, counters,
-                claim, lost_records, resync_count, final_count, free_disk_bytes, disk_error,
-                device_error, reading_error, credit, unmask_id, unmask_event)
+  TALVIK_FIELDS(run, incarnation, run_time, echoed_send_time, totals, block_start_time,
+                block_length, busy_cause, finished, seen_state, luminosity_block_count, progress,
+                silent_sources, counters, claim, lost_records, resync_count, final_count,
+                free_disk_bytes, disk_error, device_error, reading_error, credit, unmask_id,
+                unmask_event)
 };
 
 }  // namespace talvik

@@ -263,14 +263,7 @@ void ActiveManager::run_periodic_checks(Time now) {
 }
 
 void ActiveManager::update_menus(Time now) {
-  const TriggerStatus& trigger = trigger_.status;
-  if (trigger.run != ledger_.run || trigger.incarnation != ledger_.reservation.incarnation)
-    return menus_.update(std::nullopt, now);
-  const TriggerWindow& triggers = clock_.get_triggers();
-  const TriggerSpan* last_span = triggers.find_span(triggers.get_events().end - 1);
-  menus_.update(1 + std::max({trigger.luminosity_block_count, ledger_.luminosity.luminosity_block,
-                              last_span != nullptr ? last_span->luminosity_block : 0}),
-                now);
+  menus_.update(find_unstarted_block(ledger_, trigger_.status, clock_.get_upper_bound(now)), now);
 }
 
 bool ActiveManager::is_isolated(Time now) const {

@@ -24,22 +24,12 @@ void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
   }
 }
 
-/// Returns the whole run so far. The trigger's totals may still include blocks that are committed.
+/// Returns the whole run so far.
 TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus& trigger) {
+  if (trigger.run == ledger.run && ledger.is_run_open()) return trigger.totals;
   TriggerInterval totals = ledger.luminosity;
-  TriggerInterval rest = trigger.totals;
-  for (const TriggerInterval& block : trigger.uncommitted_blocks) {
-    if (block.luminosity_block >= totals.luminosity_block) break;
-    ++rest.luminosity_block;
-    rest.vetoed_count -= block.vetoed_count;
-    rest.paused_time -= block.paused_time;
-    for (const DeadTime& part : block.dead_times) {
-      add_dead_time(rest.dead_times, part.cause, -part.duration);
-    }
-  }
-  if (trigger.run == ledger.run && rest.luminosity_block == totals.luminosity_block) {
-    totals.extend(rest);
-  }
+  for (const TriggerProgress& block : ledger.pending_blocks.list_blocks())
+    totals.extend(block.interval);
   return totals;
 }
 

@@ -5,6 +5,14 @@
 namespace talvik {
 namespace {
 
+// Bounds the checkpoint. Later events get no outcome until the oldest block is decided.
+constexpr size_t kMaxPendingBlocks = 512;
+constexpr Duration kPausedProgressInterval = 1s;
+// Totals that end this long before the run clock do not show which luminosity block is open.
+constexpr Duration kMaxTotalsAge = 500ms;
+// Above the usual time from the creation of an entry to its commit.
+constexpr Duration kCommitTime = 100ms;
+
 bool holds_reservation(const LedgerState& ledger, const TriggerStatus& trigger) {
   return ledger.is_run_open() && trigger.run == ledger.run &&
          trigger.incarnation == ledger.reservation.incarnation;
@@ -14,18 +22,35 @@ TriggerRestart declare_loss(RunNumber run, EventInterval events) {
   return {run, true, events.first, events.end, events.end};
 }
 
-void collect_luminosity_blocks(const LedgerState& ledger, const TriggerStatus& trigger,
-                               std::vector<LedgerRecord>& records) {
-  uint32_t next_block = ledger.luminosity.luminosity_block;
-  EventNumber next_event = ledger.luminosity.end_event;
-  for (const TriggerInterval& block : trigger.uncommitted_blocks) {
-    if (block.luminosity_block != next_block || block.first_event != next_event ||
-        block.end_event < next_event || block.end_event > ledger.decided_below) {
-      continue;
-    }
-    next_event = block.end_event;
-    ++next_block;
-    records.emplace_back(LuminosityBlock{ledger.run, block});
+/// Returns the part of `trigger.progress` that continues the ledger's.
+std::span<const TriggerProgress> find_new_progress(const LedgerState& ledger,
+                                                   const TriggerStatus& trigger) {
+  const PendingBlocks& pending = ledger.pending_blocks;
+  const auto first = std::ranges::find_if(trigger.progress, [&](const TriggerProgress& progress) {
+    return progress.extends(pending.open);
+  });
+  if (first == trigger.progress.end() || pending.closed.size() >= kMaxPendingBlocks) return {};
+  if (ledger.state == RunState::kPaused && !first->ends_luminosity_block &&
+      pending.open.ends_in_pause && first->interval.end_event == pending.open.interval.end_event &&
+      first->interval.end_time < pending.open.interval.end_time + kPausedProgressInterval) {
+    return {};
+  }
+  const auto last = std::adjacent_find(
+      first, trigger.progress.end(), [](const TriggerProgress& block, const TriggerProgress& next) {
+        return !block.ends_luminosity_block || !next.extends(block.start_next_block());
+      });
+  return {first, last == trigger.progress.end() ? last : last + 1};
+}
+
+EventNumber get_issued_end(const LedgerState& ledger, std::span<const TriggerProgress> progress) {
+  return std::max(ledger.reservation.issued_end,
+                  progress.empty() ? 0 : progress.back().interval.end_event);
+}
+
+void collect_luminosity_blocks(const LedgerState& ledger, std::vector<LedgerRecord>& records) {
+  for (const TriggerProgress& block : ledger.pending_blocks.closed) {
+    if (block.interval.end_event > ledger.decided_below) return;
+    records.emplace_back(LuminosityBlock{ledger.run, block.interval});
   }
 }
 
@@ -36,30 +61,53 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
   const TriggerReservation& previous = ledger.reservation;
   const std::optional<TriggerClaim>& claim = trigger.claim;
   // The comparison of incarnations refuses the delayed claim of a process that has been replaced.
-  // A process that has missed a luminosity block reads its record again.
+  // A process that has missed a TriggerProgress reads its record again.
   if (!ledger.is_run_open() || !claim || claim->previous_incarnation != previous.incarnation ||
-      trigger.luminosity_block_count < ledger.luminosity.luminosity_block) {
+      claim->committed_end != ledger.pending_blocks.open.get_end()) {
     return false;
   }
   for (const EventInterval events : trigger.lost_records) {
     records.emplace_back(declare_loss(ledger.run, events));
   }
   const EventNumber recorded_end = trigger.totals.end_event;
-  const EventNumber issued_end = std::max(recorded_end, previous.issued_end);
-  if ((claim->is_record_missing && previous.incarnation != 0) || issued_end > recorded_end) {
-    records.emplace_back(declare_loss(ledger.run, {recorded_end, issued_end}));
+  // Only a run that began before ledger version 4 can have issued events without a TriggerProgress.
+  if ((claim->is_record_missing && previous.incarnation != 0 && trigger.lost_records.empty()) ||
+      previous.issued_end > recorded_end) {
+    records.emplace_back(
+        declare_loss(ledger.run, {recorded_end, std::max(recorded_end, previous.issued_end)}));
   }
+  const std::span progress = find_new_progress(ledger, trigger);
+  records.insert(records.end(), progress.begin(), progress.end());
+  const EventNumber issued_end = get_issued_end(ledger, progress);
   records.emplace_back(TriggerReservation{ledger.run, trigger.incarnation, issued_end, issued_end});
   return true;
 }
 
 EventNumber get_durable_end(const LedgerState& ledger, const TriggerStatus& trigger) {
-  return std::max(ledger.reservation.issued_end,
-                  holds_reservation(ledger, trigger) ? trigger.totals.end_event : 0);
+  if (!holds_reservation(ledger, trigger)) return ledger.reservation.issued_end;
+  return get_issued_end(ledger, find_new_progress(ledger, trigger));
+}
+
+std::optional<uint32_t> find_unstarted_block(const LedgerState& ledger,
+                                             const TriggerStatus& trigger,
+                                             std::optional<Duration> run_time) {
+  if (!holds_reservation(ledger, trigger)) return std::nullopt;
+  const TriggerInterval& totals = trigger.totals;
+  const uint32_t next_block =
+      1 + std::max(totals.luminosity_block, ledger.pending_blocks.open.interval.luminosity_block);
+  if (trigger.finished) return next_block;
+  if (!run_time || *run_time > totals.end_time + kMaxTotalsAge) return std::nullopt;
+  const Duration next_start =
+      std::max(trigger.block_start_time + trigger.block_length, totals.end_time);
+  const Duration commit_time = *run_time + kCommitTime;
+  if (commit_time < next_start) return next_block;
+  return next_block + 1 +
+         (commit_time - next_start) / std::max<Duration>(trigger.block_length, 1ms);
 }
 
 void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& trigger, bool may_stop,
                              std::vector<LedgerRecord>& records) {
+  collect_luminosity_blocks(ledger, records);
   if (!holds_reservation(ledger, trigger)) return;
   const TriggerState& state = ledger.trigger;
   for (const EventInterval events : trigger.lost_records) {
@@ -67,12 +115,13 @@ void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& tri
     records.emplace_back(
         declare_loss(ledger.run, {std::max(events.first, state.lost_record_end), events.end}));
   }
-  const EventNumber issued_end = get_durable_end(ledger, trigger);
+  const std::span progress = find_new_progress(ledger, trigger);
+  records.insert(records.end(), progress.begin(), progress.end());
+  const EventNumber issued_end = get_issued_end(ledger, progress);
   if (issued_end > ledger.reservation.issued_end) {
     records.emplace_back(
         TriggerReservation{ledger.run, trigger.incarnation, issued_end, issued_end});
   }
-  collect_luminosity_blocks(ledger, trigger, records);
   if (!trigger.finished) {
     if (state.is_resync_requested && trigger.resync_count == state.resync_count &&
         trigger.final_count == ledger.decided_below) {
@@ -93,16 +142,12 @@ bool is_awaited_by_trigger(const LedgerRecord& record) {
 }
 
 TriggerControl create_trigger_control(const LedgerState& ledger) {
-  const TriggerInterval& committed = ledger.luminosity;
-  TriggerControl control{.incarnation = ledger.reservation.incarnation,
-                         .issued_end = ledger.reservation.issued_end,
-                         .state = ledger.trigger,
-                         .next_block = committed.start_next(false),
-                         .vetoed_count = committed.vetoed_count,
-                         .inactive_time = committed.paused_time};
-  for (const DeadTime& dead_time : committed.dead_times)
-    control.inactive_time += dead_time.duration;
-  return control;
+  return {.incarnation = ledger.reservation.incarnation,
+          .issued_end = ledger.reservation.issued_end,
+          .state = ledger.trigger,
+          .next_block = ledger.luminosity.start_next(false),
+          .luminosity = ledger.luminosity,
+          .pending_blocks = ledger.pending_blocks};
 }
 
 }  // namespace talvik

@@ -16,8 +16,14 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
 /// `collect_trigger_records` are committed. No other event may get an outcome.
 EventNumber get_durable_end(const LedgerState& ledger, const TriggerStatus& trigger);
 
-/// Adds the trigger's new count and lost records, the decided luminosity blocks, and the next step
-/// of a resync or of the run's end. The run stops only if `may_stop`.
+/// Returns the first luminosity block that will not have begun when the next entry commits.
+/// `run_time` is an upper bound of the run clock. Unset while `trigger` is too old to tell.
+std::optional<uint32_t> find_unstarted_block(const LedgerState& ledger,
+                                             const TriggerStatus& trigger,
+                                             std::optional<Duration> run_time);
+
+/// Adds the trigger's new count, progress and lost records, the decided luminosity blocks, and the
+/// next step of a resync or of the run's end. The run stops only if `may_stop`.
 void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& trigger, bool may_stop,
                              std::vector<LedgerRecord>& records);
 

@@ -14,6 +14,18 @@ constexpr Duration kMaxReadingLength = 7 * 24h;
 constexpr uint64_t kMaxReadingEvents = 1 << 28;
 constexpr Duration kMinLuminosityBlockLength = 10ms;
 
+/// A trigger that fires until its credit is used is live from `start_time` to its last trigger.
+/// Returns how much of `live_time` lies elsewhere in the reading, at an unknown position.
+Duration estimate_displaced_time(Duration start_time, Duration live_time, Duration inactive_time,
+                                 std::span<const talvik_trigger_record> records) {
+  Duration last_time = start_time;
+  for (const talvik_trigger_record& record : records) {
+    const Duration time(record.time_ns);
+    if (time <= start_time + live_time + inactive_time) last_time = std::max(last_time, time);
+  }
+  return std::min({live_time, inactive_time, std::chrono::abs(start_time + live_time - last_time)});
+}
+
 }  // namespace
 
 TriggerSpan create_span(const TriggerChunk& chunk, EventNumber first_event) {
@@ -74,6 +86,11 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
   remainder_ = {length - inactive_time, inactive_time,
                 counters.vetoed_count - std::min(counters.vetoed_count, previous.vetoed_count),
                 pauses, cause};
+  if (length > 0ns) cut_chunks(Duration(previous.time_ns));
+  if (get_block_end() < end_time) {
+    remainder_.uncertain_time = estimate_displaced_time(
+        Duration(previous.time_ns), remainder_.live_time, inactive_time, records);
+  }
   for (const talvik_trigger_record& record : records) {
     if (record.event >= chunk_.interval.end_event && record.event < counters.next_event &&
         Duration(record.time_ns) >= next_time_ && record.time_ns <= counters.time_ns) {
@@ -94,6 +111,11 @@ void ChunkBuilder::add_lost_events(EventNumber end_event, Duration last_time) {
   if (!chunk_.time_offsets.empty()) {
     extend_chunk(std::min(next_time_, Duration(counters_.time_ns)));
     close_chunk(false);
+  }
+  if (get_block_end() < last_time) {
+    unassigned_event_count_ = end_event - interval.end_event;
+    unassigned_last_time_ = last_time;
+    chunk_.uncertainty.event_count += unassigned_event_count_;
   }
   output_.on_span({{interval.end_event, end_event}, interval.luminosity_block, last_time});
   published_end_ = interval.end_event = end_event;
@@ -163,6 +185,10 @@ void ChunkBuilder::extend_chunk(Duration time) {
         static_cast<uint64_t>(static_cast<double>(vetoed_count) * to_seconds(inactive_time) /
                               to_seconds(remainder_.inactive_time));
   }
+  const Duration uncertain_time = std::min(
+      time - interval.end_time, remainder_.uncertain_time - remainder_.added_uncertain_time);
+  chunk_.uncertainty.live_time += uncertain_time;
+  remainder_.added_uncertain_time += uncertain_time;
   interval.end_time = time;
   interval.vetoed_count += vetoed_count;
   interval.paused_time += paused_time;
@@ -181,8 +207,13 @@ void ChunkBuilder::publish_triggers() {
 void ChunkBuilder::close_chunk(bool ends_luminosity_block) {
   publish_triggers();
   chunk_.ends_luminosity_block = ends_luminosity_block;
-  if (ends_luminosity_block) block_start_ = chunk_.interval.end_time;
   TriggerChunk next{chunk_.run, chunk_.interval.start_next(ends_luminosity_block)};
+  if (ends_luminosity_block) {
+    block_start_ = chunk_.interval.end_time;
+    remainder_.added_uncertain_time = {};
+    if (block_start_ < unassigned_last_time_)
+      next.uncertainty.event_count = unassigned_event_count_;
+  }
   output_.on_chunk(std::exchange(chunk_, std::move(next)));
 }
 

@@ -15,7 +15,9 @@ struct TimeInterval {
 
 /// Turns the readings of a trigger device into the chunks of the trigger record. Each instant
 /// becomes live, paused or dead time. Where a chunk ends between two readings, their live time is
-/// taken to come first: a trigger fires until its credit is used.
+/// taken to come first: a trigger fires until its credit is used. Events without a record go to the
+/// earliest luminosity block that they can belong to. Both estimates add to the chunks'
+/// uncertainty.
 class ChunkBuilder {
  public:
   struct Output {
@@ -40,6 +42,8 @@ class ChunkBuilder {
                    std::span<const TimeInterval> pauses, NodeId cause);
   /// Adds the events below `end_event`, which have no record and fire by `last_time`.
   void add_lost_events(EventNumber end_event, Duration last_time);
+  /// Marks a part of the open luminosity block as an estimate.
+  void add_uncertainty(const Uncertainty& uncertainty) { chunk_.uncertainty += uncertainty; }
   /// Closes the open chunk, unless it is short and has no event.
   void flush_chunk();
   void end_run();
@@ -52,6 +56,8 @@ class ChunkBuilder {
     uint64_t vetoed_count = 0;
     std::span<const TimeInterval> pauses;
     NodeId cause;
+    Duration uncertain_time{};        ///< The most that the reading adds to each luminosity block.
+    Duration added_uncertain_time{};  ///< What it has added to the open one.
   };
 
   void add_record(const talvik_trigger_record& record);
@@ -68,6 +74,9 @@ class ChunkBuilder {
   Duration block_start_;
   Duration next_time_;  // The earliest valid time of the next record.
   EventNumber published_end_;
+  // The latest events without a record, which may lie in any block that begins by their last time.
+  uint64_t unassigned_event_count_ = 0;
+  Duration unassigned_last_time_{};
 };
 
 /// Returns the triggers of `chunk` from `first_event` on, of which there must be one.

@@ -3,17 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <utility>
 
 #include "base/file_replacement.h"
+#include "roles/trigger/record_repair.h"
 
 namespace talvik {
 namespace {
-
-struct RecordFile {
-  Bytes contents;
-  std::vector<TriggerChunk> chunks;
-};
 
 Bytes read_contents(FileSystem& file_system, const std::string& path) {
   return read_range(*file_system.open_file(path), 0, UINT64_MAX);
@@ -32,46 +27,6 @@ std::vector<TriggerChunk> scan_chunks(ByteView input) {
   return chunks;
 }
 
-bool is_at_or_after(const TriggerInterval& interval, const TriggerInterval& position) {
-  return interval.luminosity_block >= position.luminosity_block &&
-         interval.first_event >= position.end_event && interval.start_time >= position.end_time &&
-         interval.end_time >= interval.start_time;
-}
-
-/// Returns the chunk from `position` to the start of `next`. Its live time is unknown, so all of it
-/// is dead time.
-TriggerChunk create_gap_chunk(RunNumber run, TriggerInterval position,
-                              const TriggerInterval& next) {
-  position.end_event = next.first_event;
-  position.end_time = next.start_time;
-  add_dead_time(position.dead_times, kTriggerId, position.end_time - position.start_time);
-  const bool ends_luminosity_block = position.luminosity_block < next.luminosity_block;
-  return {.run = run,
-          .interval = std::move(position),
-          .ends_luminosity_block = ends_luminosity_block,
-          .replaces_damage = true};
-}
-
-/// Inserts chunks where `files` have a gap.
-void fill_gaps(RunNumber run, TriggerInterval position, std::map<uint32_t, RecordFile>& files) {
-  for (auto& [block, file] : files) {
-    for (TriggerChunk& chunk : std::exchange(file.chunks, {})) {
-      const TriggerInterval& interval = chunk.interval;
-      // A chunk before `position` is from an old disk; the trigger skips it.
-      if (interval.luminosity_block == block && is_at_or_after(interval, position)) {
-        while (position.luminosity_block < block || position.end_event < interval.first_event ||
-               position.end_time < interval.start_time) {
-          const TriggerChunk gap = create_gap_chunk(run, position, interval);
-          files.at(position.luminosity_block).chunks.push_back(gap);
-          position = gap.interval.start_next(gap.ends_luminosity_block);
-        }
-        position = interval.start_next(chunk.ends_luminosity_block);
-      }
-      file.chunks.push_back(std::move(chunk));
-    }
-  }
-}
-
 void write_contents(FileSystem& file_system, const std::string& path, ByteView contents) {
   const std::unique_ptr<File> file = file_system.open_file(path);
   file->write(0, contents);
@@ -81,10 +36,12 @@ void write_contents(FileSystem& file_system, const std::string& path, ByteView c
 
 // Valid records may be only in the page cache, even after a failed sync, so all are written again.
 // A file in which records move is replaced atomically.
-uint64_t write_file(FileSystem& file_system, const std::string& path, const RecordFile& file) {
+uint64_t write_file(FileSystem& file_system, const std::string& path,
+                    const std::vector<TriggerChunk>& chunks) {
   Bytes records;
-  for (const TriggerChunk& chunk : file.chunks) append_trigger_chunk(records, chunk);
-  const bool is_prefix = std::ranges::mismatch(records, file.contents).in1 == records.end();
+  for (const TriggerChunk& chunk : chunks) append_trigger_chunk(records, chunk);
+  const Bytes contents = read_contents(file_system, path);
+  const bool is_prefix = std::ranges::mismatch(records, contents).in1 == records.end();
   (is_prefix ? write_contents : replace_file)(file_system, path, records);
   return records.size();
 }
@@ -116,8 +73,7 @@ void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, Recove
       lineage.incarnations.push_back(incarnation);
     }
   }
-  lineage.confirmed_block_count =
-      std::max(lineage.confirmed_block_count, origin.interval.luminosity_block);
+  lineage.confirmed_block_count = std::max(lineage.confirmed_block_count, origin.get_first_block());
   write_lineage(file_system, origin.run, lineage);
 }
 
@@ -129,28 +85,28 @@ void write_lineage(FileSystem& file_system, RunNumber run, const TriggerLineage&
 
 RecoveredRecord recover_record(FileSystem& file_system, const RecordOrigin& origin) {
   const RunNumber run = origin.run;
-  const uint32_t first_block = origin.interval.luminosity_block;
+  const uint32_t first_block = origin.get_first_block();
   const std::string directory = get_run_directory_name(run);
   RecoveredRecord record;
   record.is_new = !std::ranges::binary_search(file_system.list_directory(""), directory);
   file_system.create_directories(directory);
   recover_lineage(file_system, origin, record);
   const std::vector<std::string> names = file_system.list_directory(directory);
-  std::map<uint32_t, RecordFile> files;
+  ChunksByBlock chunks;
   for (uint32_t block = std::max(first_block, 1U) - 1;; ++block) {
     const std::string path = get_trigger_record_path(run, block);
     if (std::ranges::binary_search(names, path.substr(directory.size() + 1))) {
-      Bytes contents = read_contents(file_system, path);
-      (block < first_block ? record.chunks : files[block].chunks) = scan_chunks(contents);
-      if (block >= first_block) files[block].contents = std::move(contents);
-    } else if (block >= first_block) {
+      (block < first_block ? record.chunks : chunks[block]) =
+          scan_chunks(read_contents(file_system, path));
+    } else if (block >= origin.pending_blocks.open.interval.luminosity_block) {
       break;
     }
   }
-  fill_gaps(run, origin.interval, files);
-  for (auto& [block, file] : files) {
-    record.file_sizes[block] = write_file(file_system, get_trigger_record_path(run, block), file);
-    std::ranges::move(file.chunks, std::back_inserter(record.chunks));
+  repair_chunks(origin.pending_blocks, chunks);
+  for (auto& [block, block_chunks] : chunks) {
+    record.file_sizes[block] =
+        write_file(file_system, get_trigger_record_path(run, block), block_chunks);
+    std::ranges::move(block_chunks, std::back_inserter(record.chunks));
   }
   file_system.sync_directory(directory);
   return record;

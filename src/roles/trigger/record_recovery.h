@@ -12,15 +12,20 @@ namespace talvik {
 /// The state of the ledger from which the process `incarnation` continues a run.
 struct RecordOrigin {
   RunNumber run = 0;
-  TriggerInterval interval;           ///< Empty, after the last committed luminosity block.
+  PendingBlocks pending_blocks;
   uint64_t previous_incarnation = 0;  ///< The holder of the reservation, or 0.
   uint64_t incarnation = 0;
   bool is_stopped = false;
+
+  /// The first luminosity block without a LuminosityBlock record.
+  uint32_t get_first_block() const {
+    return pending_blocks.open.interval.luminosity_block - pending_blocks.closed.size();
+  }
 };
 
 struct RecoveredRecord {
   /// The chunks from the last committed luminosity block on, which shows whether the run has ended.
-  /// Damaged chunks that intact ones follow are replaced by chunks without times.
+  /// Lost chunks are replaced by chunks without times; see `repair_chunks`.
   std::vector<TriggerChunk> chunks;
   bool is_new = false;  ///< The previous process has not opened the run on this disk.
   TriggerLineage lineage;

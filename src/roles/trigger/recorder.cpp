@@ -32,6 +32,7 @@ bool merge_chunk(TriggerChunk& chunk, const TriggerChunk& next) {
   }
   for (const uint32_t offset : next.time_offsets) chunk.time_offsets.push_back(shift + offset);
   interval.extend(next.interval);
+  chunk.uncertainty += next.uncertainty;
   chunk.ends_luminosity_block = next.ends_luminosity_block;
   chunk.ends_run = next.ends_run;
   return true;

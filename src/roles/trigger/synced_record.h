@@ -1,7 +1,5 @@
 #pragma once
 
-#include <deque>
-
 #include "wire/trigger_control.h"
 #include "wire/trigger_messages.h"
 
@@ -16,21 +14,19 @@ class SyncedRecord {
 
   /// Returns false, and ignores `chunk`, unless it starts at the end of the record.
   bool add_chunk(const TriggerChunk& chunk);
+  /// Takes what chunks do not restore from the ledger's open block, if the record ends there.
+  void adopt_progress(const TriggerProgress& committed);
   /// Forgets what `control` states as committed. It must name this process.
   void release_committed(const TriggerControl& control);
   /// Sets the fields of `status` that describe the record.
   void fill_status(TriggerStatus& status) const;
 
-  const TriggerInterval& get_open_block() const { return open_block_; }
-  /// The sum of the uncommitted luminosity blocks.
-  TriggerInterval sum_blocks() const;
-  bool ends_in_pause() const { return ends_in_pause_; }
+  const TriggerInterval& get_open_block() const { return blocks_.open.interval; }
+  bool ends_in_pause() const { return blocks_.open.ends_in_pause; }
 
  private:
-  std::deque<TriggerInterval> closed_blocks_;
-  TriggerInterval open_block_;
+  PendingBlocks blocks_;
   std::vector<EventInterval> lost_records_;
-  bool ends_in_pause_ = false;
 };
 
 }  // namespace talvik

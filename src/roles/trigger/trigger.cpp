@@ -119,17 +119,21 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
 
 void Trigger::open_run(const ManagerStatus& status) {
   const TriggerControl& control = get_control();
-  Run run{status.run, control.incarnation, SyncedRecord(control)};
+  Run run{status.run, control.incarnation, SyncedRecord(control), control,
+          RunTotals(control.luminosity, settings_.luminosity_block)};
+  for (const TriggerProgress& block : control.pending_blocks.list_blocks()) {
+    run.totals.add_interval(block.interval, block.ends_luminosity_block);
+  }
   if (status.run == run_.number) run.previous_clock = run_.previous_clock;
   run_ = std::move(run);
   triggers_ = TriggerWindow(control.next_block.first_event);
   broadcaster_.close_run();
-  recorder_.open_run({status.run, control.next_block, control.incarnation, incarnation_,
+  recorder_.open_run({status.run, control.pending_blocks, control.incarnation, incarnation_,
                       status.state == RunState::kStopped},
                      [this](const auto& record, Time now) { restore_run(record, now); });
 }
 
-// Until this process holds the reservation, the claim or the luminosity blocks of an earlier one
+// Until this process holds the reservation, the claim or the progress of an earlier one
 // can still be committed, and the record on disk may lack either.
 void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
   if (run_.driver) return;
@@ -137,7 +141,7 @@ void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
   if (control.incarnation != run_.previous_incarnation && control.incarnation != incarnation_) {
     // The lineage already lists the present incarnation, which no claim can now commit.
     incarnation_ = combine_seeds(incarnation_, control.incarnation);
-  } else if (control.next_block.luminosity_block <= run_.record.get_open_block().luminosity_block) {
+  } else if (control.pending_blocks.open.get_end() == run_.origin.pending_blocks.open.get_end()) {
     return;
   }
   open_run(status);
@@ -146,11 +150,17 @@ void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
 void Trigger::restore_run(const RecoveredRecord& record, Time now) {
   run_.is_record_missing =
       record.is_new || (record.chunks.empty() && run_.record.get_open_block().luminosity_block > 0);
+  const TriggerProgress& committed = run_.origin.pending_blocks.open;
+  run_.has_record_ended =
+      committed.ends_run || std::ranges::any_of(record.chunks, &TriggerChunk::ends_run);
+  run_.record.adopt_progress(committed);
   for (const TriggerChunk& chunk : record.chunks) {
-    if (run_.record.add_chunk(chunk)) {
-      triggers_.add_span(create_span(chunk, chunk.interval.first_event));
+    if (!run_.record.add_chunk(chunk)) continue;
+    run_.record.adopt_progress(committed);
+    triggers_.add_span(create_span(chunk, chunk.interval.first_event));
+    if (get_start_position(chunk.interval) >= committed.get_end()) {
+      run_.totals.add_interval(chunk.interval, chunk.ends_luminosity_block);
     }
-    run_.has_record_ended |= chunk.ends_run;
   }
   run_.is_read = true;
   send_status(now);
@@ -159,15 +169,16 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
 void Trigger::create_driver(Time now) {
   const SyncedRecord& record = run_.record;
   run_.has_record_ended &= record.get_open_block().end_event >= get_control().issued_end;
-  // The ledger may have the true totals of a block that is damaged on this disk.
-  const TriggerInterval uncommitted = record.sum_blocks();
-  const uint64_t vetoed_count = get_control().vetoed_count + uncommitted.vetoed_count;
-  const Duration inactive_time = get_control().inactive_time + uncommitted.paused_time +
-                                 sum_dead_times(uncommitted.dead_times);
+  const TriggerInterval& totals = run_.totals.get_totals();
+  const Duration inactive_time = totals.paused_time + sum_dead_times(totals.dead_times);
+  const auto append_chunk = [this](TriggerChunk chunk) {
+    run_.totals.add_interval(chunk.interval, chunk.ends_luminosity_block);
+    recorder_.append(std::move(chunk));
+  };
   DeviceDriver::Origin origin{
-      ChunkBuilder(run_.number, record.get_open_block(), vetoed_count, inactive_time,
-                   {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); },
-                    [this](TriggerChunk chunk) { recorder_.append(std::move(chunk)); }}),
+      ChunkBuilder(
+          run_.number, record.get_open_block(), totals.vetoed_count, inactive_time,
+          {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); }, append_chunk}),
       transition_sequence_, record.ends_in_pause(), run_.has_record_ended};
   run_.driver = device_.is_software()
                     ? create_software_driver(settings_, device_, std::move(origin), now)
@@ -311,6 +322,7 @@ void Trigger::send_status(Time now) {
       .disk_error = recorder_.get_error(),
       .device_error = health_error_};
   run_.record.fill_status(status);
+  run_.totals.fill_status(status);
   if (const DeviceDriver* driver = run_.driver.get()) {
     status.run_time = driver->get_run_time(now);
     status.finished |= run_.has_record_ended && driver->is_finished();
@@ -320,7 +332,15 @@ void Trigger::send_status(Time now) {
     }
     if (health_error_.empty()) status.device_error = driver->get_error();
   } else if (run_.is_read && !status.finished) {
-    status.claim = {run_.previous_incarnation, run_.is_record_missing};
+    status.claim = {run_.previous_incarnation, run_.is_record_missing,
+                    run_.origin.pending_blocks.open.get_end()};
+  } else if (!status.disk_error.empty() && manager_status.state == RunState::kRunning) {
+    // No device is driven until the record is open, and the wait will be recorded as dead time.
+    const Duration run_time = run_.previous_clock.get_run_time(now).value_or(get_start_time(now));
+    add_dead_time(status.totals.dead_times, kTriggerId,
+                  std::max(run_time - status.totals.end_time, 0ns));
+    status.totals.end_time = std::max(status.totals.end_time, run_time);
+    status.busy_cause = kTriggerId;
   }
   manager_.send(status);
 }

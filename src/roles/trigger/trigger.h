@@ -7,6 +7,7 @@
 #include "roles/trigger/device_driver.h"
 #include "roles/trigger/record_remover.h"
 #include "roles/trigger/recorder.h"
+#include "roles/trigger/run_totals.h"
 #include "roles/trigger/synced_record.h"
 
 namespace talvik {
@@ -31,6 +32,8 @@ class Trigger final : public Node {
     RunNumber number = 0;
     uint64_t previous_incarnation = 0;  // The record is compared with the lineage of this process.
     SyncedRecord record;
+    TriggerControl origin;  // The state of the ledger from which this process continues the run.
+    RunTotals totals;
     RunTimeBound start_age;
     RunTimeBound previous_clock;  // Of the previous process, from the managers and readouts.
     bool is_read = false;         // The record on disk has been read.

@@ -21,7 +21,7 @@ TriggerChunk create_chunk(uint32_t index) {
 class RecorderTest : public testing::Test {
  protected:
   /// Restarts the recorder after a power loss, as the successor of the process `incarnation`.
-  RecoveredRecord open_run(const TriggerInterval& origin = {}) {
+  RecoveredRecord open_run(const PendingBlocks& origin = {.open = {1}}) {
     disk.lose_power();
     RecoveredRecord record;
     recorder.emplace(queue, [](const TriggerChunk&, Time) {});
@@ -93,7 +93,7 @@ TEST_F(RecorderTest, leave_a_committed_block_unchanged) {
   write_chunks(0, 6);
   damage_chunk(1);
   const Bytes contents = disk.get_files().at(get_trigger_record_path(1, 0))->contents;
-  const RecoveredRecord record = open_run(create_chunk(3).interval.start_next(true));
+  const RecoveredRecord record = open_run({.open = {1, create_chunk(3).interval.start_next(true)}});
   EXPECT_EQ(record.chunks.size(), 5);
   EXPECT_TRUE(std::ranges::none_of(record.chunks, &TriggerChunk::replaces_damage));
   EXPECT_EQ(disk.get_files().at(get_trigger_record_path(1, 0))->contents, contents);
@@ -109,7 +109,8 @@ TEST_F(RecorderTest, keep_only_confirmed_blocks_after_a_process_on_another_disk)
     if (is_lineage_damaged) disk.corrupt_byte(get_trigger_lineage_path(1), 20);
     const size_t file_count = disk.get_files().size();
     ++incarnation;
-    const RecoveredRecord record = open_run(create_chunk(3).interval.start_next(true));
+    const RecoveredRecord record =
+        open_run({.open = {1, create_chunk(3).interval.start_next(true)}});
     EXPECT_TRUE(record.is_new);
     EXPECT_EQ(record.chunks.size(), kChunksPerBlock);
     EXPECT_FALSE(disk.get_files().contains(get_trigger_record_path(1, 2)));
