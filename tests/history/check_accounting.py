@@ -152,15 +152,12 @@ def check_dead_time(history, run):
     dead_time = sum_dead_time(blocks) / 1e9
     total_time = (blocks[-1]["end_time"] - sum(block["paused_time"] for block in blocks)) / 1e9
     vetoed = sum(block["vetoed"] for block in blocks)
-    # The live time of these events is lost with their record, and counts as dead time.
-    recovered_count = sum(map(run.is_declared_lost, run.trigger_times))
     history.statistics.update(vetoed=vetoed, dead_time_ms=round(1000 * dead_time),
                               run_time_ms=round(1000 * total_time))
-    for name, count, time, excess in (
-            ("triggered", len(run.trigger_times), total_time - dead_time, recovered_count),
-            ("vetoed", vetoed, dead_time, 0)):
+    for name, count, time in (("triggered", len(run.trigger_times), total_time - dead_time),
+                              ("vetoed", vetoed, dead_time)):
         expected = rate * time
-        if not -get_tolerance(expected) <= count - expected <= get_tolerance(expected) + excess:
+        if abs(count - expected) > get_tolerance(expected):
             history.report("dead_time", f"run={run.number} has {name}={count}, but dead_time="
                                         f"{dead_time:.3f} of {total_time:.3f} s predicts "
                                         f"{expected:.0f}")

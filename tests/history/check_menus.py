@@ -63,20 +63,17 @@ def check_prescale_starts(history, run):
 
 
 def check_path_counts(history, run):
-    """Requires check_events. A replaced trigger disk may move the boundaries of open blocks."""
-    def get_key(block, path):
-        return None if run.recovery_sequence else block, path
-
+    """Requires check_events."""
     actual, expected = collections.Counter(), collections.Counter()
     for record in history.records["path_counts"]:
         for path, fired, kept in unpack_path_counts(record) if record["run"] == run.number else ():
-            key = get_key(record["block"], path)
+            key = record["block"], path
             actual.update({(*key, "fired"): fired, (*key, "kept"): kept})
     for block in run.luminosity_blocks:
         for event in range(block["first_event"], block["end_event"]):
             fired, kept = history.path_results.get((run.number, event), (0, 0))
             for path in range(fired.bit_length()):
-                key = get_key(block["block"], path)
+                key = block["block"], path
                 expected.update({(*key, "fired"): fired >> path & 1,
                                  (*key, "kept"): kept >> path & 1})
     if actual != expected:
@@ -90,5 +87,4 @@ def check_menus(history):
     check_menu_sequence(history)
     for run in history.runs.values():
         check_path_counts(history, run)
-        if not run.recovery_sequence:
-            check_prescale_starts(history, run)
+        check_prescale_starts(history, run)

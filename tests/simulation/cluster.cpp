@@ -62,7 +62,12 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
     }
   };
   log_.on_request = [this](const LogWrite& write) { checker_.check_request(write); };
-  log_.on_commit = [this](const LogWrite& write) { checker_.check_commit(write); };
+  log_.on_commit = [this](const LogWrite& write) {
+    checker_.check_commit(write);
+    if (!write.next.resigned) return;
+    const std::string defect = get_status({Role::kManager, write.next.manager}).entry_defect;
+    simulator_.require(defect.empty(), "{}", defect);
+  };
   log_.choose_fault = [](uint16_t, const LogWrite*) { return LogModel::Fault::kNone; };
   if (settings.hardware) {
     hardware_ =

@@ -204,11 +204,12 @@ void EventChecker::check_release(RunNumber run, const ReleaseState& released) {
 }
 
 void EventChecker::check_record(const LedgerRecord& record) {
-  menus_.check_record(record, !runs_.back().has_lost_record);
+  menus_.check_record(record);
   for_each_outcome(record, [this](const BlockOutcome& outcome) { check_outcome(outcome); });
   std::visit(Overloaded{[this](const RunStart& start) { start_run(start); },
                         [this](const RunStateChange& change) { change_state(change); },
                         [this](const LuminosityBlock& block) { check_luminosity_block(block); },
+                        [this](const TriggerProgress& progress) { check_progress(progress); },
                         [this](const SourceChange& change) { change_source(change); },
                         [this](const TriggerReservation& reservation) {
                           runs_.back().reserved_end = reservation.reserved_end;
@@ -381,6 +382,20 @@ void EventChecker::check_hardware_counters() {
       to_seconds(Duration(expected.dead_time_ns)));
 }
 
+void EventChecker::check_progress(const TriggerProgress& progress) {
+  if (!progress.ends_luminosity_block) return;
+  const TriggerInterval& block = progress.interval;
+  uint64_t misplaced_count = 0;
+  for (EventNumber event = block.first_event; event < block.end_event; ++event) {
+    const Duration time(
+        get_event(progress.run, event).trigger_time_ns.value_or(block.start_time.count()));
+    misplaced_count += time < block.start_time || time > block.end_time ? 1 : 0;
+  }
+  simulator_.require(misplaced_count <= progress.uncertainty.event_count,
+                     "wrong luminosity block: run={} block={} has {} events of other blocks",
+                     progress.run, block.luminosity_block, misplaced_count);
+}
+
 void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
   RunHistory& run = runs_.back();
   const TriggerInterval& interval = block.interval;
@@ -388,11 +403,11 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
       block.run == get_run() && interval.luminosity_block == run.luminosity_block_count &&
           interval.first_event == run.luminosity.end_event &&
           interval.first_event <= interval.end_event && interval.end_event <= run.decided_below &&
-          (interval.start_time == run.luminosity.end_time || run.has_lost_record),
+          interval.start_time == run.luminosity.end_time,
       "wrong luminosity block: run={} block={} events=[{}, {})", block.run,
       interval.luminosity_block, interval.first_event, interval.end_event);
   // A restarted trigger draws other Poisson times.
-  if (hardware_ == nullptr && !run.has_lost_record &&
+  if (hardware_ == nullptr && !run.has_damaged_record &&
       config_.scenario.generator.arrivals == Arrivals::kPeriodic) {
     check_offered_count(interval);
   }
@@ -490,8 +505,8 @@ void EventChecker::check_trigger_record(const MemoryFileSystem& disk) {
     for (const auto& [path, inode] : disk.get_durable_files()) {
       if (!path.starts_with(get_run_directory_name(number))) continue;
       ByteView input = inode->durable;
-      while (const auto body = read_record(input, kTriggerRecordFormat)) {
-        TriggerChunk chunk = decode<TriggerChunk>(*body).value();
+      while (std::optional<TriggerChunk> next = read_trigger_chunk(input)) {
+        TriggerChunk& chunk = *next;
         simulator_.require(
             chunk.interval.first_event == last.interval.end_event &&
                 chunk.interval.start_time == last.interval.end_time && !last.ends_run,

@@ -109,6 +109,7 @@ class EventChecker final : public WorkloadObserver {
   bool is_justified(SourceId source, EventNumber event, MissingReason reason);
   void start_run(const RunStart& start);
   void change_state(const RunStateChange& change);
+  void check_progress(const TriggerProgress& progress);
   void check_luminosity_block(const LuminosityBlock& block);
   void check_offered_count(const TriggerInterval& interval);
   void check_hardware_counters();

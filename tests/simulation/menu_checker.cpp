@@ -2,7 +2,7 @@
 
 namespace talvik::simulation {
 
-void MenuChecker::check_record(const LedgerRecord& record, bool has_exact_blocks) {
+void MenuChecker::check_record(const LedgerRecord& record) {
   if (const auto* menu = std::get_if<MenuRecord>(&record); menu != nullptr && menu->run != 0) {
     run_ = {.number = menu->run};
     for (const MenuPath& path : menu->menu.paths) run_.prescales[0].push_back(path.prescale);
@@ -14,7 +14,7 @@ void MenuChecker::check_record(const LedgerRecord& record, bool has_exact_blocks
     add_path_counts(run_.block_counts[counts->luminosity_block], counts->packed_counts);
     add_path_counts(run_.total_counts, counts->packed_counts);
   } else if (const auto* block = std::get_if<LuminosityBlock>(&record)) {
-    if (has_exact_blocks) check_block(block->interval);
+    check_block(block->interval);
   } else if (std::holds_alternative<RunStateChange>(record)) {
     simulator_.require(run_.total_counts == count_results(0, UINT64_MAX),
                        "wrong path counts: run={}", run_.number);

@@ -13,8 +13,7 @@ class MenuChecker {
  public:
   explicit MenuChecker(Simulator& simulator) : simulator_(simulator) {}
 
-  /// With `has_exact_blocks`, no trigger record of the run has been lost.
-  void check_record(const LedgerRecord& record, bool has_exact_blocks);
+  void check_record(const LedgerRecord& record);
   /// Returns the paths that must keep `event`, whose outcome is being committed.
   PathList add_outcome(EventNumber event, const PathList& fired);
 

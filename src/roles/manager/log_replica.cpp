@@ -1,6 +1,7 @@
 #include "roles/manager/log_replica.h"
 
 #include "base/log.h"
+#include "ledger/entry_validation.h"
 
 #include <algorithm>
 #include <utility>
@@ -175,6 +176,13 @@ bool LogReplica::is_entry_due(Time now) const {
 void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now) {
   entry_time_ = now;
   prepare_write(std::move(entry));
+  // The state that produced it is not in the ledger, so a new epoch starts without that state.
+  if (std::string defect = find_entry_defect(get_state(), write_->entry); !defect.empty()) {
+    spdlog::critical("resigning instead of committing an invalid ledger entry: {}", defect);
+    entry_defect_ = std::move(defect);
+    must_resign_ = true;
+    return write_.reset();
+  }
   if (now >= checkpoint_time_ + kCheckpointInterval) {
     checkpoint_time_ = now;
     write_->checkpoint = encode(get_state());
@@ -192,6 +200,7 @@ void LogReplica::resign(Time now) {
 }
 
 Time LogReplica::advance_writes(Time now) {
+  if (must_resign_) resign(now);
   if (has_operation_) return kNever;
   const Time write_time =
       operation_time_ + (write_ ? kRetryInterval : get_time_factor() * kHeartbeatInterval);
@@ -245,6 +254,7 @@ void LogReplica::handle_write_result(std::optional<LogHead> head, Time now) {
 }
 
 void LogReplica::set_active(bool active, Time now) {
+  must_resign_ = false;
   if (std::exchange(active_, active) == active) return;
   spdlog::info("{} in epoch={} at sequence={}", active ? "active" : "no longer active", head_.epoch,
                head_.position.sequence);

@@ -30,6 +30,8 @@ class LogReplica {
   const LedgerTail& get_tail() const { return tail_; }
   const LedgerState& get_state() const { return tail_.get_state(); }
   const std::string& get_refusal() const { return refusal_; }
+  /// Why this replica last discarded an entry of its own, and resigned; empty if it never has.
+  const std::string& get_entry_defect() const { return entry_defect_; }
   /// The time since the last write of this replica was confirmed. A standby can take over when it
   /// reaches `manager.failover_timeout`; the longer wait between runs is subtracted.
   Duration get_write_age(Time now) const;
@@ -41,10 +43,11 @@ class LogReplica {
   Time advance_as_standby(bool is_well_connected, Time now);
 
   /// True if this manager is active and has no unresolved write.
-  bool is_writable() const { return active_ && !write_; }
+  bool is_writable() const { return active_ && !write_ && !must_resign_; }
   /// True if `manager.commit_interval` has passed since the last entry.
   bool is_entry_due(Time now) const;
   /// Writes an entry, and trims the log below `trim_sequence` as far as the checkpoint allows.
+  /// An invalid entry is discarded instead, and `advance_writes` then resigns.
   void write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now);
   /// Invites a standby to take over. Requires is_writable.
   void resign(Time now);
@@ -73,6 +76,8 @@ class LogReplica {
   LogHead head_;
   bool active_ = false;
   std::string refusal_;
+  std::string entry_defect_;
+  bool must_resign_ = false;
 
   bool has_operation_ = false;
   Time operation_time_;            // The start of the last operation.

@@ -119,6 +119,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("epoch", status.epoch);
   visit("sequence", status.sequence);
   visit("refusal", status.refusal);
+  visit("entry_defect", status.entry_defect);
   visit("run", status.run);
   visit("state", status.state);
   visit("first_event", status.first_event);

@@ -62,10 +62,20 @@ talvik_plant_bug(no_incarnation_check roles/manager/outcome_queue.cpp
 talvik_plant_bug(unsynced_trigger roles/trigger/recorder.cpp
   "file->sync()" "void()"
   "reused number|unbalanced")
-# A trigger that has lost its record continues at the end of what is left of it.
+# A restarted trigger is granted the events after the last committed luminosity block again.
 talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
-  "std::max(recorded_end, previous.issued_end)" "recorded_end"
+  "return std::max(ledger.reservation.issued_end,"
+  "return std::max(ledger.luminosity.end_event,"
   "reused number|unbalanced")
+# The live time of a luminosity block commits only when the block ends.
+talvik_plant_race_bug(forgotten_live_time roles/trigger/synced_record.cpp
+  "status.progress.push_back(blocks_.open)"
+  "status.progress.emplace_back(blocks_.open).interval.dead_times = {{kTriggerId, get_open_block().end_time - get_open_block().start_time}}"
+  KeepLiveTimeAndBoundariesOnEmptyDisk "wrong dead time")
+# The manager names the luminosity block of a prescale change from the trigger's last status.
+talvik_plant_race_bug(stale_prescale_block roles/manager/trigger_reservations.cpp
+  "if (trigger.finished) return next_block" "if (run_time) return next_block"
+  CommitPrescalesBeforeTheirBlockWhileTriggerIsStalled "wrong boundary")
 # A restarted trigger continues the record of a disk that was replaced.
 talvik_plant_race_bug(ignored_lineage roles/trigger/record_recovery.cpp
   "origin, lineage.confirmed_block_count)" "origin, 999'999)"
