@@ -36,7 +36,9 @@ struct Memory {
 
 template <class T>
 py::object create_array(Memory memory) {
-  const std::string type_name = (std::is_signed_v<T> ? "i" : "u") + std::to_string(sizeof(T));
+  const char* integer_kind = std::is_signed_v<T> ? "i" : "u";
+  const std::string type_name =
+      (std::is_floating_point_v<T> ? "f" : integer_kind) + std::to_string(sizeof(T));
   return py::module_::import("numpy").attr("frombuffer")(std::move(memory), type_name);
 }
 
@@ -90,13 +92,27 @@ py::dict read_rows(SharedReader<OutcomeReader>& shared, size_t max_row_count) {
   return columns;
 }
 
-py::dict read_luminosity_blocks(const RunReader& run) {
-  const std::vector<LuminosityBlockInfo> blocks = run.read_luminosity_blocks();
+py::dict read_luminosity_blocks(const RunReader& run, double max_dead_time, double max_missing,
+                                double max_errors, double max_uncertainty,
+                                std::set<uint16_t> sources) {
+  const std::vector<LuminosityBlockDetails> blocks = run.read_block_details(
+      {max_dead_time, max_missing, max_errors, max_uncertainty, std::move(sources)});
   py::dict columns;
-  visit_block_columns([&]<class T>(const char* name, T LuminosityBlockInfo::*member) {
+  visit_block_columns([&]<class T, class Block>(const char* name, T Block::*member) {
     std::vector<T> values(blocks.size());
     std::ranges::transform(blocks, values.begin(), member);
     columns[name] = move_to_array(values);
+  });
+  return columns;
+}
+
+py::dict read_path_counts(const RunReader& run) {
+  const std::vector<LuminosityBlockDetails> blocks = run.read_block_details();
+  py::dict columns;
+  visit_path_columns([&]<class T, class Block>(const char* name, std::vector<T> Block::*member) {
+    std::vector<T> values;
+    for (const Block& block : blocks) std::ranges::copy(block.*member, std::back_inserter(values));
+    columns[name] = move_to_array(values).attr("reshape")(blocks.size(), run.list_paths().size());
   });
   return columns;
 }
@@ -155,6 +171,7 @@ void bind_run(py::module_& module) {
       .def("list_event_paths", &RunReader::list_event_paths)
       .def("list_event_tags", &RunReader::list_event_tags)
       .def("read_luminosity_blocks", &read_luminosity_blocks)
+      .def("read_path_counts", &read_path_counts)
       .def("open_events",
            [](const RunReader& run, uint64_t first_event, uint64_t end_event,
               const std::optional<std::string>& stream) {

@@ -6,7 +6,7 @@ RuntimeError.
 
 import enum
 import json
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from os import PathLike
 from typing import Any
@@ -18,8 +18,8 @@ from ._reader import EventReader, InputError, RunReader, StoredEvent, list_runs
 from .live import LiveEvent, Subscription, subscribe
 from .outcome import Outcome
 
-__all__ = ["Event", "EventIterator", "Flag", "InputError", "LiveEvent", "Outcome", "Run",
-           "Subscription", "list_runs", "subscribe"]
+__all__ = ["Event", "EventIterator", "Flag", "InputError", "LiveEvent", "Outcome", "QualityFlag",
+           "Run", "Subscription", "list_runs", "subscribe"]
 
 _UINT64_MAX = 2**64 - 1
 
@@ -32,6 +32,19 @@ class Flag(enum.IntFlag):
     SELECTION_ERROR = 1
     LATENCY_BOUND = 2
     TRIGGER_RECORD_LOST = 4
+
+
+class QualityFlag(enum.IntFlag):
+    """The bits of the `quality_flags` column: why a luminosity block is not good."""
+
+    NO_EVENTS = 1
+    DEAD_TIME = 2
+    MISSING_SOURCES = 4
+    SELECTION_ERRORS = 8
+    UNCERTAIN = 16
+    MIXED_PRESCALES = 32
+    LOST_EVENTS = 64
+    QUALITY_UNKNOWN = 128
 
 
 class Event:
@@ -126,9 +139,29 @@ class Run:
         """Returns one array per column, with one row for each event, rejected ones too."""
         return self._reader.open_outcomes(first_event, end_event).read_rows(_UINT64_MAX)
 
-    def load_luminosity_blocks(self) -> Columns:
-        """Returns the counts and the dead time, with one row for each luminosity block."""
-        return self._reader.read_luminosity_blocks()
+    def load_luminosity_blocks(
+        self, *, max_dead_time: float = 0.05, max_missing: float = 0, max_errors: float = 0,
+        max_uncertainty: float = 0.001, sources: Iterable[int] = ()
+    ) -> Columns:
+        """Returns the counts, live time and quality, with one row for each luminosity block.
+
+        The arguments are the limits of `talvik good-blocks`, and decide `quality_flags`.
+        """
+        limits = {"max_dead_time": max_dead_time, "max_missing": max_missing,
+                  "max_errors": max_errors, "max_uncertainty": max_uncertainty}
+        for name, limit in limits.items():
+            if not 0 <= limit <= 1:
+                raise InputError(f"{name}={limit} must be from 0 to 1")
+        source_ids = set(sources)
+        if not source_ids <= set(range(self.source_count)):
+            raise InputError(f"sources={source_ids} must be from 0 to {self.source_count - 1}")
+        return self._reader.read_luminosity_blocks(
+            max_dead_time, max_missing, max_errors, max_uncertainty, source_ids)
+
+    def load_path_counts(self) -> Columns:
+        """Returns `prescale`, `fired` and `kept`, with the rows of load_luminosity_blocks and one
+        column for each of `paths`."""
+        return self._reader.read_path_counts()
 
     def read_outcome_chunks(self, row_count: int = 1_000_000) -> Iterator[Columns]:
         """Like load_outcomes, in chunks of `row_count` rows, for runs that exceed the memory."""

@@ -5,6 +5,7 @@
 
 #include "cli/cluster_query.h"
 #include "cli/subcommand.h"
+#include "offline/reader/transferred_run.h"
 #include "offline/scan/data_source.h"
 #include "service/control/text_output.h"
 #include "service/data/shift_queries.h"
@@ -60,14 +61,18 @@ json fetch_pages(const HistoryOptions& options, const char* path, const char* ke
     set_parameter("first_run", first_run);
     set_parameter("last_run", last_run);
   }
-  ClusterQuery cluster(options.cluster);
+  const std::filesystem::path& directory = options.cluster.get_data_directory();
+  std::optional<ClusterQuery> cluster;
+  if (directory.empty() || list_transferred_runs(directory).empty())
+    cluster.emplace(options.cluster);
   const auto fetch_page = [&] {
-    if (!cluster.is_offline()) {
-      return json::parse(cluster.fetch_resource(httplib::append_query_params(path, parameters)));
+    if (!cluster) return answer_transferred_query(directory, path, parameters);
+    if (!cluster->is_offline()) {
+      return json::parse(cluster->fetch_resource(httplib::append_query_params(path, parameters)));
     }
     RunIndexReader reader;
-    return answer_shift_query(Ledger(open_local_source(options.cluster.get_data_directory())),
-                              reader, options.cluster.load_cluster().fragments, path, parameters);
+    return answer_shift_query(Ledger(open_local_source(directory)), reader,
+                              options.cluster.load_cluster().fragments, path, parameters);
   };
   json result;
   while (result.size() < options.limit.value_or(UINT32_MAX)) {
@@ -119,6 +124,14 @@ SubcommandAction define_good_blocks(CLI::App& parser) {
                       "The share of events that may lack each of them (default: 0)")
       ->expected(1);
   options->add_parameter(parser, "--max-dead-time", "max_dead_time", "Such as 1% (default: 5%)")
+      ->expected(1);
+  options
+      ->add_parameter(parser, "--max-errors", "max_errors",
+                      "The share of events on which the selection may fail (default: 0)")
+      ->expected(1);
+  options
+      ->add_parameter(parser, "--max-uncertainty", "max_uncertainty",
+                      "The share of time or of events that may be estimated (default: 0.1%)")
       ->expected(1);
   return [options] {
     fmt::print("{}", format_json(fetch_pages(*options, kGoodBlocksPath, "blocks")));

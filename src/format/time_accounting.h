@@ -17,6 +17,10 @@ inline Duration get_active_time(const TriggerInterval& interval) {
   return interval.end_time - interval.start_time - interval.paused_time;
 }
 
+inline Duration get_live_time(const TriggerInterval& interval) {
+  return get_active_time(interval) - sum_dead_times(interval.dead_times);
+}
+
 /// Returns the dead share of `active_time`, or 0 if there is none.
 inline double compute_dead_time_fraction(const std::vector<DeadTime>& dead_times,
                                          Duration active_time) {

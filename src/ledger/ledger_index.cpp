@@ -41,6 +41,20 @@ Uncertainty estimate_uncertainty(const RunIndex& run, const TriggerInterval& blo
   return uncertainty;
 }
 
+std::vector<MissingCount> count_masked_events(const RunIndex& run, const TriggerInterval& block) {
+  std::map<SourceId, uint64_t> event_counts;
+  for (const SourceOutage& outage : run.outages) {
+    if (outage.kind != SourceChange::kMask) continue;
+    event_counts[outage.source] +=
+        count_common_events({outage.first_event, outage.end_event}, block);
+  }
+  std::vector<MissingCount> counts;
+  for (const auto& [source, event_count] : event_counts) {
+    if (event_count > 0) counts.push_back({source, event_count});
+  }
+  return counts;
+}
+
 void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& outages) {
   if (change.kind == SourceChange::kGap) {
     outages.push_back({change.source, change.kind, 0, change.event});
@@ -68,18 +82,10 @@ LedgerEntry decode_entry(ByteView encoded_entry) {
   return std::move(*entry);
 }
 
-std::vector<MissingCount> RunIndex::count_masked_events(const TriggerInterval& block) const {
-  std::map<SourceId, uint64_t> event_counts;
-  for (const SourceOutage& outage : outages) {
-    if (outage.kind != SourceChange::kMask) continue;
-    event_counts[outage.source] +=
-        count_common_events({outage.first_event, outage.end_event}, block);
-  }
-  std::vector<MissingCount> counts;
-  for (const auto& [source, event_count] : event_counts) {
-    if (event_count > 0) counts.push_back({source, event_count});
-  }
-  return counts;
+BlockQuality RunIndex::get_block_quality(size_t index) const {
+  if (index < block_qualities.size()) return block_qualities[index];
+  const TriggerInterval& block = luminosity_blocks.at(index).interval;
+  return {0, estimate_uncertainty(*this, block), count_masked_events(*this, block)};
 }
 
 const RunIndex* LedgerIndex::find_run(RunNumber run) const {
@@ -230,7 +236,7 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   run->block_qualities.push_back(
       {close_intervals(unclosed_errors_, block.interval),
        recorded ? recorded.mapped() : estimate_uncertainty(*run, block.interval),
-       run->count_masked_events(block.interval)});
+       count_masked_events(*run, block.interval), !recorded.empty()});
 }
 
 void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {

@@ -32,7 +32,8 @@ struct BlockQuality {
   uint64_t selection_errors = 0;
   Uncertainty uncertainty;
   std::vector<MissingCount> masked_sources;  ///< By source.
-  TALVIK_FIELDS(selection_errors, uncertainty, masked_sources)
+  bool has_progress = false;  ///< It has TriggerProgress records, which no disk loss can affect.
+  TALVIK_FIELDS(selection_errors, uncertainty, masked_sources, has_progress)
 };
 
 /// The events that a SourceChange of kind kDown, kGap or kMask covers.
@@ -81,8 +82,10 @@ struct RunIndex {
                 luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus,
                 block_qualities)
 
-  /// Returns the number of events of `block` for which each source was masked, by source.
-  std::vector<MissingCount> count_masked_events(const TriggerInterval& block) const;
+  /// Without `block_qualities`, the result has no selection errors, because they are not known.
+  BlockQuality get_block_quality(size_t index) const;
+  /// False for a run that began before ledger version 4.
+  bool has_progress() const { return !block_qualities.empty() && block_qualities[0].has_progress; }
 };
 
 struct LedgerIndex {

@@ -71,6 +71,7 @@ void OutcomeAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
                                outcome.run, outcome.first_event + (absent - times.begin()));
   }
   check_missing_sources(block, times);
+  luminosity_.add_outcome(outcome);
   if (sample_stride_ == 0) return;
   for_each_event(outcome, [&](uint32_t index, const KeptEvent* kept) {
     if (kept != nullptr || rejections_until_sample_-- > 0) return;
@@ -185,9 +186,9 @@ void OutcomeAudit::check_trigger_restarts() {
   for (const TriggerRestart& restart : run_.trigger_restarts) {
     if (restart.is_record_lost) {
       findings_.warnings.add_error(
-          "run={}: the trigger lost its record from event={} to end_event={}, with its times, "
-          "vetoes and dead time",
-          restart.run, restart.recorded_end, restart.known_end);
+          "run={}: the trigger lost its record from event={} to end_event={}, with its times{}",
+          restart.run, restart.recorded_end, restart.known_end,
+          run_.has_progress() ? "" : ", vetoes and dead time");
     }
     if (restart.possible_end == restart.known_end) continue;
     findings_.warnings.add_error(
@@ -204,6 +205,7 @@ void OutcomeAudit::finish_audit(EventNumber end_event) {
   check_trigger_restarts();
   check_rejections();
   check_luminosity_blocks();
+  luminosity_.finish_audit();
   if (!trigger_record_ended_) {
     findings_.errors.add_error("run={}: the trigger record does not end the run", run_.start.run);
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "offline/audit/archive_audit.h"
+#include "offline/audit/luminosity_audit.h"
 #include "offline/reader/outcome_stream.h"
 #include "offline/scan/recomputer.h"
 
@@ -34,6 +34,7 @@ class OutcomeAudit {
 
   const RunIndex& run_;
   Findings& findings_;
+  LuminosityAudit luminosity_{run_, findings_};
   Config config_;
   RecomputationScope scope_;
   std::optional<SyntheticOracle> oracle_;

@@ -15,7 +15,7 @@ class BlockVerifier {
 
   void add_file(const StreamFile& file) {
     const auto& [stream, description] = file.get_header();
-    if (encode(description) != encode(expected_.description)) {
+    if (!description.agrees_with(expected_.description)) {
       throw std::runtime_error(file.get_path().string() + ": the header differs from the ledger");
     }
     streams_.push_back(stream);
@@ -134,7 +134,7 @@ BlockDescription describe_block(const RunIndex& run, uint32_t block) {
     menus.changes.push_back(all.changes.at(version));
     menus.first_events.push_back(all.first_events[version]);
   }
-  return {run.start, std::move(menus), summary};
+  return {run.start, std::move(menus), summary, run.get_block_quality(block)};
 }
 
 ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,

@@ -81,7 +81,7 @@ json Totals::format_json() const {
           {"dead_time_by_cause", causes}};
 }
 
-json format_luminosity_block(const LuminositySummary& block) {
+json format_luminosity_block(const LuminositySummary& block, const BlockQuality& quality) {
   Totals totals{.counts = {block.accepted, block.rejected, block.incomplete}};
   totals.add_interval(block.interval);
   json result = totals.format_json();
@@ -89,6 +89,10 @@ json format_luminosity_block(const LuminositySummary& block) {
   result["start_s"] = to_seconds(block.interval.start_time);
   result["end_s"] = to_seconds(block.interval.end_time);
   result["first_event"] = block.interval.first_event;
+  result["live_time_s"] = to_seconds(get_live_time(block.interval));
+  result["uncertain_live_time_s"] = to_seconds(quality.uncertainty.live_time);
+  result["uncertain_events"] = quality.uncertainty.event_count;
+  result["selection_errors"] = quality.selection_errors;
   return result;
 }
 
@@ -97,7 +101,8 @@ json format_run_index(const RunIndex& run) {
   json blocks = json::array();
   for (const LuminositySummary& block : run.luminosity_blocks) {
     totals.add_interval(block.interval);
-    blocks.push_back(format_luminosity_block(block));
+    blocks.push_back(format_luminosity_block(block, run.get_block_quality(blocks.size())));
+    if (run.block_qualities.empty()) blocks.back()["selection_errors"] = nullptr;
   }
   json result = totals.format_json();
   result["run"] = run.start.run;

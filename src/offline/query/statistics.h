@@ -22,7 +22,7 @@ struct Totals {
 };
 
 /// Returns the counts and the dead time of one luminosity block.
-nlohmann::json format_luminosity_block(const LuminositySummary& block);
+nlohmann::json format_luminosity_block(const LuminositySummary& block, const BlockQuality& quality);
 /// Returns what the ledger alone says about `run`, with its luminosity blocks.
 nlohmann::json format_run_index(const RunIndex& run);
 

@@ -18,6 +18,19 @@ void visit_block_columns(const Visitor& visit) {
   visit("accepted", &LuminosityBlockInfo::accepted);
   visit("rejected", &LuminosityBlockInfo::rejected);
   visit("incomplete", &LuminosityBlockInfo::incomplete);
+  visit("live_time_ns", &LuminosityBlockDetails::live_time_ns);
+  visit("uncertain_live_time_ns", &LuminosityBlockDetails::uncertain_live_time_ns);
+  visit("uncertain_events", &LuminosityBlockDetails::uncertain_events);
+  visit("selection_errors", &LuminosityBlockDetails::selection_errors);
+  visit("quality_flags", &LuminosityBlockDetails::quality_flags);
+}
+
+/// Likewise for the tables with one value for each luminosity block and path.
+template <class Visitor>
+void visit_path_columns(const Visitor& visit) {
+  visit("prescale", &LuminosityBlockDetails::prescales);
+  visit("fired", &LuminosityBlockDetails::fired);
+  visit("kept", &LuminosityBlockDetails::kept);
 }
 
 }  // namespace talvik

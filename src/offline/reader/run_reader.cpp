@@ -1,5 +1,6 @@
 #include <numeric>
 
+#include "offline/reader/block_quality.h"
 #include "offline/reader/transferred_run.h"
 
 namespace talvik {
@@ -29,6 +30,18 @@ StoredRun::StoredRun(Dataset source, RunNumber run) : dataset(std::move(source))
   info.pruned = header.pruned;
 }
 
+std::vector<LuminosityBlockDetails> StoredRun::read_block_details(
+    const BlockConditions& conditions) const {
+  const RunIndex run = ledger.read_run_index(info.run);
+  const RunMenu menus = get_run_menu(run);
+  std::vector<LuminosityBlockDetails> blocks;
+  for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
+    blocks.push_back(create_block_details(
+        {menus, run.luminosity_blocks[index], run.get_block_quality(index)}, conditions));
+  }
+  return blocks;
+}
+
 RunReader::RunReader(const std::filesystem::path& path, uint32_t run)
     : state_(is_data_directory(path)
                  ? std::make_shared<const StoredRun>(open_data_directory(path), run)
@@ -56,17 +69,13 @@ std::vector<std::string> RunReader::list_event_tags(const StoredEvent& event) co
 }
 
 std::vector<LuminosityBlockInfo> RunReader::read_luminosity_blocks() const {
-  std::vector<LuminosityBlockInfo> blocks;
-  for (const LuminositySummary& block : state_->read_luminosity_blocks()) {
-    const TriggerInterval& interval = block.interval;
-    Duration dead_time{};
-    for (const DeadTime& part : interval.dead_times) dead_time += part.duration;
-    blocks.push_back({interval.luminosity_block, interval.first_event, interval.end_event,
-                      interval.start_time.count(), interval.end_time.count(),
-                      interval.paused_time.count(), dead_time.count(), interval.vetoed_count,
-                      block.accepted, block.rejected, block.incomplete});
-  }
-  return blocks;
+  const std::vector<LuminosityBlockDetails> blocks = read_block_details();
+  return {blocks.begin(), blocks.end()};
+}
+
+std::vector<LuminosityBlockDetails> RunReader::read_block_details(
+    const BlockConditions& conditions) const {
+  return state_->read_block_details(conditions);
 }
 
 RunMenu RunReader::read_menus() const { return state_->read_menus(); }

@@ -13,7 +13,8 @@ struct RunReader::State {
   virtual std::unique_ptr<EventReader> open_events(
       EventSpan span, const std::optional<std::string>& stream) const = 0;
   virtual std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const = 0;
-  virtual std::vector<LuminositySummary> read_luminosity_blocks() const = 0;
+  virtual std::vector<LuminosityBlockDetails> read_block_details(
+      const BlockConditions& conditions) const = 0;
   virtual RunMenu read_menus() const = 0;
 
   void set_start(const RunStart& start);
@@ -28,9 +29,8 @@ struct StoredRun final : RunReader::State, std::enable_shared_from_this<StoredRu
   std::unique_ptr<EventReader> open_events(EventSpan span,
                                            const std::optional<std::string>& stream) const override;
   std::unique_ptr<OutcomeReader> open_outcomes(EventSpan span) const override;
-  std::vector<LuminositySummary> read_luminosity_blocks() const override {
-    return ledger.read_run_index(info.run).luminosity_blocks;
-  }
+  std::vector<LuminosityBlockDetails> read_block_details(
+      const BlockConditions& conditions) const override;
   RunMenu read_menus() const override { return get_run_menu(ledger.read_run_index(info.run)); }
 
   Dataset dataset;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/disk.h"
+#include "format/extended_record.h"
 #include "offline/reader/prefetching_reader.h"
 #include "offline/reader/segment_reader.h"
 
@@ -94,7 +95,9 @@ void StreamFile::read_header() {
   constexpr uint64_t kMaxHeaderSize = 64 << 20;
   const uint64_t size = std::min(get_record_size(read_bytes(0, kRecordHeaderSize)), kMaxHeaderSize);
   const Bytes bytes = read_bytes(0, round_up(size, kStreamAlignment));
-  auto header = decode_record<StreamFileHeader>(bytes, kStreamHeaderFormat);
+  ByteView input = bytes;
+  auto header = decode_extended_record<StreamFileHeader>(input, kStreamHeaderFormat,
+                                                         std::optional<BlockQuality>());
   if (!header) throw_defect("the header is damaged or has an unsupported version");
   header_ = std::move(*header);
   header_entry_ = {.end_offset = bytes.size(), .checksum = compute_crc32c(bytes)};

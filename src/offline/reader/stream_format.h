@@ -11,7 +11,7 @@
 
 namespace talvik {
 
-inline constexpr RecordFormat kStreamHeaderFormat{0x58564c54, 1};   // "TLVX"
+inline constexpr RecordFormat kStreamHeaderFormat{0x58564c54, 2};   // "TLVX"
 inline constexpr RecordFormat kStreamIndexFormat{0x59564c54, 1};    // "TLVY"
 inline constexpr RecordFormat kStreamTrailerFormat{0x5a564c54, 1};  // "TLVZ"
 inline constexpr size_t kStreamTrailerSize = kRecordHeaderSize + sizeof(uint64_t);
@@ -23,7 +23,14 @@ struct BlockDescription {
   RunStart start;
   RunMenu menus;  ///< Version 0 is that of the event before the block.
   LuminositySummary block;
-  TALVIK_FIELDS(start, menus, block)
+  std::optional<BlockQuality> quality;  ///< Unset in a file of version 1.
+  TALVIK_FIELDS(start, menus, block, quality)
+
+  /// True if it equals `expected`, as far as its version has the fields.
+  bool agrees_with(BlockDescription expected) const {
+    if (!quality) expected.quality.reset();
+    return encode(*this) == encode(expected);
+  }
 
   std::vector<std::string> list_streams() const { return TriggerPaths(menus.menu).list_streams(); }
 };

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "offline/reader/block_quality.h"
 #include "offline/reader/run_directory.h"
 #include "offline/reader/stream_merger.h"
 
@@ -76,13 +77,25 @@ class TransferredRun final : public RunReader::State,
         .open_outcomes(span);
   }
 
-  std::vector<LuminositySummary> read_luminosity_blocks() const override {
-    std::vector<LuminositySummary> summaries;
+  std::vector<LuminosityBlockDetails> read_block_details(
+      const BlockConditions& conditions) const override {
+    std::vector<LuminosityBlockDetails> details;
+    std::optional<RunIndex> run;  // Has the quality that files of version 1 lack.
     for (const BlockFiles& block : blocks_) {
-      if (block.gap.empty())
-        summaries.push_back(open_any_file(block)->get_header().description.block);
+      if (!block.gap.empty()) continue;
+      const StreamFilePointer file = open_any_file(block);
+      const BlockDescription& description = file->get_header().description;
+      BlockView view{description.menus, description.block, description.quality,
+                     file->get_index().lost_events.size()};
+      if (!view.quality && info.has_outcomes) {
+        if (!run)
+          run = Ledger(open_data_directory(get_transferred_records(path_, info.run)))
+                    .read_run_index(info.run);
+        view.quality = run->get_block_quality(view.summary.interval.luminosity_block);
+      }
+      details.push_back(create_block_details(view, conditions));
     }
-    return summaries;
+    return details;
   }
 
   RunMenu read_menus() const override {

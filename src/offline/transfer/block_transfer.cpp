@@ -170,7 +170,7 @@ std::vector<fs::path> list_block_directories(const RunDirectory& directory,
 /// Returns `std::nullopt` if the block must be written.
 std::optional<VerifiedBlock> verify_existing_block(const RunDirectory& directory,
                                                    const ExpectedBlock& expected) {
-  const auto& [start, menus, block] = expected.description;
+  const auto& [start, menus, block, quality] = expected.description;
   try {
     for (const std::string& stream : expected.description.list_streams()) {
       evict_file(directory.get_path() /

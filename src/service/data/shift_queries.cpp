@@ -7,7 +7,10 @@
 #include "config/cluster_config.h"
 #include "config/units.h"
 #include "format/time_accounting.h"
-#include "service/data/good_blocks.h"
+#include "offline/reader/block_quality.h"
+#include "offline/reader/run_directory.h"
+#include "offline/reader/transferred_run.h"
+#include "offline/scan/recomputer.h"
 
 namespace talvik {
 namespace {
@@ -81,68 +84,40 @@ std::multimap<int64_t, json, std::greater<>> list_log_entries(const RunIndex& ru
   return entries;
 }
 
-class ShiftQuery {
+/// Hands out each parameter of a query once.
+class ParameterReader {
  public:
-  ShiftQuery(const Ledger& ledger, RunIndexReader& reader, QueryParameters parameters)
-      : ledger_(ledger),
-        reader_(reader),
-        parameters_(std::move(parameters)),
-        first_run_(take_integer("first_run", 0)),
-        last_run_(std::min(take_integer("last_run", UINT32_MAX), ledger.get_summary().run)) {
-    if (first_run_ > 0) ledger.check_run_exists(first_run_);
+  explicit ParameterReader(QueryParameters parameters) : parameters_(std::move(parameters)) {}
+
+  uint32_t take_integer(const std::string& name, uint32_t default_value) {
+    const std::optional<std::string> text = take_text(name);
+    return text ? parse_parameter<uint32_t>(*text, name) : default_value;
   }
 
-  json list_runs() {
-    const uint32_t limit = take_integer("limit", kDefaultRunLimit);
-    json runs = json::array();
-    const json next = visit_runs([&] { return runs.size() < limit; },
-                                 [&](const RunIndex& run) { runs.push_back(describe_run(run)); });
-    return {{"runs", std::move(runs)}, {"next_last_run", next}};
-  }
-
-  json read_log() {
-    const uint32_t limit = take_integer("limit", kDefaultEntryLimit);
-    json entries = json::array();
-    const auto add_entries = [&](const RunIndex& run) {
-      for (auto& [time, entry] : list_log_entries(run)) {
-        if (entries.size() < limit) entries.push_back(std::move(entry));
-      }
-    };
-    const json next = visit_runs([&] { return entries.size() < limit; }, add_entries);
-    if (ledger_.get_summary().run == 0) add_entries(read_initial_index());
-    return {{"entries", std::move(entries)}, {"next_last_run", next}};
-  }
-
-  json list_good_blocks(const FragmentsConfig& fragments) {
+  BlockConditions take_conditions(const std::function<FragmentsConfig()>& get_fragments) {
     BlockConditions conditions;
     take_fraction("max_dead_time", conditions.max_dead_time_fraction);
     take_fraction("max_missing", conditions.max_missing_fraction);
+    take_fraction("max_errors", conditions.max_error_fraction);
+    take_fraction("max_uncertainty", conditions.max_uncertain_fraction);
     while (const std::optional<std::string> text = take_text("sources")) {
       const bool is_index_list = text->find_first_not_of("0123456789,-") == std::string::npos;
       std::ranges::copy(
-          select_sources(fragments, kMaxReadouts, is_index_list ? "readout:" + *text : *text),
+          select_sources(get_fragments(), kMaxReadouts, is_index_list ? "readout:" + *text : *text),
           std::inserter(conditions.sources, conditions.sources.end()));
     }
-    json blocks = json::object();
-    const json next = visit_runs([] { return true; },
-                                 [&](const RunIndex& run) {
-                                   const std::vector<BlockRange> ranges =
-                                       find_good_blocks(run, conditions);
-                                   if (!ranges.empty())
-                                     blocks[std::to_string(run.start.run)] = ranges;
-                                 });
-    return {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+    return conditions;
+  }
+
+  void check_all_taken() const {
+    if (parameters_.empty()) return;
+    throw InputError(fmt::format("the parameter {} is unknown", parameters_.begin()->first));
   }
 
  private:
   std::optional<std::string> take_text(const std::string& name) {
     auto parameter = parameters_.extract(name);
     return parameter ? std::optional(std::move(parameter.mapped())) : std::nullopt;
-  }
-
-  uint32_t take_integer(const std::string& name, uint32_t default_value) {
-    const std::optional<std::string> text = take_text(name);
-    return text ? parse_parameter<uint32_t>(*text, name) : default_value;
   }
 
   void take_fraction(const std::string& name, double& fraction) {
@@ -157,12 +132,60 @@ class ShiftQuery {
     throw InputError(fmt::format("{}={} must be from 0 to 1, such as 0.05 or 5%", name, *text));
   }
 
+  QueryParameters parameters_;
+};
+
+class ShiftQuery {
+ public:
+  ShiftQuery(const Ledger& ledger, RunIndexReader& reader, QueryParameters parameters)
+      : ledger_(ledger),
+        reader_(reader),
+        parameters_(std::move(parameters)),
+        first_run_(parameters_.take_integer("first_run", 0)),
+        last_run_(
+            std::min(parameters_.take_integer("last_run", UINT32_MAX), ledger.get_summary().run)) {
+    if (first_run_ > 0) ledger.check_run_exists(first_run_);
+  }
+
+  json list_runs() {
+    const uint32_t limit = parameters_.take_integer("limit", kDefaultRunLimit);
+    json runs = json::array();
+    const json next = visit_runs([&] { return runs.size() < limit; },
+                                 [&](const RunIndex& run) { runs.push_back(describe_run(run)); });
+    return {{"runs", std::move(runs)}, {"next_last_run", next}};
+  }
+
+  json read_log() {
+    const uint32_t limit = parameters_.take_integer("limit", kDefaultEntryLimit);
+    json entries = json::array();
+    const auto add_entries = [&](const RunIndex& run) {
+      for (auto& [time, entry] : list_log_entries(run)) {
+        if (entries.size() < limit) entries.push_back(std::move(entry));
+      }
+    };
+    const json next = visit_runs([&] { return entries.size() < limit; }, add_entries);
+    if (ledger_.get_summary().run == 0) add_entries(read_initial_index());
+    return {{"entries", std::move(entries)}, {"next_last_run", next}};
+  }
+
+  json list_good_blocks(const FragmentsConfig& fragments) {
+    const BlockConditions conditions = parameters_.take_conditions([&] { return fragments; });
+    json blocks = json::object();
+    const json next = visit_runs([] { return true; },
+                                 [&](const RunIndex& run) {
+                                   const std::vector<BlockRange> ranges =
+                                       find_good_blocks(run, conditions);
+                                   if (!ranges.empty())
+                                     blocks[std::to_string(run.start.run)] = ranges;
+                                 });
+    return {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+  }
+
+ private:
   /// Returns the next run that it would have visited, or null. Take every parameter before.
   json visit_runs(const std::function<bool()>& needs_more,
                   const std::function<void(const RunIndex&)>& visit) {
-    if (!parameters_.empty()) {
-      throw InputError(fmt::format("the parameter {} is unknown", parameters_.begin()->first));
-    }
+    parameters_.check_all_taken();
     const Time deadline = get_monotonic_time() + kPageTime;
     for (RunNumber run = last_run_; run > 0 && run >= first_run_; --run) {
       if (!needs_more() || (run < last_run_ && get_monotonic_time() > deadline)) return run;
@@ -184,7 +207,7 @@ class ShiftQuery {
 
   const Ledger& ledger_;
   RunIndexReader& reader_;
-  QueryParameters parameters_;
+  ParameterReader parameters_;
   RunNumber first_run_;
   RunNumber last_run_;
 };
@@ -197,6 +220,46 @@ json answer_shift_query(const Ledger& ledger, RunIndexReader& reader,
   ShiftQuery query(ledger, reader, std::move(parameters));
   if (path == kRunsPath) return query.list_runs();
   return path == kLogPath ? query.read_log() : query.list_good_blocks(fragments);
+}
+
+json answer_transferred_query(const std::filesystem::path& destination, std::string_view path,
+                              const QueryParameters& parameters) {
+  ParameterReader reader(parameters);
+  const RunNumber first_run = reader.take_integer("first_run", 0);
+  const RunNumber last_run = reader.take_integer("last_run", UINT32_MAX);
+  std::vector<RunNumber> runs = list_transferred_runs(destination);
+  std::erase_if(runs, [&](RunNumber run) { return run < first_run || run > last_run; });
+  if (runs.empty()) {
+    throw InputError(
+        fmt::format("{} has no run from {} to {}", destination.string(), first_run, last_run));
+  }
+  const RunNumber number = runs.back();
+  json page = {{"runs", json::array()}, {"entries", json::array()}, {"blocks", json::object()}};
+  const std::optional<RunDirectory> directory = find_run_directory(destination, number);
+  if (path != kGoodBlocksPath) {
+    // The ledger files arrive last.
+    if (!directory || directory->read_block_count()) {
+      const RunIndex run = Ledger(open_data_directory(get_transferred_records(destination, number)))
+                               .read_run_index(number);
+      page["runs"].push_back(describe_run(run));
+      const uint32_t limit = reader.take_integer("limit", kDefaultEntryLimit);
+      for (auto& [time, entry] : list_log_entries(run)) {
+        if (page["entries"].size() < limit) page["entries"].push_back(std::move(entry));
+      }
+    }
+  } else if (!directory || !directory->list_blocks().empty()) {
+    const RunReader run(destination, number);
+    const std::vector<BlockRange> ranges = find_good_blocks(run, reader.take_conditions([&] {
+      const RunInfo& info = run.get_info();
+      return parse_run_config({.run = number,
+                               .source_count = info.source_count,
+                               .configuration = info.configuration})
+          .fragments;
+    }));
+    if (!ranges.empty()) page["blocks"][std::to_string(number)] = ranges;
+  }
+  page["next_last_run"] = runs.size() > 1 ? json(number - 1) : json();
+  return page;
 }
 
 }  // namespace talvik

@@ -20,5 +20,8 @@ inline constexpr std::array kShiftQueryPaths = {kRunsPath, kLogPath, kGoodBlocks
 nlohmann::json answer_shift_query(const Ledger& ledger, RunIndexReader& reader,
                                   const FragmentsConfig& fragments, std::string_view path,
                                   QueryParameters parameters);
+/// Likewise from the output of `talvik transfer`, with one run in each answer.
+nlohmann::json answer_transferred_query(const std::filesystem::path& destination,
+                                        std::string_view path, const QueryParameters& parameters);
 
 }  // namespace talvik

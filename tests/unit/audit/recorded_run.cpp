@@ -99,6 +99,30 @@ BlockOutcome* find_outcome_in(LedgerEntry& entry, EventNumber event) {
   return nullptr;
 }
 
+/// Precedes each luminosity block with the path counts of its outcomes.
+void insert_path_counts(std::vector<LedgerEntry>& entries) {
+  std::map<EventNumber, PathList> kept_paths;
+  for (LedgerEntry& entry : entries) {
+    for (LedgerRecord& record : std::exchange(entry.records, {})) {
+      for_each_outcome(record, [&](const BlockOutcome& outcome) {
+        for (const KeptEvent& kept : outcome.kept)
+          kept_paths[outcome.first_event + kept.index] = kept.get_paths();
+      });
+      if (const auto* block = std::get_if<LuminosityBlock>(&record)) {
+        std::vector<PathCount> counts(kMaxPathCount);
+        while (!kept_paths.empty() && kept_paths.begin()->first < block->interval.end_event) {
+          for (const uint16_t path : kept_paths.begin()->second)
+            counts[path].kept = ++counts[path].fired;
+          kept_paths.erase(kept_paths.begin());
+        }
+        entry.records.emplace_back(
+            PathCounts{block->run, block->interval.luminosity_block, pack_path_counts(counts)});
+      }
+      entry.records.push_back(std::move(record));
+    }
+  }
+}
+
 }  // namespace
 
 RecordedRun::RecordedRun(RunShape shape)
@@ -247,6 +271,7 @@ BlockOutcome& RecordedRun::find_outcome(EventNumber event) {
 }
 
 void write_archive(const fs::path& node_directory, std::vector<LedgerEntry> entries) {
+  insert_path_counts(entries);
   fs::remove_all(node_directory / kLedgerDirectory);
   LedgerSummary summary;
   Bytes file;

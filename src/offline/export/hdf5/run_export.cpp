@@ -60,14 +60,27 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
   return count;
 }
 
-void write_luminosity_blocks(const Hdf5File& file, const std::vector<LuminosityBlockInfo>& blocks) {
-  visit_block_columns([&]<class T>(const std::string& name, T LuminosityBlockInfo::*member) {
-    const hid_t wide_type = std::is_signed_v<T> ? H5T_NATIVE_INT64 : H5T_NATIVE_UINT64;
-    Hdf5Column column(file, ("luminosity_blocks/" + name).c_str(),
-                      std::is_same_v<T, uint32_t> ? H5T_NATIVE_UINT32 : wide_type);
-    for (const LuminosityBlockInfo& block : blocks) column.append_value(block.*member);
+template <class T>
+hid_t get_column_type() {
+  if (std::is_floating_point_v<T>) return H5T_NATIVE_DOUBLE;
+  if (std::is_signed_v<T>) return H5T_NATIVE_INT64;
+  return std::is_same_v<T, uint32_t> ? H5T_NATIVE_UINT32 : H5T_NATIVE_UINT64;
+}
+
+void write_luminosity_blocks(const Hdf5File& file, const RunReader& run) {
+  const std::vector<LuminosityBlockDetails> blocks = run.read_block_details();
+  visit_block_columns([&]<class T, class Block>(const std::string& name, T Block::*member) {
+    Hdf5Column column(file, ("luminosity_blocks/" + name).c_str(), get_column_type<T>());
+    for (const Block& block : blocks) column.append_value(block.*member);
     column.flush_rows();
   });
+  const size_t path_count = run.list_paths().size();
+  visit_path_columns(
+      [&]<class T, class Block>(const std::string& name, std::vector<T> Block::*member) {
+        Hdf5Column column(file, ("path_counts/" + name).c_str(), get_column_type<T>(), path_count);
+        for (const Block& block : blocks) column.append_values(block.*member);
+        column.flush_rows();
+      });
 }
 
 /// The tables with any number of rows for each stored event.
@@ -156,7 +169,7 @@ ExportCounts write_file(const RunReader& run, const ExportOptions& options, cons
       options.outcomes_only ? nullptr : run.open_events(options.span, options.stream);
   const Hdf5File file(path);
   write_attributes(file, run);
-  write_luminosity_blocks(file, run.read_luminosity_blocks());
+  write_luminosity_blocks(file, run);
   ExportCounts counts;
   if (run.get_info().has_outcomes || options.outcomes_only) {
     counts.outcome_count = write_outcomes(file, *run.open_outcomes(options.span));

@@ -1,0 +1,119 @@
+#include "offline/reader/block_quality.h"
+
+#include "format/time_accounting.h"
+
+namespace talvik {
+namespace {
+
+/// Returns the most events that lack any one of the required sources.
+uint64_t count_missing_events(const BlockView& block, const BlockConditions& conditions) {
+  std::map<SourceId, uint64_t> counts;
+  uint64_t max_count = 0;
+  const auto add_counts = [&](const std::vector<MissingCount>& missing_sources) {
+    for (const auto& [source, event_count] : missing_sources) {
+      if (!conditions.sources.empty() && !conditions.sources.contains(source)) continue;
+      max_count = std::max(max_count, counts[source] += event_count);
+    }
+  };
+  add_counts(block.summary.missing_sources);
+  if (block.quality) add_counts(block.quality->masked_sources);
+  return max_count;
+}
+
+bool has_sources(uint16_t source_count, const BlockConditions& conditions) {
+  return conditions.sources.lower_bound(source_count) == conditions.sources.end();
+}
+
+void add_block(std::vector<BlockRange>& ranges, uint32_t block) {
+  if (ranges.empty() || ranges.back()[1] + 1 != block) ranges.push_back({block, block});
+  ranges.back()[1] = block;
+}
+
+}  // namespace
+
+uint32_t compute_quality_flags(const BlockView& block, const BlockConditions& conditions) {
+  using Details = LuminosityBlockDetails;
+  const TriggerInterval& interval = block.summary.interval;
+  const uint64_t event_count = interval.end_event - interval.first_event;
+  const auto exceeds_share = [&](uint64_t count, double fraction) {
+    return static_cast<double>(count) > fraction * static_cast<double>(event_count);
+  };
+  const Duration active_time = get_active_time(interval);
+  uint32_t flags = 0;
+  if (event_count == 0) {
+    flags |= Details::kNoEvents;
+  } else if (block.menus.get_version(interval.first_event) !=
+             block.menus.get_version(interval.end_event - 1)) {
+    flags |= Details::kMixedPrescales;
+  }
+  if (compute_dead_time_fraction(interval.dead_times, active_time) >
+      conditions.max_dead_time_fraction) {
+    flags |= Details::kDeadTime;
+  }
+  if (exceeds_share(count_missing_events(block, conditions), conditions.max_missing_fraction)) {
+    flags |= Details::kMissingSources;
+  }
+  if (block.lost_event_count > 0) flags |= Details::kLostEvents;
+  if (!block.quality) return flags | Details::kQualityUnknown;
+  if (exceeds_share(block.quality->selection_errors, conditions.max_error_fraction)) {
+    flags |= Details::kSelectionErrors;
+  }
+  const Uncertainty& uncertainty = block.quality->uncertainty;
+  if (exceeds_share(uncertainty.event_count, conditions.max_uncertain_fraction) ||
+      uncertainty.live_time > conditions.max_uncertain_fraction * active_time) {
+    flags |= Details::kUncertain;
+  }
+  return flags;
+}
+
+LuminosityBlockDetails create_block_details(const BlockView& block,
+                                            const BlockConditions& conditions) {
+  const LuminositySummary& summary = block.summary;
+  const TriggerInterval& interval = summary.interval;
+  LuminosityBlockDetails details{
+      {interval.luminosity_block, interval.first_event, interval.end_event,
+       interval.start_time.count(), interval.end_time.count(), interval.paused_time.count(),
+       sum_dead_times(interval.dead_times).count(), interval.vetoed_count, summary.accepted,
+       summary.rejected, summary.incomplete}};
+  details.live_time_ns = get_live_time(interval).count();
+  details.quality_flags = compute_quality_flags(block, conditions);
+  if (block.quality) {
+    details.selection_errors = static_cast<int64_t>(block.quality->selection_errors);
+    details.uncertain_live_time_ns = block.quality->uncertainty.live_time.count();
+    details.uncertain_events = static_cast<int64_t>(block.quality->uncertainty.event_count);
+  }
+  details.prescales = block.menus.get_prescales(block.menus.get_version(interval.first_event));
+  std::vector<PathCount> counts;
+  add_path_counts(counts, summary.path_counts);
+  // An accepted event has a path or an error, so then the run's release counted no paths.
+  const bool is_counted =
+      !counts.empty() || summary.accepted <= (block.quality ? block.quality->selection_errors : 0);
+  counts.resize(details.prescales.size());
+  for (const PathCount& count : counts) {
+    details.fired.push_back(is_counted ? static_cast<int64_t>(count.fired) : -1);
+    details.kept.push_back(is_counted ? static_cast<int64_t>(count.kept) : -1);
+  }
+  return details;
+}
+
+std::vector<BlockRange> find_good_blocks(const RunIndex& run, const BlockConditions& conditions) {
+  std::vector<BlockRange> ranges;
+  if (!has_sources(run.start.source_count, conditions)) return ranges;
+  for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
+    const BlockView block{run.menus, run.luminosity_blocks[index], run.get_block_quality(index)};
+    if (compute_quality_flags(block, conditions) == 0)
+      add_block(ranges, block.summary.interval.luminosity_block);
+  }
+  return ranges;
+}
+
+std::vector<BlockRange> find_good_blocks(const RunReader& run, const BlockConditions& conditions) {
+  std::vector<BlockRange> ranges;
+  if (!has_sources(run.get_info().source_count, conditions)) return ranges;
+  for (const LuminosityBlockDetails& block : run.read_block_details(conditions)) {
+    if (block.quality_flags == 0) add_block(ranges, block.luminosity_block);
+  }
+  return ranges;
+}
+
+}  // namespace talvik
