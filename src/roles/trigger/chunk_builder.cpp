@@ -120,6 +120,9 @@ void ChunkBuilder::add_lost_events(EventNumber end_event, Duration last_time) {
   output_.on_span({{interval.end_event, end_event}, interval.luminosity_block, last_time});
   published_end_ = interval.end_event = end_event;
   counters_.next_event = std::max(counters_.next_event, end_event);
+  // The run may end with this chunk, so it has the live time of its events.
+  extend_chunk(std::max(interval.end_time,
+                        std::min({last_time, get_block_end(), Duration(counters_.time_ns)})));
   close_chunk(false);
 }
 

@@ -178,7 +178,11 @@ TEST_F(TransferTest, report_missing_block_and_missing_file_and_continue) {
 
 TEST_F(TransferTest, detect_files_that_contradict_the_ledger) {
   ASSERT_TRUE(transfer_run());
-  run_.find_outcome(run_.batches[0]).kept[0].paths ^= 4;
+  // An exchange leaves the block's path counts as they are.
+  uint64_t& paths = run_.find_outcome(run_.batches[0]).kept[0].paths;
+  const auto other = std::ranges::find_if(
+      run_.batches, [&](const RecordedBatch& batch) { return batch.events[0].paths != paths; });
+  std::swap(paths, run_.find_outcome(*other).kept[0].paths);
   run_.write_files(directory_);
   const std::vector<std::string> errors =
       create_report(directory_, {.destinations = {destination_}})["audit"]["errors"];
