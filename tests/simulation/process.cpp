@@ -122,6 +122,8 @@ void Process::advance_node() {
   }
   deadline_ = Duration::max();
   if (deadline == kNever) return;
+  // Coalescing never delays a deadline.
+  ready_time_ = std::min(ready_time_, get_work_end_time() + (std::max(deadline, now) - now));
   // epoll_wait has a resolution of 1 ms.
   const Duration timeout =
       std::chrono::ceil<std::chrono::milliseconds>(std::max(deadline, now) - now);

@@ -67,7 +67,7 @@ Farm::Farm(Config config, const FarmOptions& options)
          .coalescing_interval = get_coalescing_interval(config_, id.role),
          .time_factor = options_.costs.cpu_factor / config_.scenario.nodes.at(id).speed,
          .cores = machine != nullptr ? &machine->get_cores() : nullptr,
-         .flush_output = [this, node_id = id] { network_.flush_output(node_id); }});
+         .flush_output = [this, &host] { end_batch(host.process); }});
     host.transport = &network_.add_process(host.process);
   }
   for (const auto& [id, host] : hosts_) start_node(id);
@@ -105,6 +105,12 @@ void Farm::stop_node(NodeId node) {
   network_.handle_stop(node);
 }
 
+void Farm::end_batch(const Process& process) {
+  network_.flush_output(process.get_id());
+  Duration& max_time = max_batch_times_[static_cast<size_t>(process.get_id().role)];
+  max_time = std::max(max_time, process.get_work_end_time() - simulator_.get_time());
+}
+
 void Farm::observe_message(Process& sender, NodeId receiver, MessageType type, ByteView body) {
   const Duration time = sender.get_work_end_time();
   message_counts_.count_message(sender.get_id(), receiver, type, body);
@@ -131,6 +137,11 @@ void Farm::observe_message(Process& sender, NodeId receiver, MessageType type, B
 }
 
 void Farm::observe_commit(const LogWrite& write) {
+  if (write.next.epoch > write.expected.epoch && timeline_.run_origin != Duration::max()) {
+    failovers_.push_back(fmt::format("{:.3f}s {}",
+                                     to_seconds(simulator_.get_time() - timeline_.run_origin),
+                                     write.expected.resigned ? "resignation" : "takeover"));
+  }
   if (write.entry.empty()) return;
   ledger_bytes_ += write.entry.size();
   const LedgerEntry entry = decode<LedgerEntry>(write.entry).value();
@@ -179,7 +190,7 @@ ordered_json Farm::take_run() {
   start_run();
   message_counts_ = {};
   start_busy_times_ = list_busy_times();
-  const uint64_t start_epoch = log_.contents.head.epoch;
+  max_batch_times_ = {};
   schedule_faults(*this);
   const Duration duration = config_.scenario.run_duration;
   const double max_late_count =
@@ -197,7 +208,8 @@ ordered_json Farm::take_run() {
   ordered_json report{{"rate_hz", config_.trigger.rate},
                       {"duration_s", to_seconds(std::min(duration, elapsed_time))},
                       {"has_stopped", has_stopped_},
-                      {"failovers", log_.contents.head.epoch - start_epoch},
+                      {"failovers", failovers_.size()},
+                      {"failover_times", failovers_},
                       {"vetoed", trigger_totals_.vetoed_count}};
   Duration dead_time{};
   for (const auto& [cause, time] : trigger_totals_.dead_times) {
@@ -245,6 +257,11 @@ ordered_json Farm::measure_resources(Duration duration) {
     const double load = to_seconds(time - std::get<Duration>(start_busy_times_[index])) / seconds;
     ordered_json& max_load = report[member][name];
     if (max_load.is_null() || max_load < load) max_load = load;
+  }
+  for (size_t role = 0; role < kRoleCount; ++role) {
+    if (max_batch_times_[role] == 0ns) continue;
+    report["max_batch_ms"][std::string(get_role_name(static_cast<Role>(role)))] =
+        1e3 * to_seconds(max_batch_times_[role]);
   }
   report.update(message_counts_.summarize_rates(duration));
   return report;

@@ -46,6 +46,7 @@ class Farm {
   /// The cumulative busy time of each resource, by report member and name.
   using BusyTimes = std::vector<std::tuple<std::string, std::string, Duration>>;
 
+  void end_batch(const Process& process);
   void observe_message(Process& sender, NodeId receiver, MessageType type, ByteView body);
   void observe_commit(const LogWrite& write);
   void observe_outcome(const BlockOutcome& outcome);
@@ -66,6 +67,8 @@ class Farm {
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
   MessageCounts message_counts_;
   BusyTimes start_busy_times_;
+  std::array<Duration, kRoleCount> max_batch_times_{};
+  std::vector<std::string> failovers_;
   uint64_t assignment_count_ = 0;
   uint64_t assigned_event_count_ = 0;
   uint64_t late_count_ = 0;
