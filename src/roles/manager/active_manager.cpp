@@ -269,23 +269,19 @@ void ActiveManager::update_menus(Time now) {
 bool ActiveManager::is_isolated(Time now) const {
   if (now < start_time_ + kMinEpochDuration || now < listening_time_ + kIsolationTimeout)
     return false;
-  bool hears_any = trigger_.has_reported_within(kIsolationTimeout, now);
-  for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
-    hears_any |= storage_.get_peer(node).has_reported_within(kIsolationTimeout, now);
-  }
+  if (now > receive_delay_.get_message_time() + kIsolationTimeout) return true;
   // Readouts are busy processes, which an overloaded host can delay for longer.
   size_t heard_count = 0;
   size_t silent_count = 0;
   for (SourceId source = 0; source < settings_.source_count; ++source) {
     const PeerState<ReadoutStatus>& peer = sources_.get_peer(source);
-    hears_any |= peer.has_reported_within(kIsolationTimeout, now);
     if (peer.has_reported_within(kReadoutIsolationTimeout, now)) {
       ++heard_count;
     } else if (peer.connected) {
       ++silent_count;
     }
   }
-  return !hears_any || silent_count > heard_count;
+  return silent_count > heard_count;
 }
 
 // Every record is checked against the committed state only, so records that could invalidate each
@@ -298,7 +294,7 @@ void ActiveManager::write_entry(Time now) {
       !collect_trigger_claim(ledger_, trigger_.status, records)) {
     sources_.collect_records(trigger_.status, records, now);
     if (records.empty())
-      scheduler_.collect_outcomes(records, get_durable_end(ledger_, trigger_.status));
+      scheduler_.collect_outcomes(records, get_durable_end(ledger_, trigger_.status), now);
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);

@@ -9,7 +9,7 @@ namespace {
 
 // After a stall, thousands of blocks are due. Sending them in one call would delay the next write
 // to the log, and could cost the manager its epoch.
-constexpr int kMaxAssignmentsPerCall = 256;
+constexpr int64_t kMaxEventsPerCall = 256;
 // A backlog adds its age to the budget of a block, up to this.
 constexpr Duration kMaxBacklogBudget = 1s;
 
@@ -19,7 +19,9 @@ Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes,
   if (event_bytes > 0) event_bytes_ = event_bytes;
   if (!has_begun_assigning_) add_early_outcomes(now);
   track_available_events(available_below, now);
-  for (int index = 0; index < kMaxAssignmentsPerCall; ++index) {
+  const FilterPool::Load& load = filters_.get_total_load();
+  for (const int64_t max_count = load.count_events() + kMaxEventsPerCall;
+       load.count_events() < max_count;) {
     if (assign_retry(attempts_.get_orphans(), false, now)) continue;
     if (assign_retry(attempts_.get_hedges(), true, now)) continue;
     if (const std::optional<Time> due_time = assign_new_block(now)) return *due_time;

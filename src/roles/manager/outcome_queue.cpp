@@ -5,7 +5,6 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kMaxOutcomeBytesPerEntry = 256 << 10;
 constexpr size_t kMaxPackedRangeBytes = 12;
 
 }  // namespace
@@ -39,25 +38,41 @@ void OutcomeQueue::clear() {
 }
 
 std::vector<EventInterval> OutcomeQueue::collect_records(std::vector<LedgerRecord>& records,
-                                                         EventNumber durable_end) {
+                                                         EventNumber durable_end, Time now) {
+  collection_time_ = now;
   collected_bytes_ = 0;
   durable_end = menus_.collect_starts(records, durable_end);
-  for (RejectedGroup& group : rejected_) collect_rejected(group, records, durable_end);
+  const size_t max_rejected_bytes = get_max_rejected_bytes();
+  for (RejectedGroup& group : rejected_) {
+    collect_rejected(group, records, durable_end, max_rejected_bytes);
+  }
   std::erase_if(rejected_, [](const RejectedGroup& group) { return group.outcomes.empty(); });
   collect_stored(records, durable_end);
   menus_.collect_counts(records);
   return std::exchange(refused_events_, {});
 }
 
+// A backlog of both kinds of outcome drains at the same pace, so that events commit about in order.
+size_t OutcomeQueue::get_max_rejected_bytes() const {
+  const size_t max_bytes = size_limit_.get_max_bytes();
+  if (stored_.empty()) return max_bytes;
+  size_t rejected_bytes = 0;
+  for (const RejectedGroup& group : rejected_) {
+    rejected_bytes += group.outcomes.size() * kMaxPackedRangeBytes;
+  }
+  const size_t stored_bytes =
+      stored_.size() * estimate_encoded_size(stored_.front().report.outcome);
+  return 1 + max_bytes * rejected_bytes / (rejected_bytes + stored_bytes);
+}
+
 void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
-                                    EventNumber durable_end) {
+                                    EventNumber durable_end, size_t max_bytes) {
   std::ranges::sort(group.outcomes, {},
                     [](const Rejected& outcome) { return outcome.range.events.first; });
   RejectedEvents record{.run = ledger_.run, .masked_sources = group.masked_sources};
   std::vector<RejectedRange> ranges;
   auto outcome = group.outcomes.begin();
-  for (; outcome != group.outcomes.end() && collected_bytes_ < kMaxOutcomeBytesPerEntry;
-       ++outcome) {
+  for (; outcome != group.outcomes.end() && collected_bytes_ < max_bytes; ++outcome) {
     const EventInterval events = outcome->range.events;
     if (!is_current(events, group.trigger_incarnation, group.masked_sources, group.menu_id)) {
       refused_events_.push_back(events);
@@ -78,7 +93,7 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
 
 void OutcomeQueue::collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end) {
   std::vector<Stored> deferred;
-  for (; !stored_.empty() && collected_bytes_ < kMaxOutcomeBytesPerEntry; stored_.pop_front()) {
+  for (; !stored_.empty() && collected_bytes_ < size_limit_.get_max_bytes(); stored_.pop_front()) {
     auto& [report, report_time] = stored_.front();
     if (collect_gaps(report, records)) break;  // The outcome follows in the next entry.
     const EventInterval events = report.outcome.get_events();
@@ -146,6 +161,7 @@ void OutcomeQueue::count_collected(EventInterval events, Time report_time) {
 std::optional<double> OutcomeQueue::handle_commit(FarmStatistics& statistics, Time now) {
   const uint64_t event_count = std::exchange(collected_event_count_, 0);
   if (event_count == 0) return std::nullopt;
+  size_limit_.add_commit(collected_bytes_, now - collection_time_);
   const std::chrono::duration<double> time_sum =
       now.time_since_epoch() * static_cast<double>(event_count) -
       std::exchange(collected_time_sum_, {});

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "ledger/ledger_state.h"
+#include "roles/manager/entry_size_limit.h"
 #include "roles/manager/menu_schedule.h"
 #include "wire/farm_statistics.h"
 #include "wire/filter_messages.h"
@@ -13,7 +14,8 @@ namespace talvik {
 /// state at that moment.
 class OutcomeQueue {
  public:
-  OutcomeQueue(const LedgerState& ledger, MenuSchedule& menus) : ledger_(ledger), menus_(menus) {}
+  OutcomeQueue(const LedgerState& ledger, MenuSchedule& menus, Duration failover_timeout)
+      : ledger_(ledger), menus_(menus), size_limit_(failover_timeout) {}
 
   /// Adds `event` of `report`. No other outcome of it may be queued or committed.
   void add_rejected(const ProgressReport& report, const RejectedEvent& event, uint16_t filter,
@@ -25,7 +27,7 @@ class OutcomeQueue {
   /// Moves the outcomes below `durable_end` to `records`, as far as one entry has room. Returns the
   /// events of those that the committed state refuses, which need another attempt.
   [[nodiscard]] std::vector<EventInterval> collect_records(std::vector<LedgerRecord>& records,
-                                                           EventNumber durable_end);
+                                                           EventNumber durable_end, Time now);
   /// Adds the wait of the collected outcomes to `statistics`, and returns its mean in seconds.
   std::optional<double> handle_commit(FarmStatistics& statistics, Time now);
 
@@ -48,8 +50,9 @@ class OutcomeQueue {
     Time report_time;
   };
 
+  size_t get_max_rejected_bytes() const;
   void collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
-                        EventNumber durable_end);
+                        EventNumber durable_end, size_t max_bytes);
   void collect_stored(std::vector<LedgerRecord>& records, EventNumber durable_end);
   bool collect_gaps(const OutcomeReport& report, std::vector<LedgerRecord>& records) const;
   bool is_current(EventInterval events, uint64_t trigger_incarnation,
@@ -59,9 +62,11 @@ class OutcomeQueue {
 
   const LedgerState& ledger_;
   MenuSchedule& menus_;
+  EntrySizeLimit size_limit_;
   std::vector<RejectedGroup> rejected_;
   std::deque<Stored> stored_;
   std::vector<EventInterval> refused_events_;
+  Time collection_time_;
   size_t collected_bytes_ = 0;
   uint64_t collected_event_count_ = 0;
   std::chrono::duration<double> collected_time_sum_{};  // Of their report times.

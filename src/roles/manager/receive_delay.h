@@ -13,6 +13,7 @@ class ReceiveDelay {
  public:
   /// Call it for each message of any peer.
   void handle_message(Time now) { message_time_ = now; }
+  Time get_message_time() const { return message_time_; }
   void add_round_trip(Duration time) { round_trips_.push_back(time); }
   /// Call it periodically; this call is `lateness` behind its schedule. Returns the median of the
   /// round trips since the previous call.

@@ -23,7 +23,7 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
       events_(ledger),
       attempts_(events_, filters_),
       menus_(ledger, clock, transport, epoch),
-      outcomes_(ledger, menus_),
+      outcomes_(ledger, menus_, config.failover_timeout),
       next_event_(ledger.decided_below),
       last_attempt_(epoch << kAttemptCounterBits) {
   for (const uint16_t filter : ledger.draining_filters) {
@@ -203,8 +203,9 @@ void Scheduler::reset_run() {
   next_event_ = ledger_.decided_below;
 }
 
-void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end) {
-  for (const EventInterval refused : outcomes_.collect_records(records, durable_end)) {
+void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end,
+                                 Time now) {
+  for (const EventInterval refused : outcomes_.collect_records(records, durable_end, now)) {
     for (EventNumber event = refused.first; event < refused.end; ++event) {
       events_.get_event(event).has_outcome = false;
     }

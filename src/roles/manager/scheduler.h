@@ -38,7 +38,7 @@ class Scheduler {
   void check_attempts(const std::function<bool(NodeId)>& is_responsive, Duration receive_delay,
                       Time now);
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
-  void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end);
+  void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end, Time now);
   /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
   void cancel_attempts_after(EventNumber event);
 

@@ -87,7 +87,7 @@ class SchedulerTest : public testing::Test {
 
   void commit_outcomes(EventNumber durable_end = UINT64_MAX) {
     std::vector<LedgerRecord> records;
-    scheduler.collect_outcomes(records, durable_end);
+    scheduler.collect_outcomes(records, durable_end, now);
     commit_records(std::move(records));
   }
 
