@@ -7,6 +7,11 @@ namespace {
 
 constexpr size_t kMaxPackedRangeBytes = 12;
 
+bool can_merge_ranges(const RejectedRange& first, const RejectedRange& second) {
+  return first.events.end == second.events.first && first.filter == second.filter &&
+         first.assignment_count == second.assignment_count;
+}
+
 }  // namespace
 
 void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEvent& event,
@@ -20,11 +25,10 @@ void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEven
                              {report.trigger_incarnation, report.masked_sources, report.menu_id});
   }
   const EventNumber number = report.events.first + event.index;
-  std::vector<Rejected>& outcomes = group->outcomes;
-  if (outcomes.empty() || outcomes.back().range.events.end != number || event.index == 0 ||
-      outcomes.back().range.filter != filter ||
-      outcomes.back().range.assignment_count != assignment_count) {
-    outcomes.push_back({{{number, number}, filter, assignment_count}, 0, now});
+  std::deque<Rejected>& outcomes = group->outcomes;
+  const RejectedRange range{{number, number}, filter, assignment_count};
+  if (outcomes.empty() || event.index == 0 || !can_merge_ranges(outcomes.back().range, range)) {
+    outcomes.push_back({range, 0, now, event.index == 0});
   }
   ++outcomes.back().range.events.end;
   outcomes.back().payload_bytes += event.payload_bytes;
@@ -67,8 +71,10 @@ size_t OutcomeQueue::get_max_rejected_bytes() const {
 
 void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerRecord>& records,
                                     EventNumber durable_end, size_t max_bytes) {
-  std::ranges::sort(group.outcomes, {},
-                    [](const Rejected& outcome) { return outcome.range.events.first; });
+  const auto get_first_event = [](const Rejected& outcome) { return outcome.range.events.first; };
+  const auto unsorted = group.outcomes.begin() + group.sorted_count;
+  std::ranges::sort(unsorted, group.outcomes.end(), {}, get_first_event);
+  std::ranges::inplace_merge(group.outcomes, unsorted, {}, get_first_event);
   RejectedEvents record{.run = ledger_.run, .masked_sources = group.masked_sources};
   std::vector<RejectedRange> ranges;
   auto outcome = group.outcomes.begin();
@@ -79,13 +85,20 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
       continue;
     }
     if (events.end > durable_end) break;
-    ranges.push_back(outcome->range);
+    // Verdicts arrive out of order, so the longer they wait, the fewer ranges they need.
+    if (!ranges.empty() && !outcome->starts_block &&
+        can_merge_ranges(ranges.back(), outcome->range)) {
+      ranges.back().events.end = events.end;
+    } else {
+      ranges.push_back(outcome->range);
+    }
     record.payload_bytes += outcome->payload_bytes;
     collected_bytes_ += kMaxPackedRangeBytes;
     for (const auto& [event, paths] : outcome->fired_paths) menus_.count_paths(event, paths, {});
     count_collected(events, outcome->report_time);
   }
   group.outcomes.erase(group.outcomes.begin(), outcome);
+  group.sorted_count = std::ssize(group.outcomes);
   if (ranges.empty()) return;
   record.pack_ranges(ranges);
   records.emplace_back(std::move(record));

@@ -36,6 +36,7 @@ class OutcomeQueue {
     RejectedRange range;
     uint64_t payload_bytes = 0;
     Time report_time;
+    bool starts_block = false;
     std::vector<std::pair<EventNumber, PathList>> fired_paths;  // Of the events that have any.
   };
   // The outcomes that can share a record.
@@ -43,7 +44,8 @@ class OutcomeQueue {
     uint64_t trigger_incarnation = 0;
     std::vector<SourceId> masked_sources;
     uint64_t menu_id = 0;
-    std::vector<Rejected> outcomes;
+    std::deque<Rejected> outcomes;
+    ptrdiff_t sorted_count = 0;  // The first outcomes, which earlier entries had no room for.
   };
   struct Stored {
     OutcomeReport report;
