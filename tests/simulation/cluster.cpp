@@ -53,6 +53,11 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   config_.scenario.seed = workload_.seed;
   network_.on_send = [this](const Message& message) {
     checker_.check_message(message);
+    if (const auto status = message.decode_as<TriggerStatus>()) {
+      simulator_.require(
+          status->reading_error.empty() || (hardware_ && hardware_->has_misbehaved()),
+          "false alarm: {}", status->reading_error);
+    }
     if (on_send) on_send(message);
   };
   network_.on_receive = [this](const Message& message) {

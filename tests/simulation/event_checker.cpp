@@ -12,6 +12,10 @@ constexpr int kDriftDivisor = 1000;  // Two clocks differ by less than this shar
 SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
 bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
 
+bool is_faulty(const TriggerHardware* hardware, SourceId source) {
+  return hardware != nullptr && contains(hardware->faulty_sources, source);
+}
+
 }  // namespace
 
 EventChecker::EventChecker(Simulator& simulator, const Config& config, const Workload& workload)
@@ -65,7 +69,8 @@ bool EventChecker::may_skip_triggers(const RunHistory& run, SourceId source) con
 // A record that the hardware has handed over dies with the process.
 bool EventChecker::may_lose_hardware_records(RunNumber run) const {
   return hardware_ != nullptr &&
-         (runs_.at(run).trigger_stop_count > 0 || hardware_->get_run(run).overflow_count > 0);
+         (runs_.at(run).trigger_stop_count > 0 || hardware_->get_run(run).overflow_count > 0 ||
+          hardware_->has_corrupted_records());
 }
 
 bool EventChecker::follows_misnumbered_fragment(SourceId source, RunNumber run,
@@ -171,6 +176,7 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
                        "release before commit: source={} released run={} event={}", source,
                        response.run, event);
     if (is_decided(response.run, event) || is_masked(source, event) ||
+        is_faulty(hardware_, source) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
       continue;
     }
@@ -301,6 +307,10 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
 bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReason reason) {
   const RunHistory& run = runs_.back();
   const FragmentFault fault = workload_.get_fault(source, get_run(), event);
+  if (is_faulty(hardware_, source) && reason != MissingReason::kMasked &&
+      reason != MissingReason::kDown) {
+    return true;
+  }
   switch (reason) {
     case MissingReason::kMasked:
       return is_masked(source, event);
@@ -489,9 +499,11 @@ void EventChecker::check_chunk_times(const TriggerChunk& chunk) {
   EventNumber event = chunk.interval.first_event;
   for (const uint32_t offset : chunk.time_offsets) {
     const int64_t time_ns = chunk.interval.start_time.count() + offset;
-    simulator_.require(get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns,
-                       "wrong time: the record of run={} event={} differs from the sent trigger",
-                       chunk.run, event);
+    simulator_.require(
+        get_event(chunk.run, event).trigger_time_ns.value_or(time_ns) == time_ns ||
+            (hardware_ != nullptr && hardware_->wrongly_stamped_events.contains(event)),
+        "wrong time: the record of run={} event={} differs from the sent trigger", chunk.run,
+        event);
     ++event;
   }
 }

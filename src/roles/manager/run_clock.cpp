@@ -42,6 +42,12 @@ std::optional<Duration> RunClock::get_upper_bound(Time time) const {
   return offset_ ? std::optional(std::max(time.time_since_epoch() + *offset_, 0ns)) : std::nullopt;
 }
 
+std::optional<Duration> RunClock::get_last_stamp() const {
+  const TriggerSpan* span = triggers_.find_span(fired_end_ - 1);
+  if (span == nullptr || span->times.empty()) return std::nullopt;
+  return span->get_time(fired_end_ - 1);
+}
+
 void RunClock::update_fired_end(Time now) {
   if (const std::optional<Duration> run_time = lower_bound_.get_passed_time(now)) {
     fired_end_ = std::max(fired_end_, triggers_.find_unfired_event(*run_time));

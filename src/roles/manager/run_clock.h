@@ -34,6 +34,8 @@ class RunClock {
   const TriggerWindow& get_triggers() const { return triggers_; }
   /// Every lower event has fired, and is decided or in get_triggers().
   EventNumber get_fired_end() const { return fired_end_; }
+  /// The time of the event before get_fired_end(). Unset if its record is lost or released.
+  std::optional<Duration> get_last_stamp() const;
   void update_fired_end(Time now);
   /// The time at which get_fired_end() can next grow, unless more records arrive.
   Time get_next_firing_time() const;

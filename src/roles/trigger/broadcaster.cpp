@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kSilenceTimeout = 500ms;
 constexpr EventNumber kMaxBatchEvents = 65536;
+constexpr EventNumber kNoMaskEnd = UINT64_MAX;
 // Above the processor time of one send across a network (journal/scale-out.md).
 constexpr Duration kIntervalPerReceiver = 45us;
 
@@ -52,7 +53,11 @@ void Broadcaster::exclude_sources(const ManagerStatus& status) {
     Link& link = links_[source];
     link.down =
         source >= status.source_count || std::ranges::binary_search(status.down_sources, source);
-    link.masked = std::ranges::binary_search(status.masked_sources, source);
+    link.mask_end = std::ranges::binary_search(status.masked_sources, source) ? kNoMaskEnd : 0;
+  }
+  if (!status.trigger) return;
+  for (const auto [source, event] : status.trigger->mask_ends) {
+    if (source < links_.size()) links_[source].mask_end = std::min(links_[source].mask_end, event);
   }
 }
 
@@ -92,9 +97,10 @@ Broadcaster::Limit Broadcaster::get_limit() const {
   Limit lowest{0};
   for (size_t source = 0; source < links_.size(); ++source) {
     const Link& link = links_[source];
-    if (!link.down && !link.masked && (!lowest.source || link.limit < lowest.end_event)) {
-      lowest = {link.limit, static_cast<SourceId>(source)};
-    }
+    if (link.down || link.mask_end == kNoMaskEnd) continue;
+    const std::optional<EventNumber> limit =
+        link.mask_end > link.limit.value_or(0) ? link.mask_end : link.limit;
+    if (!lowest.source || limit < lowest.end_event) lowest = {limit, static_cast<SourceId>(source)};
   }
   return lowest;
 }

@@ -47,7 +47,7 @@ class Broadcaster {
   struct Link {
     bool connected = false;
     bool down = false;
-    bool masked = false;
+    EventNumber mask_end = 0;               // The lower events need no credit of this readout.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
     Time credit_time;

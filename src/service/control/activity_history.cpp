@@ -76,7 +76,10 @@ void ActivityHistory::add_status(std::optional<ClusterStatus> status, Time now,
     // The manager's fault counters start at 0 with the run.
     if (previous_ && previous_->run != status->run) fault_window_.add_status({});
   }
-  if (previous_ && previous_->resync_count < status->resync_count) fault_window_ = {};
+  if (previous_ && !status->is_resyncing &&
+      (previous_->is_resyncing || previous_->resync_count < status->resync_count)) {
+    fault_window_ = {};
+  }
   recent_.faults = fault_window_.add_status(*status);
   if (previous_ && now > previous_time_) {
     const double interval_s = to_seconds(now - previous_time_);

@@ -82,11 +82,13 @@ talvik_plant_race_bug(ignored_lineage roles/trigger/record_recovery.cpp
   IgnoreUnsentTriggersOfReturnedDisk "wrong time|reused number")
 # The trigger reads the hardware's final count without waiting for the acknowledgement of STOP.
 talvik_plant_race_bug(unacknowledged_stop roles/trigger/hardware_driver.cpp
-  "if (mode_ == TALVIK_TRANSITION_STOP)" "if (is_stopping_)"
+  "if (!read_device(conditions, was_enabled, now))"
+  "if (!read_device(conditions, was_enabled, now) || is_stopping_)"
   CountTriggersThatFireWhileStopIsInFlight "unbalanced|no outcome")
 # Likewise for the HOLD of a resync.
 talvik_plant_race_bug(unacknowledged_hold roles/trigger/device_driver.cpp
-  "if (mode_ == TALVIK_TRANSITION_HOLD" "if (mode_ != TALVIK_TRANSITION_RESUME"
+  "if (result != TALVIK_OK) return result"
+  "if (result != TALVIK_OK) return final_count_ = get_next_event(), result"
   ResetNoCounterBeforeHoldIsAcknowledged "counter reset")
 # All trigger processes of a run have the same fencing token.
 talvik_plant_race_bug(shared_fencing_token ledger/ledger_state.cpp
@@ -94,7 +96,7 @@ talvik_plant_race_bug(shared_fencing_token ledger/ledger_state.cpp
   RefuseLateWritesOfReplacedProcess "unfenced write")
 # The hardware gets credit although a readout has not answered.
 talvik_plant_race_bug(unanswered_credit roles/trigger/broadcaster.cpp
-  "if (!link.down && !link.masked" "if (link.limit && !link.down && !link.masked"
+  "if (link.down || link.mask_end" "if (!link.limit || link.down || link.mask_end"
   GrantNoCreditBeforeEveryReadoutHasStarted "early credit|unjustified loss")
 # An outcome commits before the record of its trigger is durable.
 talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp

@@ -23,6 +23,11 @@ void check_trigger(AlarmList& alarms) {
               "reports a fault of its plug-in or hardware: " + trigger.device_error,
               "Check the trigger hardware and the link to it.");
   }
+  if (!trigger.reading_error.empty()) {
+    add_alarm(Severity::kWarning, "trigger_reading_discarded",
+              "discarded a wrong value of its plug-in or hardware: " + trigger.reading_error,
+              "If this repeats, check the trigger hardware and the link to it.");
+  }
   if (!trigger.disk_error.empty()) {
     add_alarm(Severity::kCritical, "trigger_disk_unwritable",
               "cannot write its record: " + trigger.disk_error,
