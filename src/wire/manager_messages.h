@@ -9,7 +9,7 @@ namespace talvik {
 
 /// Active manager to every other node, on connection, on each change of state and periodically.
 /// Its run state, outcomes and source states are committed. A node follows the sender with the
-/// highest epoch.
+/// highest epoch. With epoch 0, it is a standby's request for a Witness.
 struct ManagerStatus {
   static constexpr MessageType kType = MessageType::kManagerStatus;
   uint64_t epoch = 0;
@@ -42,6 +42,20 @@ struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
   LedgerPosition position;
   TALVIK_FIELDS(position)
+};
+
+/// Active manager to the standbys, while it hears under half of the other nodes.
+struct CensusRequest {
+  static constexpr MessageType kType = MessageType::kCensusRequest;
+  Duration poll_time{};  ///< How long to wait for the nodes' answers.
+  TALVIK_FIELDS(poll_time)
+};
+
+/// Standby to the active manager.
+struct CensusResult {
+  static constexpr MessageType kType = MessageType::kCensusResult;
+  uint32_t peer_count = 0;  ///< The nodes that answered.
+  TALVIK_FIELDS(peer_count)
 };
 
 }  // namespace talvik

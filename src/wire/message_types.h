@@ -34,6 +34,8 @@ enum class MessageType : uint16_t {
   kDescriptionResponse,
   kMenuAnnouncement,
   kReportEnd,
+  kCensusRequest,
+  kCensusResult,
   kSampleRequest = 70,
   kEventSample,
   kPullProbe = 80,

@@ -12,6 +12,10 @@ void ManagerFollower::handle_disconnect(NodeId peer) {
 
 ManagerFollower::Result ManagerFollower::handle_status(NodeId peer, const ManagerStatus& status,
                                                        Time now) {
+  if (status.epoch == 0) {
+    handle_connect(peer);
+    return kStale;
+  }
   if (peer.role != Role::kManager || status.epoch < status_.epoch ||
       status.position.sequence < status_.position.sequence) {
     return kStale;

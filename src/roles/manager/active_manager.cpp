@@ -98,9 +98,9 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     return true;
   };
   const auto handle_end = [&](const ReportEnd& end) {
-    scheduler_.get_filters().handle_report_end(filter, now);
-    receive_delay_.add_round_trip(
-        std::clamp(now.time_since_epoch() - end.manager_time, 0ns, now - start_time_));
+    const Time send_time = std::clamp(Time(end.manager_time), start_time_, now);
+    scheduler_.get_filters().handle_report_end(filter, send_time, now);
+    receive_delay_.add_round_trip(now - send_time);
   };
   const auto is_open = [this](RunNumber run) {
     return is_current_run(run) && ledger_.is_run_open();
@@ -282,6 +282,21 @@ bool ActiveManager::is_isolated(Time now) const {
     }
   }
   return silent_count > heard_count;
+}
+
+size_t ActiveManager::count_heard_peers(Time now) const {
+  const Time heard_time = now - receive_delay_.get_delay();
+  const auto count_peer = [&](const auto& peer) -> size_t {
+    return peer.has_reported_within(kReadoutIsolationTimeout, heard_time) ? 1 : 0;
+  };
+  size_t count = count_peer(trigger_) + scheduler_.get_filters().get_heard_filter_count();
+  for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
+    count += count_peer(storage_.get_peer(node));
+  }
+  for (SourceId source = 0; source < settings_.source_count; ++source) {
+    count += count_peer(sources_.get_peer(source));
+  }
+  return count;
 }
 
 // Every record is checked against the committed state only, so records that could invalidate each

@@ -32,6 +32,7 @@ class ActiveManager {
   CommandQueue& get_commands() { return commands_; }
   /// True if all nodes, or most readouts, have fallen silent, so that a standby may do better.
   bool is_isolated(Time now) const;
+  size_t count_heard_peers(Time now) const;
   void fill_cluster_status(ClusterStatus& status, Time now) const;
   void set_limiting_etcd_member(uint16_t member) { limiting_etcd_member_ = member; }
 
@@ -83,7 +84,7 @@ class ActiveManager {
   bool is_adopting_ = true;  // It assigns nothing yet.
   Time adoption_end_;
   size_t reporting_filter_count_ = 0;
-  ReceiveDelay receive_delay_;
+  ReceiveDelay receive_delay_{start_time_};
   Time check_time_;
   Time listening_time_;  // Since when every check has been on time.
   Time entry_check_time_;

@@ -19,9 +19,10 @@ constexpr int kMaxBackoffExponent = 4;
 void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
                                Duration receive_delay, Time now) {
   const Duration interval = now - std::exchange(check_time_, now).value_or(now);
+  filters_.update_rankings();
   if (ledger_.is_run_open() && ledger_.state != RunState::kPaused) {
     statistics_.slot_seconds +=
-        to_seconds(interval) * static_cast<double>(filters_.count_usable_slots());
+        to_seconds(interval) * static_cast<double>(filters_.get_usable_slot_count());
   }
   hedge_budget_.add_time(interval);
   filters_.get_model().set_message_cost(transport_.get_message_cost(),
@@ -73,7 +74,7 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
     stalled_count += attempt.is_stalled ? attempt.held_count : 0;
     has_problem |=
         attempt.is_stalled || attempt.assignment_count > 1 ||
-        (!attempt.is_built && filter.contact_time > attempt.start_time + config_.hedge_timeout);
+        (!attempt.is_built && filter.report_send_time > attempt.start_time + config_.hedge_timeout);
   }
   attempts_.erase_ended_attempts(index);
   stalled_count_ += stalled_count;
@@ -90,8 +91,8 @@ int Scheduler::get_backoff(const Attempt& attempt) {
 bool Scheduler::is_build_stalled(uint16_t filter, const Attempt& attempt,
                                  const std::function<bool(NodeId)>& is_responsive) const {
   const FilterPool::Filter& state = filters_.get_filter(filter);
-  const Duration age = std::clamp(built_start_time_, state.contact_time - config_.latency_limit,
-                                  state.contact_time) -
+  const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
+                                  state.report_send_time) -
                        attempt.start_time;
   const Duration usual_time = std::max(filters_.get_farm_costs().get_build_time(),
                                        filters_.get_costs(filter).get_build_time()) +
@@ -112,7 +113,7 @@ bool Scheduler::is_storage_stalled(uint16_t filter, const Attempt& attempt,
   const std::optional<NodeId> peer = state.status.blocked_on;
   if (!peer || std::ranges::count(attempt.stages, EventStage::kStoring) == 0) return false;
   // The status names one node, so a readout may hide a storage node.
-  const Time progress_time = is_responsive(*peer) ? state.contact_time : stored_start_time_;
+  const Time progress_time = is_responsive(*peer) ? state.report_send_time : stored_start_time_;
   return (progress_time - attempt.start_time) / get_backoff(attempt) >
          (peer->role == Role::kStorage ? config_.hedge_timeout : config_.latency_limit);
 }

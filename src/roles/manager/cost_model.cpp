@@ -5,12 +5,13 @@
 
 namespace talvik {
 
-void CostModel::add_build(const BuildTimes& times, uint32_t event_count, Time now) {
+void CostModel::add_build(const BuildTimes& times, double own_seconds, uint32_t event_count,
+                          Time now) {
   build_seconds_.add_sample(to_seconds(times.total));
-  event_transfer_seconds_.add_sample(to_seconds(times.transfer) / event_count);
+  event_transfer_seconds_.add_sample(own_seconds / event_count);
   if (!times.has_transfer()) return;
   const auto byte_count = static_cast<double>(times.byte_count);
-  const double byte_seconds = to_seconds(times.transfer) / byte_count;
+  const double byte_seconds = own_seconds / byte_count;
   const bool follows_single_event = std::exchange(was_single_event_, event_count == 1);
   if (event_count == 1) {
     // A slow transfer may have reduced the blocks to one event, so that no other can replace it.

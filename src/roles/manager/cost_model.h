@@ -22,7 +22,8 @@ struct TransferCost {
 /// What building and selecting cost one filter, learnt from its reports. All times are seconds.
 class CostModel {
  public:
-  void add_build(const BuildTimes& times, uint32_t event_count, Time now);
+  /// `own_seconds` is the part of the transfer time that is due to this filter.
+  void add_build(const BuildTimes& times, double own_seconds, uint32_t event_count, Time now);
   void add_selections(const SelectionTimes& times);
 
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }

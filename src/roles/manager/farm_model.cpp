@@ -24,8 +24,10 @@ constexpr double kCreditMargin = 2;
 constexpr int64_t kMinFarmRequests = 8192;
 // The shares of one core that the manager spends on the two messages of each block, and on all
 // further reports.
-constexpr double kBlockMessageLoad = 0.5;
+constexpr double kBlockMessageLoad = 0.25;
 constexpr double kExtraReportLoad = 0.1;
+// A block that exceeds the slots costs much more latency, so the manager works harder first.
+constexpr double kMaxBlockMessageLoad = 0.7;
 constexpr Duration kMinReportInterval = 2ms;
 
 }  // namespace
@@ -34,7 +36,6 @@ FarmModel::FarmModel(Duration latency_limit)
     : limit_seconds_(to_seconds(latency_limit)),
       event_rate_(kRateWindowMs),
       peak_event_interval_(kCostDoublingTime / 10),
-      request_queue_seconds_(kSampleWindow),
       unqueued_report_seconds_(kSampleWindow),
       storage_seconds_(kSampleWindow),
       commit_seconds_(kSampleWindow),
@@ -53,11 +54,12 @@ void FarmModel::add_available_events(EventNumber available_below, Time now) {
 void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
                           std::optional<Duration> report_age, Time now) {
   ++build_count_;
-  mean_costs_.add_build(times, event_count, now);
+  mean_costs_.add_build(times, to_seconds(times.transfer), event_count, now);
   if (event_rate_.has_samples()) peak_event_interval_.add_sample(1 / event_rate_.get_value(), now);
   double queue_seconds = 0;
   if (times.has_transfer()) {
     const double seconds = to_seconds(times.transfer);
+    if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
     if (event_count == 1 || seconds < single_event_seconds_.get_value()) {
       single_event_seconds_.add_sample(seconds, now);
     }
@@ -72,6 +74,15 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
     }
   }
   if (report_age) unqueued_report_seconds_.add_sample(to_seconds(*report_age) - queue_seconds);
+}
+
+double FarmModel::subtract_common_queue(const BuildTimes& times) const {
+  const double seconds = to_seconds(times.transfer);
+  const TransferCost farm_cost = get_transfer_cost(mean_costs_);
+  if (farm_cost.measured_bytes == 0) return seconds;
+  const double queue_seconds = std::ranges::min(probe_seconds_) - single_event_seconds_.get_value();
+  return std::min(seconds, std::max(seconds - queue_seconds,
+                                    farm_cost.get_seconds(static_cast<double>(times.byte_count))));
 }
 
 void FarmModel::add_commit_time(double seconds, Time now) {
@@ -116,12 +127,14 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double spare_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
   return from_seconds(std::max(spare_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      request_queue_seconds_.get_value());
+                      kTailFactor * request_queue_seconds_.get_value());
 }
 
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
                                  double free_slot_count, uint64_t event_bytes) const {
-  const double min_size = 2 * event_rate_.get_value() * message_seconds_ / kBlockMessageLoad;
+  const double event_load = 2 * event_rate_.get_value() * message_seconds_;
+  const double min_size = std::max(std::min<double>(event_load / kBlockMessageLoad, slot_count),
+                                   event_load / kMaxBlockMessageLoad);
   const TransferCost cost = get_transfer_cost(costs);
   const auto bytes = static_cast<double>(std::max<uint64_t>(event_bytes, 1));
   const double transfer_seconds = std::max(cost.byte_seconds * bytes, 1e-12);

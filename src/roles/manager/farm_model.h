@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/recent_median.h"
 #include "roles/manager/cost_model.h"
 
 namespace talvik {
@@ -25,6 +26,10 @@ class FarmModel {
   void add_round_trip(Duration time);
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
   void set_message_cost(Duration message_cost, int64_t busy_filter_count);
+
+  /// Returns the transfer time without the queue that single events are meeting too, so that a
+  /// saturated readout makes no filter look slow.
+  double subtract_common_queue(const BuildTimes& times) const;
 
   /// Of all filters together.
   const CostModel& get_mean_costs() const { return mean_costs_; }
@@ -62,9 +67,10 @@ class FarmModel {
   RecentMinimum peak_event_interval_;
 
   RecentMinimum single_event_seconds_{kCostDoublingTime};
+  std::array<double, 2> probe_seconds_{};  // Of the last two single events.
   uint64_t block_count_ = 0;
   int64_t build_count_ = 0;
-  MovingAverage request_queue_seconds_;
+  RecentMedian request_queue_seconds_;
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
 
   MovingAverage storage_seconds_;

@@ -34,8 +34,10 @@ FilterPool::Filter& FilterPool::modify_filter(uint16_t index) {
 }
 
 void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
-  filters_[index].update(std::move(status), now);
-  handle_report_end(index, now);
+  Filter& filter = modify_filter(index);
+  filter.update(std::move(status), now);
+  filter.contact_time = now;
+  filter.is_silent = false;
 }
 
 void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
@@ -43,7 +45,9 @@ void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
   Filter& filter = modify_filter(index);
   if (!filter.costs && report.times.event_count > 0) filter.costs = get_farm_costs();
   if (filter.costs) {
-    if (report.build) filter.costs->add_build(*report.build, report.events.count, now);
+    if (report.build)
+      filter.costs->add_build(*report.build, model_.subtract_common_queue(*report.build),
+                              report.events.count, now);
     filter.costs->add_selections(report.times);
   }
   if (report.build) {
@@ -53,9 +57,19 @@ void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
 }
 
 // An assignment with a new interval may still be on its way, so both count until the next report.
-void FilterPool::handle_report_end(uint16_t index, Time now) {
+void FilterPool::handle_report_end(uint16_t index, Time send_time, Time now) {
   Filter& filter = modify_filter(index);
-  filter.contact_time = filter.load_time = now;
+  // The events in its slots are partly done: by half on average, but less if they are new.
+  const CostModel& costs = get_costs(index);
+  const double done_seconds =
+      std::clamp(to_seconds(now - filter.assignment_time - costs.get_build_time()), 0.0,
+                 costs.get_selection_mean() / 2);
+  const double busy_share = std::min(static_cast<double>(filter.load.unselected_event_count) /
+                                         std::max(filter.status.slot_count, 1U),
+                                     1.0);
+  filter.load_time = now - from_seconds(done_seconds * busy_share);
+  filter.contact_time = now;
+  filter.report_send_time = send_time;
   filter.report_interval = filter.sent_report_interval;
   filter.is_silent = false;
 }
@@ -64,6 +78,7 @@ void FilterPool::handle_assignment(uint16_t index, Duration report_interval, Tim
   Filter& filter = modify_filter(index);
   if (filter.load.block_count == 0) filter.contact_time = now;
   filter.load_time = std::max(filter.load_time, now - from_seconds(get_work_seconds(index)));
+  filter.assignment_time = now;
   filter.sent_report_interval = report_interval;
   filter.report_interval = std::max(filter.report_interval, report_interval);
 }
@@ -93,11 +108,6 @@ void FilterPool::add_load(uint16_t index, const Load& change) {
     TALVIK_ASSERT(load.*field >= 0, "filter={} returned a credit twice", index);
   }
   busy_filter_count_ += load.block_count > 0 ? 1 : 0;
-}
-
-int64_t FilterPool::count_usable_slots() {
-  update_rankings();
-  return usable_slot_count_;
 }
 
 bool FilterPool::has_build_credit(uint16_t index) const {
@@ -137,7 +147,7 @@ double FilterPool::get_service_seconds(uint16_t index) const {
 double FilterPool::estimate_free_slots(uint16_t index, Time now) const {
   const Filter& filter = filters_[index];
   const double slot_count = filter.status.slot_count;
-  const double selected_count = to_seconds(now - filter.load_time) /
+  const double selected_count = to_seconds(now - std::max(filter.load_time, filter.contact_time)) /
                                 get_costs(index).get_event_cost(filter.status.slot_count);
   return slot_count -
          std::max(static_cast<double>(filter.load.unselected_event_count) - selected_count, 0.0);
@@ -149,7 +159,10 @@ void FilterPool::update_rankings() {
     Ranking& ranking = rankings_[index];
     if (ranking.rank) (ranking.is_busy ? busy_ranks_ : idle_ranks_).erase(*ranking.rank);
     usable_slot_count_ -= ranking.usable_slot_count;
-    ranking = {.is_busy = filter.load.block_count > 0};
+    heard_filter_count_ -= ranking.is_heard ? 1 : 0;
+    ranking = {.is_busy = filter.load.block_count > 0,
+               .is_heard = filter.connected && !filter.is_silent};
+    heard_filter_count_ += ranking.is_heard ? 1 : 0;
     if (!filter.connected || filter.exclusions.any()) continue;
     usable_slot_count_ += ranking.usable_slot_count = filter.status.slot_count;
     if (!has_credit(index)) continue;

@@ -36,7 +36,9 @@ class FilterPool {
     std::optional<CostModel> costs;  ///< From its first report on.
     Time contact_time;               ///< Of its last report, or of the end of its idle time.
     Duration report_interval{};      ///< The longest that it may be using.
+    Time report_send_time;
     Duration sent_report_interval{};
+    Time assignment_time;    ///< Of its latest block.
     Time load_time;          ///< It has been working on `load` since about then.
     bool is_silent = false;  ///< Until its next status or report.
     std::bitset<8> exclusions;
@@ -58,15 +60,19 @@ class FilterPool {
   const FarmModel& get_model() const { return model_; }
   const Load& get_total_load() const { return total_load_; }
   int64_t get_busy_filter_count() const { return busy_filter_count_; }
+  /// The filters that are connected and not silent.
+  size_t get_heard_filter_count() const { return heard_filter_count_; }
   /// Of the filters that are connected and not excluded.
-  int64_t count_usable_slots();
+  int64_t get_usable_slot_count() const { return usable_slot_count_; }
+  /// Brings those two counts up to date.
+  void update_rankings();
 
   void handle_status(uint16_t index, FilterStatus status, Time now);
   /// The report arrived `report_age` after its assignment, if the manager knows the attempt.
   void handle_progress(uint16_t index, const ProgressReport& report,
                        std::optional<Duration> report_age, Time now);
-  /// The filter's load is now up to date.
-  void handle_report_end(uint16_t index, Time now);
+  /// The filter's load is now known as of `send_time`.
+  void handle_report_end(uint16_t index, Time send_time, Time now);
   /// Call it before the load of a new attempt is added.
   void handle_assignment(uint16_t index, Duration report_interval, Time now);
   void handle_disconnect(uint16_t index);
@@ -90,6 +96,7 @@ class FilterPool {
   struct Ranking {
     std::optional<Rank> rank;
     bool is_busy = false;
+    bool is_heard = false;
     bool is_modified = false;  // The other members are out of date.
     uint32_t usable_slot_count = 0;
   };
@@ -98,7 +105,6 @@ class FilterPool {
   bool has_credit(uint16_t index) const;
   double get_work_seconds(uint16_t index) const;
   double get_service_seconds(uint16_t index) const;
-  void update_rankings();
   std::optional<Rank> find_best(const std::set<Rank>& ranks, std::optional<uint16_t> avoided,
                                 Time now);
 
@@ -107,6 +113,7 @@ class FilterPool {
   Load total_load_;
   int64_t busy_filter_count_ = 0;
   int64_t usable_slot_count_ = 0;
+  size_t heard_filter_count_ = 0;
   std::set<Rank> idle_ranks_;
   std::set<Rank> busy_ranks_;
   std::vector<Ranking> rankings_;  // By filter.

@@ -4,6 +4,12 @@
 #include "wire/manager_messages.h"
 
 namespace talvik {
+namespace {
+
+// Each check reads the state of every readout.
+constexpr Duration kIsolationCheckInterval = 50ms;
+
+}  // namespace
 
 Manager::Manager(ManagerSettings settings, uint16_t index, Transport& transport, OutcomeLog& log)
     : settings_(std::move(settings)),
@@ -35,9 +41,10 @@ void Manager::handle_membership(const Membership& members, Time now) {
 }
 
 bool Manager::handle_message(const Frame& frame, Time now) {
-  if (frame.peer.role == Role::kManager) return false;  // That connection carries no messages.
+  if (frame.peer.role == Role::kManager) return census_.handle_message(frame, now);
   if (frame.type == Witness::kType) {
     return dispatch_message<Witness>(frame, [&](const Witness& witness) {
+      census_.handle_witness(frame.peer);
       replica_.handle_witness(frame.peer, witness.position, now);
     });
   }
@@ -52,17 +59,17 @@ bool Manager::handle_message(const Frame& frame, Time now) {
 Time Manager::advance(Time now) {
   if (active_ && settings_.manager_count > 1 && replica_.is_writable() &&
       now >= isolation_check_time_) {
-    isolation_check_time_ = now + 10ms;
-    if (active_->is_isolated(now)) {
+    isolation_check_time_ = now + kIsolationCheckInterval;
+    if (active_->is_isolated(now) ||
+        census_.check_for_better_standby(active_->count_heard_peers(now), now)) {
       spdlog::warn("resigning: most nodes are silent");
       replica_.resign(now);
     }
   }
   if (!active_) {
-    const Membership& members = settings_.members;
-    const size_t peer_count = 1 + settings_.source_count + members.filter_count +
-                              members.storage_domains.size() - members.retired_nodes.size();
-    return replica_.advance_as_standby(2 * connection_count_ > peer_count, now);
+    return std::min(
+        census_.advance_as_standby(now),
+        replica_.advance_as_standby(2 * connection_count_ > census_.count_peers(), now));
   }
   active_->set_limiting_etcd_member(etcd_health_.limiting_member);
   const Time deadline = active_->advance(now);

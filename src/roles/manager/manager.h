@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "roles/manager/active_manager.h"
+#include "roles/manager/peer_census.h"
 
 namespace talvik {
 
@@ -32,6 +33,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   ManagerSettings settings_;
   Transport& transport_;
   LogReplica replica_;
+  PeerCensus census_{settings_, transport_};
   RunClock clock_;
   RunNumber clock_run_ = 0;
   size_t connection_count_ = 0;

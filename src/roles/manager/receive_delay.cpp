@@ -1,6 +1,6 @@
 #include "roles/manager/receive_delay.h"
 
-#include <algorithm>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -9,6 +9,15 @@ namespace {
 constexpr Duration kMaxSilenceDelay = 200ms;
 
 }  // namespace
+
+void ReceiveDelay::handle_message(Time now) {
+  add_silence(now);
+  message_time_ = now;
+}
+
+void ReceiveDelay::add_silence(Time now) {
+  silence_ = std::max(silence_, std::min(now - message_time_, kMaxSilenceDelay));
+}
 
 std::optional<Duration> ReceiveDelay::update_delay(Duration lateness, Time now) {
   std::optional<Duration> median;
@@ -19,8 +28,9 @@ std::optional<Duration> ReceiveDelay::update_delay(Duration lateness, Time now) 
     round_trips_.clear();
   }
   // Connections are read in turn, so some wait twice as long as the median.
-  delay_ = std::max({2 * median.value_or(0ns), lateness,
-                     std::min(now - message_time_, kMaxSilenceDelay), delay_ / 2});
+  backlog_ = std::max({2 * median.value_or(0ns), lateness, backlog_ / 2});
+  silence_ -= now - std::exchange(update_time_, now);
+  add_silence(now);
   return median;
 }
 

@@ -175,3 +175,15 @@ talvik_plant_race_bug(timeout_while_full roles/readout/fragment_timeouts.cpp
 talvik_plant_bug(repetition_by_reference roles/readout/request_server.cpp
   "message.needs_copy ?" "false ?"
   "unjustified loss")
+# A filter forgets its verdicts once it has sent them.
+talvik_plant_race_bug(forgotten_report roles/filter/report_sender.cpp
+  "if (report.rejected.empty()) return" "return"
+  RepeatUncommittedReportsToNewManager "lost report")
+# The manager takes its own receive delay for the silence of its filters.
+talvik_plant_race_bug(ignored_receive_delay roles/manager/attempt_checks.cpp
+  "now - receive_delay" "now - 0 * receive_delay"
+  HedgeNothingAfterStallOfManager "needless hedge")
+# The allowance for a backlog grows for as long as the backlog lasts.
+talvik_plant_race_bug(cancelled_hedge roles/manager/receive_delay.cpp
+  "backlog_ / 2" "backlog_ + median.value_or(0ns)"
+  HedgeDeadFilterDuringLastingBacklog "cancelled hedge")

@@ -47,6 +47,7 @@ class SchedulerTest : public testing::Test {
     status.slot_count = kSlotCount;
     if (status.byte_credits == 0) status.byte_credits = 1000 * kEventBytes;
     scheduler.handle_status(filter, status, now);
+    scheduler.get_filters().handle_report_end(filter, now, now);
   }
 
   std::vector<Sent> assign_below(EventNumber end_event) {

@@ -1,0 +1,143 @@
+#include <gtest/gtest.h>
+
+#include "roles/manager/filter_pool.h"
+#include "roles/manager/hedge_budget.h"
+#include "roles/manager/receive_delay.h"
+
+namespace talvik {
+namespace {
+
+constexpr uint64_t kEventBytes = 1'000'000;
+constexpr uint32_t kSlotCount = 8;
+
+class FarmModelTest : public testing::Test {
+ protected:
+  void add_selections(std::initializer_list<Duration> times) {
+    constexpr uint32_t kCount = 100;
+    for (const uint16_t filter : {0, 1}) {
+      for (const Duration time : times) {
+        const auto seconds = static_cast<float>(to_seconds(time));
+        pool.handle_progress(filter,
+                             {.times = {kCount, 0ns, kCount * time, kCount * seconds,
+                                        kCount * seconds * seconds, kCount * time}},
+                             {}, {});
+      }
+    }
+    model.add_commit_time(0.013, {});
+  }
+
+  uint32_t compute_block_size(uint16_t filter, uint32_t slot_count = kSlotCount) const {
+    const CostModel& costs = pool.get_costs(filter);
+    return static_cast<uint32_t>(
+        model.get_block_size(costs, model.get_block_budget(costs), slot_count, 0, kEventBytes));
+  }
+
+  /// Lets `filter` build blocks of the model's own choice, and returns the size of the next.
+  uint32_t build_blocks(uint16_t filter, Duration fixed_time, Duration event_time,
+                        uint32_t slot_count = kSlotCount) {
+    for (int index = 0; index < 400; ++index) {
+      const uint32_t size = model.take_probe() ? 1 : compute_block_size(filter, slot_count);
+      const Duration time = fixed_time + size * event_time;
+      pool.handle_progress(
+          filter, {.events = {0, size}, .build = BuildTimes{time, time, size * kEventBytes}}, time,
+          {});
+    }
+    return compute_block_size(filter, slot_count);
+  }
+
+  void set_event_rate(uint64_t rate_hz) {
+    model.add_available_events(1, Time{1s});
+    model.add_available_events(1 + rate_hz, Time{2s});
+  }
+
+  FilterPool pool{2};
+  FarmModel& model = pool.get_model();
+};
+
+TEST_F(FarmModelTest, size_blocks_by_slots_for_a_slow_selection) {
+  add_selections({50ms, 110ms});
+  EXPECT_NEAR(build_blocks(0, 0ms, 1ms), 4.5, 1);
+}
+
+TEST_F(FarmModelTest, size_blocks_by_transfer_for_a_fast_selection) {
+  add_selections({1us});
+  const uint32_t size = build_blocks(0, 100us, 1ms, 1);
+  EXPECT_NEAR(size, 1e3 * to_seconds(model.get_block_budget(pool.get_costs(0))), 1);
+}
+
+TEST_F(FarmModelTest, grow_blocks_whose_transfer_is_mostly_the_cost_of_requests) {
+  EXPECT_LE(compute_block_size(0, 320), 2);
+  add_selections({50ms, 110ms});
+  EXPECT_GE(build_blocks(0, 30ms, 0ms), 4);
+}
+
+TEST_F(FarmModelTest, recover_from_slow_first_transfers) {
+  add_selections({50ms, 110ms});
+  EXPECT_EQ(build_blocks(0, 0ms, 200ms), 1);
+  EXPECT_GE(build_blocks(0, 30ms, 1ms), 4);
+}
+
+TEST_F(FarmModelTest, give_smaller_blocks_only_to_the_filter_with_a_slow_link) {
+  add_selections({1us});
+  const uint32_t size = build_blocks(0, 1ms, 1ms);
+  EXPECT_LT(build_blocks(1, 1ms, 10ms), size / 4);
+  EXPECT_NEAR(compute_block_size(0), size, 0.1 * size);
+}
+
+TEST_F(FarmModelTest, enlarge_blocks_while_requests_queue_at_the_readouts) {
+  add_selections({50ms, 110ms});
+  const uint32_t size = build_blocks(0, 3ms, 100us);
+  EXPECT_GT(build_blocks(1, 80ms, 100us), 2 * size);
+}
+
+TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
+  add_selections({50ms, 110ms});
+  build_blocks(0, 1ms, 0ms);
+  set_event_rate(100'000);
+  model.set_message_cost(1us, 1500);
+  EXPECT_LT(compute_block_size(0), kSlotCount);
+  EXPECT_LT(model.get_report_interval(), 20ms);
+  model.set_message_cost(12us, 1500);
+  EXPECT_EQ(compute_block_size(0), kSlotCount);
+  EXPECT_GT(model.get_report_interval(), 150ms);
+  model.set_message_cost(100us, 1500);
+  EXPECT_GT(compute_block_size(0), 20);
+}
+
+TEST_F(FarmModelTest, limit_the_builds_of_the_farm_by_its_rate) {
+  EXPECT_FALSE(model.has_build_credit(100, 200, 400));
+  add_selections({1ms});
+  set_event_rate(10'000);
+  build_blocks(0, 10ms, 0ms);
+  EXPECT_TRUE(model.has_build_credit(100, 1000, 400));
+  EXPECT_FALSE(model.has_build_credit(100, 3000, 400));
+}
+
+TEST(HedgeBudgetTest, refill_by_outcomes_and_slowly_by_time) {
+  HedgeBudget budget;
+  EXPECT_TRUE(budget.has_credit(0, 200));
+  budget.charge_hedge(300);
+  budget.add_time(1s);
+  EXPECT_FALSE(budget.has_credit(800, 200));
+  budget.add_outcomes(100, false);
+  EXPECT_FALSE(budget.has_credit(800, 200));
+  budget.add_outcomes(100, true);
+  EXPECT_TRUE(budget.has_credit(800, 200));
+  budget.charge_hedge(300);
+  budget.add_time(10s);
+  EXPECT_TRUE(budget.has_credit(800, 200));
+}
+
+TEST(ReceiveDelayTest, ignore_one_slow_filter_and_bound_the_silence_of_all) {
+  Time now{1h};
+  ReceiveDelay delay(now);
+  for (const Duration round_trip : {1ms, 5000ms, 1ms}) delay.add_round_trip(round_trip);
+  EXPECT_EQ(delay.update_delay(0ns, now), 1ms);
+  EXPECT_EQ(delay.get_delay(), 2ms);
+  now += 10s;
+  delay.update_delay(0ns, now);
+  EXPECT_EQ(delay.get_delay(), 200ms);
+}
+
+}  // namespace
+}  // namespace talvik
