@@ -14,8 +14,6 @@ constexpr size_t kMaxAwaitedCount = 16;
 constexpr uint8_t kMaxLossCount = 4;
 // For an awaited source that is disconnected, or could not hold the request.
 constexpr Duration kRetryInterval = 10ms;
-// Only datagrams show losses, so at least one of this many bytes travels in one.
-constexpr size_t kBytesPerSampledByte = 32;
 // A longer build leaves too little of the latency limit for the selection and the commit.
 constexpr double kLateBuildShare = 0.4;
 constexpr Duration kLogInterval = 1s;
@@ -168,6 +166,10 @@ Time FragmentPuller::advance(Time now) {
   waiting_count_ = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
     if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
+    if (attempt->phase == Attempt::kEnded && attempt->builder && !attempt->builder->is_complete()) {
+      attempt->pull.trace.start_wait({}, pause, now);
+      record_build(*attempt, now);
+    }
     if (!attempt->is_building()) continue;
     attempt->phase_time += attempt->pull.trace.get_elapsed_time(BuildWait::kSlowSource, now);
     if (attempt->builder->is_complete()) request_minority_sources(*attempt);
@@ -192,19 +194,22 @@ Time FragmentPuller::advance(Time now) {
       {retry_time, tracker_.get_deadline(), has_room ? kNever : window_.get_pacing_time(now)});
 }
 
-void FragmentPuller::record_build(const Attempt& attempt, Time now) {
-  const BuildTrace& trace = attempt.pull.trace;
+void FragmentPuller::record_build(Attempt& attempt, Time now) {
+  BuildTrace& trace = attempt.pull.trace;
   if (trace.get_total_time() <= late_build_time_) return;
+  if (const PullRequest* request = tracker_.find_oldest_request(attempt))
+    trace.add_source(request->pull.source, request->pull.trace, now);
   const auto cause = static_cast<size_t>(trace.find_longest_wait());
   ++pull_counters_.late_builds[cause];
   if (now < next_log_time_) return;
   next_log_time_ = now + kLogInterval;
   spdlog::info(
-      "late build: cause={} time_ms={} event={} event_count={} {} window={} round_trip_us={} "
+      "late build: cause={} time_ms={} cancelled={} event={} event_count={} {} window={} "
+      "round_trip_us={} "
       "median_us={} timeout_us={} (count={})",
-      kBuildWaitNames[cause], trace.get_total_time() / 1ms, attempt.assignment.events.first,
-      attempt.assignment.events.count, trace.format_details(), window_.get_size(),
-      window_.get_round_trip() / 1us, latency_.get_typical_time() / 1us,
+      kBuildWaitNames[cause], trace.get_total_time() / 1ms, !attempt.builder->is_complete(),
+      attempt.assignment.events.first, attempt.assignment.events.count, trace.format_details(),
+      window_.get_size(), window_.get_round_trip() / 1us, latency_.get_typical_time() / 1us,
       latency_.get_timeout() / 1us, pull_counters_.late_builds[cause]);
 }
 
@@ -320,8 +325,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
   const bool is_begun = pull.response.size > 0;
   const bool prefers_datagram =
       is_begun || expected_bytes <= max_datagram_response_ ||
-      (!is_awaited &&
-       (window_.has_recent_loss(now) || unsampled_bytes_ >= kBytesPerSampledByte * expected_bytes));
+      (!is_awaited && (window_.has_recent_loss(now) || sample_bytes_ > 0));
   const bool is_datagram = prefers_datagram && max_datagram_response_ > 0 &&
                            !pull.needs_connection && !pull.needs_copy &&
                            transport_.check_datagram_path({Role::kReadout, pull.source}, now);
@@ -339,7 +343,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
   const std::optional<PullWindow::Share> share =
       is_awaited ? PullWindow::Share{} : window_.acquire_share(expected_bytes, now);
   if (!share) return false;
-  unsampled_bytes_ = is_datagram ? 0 : unsampled_bytes_ + expected_bytes;
+  sample_bytes_ -= std::min(sample_bytes_, share->bytes);
   const std::span<const Duration> trigger_times =
       pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>();
   tracker_.send_request(

@@ -52,6 +52,7 @@ class FragmentPuller final : private RequestTracker::Listener {
 
   void handle_answer(PullRequest request, const FragmentResponse& response, Time now) override;
   void handle_lost_request(PullRequest request) override;
+  void handle_stalled_connection() override { sample_bytes_ = 2 * window_.get_size(); }
   void handle_reachability_change() override;
   bool add_fragments(Attempt& attempt, const SourcePull& pull, const FragmentResponse& response);
 
@@ -65,7 +66,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull, bool is_awaited,
                     Time now);
   size_t estimate_fragment_bytes(const Attempt& attempt, SourceId source) const;
-  void record_build(const Attempt& attempt, Time now);
+  void record_build(Attempt& attempt, Time now);
 
   size_t max_datagram_response_;
   Duration late_build_time_;
@@ -84,7 +85,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   uint16_t source_count_ = 0;  // Of the current run.
   std::optional<SourceId> blocking_source_ = 0;
   uint32_t waiting_count_ = 0;
-  size_t unsampled_bytes_ = 0;  // Requested on connections since the last datagram request.
+  size_t sample_bytes_ = 0;  // To be requested as datagrams, because only their losses show.
   Duration traced_pause_{};
   Time next_log_time_;
 };

@@ -82,14 +82,12 @@ void PullWindow::handle_response(const Share& share, size_t bytes, Time first_by
   size_ = std::min(size_ + bytes / (congestion_time_ ? kGrowthDivisor : 1), kMaxSize);
 }
 
-void PullWindow::handle_loss(const Share& share, size_t lost_bytes, Time now) {
+void PullWindow::handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now) {
   loss_expiry_ = now + kLossLifetime;
   if (is_fixed_ || share.bytes == 0) return;
   if (!can_queue(share.window_size, share.bytes)) {
-    if (excess_lost_bytes_ < size_) {
-      excess_lost_bytes_ += lost_bytes;
-      return;
-    }
+    excess_lost_bytes_ = std::min(excess_lost_bytes_ + lost_bytes, size_);
+    if (!is_burst && excess_lost_bytes_ < size_) return;
     path_.reset_unloaded_time();
   }
   congestion_time_ = now;

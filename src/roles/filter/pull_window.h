@@ -9,10 +9,10 @@ namespace talvik {
 /// Limits the response bytes that a filter has requested and not yet received, so that they fit in
 /// the path and in the queue of its narrowest port.
 ///
-/// A loss is congestion if its request met a queue, or if more than a twentieth of the bytes is
-/// lost. The lost bytes then are those that did not fit, so the window shrinks by as many, but to
-/// no less than half its size at the time of the request. Other losses and slow responses never
-/// shrink it.
+/// A loss is congestion if the window exceeds what the path holds without a queue, if it is a
+/// burst, or if more than a twentieth of the bytes is lost. The lost bytes then are those that did
+/// not fit, so the window shrinks by as many, but to no less than half its size at the time of the
+/// request. Other losses and slow responses never shrink it.
 ///
 /// A response enlarges the window if more than half a window arrived while it was outstanding, and
 /// it took at most 5 ms longer than the round trip. Until the first congestion it adds its size,
@@ -51,7 +51,8 @@ class PullWindow {
   void handle_arrival(size_t bytes);
   /// The last of `bytes` has arrived `now`. Call it before `release_share`.
   void handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now);
-  void handle_loss(const Share& share, size_t lost_bytes, Time now);
+  /// `is_burst` means that three consecutive datagrams were lost, as a full queue drops them.
+  void handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now);
 
  private:
   bool can_queue(size_t window_size, size_t response_bytes) const;

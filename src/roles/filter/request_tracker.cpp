@@ -72,6 +72,21 @@ bool RequestTracker::is_reachable(SourceId source) const {
   return link.is_connected && std::ranges::none_of(link.channels, &Channel::is_silent);
 }
 
+const PullRequest* RequestTracker::find_oldest_request_if(const auto& predicate) const {
+  const Entry* oldest = nullptr;
+  for (const Link& link : links_) {
+    for (const Entry& entry : link.entries) {
+      if ((oldest == nullptr || entry.id < oldest->id) && predicate(entry.request)) oldest = &entry;
+    }
+  }
+  return oldest != nullptr ? &oldest->request : nullptr;
+}
+
+const PullRequest* RequestTracker::find_oldest_request(const Attempt& attempt) const {
+  return find_oldest_request_if(
+      [&](const PullRequest& request) { return request.attempt.lock().get() == &attempt; });
+}
+
 void RequestTracker::set_deadline(Entry& entry, Time deadline) {
   entry.deadline = deadline;
   deadline_ = std::min(deadline_, deadline);
@@ -169,6 +184,7 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   if (entry == nullptr) return true;
   if (!is_valid_answer(frame, response, entry->request.events)) return false;
   stall_time_.reset();
+  if (frame.datagram) link.part_size = std::max(link.part_size, frame.payload_size);
   if (entry->received_size == 0) entry->first_byte_time = now;
   entry->received_size += frame.payload_size;
   window_.handle_arrival(frame.payload_size);
@@ -232,23 +248,35 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     if (entry.id > echo.id) continue;
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
+    if (!request.is_datagram && frame.datagram && !is_waiting) {
+      if (!entry.echo_end_id) entry.echo_end_id = next_id_;
+      if (echo.id >= entry.echo_end_id) listener_.handle_stalled_connection();
+    }
     if (request.is_datagram && frame.datagram && !is_waiting) {
-      SourcePull& pull = request.pull;
-      const bool is_partial = entry.received_size > 0;
-      window_.handle_loss(request.share,
-                          is_partial
-                              ? count_bytes(pull.response.missing_ranges, entry.requested_end)
-                              : request.share.bytes,
-                          now);
-      pull.loss_count = is_partial ? 0 : pull.loss_count + 1;
-      ++pull.trace.loss_count;
-      ++counters_.lost_requests;
+      record_loss(link, entry, now);
     } else if (!(request.is_datagram && is_path_broken) && !request.attempt.expired()) {
       continue;
     }
     listener_.handle_lost_request(remove_entry(link, index));
   }
   if (link.entries.size() < request_count) budget_.handle_useful_probe();
+}
+
+void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
+  SourcePull& pull = entry.request.pull;
+  const PullWindow::Share& share = entry.request.share;
+  ++pull.trace.loss_count;
+  ++counters_.lost_requests;
+  if (entry.received_size == 0) {
+    ++pull.loss_count;
+    return window_.handle_loss(share, share.bytes, false, now);
+  }
+  pull.loss_count = 0;
+  const PayloadRanges& ranges = pull.response.missing_ranges;
+  const bool is_burst = std::ranges::any_of(ranges, [&](PayloadRange range) {
+    return std::min(range.end, entry.requested_end) > range.begin + 2 * link.part_size;
+  });
+  window_.handle_loss(share, count_bytes(ranges, entry.requested_end), is_burst, now);
 }
 
 PullRequest RequestTracker::remove_entry(Link& link, size_t index) {
@@ -282,9 +310,13 @@ void RequestTracker::check_timeouts(Time now) {
   is_check_deferred_ = false;
   std::vector<DueSource> due_sources = list_due_sources(now);
   std::ranges::stable_sort(due_sources, {}, &DueSource::deadline);
-  const std::optional<SourceId> oldest = due_sources.empty() ? std::nullopt : find_oldest_source();
+  const PullRequest* oldest =
+      due_sources.empty() ? nullptr : find_oldest_request_if([](const PullRequest& request) {
+        return !request.attempt.expired();
+      });
   for (const auto [deadline, source] : due_sources) {
-    if (source == oldest || budget_.acquire_token(now)) probe_source(source, now);
+    if ((oldest != nullptr && source == oldest->pull.source) || budget_.acquire_token(now))
+      probe_source(source, now);
   }
   deadline_ = kNever;
   for (const Link& link : links_) {
@@ -310,18 +342,6 @@ std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now
     if (deadline <= now) due_sources.push_back({deadline, link.entries[0].request.pull.source});
   }
   return due_sources;
-}
-
-// Returns the source of the oldest request that an attempt still waits for.
-std::optional<SourceId> RequestTracker::find_oldest_source() const {
-  const Entry* oldest = nullptr;
-  for (const Link& link : links_) {
-    for (const Entry& entry : link.entries) {
-      if ((oldest == nullptr || entry.id < oldest->id) && !entry.request.attempt.expired())
-        oldest = &entry;
-    }
-  }
-  return oldest ? std::optional(oldest->request.pull.source) : std::nullopt;
 }
 
 void RequestTracker::probe_source(SourceId source, Time now) {

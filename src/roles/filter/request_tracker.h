@@ -33,6 +33,8 @@ class RequestTracker {
     /// response has changed since its first part, `request.pull.response` has a size of 0.
     virtual void handle_answer(PullRequest request, const FragmentResponse& response, Time now) = 0;
     virtual void handle_lost_request(PullRequest request) = 0;
+    /// A response on a connection is overtaken by two echoes, so it has probably lost a segment.
+    virtual void handle_stalled_connection() = 0;
     /// The result of `is_reachable` has changed for some source.
     virtual void handle_reachability_change() = 0;
 
@@ -50,6 +52,8 @@ class RequestTracker {
   /// False if the source is disconnected, or has left its probes unanswered for much longer than
   /// its last response took.
   bool is_reachable(SourceId source) const;
+  /// Returns the oldest outstanding request of `attempt`, or null.
+  const PullRequest* find_oldest_request(const Attempt& attempt) const;
   bool has_requests() const { return request_count_ > 0; }
 
   /// The source must be connected. The other parameters are those of FragmentRequest; a datagram
@@ -73,7 +77,8 @@ class RequestTracker {
     Duration paused_time{};  // At `send_time`.
     Time deadline;
     bool is_late = false;
-    uint32_t requested_end = 0;  // Of the last range of a datagram request.
+    std::optional<RequestId> echo_end_id;  // `next_id_` when an echo first overtook it.
+    uint32_t requested_end = 0;            // Of the last range of a datagram request.
     size_t received_size = 0;
     Time first_byte_time;
   };
@@ -86,6 +91,7 @@ class RequestTracker {
   struct Link {
     std::vector<Entry> entries;  // Ordered by id.
     bool is_connected = false;
+    size_t part_size = 0;               // The largest payload of one datagram.
     Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
     std::shared_ptr<Attempt> receiver;  // Owns the payload that arrives on the connection.
@@ -102,11 +108,12 @@ class RequestTracker {
   bool add_datagram(Entry& entry, const Frame& frame, const FragmentResponse& response, Time now);
   void record_response_time(Entry& entry, const FragmentResponse& response, Time now);
   void handle_echo(const Frame& frame, const PullEcho& echo, Time now);
+  void record_loss(const Link& link, Entry& entry, Time now);
   PullRequest remove_entry(Link& link, size_t index);
   void set_deadline(Entry& entry, Time deadline);
   void detect_pause(Time now);
   void mark_late(Entry& entry);
-  std::optional<SourceId> find_oldest_source() const;
+  const PullRequest* find_oldest_request_if(const auto& predicate) const;
   std::vector<DueSource> list_due_sources(Time now);
   void probe_source(SourceId source, Time now);
   void probe_channel(SourceId source, bool is_datagram, Time now);

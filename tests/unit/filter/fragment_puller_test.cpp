@@ -158,6 +158,14 @@ TEST(FragmentPullerTest, pull_fragments_larger_than_any_datagram_message) {
   EXPECT_GT(model.run_for(1s, 2), 0.9);
 }
 
+TEST(FragmentPullerTest, use_datagrams_after_connection_stalls) {
+  PullModel model({.source_count = 2, .payload_size = 100'000, .block_events = 1});
+  for (int block = 0; block < 10; ++block) model.build_block();
+  model.get_source(0).frame_delay = 25ms;
+  EXPECT_GT(model.build_block(), 50ms);
+  EXPECT_LT(model.build_block(), 5ms);
+}
+
 TEST(FragmentPullerTest, lose_no_fragment_to_memory_that_is_reused_during_a_send) {
   PullModel model({.source_count = 4, .payload_size = 50'000});
   for (SourceId source = 0; source < 4; ++source)

@@ -124,7 +124,7 @@ size_t PullModel::get_block_bytes() const {
 void PullModel::schedule_delivery(const Source& source, bool is_datagram, Time time,
                                   const std::function<void()>& deliver) {
   if (!is_datagram) {
-    if (!source.drops_frames) deliveries_.emplace(time, deliver);
+    if (!source.drops_frames) deliveries_.emplace(time + source.frame_delay, deliver);
     return;
   }
   if (source.drops_datagrams || random_.draw_uniform() < settings.loss_probability) return;

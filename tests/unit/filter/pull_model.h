@@ -33,6 +33,7 @@ class PullModel {
 
     RequestServer server;
     Duration response_delay{};
+    Duration frame_delay{};  ///< As after a retransmission timeout.
     EventNumber pending_from = UINT64_MAX;
     bool drops_datagrams = false;
     bool drops_frames = false;

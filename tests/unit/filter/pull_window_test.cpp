@@ -52,9 +52,9 @@ TEST_F(AdaptiveWindowTest, grow_only_while_in_use) {
 TEST_F(AdaptiveWindowTest, shrink_by_bytes_lost_in_queue_to_no_less_than_half) {
   const PullWindow::Share share = deliver_windows(4, kSlowTransferTime);
   const size_t size = window.get_size();
-  window.handle_loss(share, 1500, now);
+  window.handle_loss(share, 1500, false, now);
   EXPECT_EQ(window.get_size(), size - 1500);
-  for (int count = 0; count < 100; ++count) window.handle_loss(share, share.bytes, now);
+  for (int count = 0; count < 100; ++count) window.handle_loss(share, share.bytes, false, now);
   EXPECT_EQ(window.get_size(), share.window_size / 2);
   EXPECT_TRUE(window.has_recent_loss(now + 1s));
   EXPECT_FALSE(window.has_recent_loss(now + 1min));
@@ -63,17 +63,24 @@ TEST_F(AdaptiveWindowTest, shrink_by_bytes_lost_in_queue_to_no_less_than_half) {
 TEST_F(AdaptiveWindowTest, ignore_losses_without_queue_unless_they_are_many) {
   const PullWindow::Share share = deliver_windows(4, kFastTransferTime);
   const size_t size = window.get_size();
-  window.handle_loss(share, share.bytes, now);
+  window.handle_loss(share, share.bytes, false, now);
   EXPECT_EQ(window.get_size(), size);
   deliver_windows(1, kFastTransferTime);
   EXPECT_GT(window.get_size(), size * 4 / 3);
-  for (int count = 0; count < 200; ++count) window.handle_loss(share, share.bytes, now);
+  for (int count = 0; count < 200; ++count) window.handle_loss(share, share.bytes, false, now);
   EXPECT_LT(window.get_size(), size);
+}
+
+TEST_F(AdaptiveWindowTest, shrink_after_burst_of_losses_in_queue_that_others_fill) {
+  const PullWindow::Share share = deliver_windows(4, kFastTransferTime);
+  const size_t size = window.get_size();
+  window.handle_loss(share, 4500, true, now);
+  EXPECT_EQ(window.get_size(), size - 4500);
 }
 
 TEST_F(AdaptiveWindowTest, hold_size_for_one_second_after_congestion) {
   const PullWindow::Share share = deliver_windows(4, kSlowTransferTime);
-  window.handle_loss(share, share.bytes, now);
+  window.handle_loss(share, share.bytes, false, now);
   const size_t size = window.get_size();
   now += 500ms;
   deliver_windows(1, kSlowTransferTime);
