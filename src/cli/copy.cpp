@@ -21,14 +21,13 @@ struct Arguments {
 
 void prune_run(const Arguments& arguments) {
   ControlClient client(load_config(arguments.run.data.cluster_file));
-  const Command command{
-      .kind = Command::kPrune,
-      .run = arguments.run.get_run(),
-      .comment = "verified copy in " + std::filesystem::absolute(arguments.destination).string()};
-  const CommandResult result = client.submit_command(command, kPruneTimeout);
-  if (result.status != CommandResult::kCommitted) {
-    throw std::runtime_error("the copy is verified, but pruning is not confirmed: " +
-                             result.message);
+  for (const Command& command :
+       create_prune_commands(arguments.destination, arguments.run.get_run())) {
+    const CommandResult result = client.submit_command(command, kPruneTimeout);
+    if (result.status != CommandResult::kCommitted) {
+      throw std::runtime_error("the copy is verified, but pruning is not confirmed: " +
+                               result.message);
+    }
   }
   fmt::print("Run {} is pruned from the cluster.\n", arguments.run.get_run());
 }

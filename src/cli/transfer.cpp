@@ -30,6 +30,15 @@ void submit_command(ControlClient& client, Command command) {
       fmt::format("{} is not confirmed: {}", describe_command(command), result.message));
 }
 
+bool try_command(ControlClient& client, Command command) {
+  command.user = "transfer";
+  try {
+    return client.submit_command(command, kReportTimeout).status == CommandResult::kCommitted;
+  } catch (const InputError&) {
+    return false;  // This user may read the data, but lacks the token for commands.
+  }
+}
+
 void set_members(TransferOptions& options, const Config& cluster) {
   options.has_cluster_file = true;
   options.cluster_directories = list_cluster_directories(cluster);
@@ -76,7 +85,8 @@ int run_transfer(Arguments arguments) {
     options.publication_timeout = cluster->storage.segment_max_age + kPublicationMargin;
     set_members(options, *cluster);
     options.reload_members = MemberReloader(data.cluster_file, *cluster);
-    if (options.prune) client.emplace(*cluster);
+    client.emplace(*cluster);
+    options.try_command = [&](const Command& command) { return try_command(*client, command); };
   } else if (data.directory.empty()) {
     throw InputError("expected --config CLUSTER_FILE or --data DIRECTORY");
   } else if (options.prune || options.follow) {
@@ -132,6 +142,10 @@ SubcommandAction define_transfer(CLI::App& parser) {
       .add_flag("--allow-lost-events", options.allow_lost_events,
                 "Omit and list the events that have no good copy")
       ->needs("--run")
+      ->excludes("--follow");
+  parser
+      .add_flag("--new-destination", options.is_new_destination,
+                "Accept destinations that were replaced or emptied since the cluster used them")
       ->excludes("--follow");
   add_lost_trigger_option(parser, options.allow_lost_trigger_record);
   return [arguments] { return run_transfer(*arguments); };

@@ -1,5 +1,10 @@
 #include "ledger/destinations.h"
 
+#include <fmt/core.h>
+
+#include <charconv>
+#include <utility>
+
 namespace talvik {
 namespace {
 
@@ -22,6 +27,14 @@ Destination& mark_used(std::vector<Destination>& destinations, DestinationId id)
 }
 
 }  // namespace
+
+std::string format_destination_id(DestinationId id) { return fmt::format("{:016x}", id); }
+
+std::optional<DestinationId> parse_destination_id(std::string_view text) {
+  DestinationId id = 0;
+  std::from_chars(text.data(), text.data() + text.size(), id, 16);
+  return format_destination_id(id) == text ? std::optional(id) : std::nullopt;
+}
 
 void DestinationTable::apply(const DestinationRecord& record) {
   std::vector<std::string>& paths = mark_used(destinations, record.id).paths;
@@ -52,7 +65,7 @@ const Destination* DestinationTable::find_by_path(const std::string& path) const
 }
 
 void TransferBacklog::add_block(RunNumber run, uint32_t block, int64_t unix_time_ns) {
-  spans.push_back({run, block + 1, unix_time_ns});
+  spans.push_back({run, block + 1, unix_time_ns, std::exchange(open_bytes, 0)});
   if (spans.size() <= kMaxSpanCount) return;
   // Merges the two spans of one run that cover the least time. If each run has one, drops the
   // first.
@@ -64,7 +77,10 @@ void TransferBacklog::add_block(RunNumber run, uint32_t block, int64_t unix_time
     if (spans[index].run != spans[index + 1].run) continue;
     if (!best || get_merged_length(index) < get_merged_length(*best)) best = index;
   }
-  if (best) spans[*best + 1].unix_time_ns = spans[*best].unix_time_ns;
+  if (best) {
+    spans[*best + 1].unix_time_ns = spans[*best].unix_time_ns;
+    spans[*best + 1].size_bytes += spans[*best].size_bytes;
+  }
   spans.erase(spans.begin() + static_cast<ptrdiff_t>(best.value_or(0)));
 }
 
@@ -73,9 +89,8 @@ void TransferBacklog::remove_blocks(RunNumber run, uint32_t block_count) {
                 [&](const Span& span) { return span.run == run && span.end_block <= block_count; });
 }
 
-const TransferBacklog::Span* TransferBacklog::find_oldest_span() const {
-  const auto found = std::ranges::lower_bound(spans, followed_runs.first, {}, &Span::run);
-  return found == spans.end() ? nullptr : &*found;
+std::span<const TransferBacklog::Span> TransferBacklog::get_pending_spans() const {
+  return {std::ranges::lower_bound(spans, followed_runs.first, {}, &Span::run), spans.end()};
 }
 
 }  // namespace talvik

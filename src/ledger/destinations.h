@@ -8,6 +8,10 @@ namespace talvik {
 /// Random. A destination holds its own in a file.
 using DestinationId = uint64_t;
 
+/// Returns 16 hexadecimal digits.
+std::string format_destination_id(DestinationId id);
+std::optional<DestinationId> parse_destination_id(std::string_view text);
+
 /// The directory `paths` is the destination `id`, and no longer any other.
 struct DestinationRecord {
   DestinationId id = 0;
@@ -29,6 +33,17 @@ struct DeletionReceipt {
   uint64_t event_count = 0;  ///< In those files, or listed there as lost.
   uint64_t size_bytes = 0;   ///< Of those files, at one destination.
   TALVIK_FIELDS(run, run_id, destinations, first_block, end_block, event_count, size_bytes)
+};
+
+/// What a ledger archive says about a range of a run's luminosity blocks.
+struct RecordedBlocks {
+  std::string run_id;
+  uint32_t block_count = 0;   ///< The closed blocks of the whole run.
+  uint32_t pruned_count = 0;  ///< Likewise, the pruned ones.
+  uint64_t event_count = 0;   ///< The kept events of the range.
+  EventNumber end_event = 0;  ///< Of the last block below the range's end; 0 if there is none.
+  /// The batches with a lower first event hold no event from `end_event` on.
+  EventNumber prunable_end = 0;
 };
 
 /// A transfer that does not prune has written the first `block_count` luminosity blocks of `run`.
@@ -64,20 +79,22 @@ struct TransferBacklog {
     RunNumber run = 0;
     uint32_t end_block = 0;
     int64_t unix_time_ns = 0;  ///< When the first of them ended.
-    TALVIK_FIELDS(run, end_block, unix_time_ns)
+    uint64_t size_bytes = 0;   ///< An estimate of the payload of their kept events.
+    TALVIK_FIELDS(run, end_block, unix_time_ns, size_bytes)
   };
 
   std::vector<Span> spans;      ///< In order.
   EventInterval followed_runs;  ///< Of the last DestinationRecord that has any.
-  TALVIK_FIELDS(spans, followed_runs)
+  uint64_t open_bytes = 0;      ///< Kept since the last block was closed.
+  TALVIK_FIELDS(spans, followed_runs, open_bytes)
 
   void add_block(RunNumber run, uint32_t block, int64_t unix_time_ns);
   void remove_blocks(RunNumber run, uint32_t block_count = UINT32_MAX);
   bool is_followed(RunNumber run) const {
     return followed_runs.first <= run && run < followed_runs.end;
   }
-  /// Skips the runs before `followed_runs`. Returns null if there is no backlog.
-  const Span* find_oldest_span() const;
+  /// Omits the runs before `followed_runs`.
+  std::span<const Span> get_pending_spans() const;
 };
 
 }  // namespace talvik

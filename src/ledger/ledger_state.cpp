@@ -115,6 +115,8 @@ void LedgerState::apply(const BlockOutcome& outcome) {
   counts.rejected += outcome.event_count - outcome.kept.size();
   counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   counts.payload_bytes += outcome.payload_bytes;
+  transfer_backlog.open_bytes +=
+      outcome.payload_bytes / std::max(outcome.event_count, 1U) * outcome.kept.size();
   add_decided(std::array{outcome.get_events()});
 }
 

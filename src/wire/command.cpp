@@ -44,6 +44,8 @@ const std::vector<CommandSpec>& get_command_specs() {
        RunScope::kCluster, {}, "menu", true},
       {Command::kPrescale, "prescale", "Set prescales, as PATH=VALUE, from the next luminosity block",
        RunScope::kCluster, {}, "prescales"},
+      {Command::kAddDestination, "add_destination", "", RunScope::kCluster},
+      {Command::kRecordTransfer, "record_transfer", "", RunScope::kStopped},
   };
   // clang-format on
   return specs;
@@ -63,6 +65,10 @@ std::string describe_command(const Command& command) {
   if (!command.argument.empty() && command.argument.find('\n') == std::string::npos &&
       command.argument.size() <= kMaxDescribedArgumentSize) {
     text += " " + command.argument;
+  }
+  if (!command.destination.paths.empty()) {
+    text += fmt::format(" {} {}", format_destination_id(command.destination.id),
+                        command.destination.paths.front());
   }
   return command.force ? text + " --force" : text;
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "base/node_id.h"
+#include "ledger/destinations.h"
 #include "ledger/menu_request.h"
 #include "ledger/notice.h"
 #include "ledger/retention.h"
@@ -27,6 +28,8 @@ struct Command {
     kResync,
     kConfigure,
     kPrescale,
+    kAddDestination,
+    kRecordTransfer,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -43,10 +46,14 @@ struct Command {
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;
-  BlockPrune pruned_blocks;     ///< kPruneBlocks. Its own `run` is ignored.
-  std::vector<Notice> notices;  ///< kRecordNotices, which gets no OperatorAction.
-  MenuRequest menu;             ///< kConfigure. The control server makes it from `argument`.
+  BlockPrune pruned_blocks;       ///< kPruneBlocks, kRecordTransfer. Its own `run` is ignored.
+  std::vector<Notice> notices;    ///< kRecordNotices, which gets no OperatorAction.
+  MenuRequest menu;               ///< kConfigure. The control server makes it from `argument`.
+  DestinationRecord destination;  ///< kAddDestination.
+  std::optional<DeletionReceipt> receipt;  ///< A deletion needs it, or `force`.
+  RecordedBlocks recorded_blocks;  ///< Those that a deletion covers. Set by the control server.
 
+  bool is_deletion() const { return kind == kPrune || kind == kPruneBlocks || kind == kRetireRun; }
   std::string get_target_name() const;
   std::vector<uint16_t> get_target_indices() const;
 };

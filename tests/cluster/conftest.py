@@ -1,9 +1,10 @@
 import os
 import shutil
+import subprocess
 
 import pytest
 
-from harness import Cluster
+from harness import BINARY, Cluster
 from kernel_features import require_network_features
 
 
@@ -43,3 +44,21 @@ def create_cluster(tmp_path, request):
 @pytest.fixture
 def cluster(create_cluster):
     return create_cluster()
+
+
+@pytest.fixture
+def start_transfer(cluster, tmp_path):
+    """Returns a function that starts `talvik transfer --follow ARGUMENTS`."""
+    processes = []
+
+    def start_process(*arguments):
+        with (tmp_path / f"transfer-{len(processes)}.txt").open("w") as output:
+            processes.append(subprocess.Popen(
+                [BINARY, "transfer", "--follow", "--config", cluster.config_path,
+                 *map(str, arguments)], stdout=output, stderr=output))
+        return processes[-1]
+
+    yield start_process
+    for process in processes:
+        process.kill()
+        process.wait()

@@ -6,7 +6,8 @@ published and staged events, trigger records, archives, and etcd members with a 
 checkpoint of an open run.
 
 A build of commit cbf6d5c made data/release-cbf6d5c.tar.xz with record_released_data.py, which lists
-its five runs. Never regenerate an archive with a later build.
+its five runs. A build of commit 92b5397 made data/release-92b5397.tar.xz, which has a transfer
+destination, with record_released_transfer.py. Never regenerate an archive with a later build.
 """
 
 import csv
@@ -17,6 +18,11 @@ from pathlib import Path
 
 import pytest
 
+from record_released_transfer import SETTINGS as TRANSFER_SETTINGS
+from selection_support import stop_run
+from transfer_support import take_run
+
+PRUNE_AND_RETIRE = ["--prune", "--redundant", "--retire"]
 ARCHIVE = Path(__file__).with_name("data") / "release-0.1.0.tar.xz"
 
 
@@ -117,3 +123,64 @@ def test_continue_released_open_run_with_its_mask(five_runs):
     outcomes = {row["event"]: row["outcome"] for row in five_runs.read_outcomes(5)}
     assert released and all(outcomes[row["event"]] == row["outcome"] for row in released)
     assert [run["state"] for run in audit_runs(five_runs)["runs"]] == ["stopped"] * 6
+
+
+def test_transfer_and_retire_runs_of_a_release_without_transfer(five_runs):
+    five_runs.up({"cluster.storage_nodes": 3})
+    stop_run(five_runs)
+    destination = five_runs.directory / "tier-0"
+    remote = ["--config", five_runs.config_path]
+    output = five_runs.call("transfer", destination, *remote, *PRUNE_AND_RETIRE).stdout
+    assert "run=4 is retired" in output
+    for run in (1, 3, 4):
+        five_runs.call("audit", destination, "--run", run)
+        assert (five_runs.call("dump", "--fragments", destination, "--run", run).stdout
+                == read_answer(five_runs, "dump", run))
+
+
+@pytest.fixture
+def transferred_runs(cluster):
+    with tarfile.open(ARCHIVE.with_name("release-92b5397.tar.xz")) as archive:
+        archive.extractall(cluster.directory)
+    return cluster
+
+
+def check_transferred_runs(cluster):
+    for run in (1, 2, 3):
+        arguments = [cluster.directory / "tier-0", "--run", run]
+        for command in (["outcomes"], ["dump", "--fragments"]):
+            assert (cluster.call(*command, *arguments).stdout
+                    == read_answer(cluster, command[0], run))
+        check_contains(json.loads(cluster.call("audit", "--json", *arguments).stdout),
+                       json.loads(read_answer(cluster, "audit", run)))
+
+
+def test_repeat_released_answers_for_transferred_runs(transferred_runs):
+    check_transferred_runs(transferred_runs)
+    for run in (2, 3):
+        report = audit_runs(transferred_runs, "--run", run,
+                            "--transferred", transferred_runs.directory / "tier-0")
+        assert report["audit"]["transferred_events"] == report["accepted"] > 0
+    assert (transferred_runs.call("outcomes", transferred_runs.data_directory, "--run", 4).stdout
+            == read_answer(transferred_runs, "outcomes", 4))
+
+
+def test_continue_released_transfer_without_writing_its_files_again(transferred_runs):
+    cluster = transferred_runs
+    destination = cluster.directory / "tier-0"
+    released_files = {path: path.read_bytes() for path in destination.rglob("*.tvx")}
+    cluster.up(TRANSFER_SETTINGS)
+    cluster.wait_for_events()
+    stop_run(cluster)
+    take_run(cluster, 100)
+    options = ["--config", cluster.config_path, *PRUNE_AND_RETIRE]
+    refused = cluster.call("transfer", cluster.directory / "mount-point", "--run", 4, *options,
+                           check=False)
+    assert refused.returncode == 1 and "is mounted" in refused.stderr
+    assert "run=4 is retired" in cluster.call("transfer", destination, *options).stdout
+    cluster.down()
+    cluster.audit()
+    report = json.loads(cluster.call("audit", destination, "--json").stdout)
+    assert [run["run"] for run in report["runs"]] == [1, 2, 3, 4, 5]
+    check_transferred_runs(cluster)
+    assert all(path.read_bytes() == contents for path, contents in released_files.items())

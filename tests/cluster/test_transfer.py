@@ -12,50 +12,17 @@ import urllib.request
 from pathlib import Path
 
 import h5py
-import pytest
 
-from control_api import OPENER, get_active_origin, read_token, request_from_active_manager
+from control_api import OPENER, get_active_origin, read_token
 from harness import BINARY, TIMEOUT_SECONDS, create_fault, wait_until
 from selection_support import find_alarm, find_plugin, stop_run
-from small_disks import start_with_small_disks
+from transfer_support import (SETTINGS, SMALL_DISK_SETTINGS, count_pruned_blocks, read_report,
+                              start_with_small_storage, take_run)
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
 
-SETTINGS = {"cluster.storage_nodes": 3, "storage.segment_max_age": "500ms",
-            "selection.path": [{"name": "jet", "streams": ["express", "physics"]}]}
-SMALL_DISK_SETTINGS = {**SETTINGS, "storage.reserved_space": "2MB", "storage.segment_size": "1MB",
-                       "fragments.mean_size": "10kB", "selection.accept_fraction": 0.4,
-                       "trigger.luminosity_block": "300ms"}
 LOSSY_SOURCE = create_fault("drop_fragments", "readout:2", at="0s", fraction=0.02)
-
-
-@pytest.fixture
-def start_transfer(cluster, tmp_path):
-    """Returns a function that starts `talvik transfer --follow ARGUMENTS`."""
-    processes = []
-
-    def start_process(*arguments):
-        with (tmp_path / f"transfer-{len(processes)}.txt").open("w") as output:
-            processes.append(subprocess.Popen(
-                [BINARY, "transfer", "--follow", "--config", cluster.config_path,
-                 *map(str, arguments)], stdout=output, stderr=output))
-        return processes[-1]
-
-    yield start_process
-    for process in processes:
-        process.kill()
-        process.wait()
-
-
-def take_run(cluster, event_count=300):
-    cluster.control("start", "--comment", "a test run")
-    cluster.wait_for_events(event_count)
-    stop_run(cluster)
-
-
-def read_report(cluster, *arguments):
-    return json.loads(cluster.call(*arguments, "--json").stdout)
 
 
 def sum_transferred_bytes(destination):
@@ -78,13 +45,6 @@ def check_each_event_once_in_each_stream(cluster, destination):
         assert is_member.any(), stream
         assert [stored.number for path in files for stored in talvik.Run(path, 1)] == (
             event[is_member].tolist()), stream
-
-
-def start_with_small_storage(cluster, settings, faults, capacity):
-    cluster.up(settings)  # The launcher refuses node directories without its cluster file.
-    cluster.down()
-    start_with_small_disks(cluster, settings, faults,
-                           {f"storage-{index}": capacity for index in range(3)})
 
 
 def test_store_five_times_the_capacity_with_transfer_and_storage_killed(
@@ -217,11 +177,6 @@ def test_prune_nothing_while_the_destination_cannot_be_written(cluster, tmp_path
     assert read_report(cluster, "summary", *remote)["runs"][0]["pruned_blocks"] == 0
     cluster.call(*prune)
     cluster.call("audit", tmp_path / "tier-0")
-
-
-def count_pruned_blocks(cluster):
-    summary = json.loads(request_from_active_manager(cluster, "/v1/runs/1/summary"))
-    return summary["pruned_blocks"]
 
 
 def test_take_over_the_work_of_an_instance_that_hangs(cluster, start_transfer, tmp_path):

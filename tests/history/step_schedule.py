@@ -99,7 +99,7 @@ class StepDrawer:
                                        duration_s=1)
         if run > 1 and self.random.random() < 0.2:
             steps += self.draw_command(self.random.uniform(0, duration), "prune",
-                                       run=self.random.randrange(1, run))
+                                       run=self.random.randrange(1, run), force=True)
         steps.sort(key=lambda row: row[0])
         return [(0, {"action": "start_run", "duration_s": duration}),
                 *((max(time, 0), step) for time, step in steps)]

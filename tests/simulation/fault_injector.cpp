@@ -229,8 +229,13 @@ void FaultInjector::prune_blocks(Duration duration) {
     const BlockPrune& prune = simulator_.draw_chance(0.7)
                                   ? prunes.back()
                                   : prunes[simulator_.get_random().draw_below(prunes.size())];
-    cluster_.submit_command(
-        {.kind = Command::kPruneBlocks, .run = prune.run, .pruned_blocks = prune});
+    cluster_.submit_command({.kind = Command::kPruneBlocks,
+                             .run = prune.run,
+                             .force = true,
+                             .pruned_blocks = prune,
+                             .recorded_blocks = {.block_count = prune.block_count,
+                                                 .end_event = prune.end_event,
+                                                 .prunable_end = prune.end_event}});
   };
   submit_prune();
   schedule_end(duration, submit_prune);
@@ -258,6 +263,7 @@ void FaultInjector::issue_command(Duration duration) {
     command.from_event = cluster_.get_run().decided_below + simulator_.get_random().draw_below(60);
     command.duration = simulator_.draw_duration(1ms, 500ms);
   }
+  command.force = command.is_deletion();
   command.run = 1 + simulator_.get_random().draw_below(2);
   cluster_.submit_command(command);
   if (command.kind == Command::kPause) submit_later({Command::kResume});

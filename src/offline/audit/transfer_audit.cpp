@@ -155,10 +155,11 @@ ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
   return expected;
 }
 
-VerifiedBlock verify_stream_files(const std::vector<StreamFilePointer>& files,
-                                  const ExpectedBlock& expected) {
+VerifiedBlock verify_stream_files(
+    const BlockManifest& manifest, const ExpectedBlock& expected,
+    const std::function<StreamFilePointer(const ManifestFile&)>& open_file) {
   BlockVerifier verifier(expected);
-  for (const StreamFilePointer& file : files) verifier.add_file(*file);
+  for (const ManifestFile& file : manifest.files) verifier.add_file(*open_file(file));
   return verifier.finish_block();
 }
 
@@ -171,10 +172,9 @@ VerifiedBlock verify_transferred_block(const RunDirectory& directory,
     throw std::runtime_error(directory.get_manifest_path(interval.luminosity_block).string() +
                              (manifest ? " differs from the ledger" : " is missing"));
   }
-  std::vector<StreamFilePointer> files;
-  for (const ManifestFile& file : manifest->files)
-    files.push_back(directory.open_file(*manifest, file));
-  return verify_stream_files(files, expected);
+  return verify_stream_files(*manifest, expected, [&](const ManifestFile& file) {
+    return directory.open_file(*manifest, file);
+  });
 }
 
 void audit_transferred_run(const Ledger& ledger, const RunIndex& run,

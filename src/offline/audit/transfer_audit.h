@@ -33,11 +33,13 @@ struct VerifiedBlock {
   uint64_t lost_count = 0;     ///< The events that the files declare as lost.
 };
 
-/// Reads every byte of `files`. Throws std::runtime_error unless there is one for each stream, and
-/// each kept event that is not declared as lost is once in each of its streams and in no other,
-/// with its outcome and exactly the fragments that the stream keeps.
-VerifiedBlock verify_stream_files(const std::vector<StreamFilePointer>& files,
-                                  const ExpectedBlock& expected);
+/// Reads every byte of the files of `manifest`, one at a time. Throws std::runtime_error unless
+/// there is one for each stream, and each kept event that is not declared as lost is once in each
+/// of its streams and in no other, with its outcome and exactly the fragments that the stream
+/// keeps.
+VerifiedBlock verify_stream_files(
+    const BlockManifest& manifest, const ExpectedBlock& expected,
+    const std::function<StreamFilePointer(const ManifestFile&)>& open_file);
 /// Likewise, for the files that the block's manifest lists.
 VerifiedBlock verify_transferred_block(const RunDirectory& directory,
                                        const ExpectedBlock& expected);

@@ -12,9 +12,21 @@ RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
         fmt::format("run={} is retired, and no storage node has its summary", run));
   }
   const bool lacks_quality = index && index->block_qualities.empty() && !ledger.is_retired(run);
+  if (!index && previous_run_.start.run == run) index = previous_run_;
+  if (!index) finish_previous_run(ledger, run - 1);
   if (!index || lacks_quality) index = build_index(ledger, run);
   ledger.set_retention(*index);
   return std::move(*index);
+}
+
+void RunIndexReader::finish_previous_run(const Ledger& ledger, RunNumber run) {
+  const std::vector<RunIndex>& runs = builder_.get_index().runs;
+  if (runs.empty() || runs.back().start.run != run || ledger.read_stored_summary(run)) return;
+  try {
+    previous_run_ = build_index(ledger, run);
+  } catch (const std::runtime_error&) {
+    // A lost file of one run must not keep the next from being read.
+  }
 }
 
 const RunIndex& RunIndexReader::build_index(const Ledger& ledger, RunNumber run) {

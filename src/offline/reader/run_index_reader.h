@@ -15,6 +15,9 @@ class RunIndexReader {
   const RunIndex& build_index(const Ledger& ledger, RunNumber run);
 
  private:
+  void finish_previous_run(const Ledger& ledger, RunNumber run);
+
+  RunIndex previous_run_;  ///< Serves until the storage nodes have written its summary.
   uint64_t first_file_ = 0;
   uint64_t next_sequence_ = 1;
   LedgerIndexBuilder builder_;

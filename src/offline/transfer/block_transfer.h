@@ -3,27 +3,27 @@
 #pragma once
 
 #include "offline/audit/transfer_audit.h"
-#include "offline/transfer/transfer.h"
+#include "offline/transfer/destination.h"
+#include "offline/transfer/destination_files.h"
 
 namespace talvik {
 
-struct TransferredBlock {
+struct JobResult {
   VerifiedBlock verified;
   bool was_written = false;
-  /// The batches with a lower first event hold no event of a later block.
-  EventNumber prunable_end = 0;
+  std::vector<FileStamp> files;  ///< Those that were verified, at all destinations.
 };
 
 /// Makes each of `directories` hold the block, synced and verified from the disk. It writes only
 /// where the block is absent or fails the verification.
-TransferredBlock transfer_block(const Dataset& source, const ExpectedBlock& expected,
-                                const std::vector<RunDirectory>& directories,
-                                const TransferOptions& options);
+JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
+                         const std::vector<ClaimedDirectory>& directories,
+                         const TransferOptions& options);
 
 /// Likewise for the ledger files and the trigger record of the stopped `run`, which it audits. Then
 /// marks the directories as complete.
-void transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run,
-                      uint32_t block_count, const std::vector<RunDirectory>& directories,
-                      const TransferOptions& options);
+JobResult transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run,
+                           uint32_t block_count, const std::vector<ClaimedDirectory>& directories,
+                           const TransferOptions& options);
 
 }  // namespace talvik

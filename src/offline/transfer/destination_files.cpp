@@ -2,9 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "base/paths.h"
+#include "offline/transfer/output_file.h"
 
 namespace talvik {
 namespace {
@@ -18,39 +20,64 @@ bool set_lock(const FileDescriptor& file, int16_t type, uint32_t index) {
   return false;
 }
 
+/// Uses a descriptor, because opening a file makes a network file system revalidate it.
+std::optional<FileStamp> read_stamp(const FileDescriptor& file, const fs::path& path) {
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) != 0) return std::nullopt;
+  return FileStamp{path, status.st_dev, status.st_size,
+                   std::chrono::seconds(status.st_mtim.tv_sec) + Duration(status.st_mtim.tv_nsec)};
+}
+
+void write_verified_text(const fs::path& path, std::string_view text) {
+  write_new_file(path, view_text(text));
+  evict_file(path);
+  if (read_file_if_exists(path) == text) return;
+  throw std::runtime_error(path.string() + " differs from the text that was just written to it");
+}
+
 }  // namespace
 
-void create_run_directory(const RunDirectory& directory, const RunIdentity& identity) {
-  const std::optional<RunIdentity> existing = directory.read_identity();
-  if (!existing) {
-    const PartialDirectory partial(directory,
-                                   fmt::format("identity-{:016x}", draw_system_random()));
-    partial.publish_text(directory.get_identity_path(), format_run_identity(identity));
-  } else if (existing->run_id != identity.run_id) {
-    throw InputError(fmt::format("{} holds run={} of another cluster; use another destination",
-                                 directory.get_path().string(), existing->run));
+// A rename onto a directory that is not empty fails on every file system, whereas some lack hard
+// links or RENAME_NOREPLACE, and O_EXCL would leave an empty file after a crash.
+void claim_file(const fs::path& path, std::string_view text) {
+  const fs::path parent = fs::absolute(path).parent_path();
+  if (read_file_if_exists(path).value_or("").empty()) {
+    const fs::path claim = path.string() + ".claim";
+    const PartialDirectory partial(parent, path.filename());
+    fs::create_directory(partial.get_path(claim));
+    write_verified_text(partial.get_path(claim) / "text", text);
+    sync_path(partial.get_path(claim));
+    const bool is_first = rename(partial.get_path(claim).c_str(), claim.c_str()) == 0;
+    check_system_call(is_first || errno == ENOTEMPTY || errno == EEXIST, claim.native());
+    sync_path(parent);
+    const std::optional<std::string> claimed_text = read_file_if_exists(claim / "text");
+    check_system_call(claimed_text.has_value(), claim.native());
+    partial.publish_text(path, claimed_text.value_or(""));
   }
-  // The process that created them may have died before it synced their names.
-  sync_path(directory.get_path().parent_path());
-  sync_path(directory.get_path());
+  // The process that created it may have died before it synced its name.
+  sync_path(parent);
 }
 
-void check_still_exists(const fs::path& path) {
-  if (fs::exists(path)) return;
-  throw std::runtime_error(path.string() +
-                           " has disappeared; check that the destination is mounted");
+bool FileStamp::is_current() const {
+  const auto now = read_stamp(FileDescriptor(open(path.c_str(), O_RDONLY | O_CLOEXEC)), path);
+  return now && now->device == device && now->size == size &&
+         now->modification_time == modification_time;
 }
 
-void create_marker(const fs::path& path) {
-  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, 0666));
-  check_system_call(file && fsync(file.get()) == 0, "create " + path.string());
-  sync_path(path.parent_path());
-}
-
-void evict_file(const fs::path& path) {
+FileStamp evict_file(const fs::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   check_system_call(file && fsync(file.get()) == 0, "fsync " + path.string());
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
+  return read_stamp(file, path).value_or(FileStamp{path});
+}
+
+std::vector<FileStamp> evict_files(const fs::path& directory) {
+  std::vector<FileStamp> stamps;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(
+           directory, fs::directory_options::follow_directory_symlink)) {
+    if (entry.is_regular_file()) stamps.push_back(evict_file(entry.path()));
+  }
+  return stamps;
 }
 
 std::string get_partial_block_name(uint32_t block) {
@@ -66,7 +93,10 @@ void remove_partial_directories(const RunDirectory& run, const std::string& pref
 }
 
 PartialDirectory::PartialDirectory(const RunDirectory& run, const std::string& name)
-    : path_(run.get_path() / "partial" / fmt::format("{}.{:016x}", name, draw_system_random())) {
+    : PartialDirectory(run.get_path() / "partial", name) {}
+
+PartialDirectory::PartialDirectory(const fs::path& parent, const std::string& name)
+    : path_(parent / fmt::format("{}.{:016x}", name, draw_system_random())) {
   create_durable_directories(path_.parent_path());
   fs::create_directory(path_);
 }
@@ -83,7 +113,7 @@ void PartialDirectory::publish_path(const fs::path& target) const {
 }
 
 void PartialDirectory::publish_text(const fs::path& target, std::string_view text) const {
-  replace_file(get_path(target), text);
+  write_verified_text(get_path(target), text);
   publish_path(target);
 }
 

@@ -5,19 +5,25 @@
 
 namespace talvik {
 
-/// Creates the directory with its `identity`, unless it has one. Throws InputError if it belongs to
-/// a run of another cluster.
-void create_run_directory(const RunDirectory& directory, const RunIdentity& identity);
+/// Gives `path` the contents `text`, durably, unless it has any. If several processes, on any
+/// hosts, call it at once, all leave it with the text of the same one.
+void claim_file(const std::filesystem::path& path, std::string_view text);
 
-/// Throws std::runtime_error unless `path` exists. A transfer must not continue into the empty
-/// mount point of a destination that was unmounted.
-void check_still_exists(const std::filesystem::path& path);
+/// The attributes of a file before its verification.
+struct FileStamp {
+  std::filesystem::path path;
+  uint64_t device = 0;
+  int64_t size = 0;
+  Duration modification_time{};
 
-/// Creates the empty file `path` durably, unless it exists.
-void create_marker(const std::filesystem::path& path);
+  /// False if the file has been changed or removed since.
+  bool is_current() const;
+};
 
 /// Syncs the file `path`, and evicts it from the page cache, so that a read comes from the disk.
-void evict_file(const std::filesystem::path& path);
+FileStamp evict_file(const std::filesystem::path& path);
+/// Does that for each file below `directory`.
+std::vector<FileStamp> evict_files(const std::filesystem::path& directory);
 
 /// The names of PartialDirectory objects.
 inline constexpr const char* kPartialRecordsName = "records";
@@ -31,6 +37,7 @@ void remove_partial_directories(const RunDirectory& run, const std::string& pref
 class PartialDirectory {
  public:
   PartialDirectory(const RunDirectory& run, const std::string& name);
+  PartialDirectory(const std::filesystem::path& parent, const std::string& name);
   PartialDirectory(const PartialDirectory&) = delete;
   PartialDirectory& operator=(const PartialDirectory&) = delete;
   ~PartialDirectory();

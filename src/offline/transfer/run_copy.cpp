@@ -5,11 +5,14 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/paths.h"
 #include "offline/audit/report.h"
 #include "offline/reader/ledger.h"
 #include "offline/reader/segment_reader.h"
 #include "offline/scan/parallel.h"
-#include "runtime/posix_disk.h"
+#include "offline/transfer/destination.h"
+#include "offline/transfer/destination_files.h"
+#include "offline/transfer/output_file.h"
 
 namespace talvik {
 namespace {
@@ -22,28 +25,28 @@ constexpr size_t kCopyThreadCount = 8;
 /// Writes the files of one node below the destination. Thread-safe.
 class NodeWriter {
  public:
-  explicit NodeWriter(const fs::path& directory) : disk_(create_file_system(directory)) {}
+  explicit NodeWriter(fs::path directory) : directory_(std::move(directory)) {}
 
   /// Creates `path` durably with the content that `fill` writes.
-  void write_file(const fs::path& path, const std::function<void(File&)>& fill) const {
-    disk_->create_directories(path.parent_path());
-    const std::unique_ptr<File> file = disk_->open_file(path);
-    fill(*file);
-    file->sync();
-    disk_->sync_directory(path.parent_path());
-    // The audit must read what the disk holds, not the page cache.
-    file->drop_cache();
+  void write_file(const fs::path& path, const std::function<void(OutputFile&)>& fill) const {
+    const fs::path parent = (directory_ / path).parent_path();
+    create_durable_directories(parent);
+    OutputFile file(directory_ / path);
+    fill(file);
+    file.finish_file();
+    sync_path(parent);
   }
 
   void write_bytes(const fs::path& path, ByteView content) const {
-    write_file(path, [&](File& file) { file.write(0, content); });
+    write_file(path, [&](OutputFile& file) { file.append_bytes(content); });
   }
 
  private:
-  std::unique_ptr<FileSystem> disk_;
+  fs::path directory_;
 };
 
 NodeWriter create_writer(const fs::path& destination, NodeId node) {
+  create_durable_directories(destination / get_node_directory_name(node));
   return NodeWriter(destination / get_node_directory_name(node));
 }
 
@@ -85,11 +88,11 @@ void copy_segments(const NodeFiles& node, RunNumber run, const NodeWriter& write
   run_in_parallel(segments.size(), kCopyThreadCount, [&] {
     return [&, buffer = ReadBuffer()](size_t index) mutable {
       const SegmentFile& segment = segments[index];
-      writer.write_file(get_segment_path(run, segment.name), [&](File& file) {
+      writer.write_file(get_segment_path(run, segment.name), [&](OutputFile& file) {
         for (uint64_t offset = 0; offset < segment.size; offset += kCopyChunkSize) {
           const auto chunk = buffer.allocate_bytes(std::min(kCopyChunkSize, segment.size - offset));
           node.read_segment(run, segment.name, offset, chunk);
-          file.write(offset, chunk);
+          file.append_bytes(chunk);
         }
       });
     };
@@ -124,6 +127,7 @@ void check_destination(const RunStart& run, const fs::path& destination) {
 
 void copy_run_records(const Dataset& source, const Ledger& ledger, RunNumber run,
                       const fs::path& destination) {
+  // Of two processes that found `destination` empty, only one can create this first file.
   NodeWriter(destination).write_bytes(kOnlyRunFile, view_text(fmt::format("{}\n", run)));
   copy_ledger(ledger, run,
               {create_writer(destination, {Role::kStorage, 0}),
@@ -147,8 +151,24 @@ nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run, const fs
     copy_run(source, ledger, run, destination);
   }
   check_destination(header.start, destination);
+  evict_files(destination);
   return create_report(destination,
                        {.runs = {run}, .allow_lost_trigger_record = allow_lost_trigger_record});
+}
+
+std::array<Command, 2> create_prune_commands(const fs::path& copy, RunNumber run) {
+  const Destination destination = create_destination(copy);
+  const RunIndex index = Ledger(open_data_directory(copy)).read_run_index(run);
+  const DeletionReceipt receipt{.run = run,
+                                .run_id = compute_run_id(index.start),
+                                .destinations = {destination.id},
+                                .end_block = static_cast<uint32_t>(index.luminosity_blocks.size()),
+                                .event_count = index.counts.accepted + index.counts.incomplete};
+  return {destination.create_add_command(),
+          Command{.kind = Command::kPrune,
+                  .run = run,
+                  .comment = "verified copy in " + fs::absolute(copy).string(),
+                  .receipt = receipt}};
 }
 
 }  // namespace talvik

@@ -3,6 +3,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "offline/reader/ledger.h"
+#include "wire/command.h"
 
 namespace talvik {
 
@@ -18,5 +19,8 @@ void copy_run_records(const Dataset& source, const Ledger& ledger, RunNumber run
 nlohmann::json copy_and_audit_run(const Dataset& source, RunNumber run,
                                   const std::filesystem::path& destination,
                                   bool allow_lost_trigger_record = false);
+
+/// Returns the commands that prune `run`, whose `copy` has just passed the audit.
+std::array<Command, 2> create_prune_commands(const std::filesystem::path& copy, RunNumber run);
 
 }  // namespace talvik

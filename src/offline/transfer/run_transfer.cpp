@@ -10,7 +10,9 @@ constexpr uint32_t kMaxRetryDoublings = 4;
 constexpr Duration kMinLockTimeout = 15s;
 /// The lock timeout grows by this multiple of the longest job, so that slow work is not repeated.
 constexpr int kLockTimeoutFactor = 2;
-constexpr const char* kDestinationMarker = ".talvik-destination";
+/// A verification justifies a deletion for this long, plus the duration of the longest job.
+constexpr Duration kReceiptLifetime = 10s;
+constexpr Duration kReportRetryInterval = 10s;
 constexpr size_t kMaxCommentSize = 500;
 
 }  // namespace
@@ -63,7 +65,9 @@ RunTransfer::Status RunTransfer::advance_stages(bool is_oldest) {
   is_run_pruned_ |= is_pruned;
   if (!locks_) open_directories();
   if (is_pruning_) prune_blocks();
-  if (!advance_blocks()) return kUnfinished;
+  const bool are_blocks_done = advance_blocks();
+  if (options_.follow && !options_.prune) report_progress();
+  if (!are_blocks_done) return kUnfinished;
   if (!jobs_.empty()) return kFailed;
   if (index_->state == RunState::kStopped) return finish_run(is_oldest);
   if (options_.follow) return kUnfinished;
@@ -81,21 +85,48 @@ void RunTransfer::update_index() {
   }
 }
 
+bool RunTransfer::check_pruned_blocks(const ClaimedDirectory& directory) const {
+  const Destination& destination = directory.get_destination();
+  const std::optional<RunIdentity> claim = directory.read_claim();
+  const auto* recorded = context_.ledger->get_summary().destinations.find_by_id(destination.id);
+  const bool has_receipt =
+      recorded != nullptr && intersects(recorded->runs, {run_, run_ + uint64_t{1}});
+  if (has_receipt && !claim && !options_.is_new_destination) {
+    throw std::runtime_error(fmt::format(
+        "run={} was pruned to {}, but {} has disappeared{}", run_, destination.path.string(),
+        directory.get_identity_path().string(), kNewDestinationAdvice));
+  }
+  // The files of a receipt may have moved on, to tape for example.
+  const uint32_t first_block = claim ? claim->first_block : pruned_count_;
+  uint32_t absent_end = has_receipt ? first_block : std::max(first_block, pruned_count_);
+  while (absent_end > first_block &&
+         std::filesystem::exists(directory.get_manifest_path(absent_end - 1))) {
+    --absent_end;
+  }
+  if (absent_end > 0) {
+    options_.print_progress(
+        fmt::format("run={}: the luminosity blocks below {} were pruned earlier, and are not at {}",
+                    run_, absent_end, destination.path.string()));
+  }
+  return absent_end == (claim ? first_block : 0);
+}
+
 void RunTransfer::open_directories() {
   directories_.clear();
-  for (const std::filesystem::path& destination : options_.destinations) {
-    if (context_.has_marked_destinations) check_still_exists(destination / kDestinationMarker);
-    create_run_directory(directories_.emplace_back(destination, run_),
-                         {run_, compute_run_id(index_->start), pruned_count_});
-    if (!context_.has_marked_destinations) create_marker(destination / kDestinationMarker);
-    const std::optional<RunIdentity> identity = directories_.back().read_identity();
-    if (identity && identity->first_block > 0) {
-      options_.print_progress(fmt::format(
-          "run={}: the luminosity blocks below {} were pruned earlier, and are not at {}", run_,
-          identity->first_block, destination.string()));
-    }
+  bool has_pruned_blocks = false;
+  for (const Destination& destination : context_.destinations) {
+    has_pruned_blocks |= check_pruned_blocks(directories_.emplace_back(destination, index_->start));
   }
-  context_.has_marked_destinations = true;
+  if (is_pruning_ && !is_run_pruned_ && !has_pruned_blocks && !options_.is_new_destination) {
+    throw std::runtime_error(fmt::format(
+        "run={} is partly pruned to another destination; check that the destination is mounted{}",
+        run_, kNewDestinationAdvice));
+  }
+  for (const ClaimedDirectory& directory : directories_) {
+    directory.claim_directory(pruned_count_);
+    const std::vector<uint32_t> blocks = directory.list_blocks();
+    if (!blocks.empty()) preexisting_end_ = std::max(preexisting_end_, blocks.back() + 1);
+  }
   next_block_ = pruned_count_;
   locks_.emplace(directories_.front());
 }
@@ -124,19 +155,20 @@ bool RunTransfer::claim_job(uint32_t lock_index, Job& job) const {
 }
 
 void RunTransfer::start_job(Job& job, std::vector<std::string> partial_prefixes,
-                            std::function<TransferredBlock()> work) {
+                            std::function<JobResult()> work) {
   job.has_ended = false;
   job.start_time = get_monotonic_time();
   if (!job.holds_lock) partial_prefixes.clear();
   job.future = std::async(std::launch::async, [this, &job, prefixes = std::move(partial_prefixes),
                                                work = std::move(work)] {
-    std::packaged_task<TransferredBlock()> task([&] {
+    std::packaged_task<JobResult()> task([&] {
       for (const RunDirectory& directory : directories_) {
         for (const std::string& prefix : prefixes) remove_partial_directories(directory, prefix);
       }
       return work();
     });
     task();
+    job.end_time = get_monotonic_time();
     job.has_ended = true;
     context_.notify_job_end();
     return task.get_future().get();
@@ -151,7 +183,7 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
     job.result = job.future.get();
     if (lock_index != kRecordsLockIndex) {
       context_.longest_job_duration =
-          std::max(context_.longest_job_duration, get_monotonic_time() - job.start_time);
+          std::max(context_.longest_job_duration, job.end_time - job.start_time);
     }
   } catch (const std::runtime_error& error) {
     options_.print_error(error.what());
@@ -161,8 +193,10 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
   }
   if (!job.result || !is_pruning_ || lock_index == kRecordsLockIndex) locks_->unlock(lock_index);
   if (!job.result) return;
-  if (lock_index == kRecordsLockIndex)
+  if (lock_index == kRecordsLockIndex) {
+    if (std::exchange(is_complete_, true)) return;
     return options_.print_progress(fmt::format("run={} is complete", run_));
+  }
   const VerifiedBlock& verified = job.result->verified;
   options_.print_progress(
       fmt::format("run={} luminosity_block={} is {}: events={} lost_events={} bytes={}", run_,
@@ -182,7 +216,8 @@ bool RunTransfer::advance_blocks() {
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     auto& [block, job] = *entry;
     if (!job.future.valid() &&
-        (block < pruned_count_ || (!is_pruning_ && (job.result || has_manifests(block))))) {
+        (block < pruned_count_ ||
+         (!is_pruning_ && (job.result || (block >= preexisting_end_ && has_manifests(block)))))) {
       if (!job.result && !has_manifests(block)) {
         options_.print_error(
             fmt::format("run={} luminosity_block={} was pruned by another process, and is not at "
@@ -215,25 +250,53 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
             });
 }
 
+void RunTransfer::discard_stale_result(Job& job) const {
+  if (job.result &&
+      (get_monotonic_time() - job.end_time > kReceiptLifetime + context_.longest_job_duration ||
+       !std::ranges::all_of(job.result->files, &FileStamp::is_current))) {
+    job.result.reset();
+  }
+}
+
+void RunTransfer::report_progress() {
+  const uint32_t block_count = jobs_.empty() ? next_block_ : jobs_.begin()->first;
+  const bool is_last = jobs_.empty() && index_->state == RunState::kStopped;
+  if (block_count <= reported_count_ || !options_.try_command ||
+      (!is_last && get_monotonic_time() < report_time_)) {
+    return;
+  }
+  if (options_.try_command(
+          {.kind = Command::kRecordTransfer, .run = run_, .pruned_blocks = {run_, block_count}})) {
+    reported_count_ = block_count;
+  } else {
+    report_time_ = get_monotonic_time() + kReportRetryInterval;
+  }
+}
+
 void RunTransfer::prune_blocks() {
+  DeletionReceipt receipt = create_receipt();
   BlockPrune prune{run_, pruned_count_};
   std::string obstacle;
   for (; jobs_.contains(prune.block_count); ++prune.block_count) {
-    const Job& job = jobs_.at(prune.block_count);
+    Job& job = jobs_.at(prune.block_count);
+    discard_stale_result(job);
     if (job.retry_time == kNever) obstacle = "its transfer failed";
     if (!job.result) break;
-    const uint64_t reduced_count = job.result->verified.reduced_count;
+    const auto& [event_count, size_bytes, reduced_count, lost_count] = job.result->verified;
     if (reduced_count > 0 && !options_.drop_raw_data) {
       obstacle = fmt::format(
           "{} of its events are whole in no stream; --drop-raw-data allows their deletion",
           reduced_count);
       break;
     }
-    prune.end_event = job.result->prunable_end;
+    prune.end_event = index_->luminosity_blocks.at(prune.block_count).interval.end_event;
+    receipt.event_count += event_count + lost_count;
+    receipt.size_bytes += size_bytes;
     prune.drops_raw_data |= reduced_count > 0;
   }
   if (prune.block_count > pruned_count_) {
-    submit_command({.kind = Command::kPruneBlocks, .pruned_blocks = prune});
+    receipt.end_block = prune.block_count;
+    submit_deletion({.kind = Command::kPruneBlocks, .pruned_blocks = prune, .receipt = receipt});
     pruned_count_ = prune.block_count;
     options_.print_progress(
         fmt::format("run={} is pruned below luminosity_block={}", run_, pruned_count_));
@@ -248,24 +311,27 @@ void RunTransfer::stop_pruning(const std::string& reason) {
   has_failed_ = true;
 }
 
-RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
-  if (!is_pruning_ && std::ranges::all_of(directories_, [](const RunDirectory& directory) {
-        return directory.read_block_count().has_value();
-      })) {
-    return has_failed_ ? kFailed : kFinished;
-  }
+bool RunTransfer::verify_records() {
+  discard_stale_result(records_job_);
   if (claim_job(kRecordsLockIndex, records_job_)) {
     start_job(records_job_, {kPartialRecordsName, kPartialBlockPrefix},
               [this, options = options_, source = context_.source, ledger = context_.ledger,
                count = index_->luminosity_blocks.size()] {
-                transfer_records(source, *ledger, run_, count, directories_, options);
-                return TransferredBlock{};
+                return transfer_records(source, *ledger, run_, count, directories_, options);
               });
   }
-  if (!records_job_.result) return records_job_.retry_time == kNever ? kFailed : kUnfinished;
+  return records_job_.result.has_value();
+}
+
+RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
+  const auto get_records_status = [this] {
+    return records_job_.retry_time == kNever ? kFailed : kUnfinished;
+  };
+  const bool must_prune = is_pruning_ && !is_run_pruned_;
+  if ((!is_complete_ || must_prune) && !verify_records()) return get_records_status();
   if (has_failed_) return kFailed;
-  if (is_pruning_ && !is_run_pruned_) {
-    submit_command({.kind = Command::kPrune});
+  if (must_prune) {
+    submit_deletion({.kind = Command::kPrune, .receipt = create_receipt()});
     is_run_pruned_ = true;
     options_.print_progress(fmt::format("run={} is pruned", run_));
   }
@@ -274,12 +340,22 @@ RunTransfer::Status RunTransfer::finish_run(bool is_oldest) {
   if (run_ == summary.run)
     return options_.follow && run_ < options_.last_run ? kUnfinished : kFinished;
   if (!is_oldest) return kUnfinished;
-  submit_command({.kind = Command::kRetireRun});
+  if (!verify_records()) return get_records_status();
+  submit_deletion({.kind = Command::kRetireRun, .receipt = create_receipt()});
   options_.print_progress(fmt::format("run={} is retired", run_));
   return kFinished;
 }
 
-void RunTransfer::submit_command(Command command) const {
+DeletionReceipt RunTransfer::create_receipt() const {
+  DeletionReceipt receipt{run_, compute_run_id(index_->start), {}, pruned_count_, pruned_count_};
+  for (const Destination& destination : context_.destinations) {
+    receipt.destinations.push_back(destination.id);
+  }
+  return receipt;
+}
+
+void RunTransfer::submit_deletion(Command command) const {
+  for (const ClaimedDirectory& directory : directories_) directory.check_claim();
   command.run = run_;
   command.comment = command.kind == Command::kRetireRun ? "records verified at" : "verified at";
   for (const std::filesystem::path& destination : options_.destinations) {

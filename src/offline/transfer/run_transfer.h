@@ -5,7 +5,6 @@
 
 #include "offline/reader/run_index_reader.h"
 #include "offline/transfer/block_transfer.h"
-#include "offline/transfer/destination_files.h"
 
 namespace talvik {
 
@@ -17,8 +16,8 @@ struct TransferContext {
   TransferOptions options;
   std::shared_ptr<const Ledger> ledger;
   size_t running_job_count = 0;
-  bool has_marked_destinations = false;
-  Duration longest_job_duration{};  ///< Of the blocks that succeeded.
+  std::vector<Destination> destinations;  ///< Empty until they are checked and recorded.
+  Duration longest_job_duration{};        ///< Of the blocks that succeeded.
 
   std::mutex mutex;
   std::condition_variable job_end;
@@ -48,14 +47,15 @@ class RunTransfer {
 
  private:
   struct Job {
-    std::future<TransferredBlock> future;
+    std::future<JobResult> future;
     std::atomic<bool> has_ended = false;
-    std::optional<TransferredBlock> result;
+    std::optional<JobResult> result;
     Time retry_time;  ///< kNever after a failure that is not repeated.
     uint32_t failure_count = 0;
     bool holds_lock = false;
     std::optional<Time> lock_refusal_time;  ///< Since when another process has had its lock.
     Time start_time;
+    Time end_time;  ///< Valid once `has_ended` is set.
     ~Job() {
       if (future.valid()) future.wait();
     }
@@ -64,9 +64,11 @@ class RunTransfer {
   Status advance_stages(bool is_oldest);
   void update_index();
   void open_directories();
+  /// Returns true if `directory` has received the blocks that are pruned so far.
+  bool check_pruned_blocks(const ClaimedDirectory& directory) const;
   /// A job that holds its lock first removes the partial directories with `partial_prefixes`.
   void start_job(Job& job, std::vector<std::string> partial_prefixes,
-                 std::function<TransferredBlock()> work);
+                 std::function<JobResult()> work);
   /// Returns true if `job` must start now.
   bool claim_job(uint32_t lock_index, Job& job) const;
   void collect_job(uint32_t lock_index, Job& job);
@@ -74,10 +76,17 @@ class RunTransfer {
   /// Returns true if no block that is closed so far needs a further job.
   bool advance_blocks();
   void start_block_job(uint32_t block, Job& job);
+  /// Discards the result of `job`, so that it runs again, if that is too old to justify a deletion
+  /// or its files have changed.
+  void discard_stale_result(Job& job) const;
   void prune_blocks();
+  void report_progress();
   void stop_pruning(const std::string& reason);
   Status finish_run(bool is_oldest);
-  void submit_command(Command command) const;
+  /// Returns true if the records have a fresh result. Otherwise sees to it that their job runs.
+  bool verify_records();
+  DeletionReceipt create_receipt() const;
+  void submit_deletion(Command command) const;
 
   TransferContext& context_;
   const TransferOptions& options_;
@@ -89,11 +98,16 @@ class RunTransfer {
   RunIndexReader index_reader_;
   RunIndex stopped_index_;
   const RunIndex* index_ = nullptr;  ///< `stopped_index_`, or that of `index_reader_`.
-  std::vector<RunDirectory> directories_;
+  std::vector<ClaimedDirectory> directories_;
   std::optional<WorkLocks> locks_;
 
   uint32_t pruned_count_ = 0;
+  uint32_t reported_count_ = 0;  ///< Of the last TransferProgress.
+  Time report_time_;             ///< The earliest time of the next one.
+  /// The later blocks had no manifest at first, so whoever publishes one has just verified it.
+  uint32_t preexisting_end_ = 0;
   bool is_run_pruned_ = false;
+  bool is_complete_ = false;      ///< The records have been verified at least once.
   uint32_t next_block_ = 0;       ///< Each lower one is finished, or in `jobs_`.
   std::map<uint32_t, Job> jobs_;  ///< By luminosity block.
   Job records_job_;

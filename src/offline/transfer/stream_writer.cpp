@@ -1,8 +1,5 @@
 #include "offline/transfer/stream_writer.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
 #include "base/assert.h"
 
 namespace talvik {
@@ -10,21 +7,15 @@ namespace {
 
 /// Smaller pieces are collected into writes of this size.
 constexpr size_t kBufferSize = 256 << 10;
-/// Write-back starts after this much, so that it overlaps with the reading of further events.
-constexpr uint64_t kWriteBackSize = 8 << 20;
 
 }  // namespace
 
 StreamWriter::StreamWriter(const std::vector<std::filesystem::path>& paths,
                            const StreamFileHeader& header)
-    : kept_sources_(TriggerPaths(header.description.menus.menu)
+    : outputs_(paths.begin(), paths.end()),
+      kept_sources_(TriggerPaths(header.description.menus.menu)
                         .get_kept_sources(header.stream, header.description.start.source_count)),
       totals_{header.stream} {
-  for (const std::filesystem::path& path : paths) {
-    FileDescriptor file(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666));
-    check_system_call(static_cast<bool>(file), "create " + path.string());
-    outputs_.push_back({std::move(file), "write " + path.string()});
-  }
   Bytes record;
   append_record(record, kStreamHeaderFormat, encode(header));
   append_padded(record);
@@ -62,9 +53,7 @@ ManifestFile StreamWriter::finish_file(std::vector<EventNumber> lost_events) {
   append_record(records, kStreamTrailerFormat, view_object(totals_.size));
   append_bytes(records);
   write_bytes(buffer_);
-  // Only this descriptor is certain to learn of a failed write-back.
-  for (const Output& output : outputs_)
-    check_system_call(fsync(output.file.get()) == 0, output.operation);
+  for (OutputFile& output : outputs_) output.finish_file();
   totals_.event_count = index_.entries.size();
   return totals_;
 }
@@ -87,20 +76,7 @@ void StreamWriter::append_bytes(ByteView bytes) {
 }
 
 void StreamWriter::write_bytes(ByteView bytes) {
-  for (const Output& output : outputs_) {
-    for (ByteView rest = bytes; !rest.empty();) {
-      const ssize_t count = write(output.file.get(), rest.data(), rest.size());
-      check_system_call(count > 0 || errno == EINTR, output.operation);
-      rest = rest.subspan(std::max<ssize_t>(count, 0));
-    }
-  }
-  written_size_ += bytes.size();
-  for (; submitted_size_ + kWriteBackSize <= written_size_; submitted_size_ += kWriteBackSize) {
-    for (const Output& output : outputs_) {
-      sync_file_range(output.file.get(), static_cast<off_t>(submitted_size_), kWriteBackSize,
-                      SYNC_FILE_RANGE_WRITE);
-    }
-  }
+  for (OutputFile& output : outputs_) output.append_bytes(bytes);
 }
 
 }  // namespace talvik

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <nlohmann/json.hpp>
+
+#include "offline/audit/report.h"
 #include "offline/transfer/durable_destination.h"
 #include "offline/transfer/run_transfer.h"
 
@@ -31,14 +34,17 @@ class Transfer {
       poll_ledger();
       if (last_run_ == next_run_) context_.ledger->check_run_exists(last_run_);
       last_run_ = std::min(last_run_, context_.ledger->get_summary().run);
+      if (!context_.try_step([this] { add_destinations(); })) return false;
     }
     while (next_run_ <= last_run_ || !runs_.empty()) {
-      if (get_monotonic_time() >= next_poll_time_ &&
-          !context_.try_step([this] { poll_ledger(); })) {
+      if (get_monotonic_time() >= next_poll_time_ && !context_.try_step([this] {
+            poll_ledger();
+            add_destinations();
+          })) {
         if (!context_.options.follow) return false;
         next_poll_time_ = get_monotonic_time() + kTransferRetryInterval;
       }
-      if (!context_.ledger || !advance_runs()) context_.wait_for_job(next_poll_time_);
+      if (context_.destinations.empty() || !advance_runs()) context_.wait_for_job(next_poll_time_);
     }
     return !has_failed_ && context_.try_step([this] { check_requested_run(); });
   }
@@ -50,10 +56,43 @@ class Transfer {
     const RunNumber run = options.first_run;
     if (run != options.last_run || !context_.ledger->get_summary().is_pruned(run)) return;
     for (const std::filesystem::path& destination : options.destinations) {
-      if (RunDirectory(destination, run).read_block_count()) continue;
-      throw std::runtime_error(fmt::format("run={} is already pruned, and is not complete at {}",
-                                           run, destination.string()));
+      if (!RunDirectory(destination, run).read_block_count()) {
+        throw std::runtime_error(fmt::format("run={} is already pruned, and is not complete at {}",
+                                             run, destination.string()));
+      }
+      if (options.prune) continue;
+      const nlohmann::json errors =
+          create_destination_report(
+              destination, {.runs = {run},
+                            .rejected_sample_size = 0,
+                            .allow_lost_trigger_record = options.allow_lost_trigger_record})
+              .at("audit")
+              .at("errors");
+      if (errors.empty()) continue;
+      throw std::runtime_error(fmt::format("run={} is already pruned, so it cannot be repaired: {}",
+                                           run, errors[0].get<std::string>()));
     }
+  }
+
+  /// A single pass without pruning leaves the ledger unchanged, and needs no manager.
+  void add_destinations() {
+    if (!context_.destinations.empty()) return;
+    const TransferOptions& options = context_.options;
+    std::vector<Destination> destinations =
+        open_destinations(options, context_.ledger->get_summary().destinations);
+    for (const Destination& destination : destinations) {
+      Command command = destination.create_add_command();
+      command.force = options.is_new_destination;
+      if (options.follow) {
+        command.destination.followed_runs = {options.first_run, options.last_run + uint64_t{1}};
+      }
+      if (options.prune || (options.is_new_destination && options.has_cluster_file)) {
+        options.submit_command(command);
+      } else if (options.follow && options.try_command) {
+        options.try_command(command);
+      }
+    }
+    context_.destinations = std::move(destinations);
   }
 
   void poll_ledger() {

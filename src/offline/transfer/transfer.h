@@ -9,6 +9,9 @@
 
 namespace talvik {
 
+inline constexpr const char* kNewDestinationAdvice =
+    ". If it was replaced or emptied on purpose, transfer once with --new-destination";
+
 struct TransferOptions {
   std::vector<std::filesystem::path> destinations;
   RunNumber first_run = 1;
@@ -24,6 +27,8 @@ struct TransferOptions {
   bool is_redundant = false;  ///< One destination suffices for `prune`.
   bool drop_raw_data = false;
   bool retire = false;
+  /// Accepts destinations that lack the identity or the runs that the ledger records for them.
+  bool is_new_destination = false;
   bool allow_lost_events = false;
   bool allow_lost_trigger_record = false;                  ///< See ReportOptions.
   std::vector<std::filesystem::path> cluster_directories;  ///< See check_durable_destination.
@@ -35,7 +40,9 @@ struct TransferOptions {
 
   /// Returns once the command is committed, or throws std::runtime_error.
   std::function<void(const Command&)> submit_command;
-  std::function<void(const std::string&)> print_progress;
+  /// Optional. For a command that only informs the cluster. Returns true if it is committed.
+  std::function<bool(const Command&)> try_command;
+  std::function<void(const std::string&)> print_progress;  ///< Called on several threads.
   std::function<void(const std::string&)> print_error;
 };
 

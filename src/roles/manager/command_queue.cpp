@@ -156,6 +156,8 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
     case Command::kPrune:
     case Command::kPruneBlocks:
     case Command::kRetireRun:
+    case Command::kAddDestination:
+    case Command::kRecordTransfer:
       return translate_retention_command(command, ledger_);
   }
   return "the command is unknown";

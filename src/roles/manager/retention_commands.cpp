@@ -3,33 +3,106 @@
 #include <fmt/core.h>
 
 namespace talvik {
+namespace {
 
-std::variant<std::vector<LedgerRecord>, std::string> translate_retention_command(
-    const Command& command, const LedgerState& ledger) {
-  using Records = std::vector<LedgerRecord>;
-  const RunNumber run = command.run;
-  if (command.kind == Command::kPruneBlocks) {
-    BlockPrune prune = command.pruned_blocks;
-    prune.run = run;
-    if (run == 0 || run > ledger.run) return "the run has not started";
-    if (run == ledger.run && (prune.block_count > ledger.luminosity.luminosity_block ||
-                              prune.end_event > ledger.luminosity.end_event)) {
-      return fmt::format("only {} luminosity blocks, with the events below {}, are closed",
-                         ledger.luminosity.luminosity_block, ledger.luminosity.end_event);
+using Records = std::vector<LedgerRecord>;
+using Translation = std::variant<Records, std::string>;
+
+bool is_pruned(const LedgerState& ledger, RunNumber run) {
+  return intersects(ledger.pruned_runs, {run, run + uint64_t{1}});
+}
+
+Translation translate_destination(const Command& command, const LedgerState& ledger) {
+  for (const std::string& path : command.destination.paths) {
+    const DestinationTable::Destination* known = ledger.destinations.find_by_path(path);
+    if (known != nullptr && known->id != command.destination.id && !command.force) {
+      return fmt::format("{} is the destination {}; check that it is mounted", path,
+                         format_destination_id(known->id));
     }
-    return Records{prune};
   }
-  if (run == 0 || run > ledger.run || (run == ledger.run && ledger.is_run_open())) {
-    return "it is not a stopped run";
+  return Records{command.destination};
+}
+
+Translation translate_block_prune(const Command& command) {
+  const RecordedBlocks& recorded = command.recorded_blocks;
+  BlockPrune prune = command.pruned_blocks;
+  if (prune.block_count > recorded.block_count) {
+    return fmt::format("only {} luminosity blocks are closed", recorded.block_count);
   }
+  if (prune.end_event > recorded.end_event) {
+    return fmt::format("end_event={} is beyond its first {} luminosity blocks, which end at {}",
+                       prune.end_event, prune.block_count, recorded.end_event);
+  }
+  prune.run = command.run;
+  prune.end_event = std::min(prune.end_event, recorded.prunable_end);
+  return Records{prune};
+}
+
+Translation translate_deletion(const Command& command, const LedgerState& ledger) {
+  const RunNumber run = command.run;
+  if (command.kind == Command::kPruneBlocks) return translate_block_prune(command);
+  if (run == ledger.run && ledger.is_run_open()) return "it is not a stopped run";
   if (command.kind == Command::kPrune) return Records{RunPrune{run}};
   if (run <= ledger.last_retired_run) return Records{};
   if (run == ledger.run) return "it is the last run";
   if (run > ledger.last_retired_run + 1) {
     return fmt::format("run {} is not retired", ledger.last_retired_run + 1);
   }
-  if (!intersects(ledger.pruned_runs, {run, run + uint64_t{1}})) return "it is not pruned";
+  if (!is_pruned(ledger, run)) return "it is not pruned";
   return Records{RunRetirement{run}};
+}
+
+/// Returns why `receipt` does not justify `command`, or an empty string.
+std::string find_receipt_defect(const DeletionReceipt& receipt, const Command& command,
+                                const LedgerState& ledger) {
+  const RecordedBlocks& recorded = command.recorded_blocks;
+  if (receipt.run_id != recorded.run_id) {
+    return fmt::format("has run_id={}; expected {}", receipt.run_id, recorded.run_id);
+  }
+  if (receipt.destinations.empty()) return "names no destination";
+  for (const DestinationId id : receipt.destinations) {
+    if (ledger.destinations.find_by_id(id) != nullptr) continue;
+    return fmt::format("names the destination {}, which is not in the ledger",
+                       format_destination_id(id));
+  }
+  // The archive may lack the latest prunes, and `ledger` those of an earlier release.
+  const uint32_t pruned_count =
+      is_pruned(ledger, command.run)
+          ? recorded.block_count
+          : std::max(recorded.pruned_count,
+                     get_block_prune(ledger.block_prunes, command.run).block_count);
+  const uint32_t end_block = command.kind == Command::kPruneBlocks
+                                 ? command.pruned_blocks.block_count
+                                 : recorded.block_count;
+  if (receipt.first_block > pruned_count || receipt.end_block != end_block) {
+    return fmt::format("has first_block={} end_block={}; expected {} and {}", receipt.first_block,
+                       receipt.end_block, pruned_count, end_block);
+  }
+  if (receipt.event_count == recorded.event_count) return {};
+  return fmt::format("has event_count={}, but those luminosity blocks have {} kept events",
+                     receipt.event_count, recorded.event_count);
+}
+
+}  // namespace
+
+Translation translate_retention_command(const Command& command, const LedgerState& ledger) {
+  if (command.kind == Command::kAddDestination) return translate_destination(command, ledger);
+  if (command.run == 0 || command.run > ledger.run) return "the run has not started";
+  if (command.kind == Command::kRecordTransfer) {
+    return Records{TransferProgress{command.run, command.pruned_blocks.block_count}};
+  }
+  Translation translation = translate_deletion(command, ledger);
+  auto* records = std::get_if<Records>(&translation);
+  if (records == nullptr || records->empty()) return translation;
+  if (!command.receipt) {
+    if (command.force) return translation;
+    return "it has no receipt of a verified copy. Use `talvik transfer --prune`, or set force to "
+           "delete the only copies";
+  }
+  const std::string defect = find_receipt_defect(*command.receipt, command, ledger);
+  if (!defect.empty()) return "the receipt " + defect;
+  records->emplace_back(*command.receipt);
+  return translation;
 }
 
 RunCheckpoint create_run_checkpoint(LedgerState ledger) {

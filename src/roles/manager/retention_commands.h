@@ -6,7 +6,8 @@
 
 namespace talvik {
 
-/// Returns the record of a kPrune, kPruneBlocks or kRetireRun command, or the reason to refuse it.
+/// Returns the records of a deletion, kAddDestination or kRecordTransfer, or the reason to refuse
+/// it.
 std::variant<std::vector<LedgerRecord>, std::string> translate_retention_command(
     const Command& command, const LedgerState& ledger);
 

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
+#include "offline/query/recorded_blocks.h"
 #include "service/control/status_summary.h"
 #include "service/http/client.h"
 #include "service/http/server.h"
@@ -136,6 +137,27 @@ json query_run_latency(const Config& config, const ClusterStatus& status, RunNum
       query_archive(config, status, fmt::format("/v1/runs/{}/latency", run), {}, indices);
   if (!latency) throw_unknown_run(status, run);
   return std::move(*latency);
+}
+
+RecordedBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
+                                     const Command& command) {
+  const bool is_open = command.run == status.run && is_run_in_progress(status);
+  const uint32_t end_block =
+      command.kind == Command::kPruneBlocks ? command.pruned_blocks.block_count : UINT32_MAX;
+  // A forced deletion of a whole run must work although its ledger files are lost.
+  if (command.run > status.run || (!command.receipt && command.kind != Command::kPruneBlocks))
+    return {};
+  if (is_open && end_block > status.luminosity_block_count) {
+    return {.block_count = status.luminosity_block_count};
+  }
+  // A closed block never changes, and a full disk cannot archive the latest entries.
+  status.sequence = 0;
+  const std::optional<json> answer = query_archive(
+      config, status, fmt::format("/v1/runs/{}/recorded-blocks", command.run),
+      {{"first_block", std::to_string(command.receipt ? command.receipt->first_block : 0)},
+       {"end_block", std::to_string(end_block)}});
+  if (!answer) throw_unknown_run(status, command.run);
+  return decode_recorded_blocks(*answer);
 }
 
 json forward_shift_query(const Config& config, const ClusterStatus& status, const std::string& path,

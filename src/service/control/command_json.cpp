@@ -11,6 +11,8 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxNameLength = 256;
+constexpr size_t kMaxPathLength = 4096;
+constexpr size_t kMaxListLength = 64;
 constexpr double kMaxDurationSeconds = 366 * 86400;
 
 /// Removes the members that it reads, so that those left over can be reported.
@@ -42,6 +44,14 @@ class MemberReader {
     throw InputError(fmt::format("{} must be an array of at most {} elements", key, max_size));
   }
 
+  std::vector<std::string> take_texts(const char* key, size_t max_length) {
+    std::vector<std::string> texts;
+    for (const json& element : take_array(key, kMaxListLength)) {
+      texts.push_back(MemberReader(json::object({{key, element}}), key).take_text(key, max_length));
+    }
+    return texts;
+  }
+
   bool take_flag(const char* key) {
     const json value = take_member(key);
     if (value.is_null() || value.is_boolean()) return value == true;
@@ -68,13 +78,13 @@ class MemberReader {
         fmt::format("command {} has no member \"{}\"", command_name, object_.begin().key()));
   }
 
- private:
   json take_member(const std::string& key) {
     json value = std::move(object_[key]);
     object_.erase(key);
     return value;
   }
 
+ private:
   json object_;
 };
 
@@ -138,6 +148,33 @@ Notice decode_notice(json object) {
       .message = reader.take_text("message", kMaxCommentLength)};
 }
 
+DestinationId decode_destination_id(const std::string& text) {
+  if (const std::optional<DestinationId> id = parse_destination_id(text)) return *id;
+  throw InputError(fmt::format("destination=\"{}\" is not 16 hexadecimal digits", text));
+}
+
+json encode_receipt(const DeletionReceipt& receipt) {
+  std::vector<std::string> destinations(receipt.destinations.size());
+  std::ranges::transform(receipt.destinations, destinations.begin(), format_destination_id);
+  return {{"run_id", receipt.run_id},           {"destinations", destinations},
+          {"first_block", receipt.first_block}, {"end_block", receipt.end_block},
+          {"event_count", receipt.event_count}, {"size_bytes", receipt.size_bytes}};
+}
+
+std::optional<DeletionReceipt> decode_receipt(json object, RunNumber run) {
+  if (object.is_null()) return std::nullopt;
+  MemberReader reader(std::move(object), "receipt");
+  DeletionReceipt receipt{.run = run,
+                          .run_id = reader.take_text("run_id", kMaxNameLength),
+                          .first_block = reader.take_number<uint32_t>("first_block").value_or(0),
+                          .end_block = reader.take_number<uint32_t>("end_block").value_or(0),
+                          .event_count = reader.take_number<uint64_t>("event_count").value_or(0),
+                          .size_bytes = reader.take_number<uint64_t>("size_bytes").value_or(0)};
+  std::ranges::transform(reader.take_texts("destinations", kMaxNameLength),
+                         std::back_inserter(receipt.destinations), decode_destination_id);
+  return receipt;
+}
+
 Duration take_duration(MemberReader& reader) {
   const double seconds = reader.take_number("duration_s", kMaxDurationSeconds).value_or(0);
   const auto duration = std::chrono::round<Duration>(std::chrono::duration<double>(seconds));
@@ -160,6 +197,16 @@ std::string encode_command(const Command& command) {
     object["end_event"] = command.pruned_blocks.end_event;
     object["drops_raw_data"] = command.pruned_blocks.drops_raw_data;
   }
+  if (command.kind == Command::kRecordTransfer) {
+    object["block_count"] = command.pruned_blocks.block_count;
+  }
+  if (command.kind == Command::kAddDestination) {
+    object["destination"] = format_destination_id(command.destination.id);
+    object["paths"] = command.destination.paths;
+    object["first_run"] = command.destination.followed_runs.first;
+    object["end_run"] = command.destination.followed_runs.end;
+  }
+  if (command.receipt) object["receipt"] = encode_receipt(*command.receipt);
   for (const Notice& notice : command.notices) object["notices"].push_back(encode_notice(notice));
   try {
     return object.dump();
@@ -197,6 +244,18 @@ Command decode_command(const std::string& body, const Config& config) {
     command.pruned_blocks = {command.run, reader.take_number<uint32_t>("block_count").value_or(0),
                              reader.take_number<EventNumber>("end_event").value_or(0),
                              reader.take_flag("drops_raw_data")};
+  }
+  if (command.is_deletion()) {
+    command.receipt = decode_receipt(reader.take_member("receipt"), command.run);
+  }
+  if (spec.kind == Command::kRecordTransfer) {
+    command.pruned_blocks.block_count = reader.take_number<uint32_t>("block_count").value_or(0);
+  }
+  if (spec.kind == Command::kAddDestination) {
+    command.destination = {decode_destination_id(reader.take_text("destination", kMaxNameLength)),
+                           reader.take_texts("paths", kMaxPathLength),
+                           {reader.take_number<uint64_t>("first_run").value_or(0),
+                            reader.take_number<uint64_t>("end_run").value_or(0)}};
   }
   if (spec.kind == Command::kRecordNotices) {
     for (json& notice : reader.take_array("notices", kMaxNoticesPerCommand)) {

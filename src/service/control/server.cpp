@@ -207,6 +207,9 @@ class ControlServer::Implementation {
     if (command.kind == Command::kConfigure) {
       command.menu = load_menu_request(parse_menu_file(config_, command.argument, "menu"));
     }
+    if (command.is_deletion()) {
+      command.recorded_blocks = query_recorded_blocks(*members_.load(), status, command);
+    }
     if (!command.force) command.objection = find_objection(command, status);
     if (!command.objection.empty() && status.epoch_age < kReportTimeout) {
       throw HttpError(503,

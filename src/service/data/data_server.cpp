@@ -7,6 +7,7 @@
 #include <sstream>
 #include "base/periodic_task.h"
 #include "offline/query/queries.h"
+#include "offline/query/recorded_blocks.h"
 #include "offline/query/statistics.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
@@ -230,6 +231,8 @@ class DataServer::Implementation {
       check_not_retired(ledger, run);
       return run_query([&] { return latency_scanner_->query_latency(ledger, run); });
     });
+    add_ledger_query(R"(/v1/runs/(\d+)/recorded-blocks)",
+                     std::bind_front(&Implementation::query_recorded_blocks, this));
     for (const char* path : kShiftQueryPaths) {
       add_ledger_query(path, [this, path](const Request& request, auto& ledger) {
         QueryParameters parameters = request.params;
@@ -238,6 +241,24 @@ class DataServer::Implementation {
         return answer_shift_query(ledger, index_reader_, fragments_, path, std::move(parameters));
       });
     }
+  }
+
+  json query_recorded_blocks(const Request& request, const Ledger& ledger) {
+    const RunNumber run = get_run(request);
+    const auto get_block = [&](const char* name) {
+      return parse_parameter<uint32_t>(request.get_param_value(name), name);
+    };
+    if (run <= ledger.get_summary().run) {
+      const auto lock = lock_index_reader();
+      const RunIndex index = index_reader_.read_index(ledger, run);
+      if (index.state == RunState::kStopped ||
+          get_block("end_block") <= index.luminosity_blocks.size()) {
+        return encode_recorded_blocks(
+            read_recorded_blocks(ledger, index, get_block("first_block"), get_block("end_block")));
+      }
+    }
+    throw HttpError(503,
+                    fmt::format("those luminosity blocks of run={} are not archived yet", run));
   }
 
   /// The last run has no summary file yet, and no query should have to read hours of its entries.

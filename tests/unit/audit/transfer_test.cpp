@@ -2,9 +2,12 @@
 
 #include <fmt/core.h>
 
+#include <future>
+
 #include "base/random.h"
 #include "fixture.h"
 #include "offline/export/replay.h"
+#include "offline/query/recorded_blocks.h"
 #include "offline/transfer/destination_files.h"
 #include "single_outcomes.h"
 
@@ -28,7 +31,9 @@ target = "readout:1"
 at = "98ms"
 for = "4ms")"));
     run_.write_files(directory_);
-    options_.submit_command = [this](const Command& command) { commands_.push_back(command); };
+    options_.submit_command = [this](const Command& command) {
+      if (command.is_deletion()) commands_.push_back(command);
+    };
     options_.print_progress = [](const std::string& /*text*/) {};
     options_.print_error = [this](const std::string& text) { errors_.push_back(text); };
   }
@@ -214,7 +219,11 @@ TEST_F(TransferTest, prune_no_batch_that_a_failed_block_needs) {
   EXPECT_THAT(errors_, match_error("have no good copy"));
   EXPECT_THAT(run_directory_.list_blocks(), testing::ElementsAre(0, 2, 3, 4));
   EXPECT_EQ(commands_.back().kind, Command::kPruneBlocks);
-  EXPECT_EQ(get_last_prune().end_event, kFirstEvent + 96);
+  EXPECT_EQ(get_last_prune().block_count, 1);
+  const Ledger ledger(open_data_directory(directory_));
+  const RecordedBlocks recorded = read_recorded_blocks(ledger, ledger.read_run_index(1), 0, 1);
+  EXPECT_EQ(recorded.prunable_end, kFirstEvent + 96);
+  EXPECT_EQ(recorded.event_count, commands_.back().receipt.value().event_count);
 
   options_.allow_lost_events = true;
   EXPECT_TRUE(transfer_and_prune());
@@ -222,6 +231,31 @@ TEST_F(TransferTest, prune_no_batch_that_a_failed_block_needs) {
       audit_destination(),
       testing::ElementsAre(HasSubstr(fmt::format("without {} lost events", lost->events.size()))));
   EXPECT_THROW(read_contents(destination_), std::runtime_error);
+}
+
+TEST_F(TransferTest, write_again_what_changes_between_its_verification_and_the_deletion) {
+  std::map<std::string, fs::path> removals = {
+      {"run=1 luminosity_block=1 is written", get_file(1, "physics")},
+      {"run=1 is complete", run_directory_.get_records_path() / "trigger-0"}};
+  options_.print_progress = [&](const std::string& text) {
+    if (auto removal = removals.extract(text.substr(0, text.find(':'))))
+      fs::remove_all(removal.mapped());
+  };
+  EXPECT_TRUE(transfer_and_prune());
+  EXPECT_THAT(removals, IsEmpty());
+  EXPECT_THAT(audit_destination(), IsEmpty());
+}
+
+TEST_F(TransferTest, give_all_concurrent_claims_of_a_file_the_same_text) {
+  for (int trial = 0; trial < 20; ++trial) {
+    const auto claim = [path = destination_ / std::to_string(trial)](const char* text) {
+      claim_file(path, text);
+      return read_local_file(path);
+    };
+    auto other = std::async(std::launch::async, claim, "first");
+    const std::optional<Bytes> contents = claim("second");
+    EXPECT_EQ(contents, other.get());
+  }
 }
 
 TEST_F(TransferTest, drop_raw_data_only_with_the_option) {

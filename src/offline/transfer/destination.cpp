@@ -1,0 +1,133 @@
+#include "offline/transfer/destination.h"
+
+#include <fmt/core.h>
+
+#include "base/paths.h"
+#include "offline/transfer/destination_files.h"
+#include "offline/transfer/durable_destination.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* kIdentityFile = ".talvik-destination";
+
+/// The file is empty at a destination of a release that had no identities.
+std::optional<DestinationId> read_destination_id(const fs::path& destination) {
+  const std::string text = read_file_if_exists(destination / kIdentityFile).value_or("");
+  if (text.empty()) return std::nullopt;
+  if (const auto id = parse_destination_id(text.substr(0, text.find('\n')))) return id;
+  throw std::runtime_error((destination / kIdentityFile).string() + " is malformed");
+}
+
+std::vector<std::string> list_path_spellings(const fs::path& path) {
+  std::vector<std::string> spellings;
+  for (const fs::path& spelling : {fs::absolute(path), fs::weakly_canonical(fs::absolute(path))}) {
+    spellings.push_back((spelling / "").lexically_normal().parent_path());
+  }
+  if (spellings.front() == spellings.back()) spellings.pop_back();
+  return spellings;
+}
+
+/// Returns why `path` is not the destination `expected_id`, or an empty string.
+std::string describe_mismatch(const fs::path& path, DestinationId expected_id) {
+  const std::optional<DestinationId> id = read_destination_id(path);
+  if (id == expected_id) return {};
+  return fmt::format("{} {}; check that the destination {} is mounted",
+                     (path / kIdentityFile).string(),
+                     id ? "has the identity " + format_destination_id(*id) : "has disappeared",
+                     format_destination_id(expected_id));
+}
+
+/// True if `other` is also reachable within the mount of `destination`.
+bool is_in_mount_of(const Destination& destination, const Destination& other) {
+  const fs::path other_path = fs::canonical(other.path);
+  for (fs::path base = fs::canonical(destination.path);
+       count_file_systems({base, destination.path}) == 1; base = base.parent_path()) {
+    for (fs::path other_base = other_path;; other_base = other_base.parent_path()) {
+      const fs::path candidate = base / other_path.lexically_relative(other_base);
+      std::error_code inaccessible;
+      if (fs::is_regular_file(candidate / kIdentityFile, inaccessible) &&
+          count_file_systems({candidate, base}) == 1 &&
+          read_destination_id(candidate) == other.id) {
+        return true;
+      }
+      if (!other_base.has_relative_path()) break;
+    }
+    if (!base.has_relative_path()) break;
+  }
+  return false;
+}
+
+void check_two_file_systems(const std::vector<Destination>& destinations) {
+  for (const Destination& first : destinations) {
+    for (const Destination& second : destinations) {
+      if (!is_in_mount_of(first, second) && !is_in_mount_of(second, first)) return;
+    }
+  }
+  throw InputError(fmt::format(
+      "--prune needs two destinations in different file systems, or --redundant, but {} and {} are "
+      "mounts of one. If one is a copy of the other, remove its {}*",
+      destinations.front().path.string(), destinations.back().path.string(), kIdentityFile));
+}
+
+}  // namespace
+
+void Destination::check_identity() const {
+  const std::string mismatch = describe_mismatch(path, id);
+  if (!mismatch.empty()) throw std::runtime_error(mismatch);
+}
+
+Command Destination::create_add_command() const {
+  return {.kind = Command::kAddDestination, .destination = {id, list_path_spellings(path)}};
+}
+
+Destination create_destination(const fs::path& path) {
+  claim_file(path / kIdentityFile, format_destination_id(draw_system_random()) + "\n");
+  const std::optional<DestinationId> id = read_destination_id(path);
+  if (!id) throw std::runtime_error((path / kIdentityFile).string() + " has disappeared");
+  return {path, *id};
+}
+
+std::vector<Destination> open_destinations(const TransferOptions& options,
+                                           const DestinationTable& recorded) {
+  for (const fs::path& path : options.destinations) {
+    for (const std::string& spelling : list_path_spellings(path)) {
+      const DestinationTable::Destination* known = recorded.find_by_path(spelling);
+      if (known == nullptr || options.is_new_destination) continue;
+      const std::string mismatch = describe_mismatch(path, known->id);
+      if (!mismatch.empty()) throw std::runtime_error(mismatch + kNewDestinationAdvice);
+    }
+  }
+  std::vector<Destination> destinations(options.destinations.size());
+  std::ranges::transform(options.destinations, destinations.begin(), create_destination);
+  if (options.prune && !options.is_redundant) check_two_file_systems(destinations);
+  return destinations;
+}
+
+ClaimedDirectory::ClaimedDirectory(Destination destination, const RunStart& start)
+    : RunDirectory(destination.path, start.run),
+      destination_(std::move(destination)),
+      identity_{start.run, compute_run_id(start)} {}
+
+std::optional<RunIdentity> ClaimedDirectory::read_claim() const {
+  std::optional<RunIdentity> identity = read_identity();
+  destination_.check_identity();
+  if (!identity || identity->run_id == identity_.run_id) return identity;
+  throw InputError(fmt::format("{} holds run={} of another cluster; use another destination",
+                               get_path().string(), identity->run));
+}
+
+void ClaimedDirectory::claim_directory(uint32_t first_block) const {
+  claim_file(get_identity_path(),
+             format_run_identity({identity_.run, identity_.run_id, first_block}));
+  sync_path(destination_.path);
+  check_claim();
+}
+
+void ClaimedDirectory::check_claim() const {
+  if (!read_claim()) throw std::runtime_error(get_identity_path().string() + " has disappeared");
+}
+
+}  // namespace talvik

@@ -1,0 +1,46 @@
+// The identities of a destination and of a run's directory in it (docs/transfer.md).
+#pragma once
+
+#include "offline/reader/run_directory.h"
+#include "offline/transfer/transfer.h"
+
+namespace talvik {
+
+struct Destination {
+  std::filesystem::path path;
+  DestinationId id = 0;
+
+  /// Throws std::runtime_error unless `path` still has the identity `id`.
+  void check_identity() const;
+  /// Returns the command that records it in the ledger.
+  Command create_add_command() const;
+};
+
+/// Creates the directory `path` and gives it an identity, unless it has one.
+Destination create_destination(const std::filesystem::path& path);
+
+/// Does that for `options.destinations`. Throws std::runtime_error, and changes nothing, if one of
+/// them lacks the identity that `recorded` has for its path. Throws InputError if `options` needs
+/// two file systems, and they are mounts of one.
+std::vector<Destination> open_destinations(const TransferOptions& options,
+                                           const DestinationTable& recorded);
+
+/// The directory of one run of one cluster.
+class ClaimedDirectory : public RunDirectory {
+ public:
+  ClaimedDirectory(Destination destination, const RunStart& start);
+
+  const Destination& get_destination() const { return destination_; }
+  /// Returns `std::nullopt` if no cluster has claimed it. Throws InputError if another one has.
+  std::optional<RunIdentity> read_claim() const;
+  /// Claims it atomically, unless this cluster has. Throws InputError if another one was first.
+  void claim_directory(uint32_t first_block) const;
+  /// Throws std::runtime_error unless the destination and the claim are still there.
+  void check_claim() const;
+
+ private:
+  Destination destination_;
+  RunIdentity identity_;
+};
+
+}  // namespace talvik

@@ -1,0 +1,38 @@
+"""What the tests of `talvik transfer` share."""
+
+import json
+
+from control_api import request_from_active_manager
+from selection_support import stop_run
+from small_disks import start_with_small_disks
+
+SETTINGS = {"cluster.storage_nodes": 3, "storage.segment_max_age": "500ms",
+            "selection.path": [{"name": "jet", "streams": ["express", "physics"]}]}
+SMALL_DISK_SETTINGS = {**SETTINGS, "storage.reserved_space": "2MB", "storage.segment_size": "1MB",
+                       "fragments.mean_size": "10kB", "selection.accept_fraction": 0.4,
+                       "trigger.luminosity_block": "300ms"}
+
+
+def take_run(cluster, event_count=300):
+    cluster.control("start", "--comment", "a test run")
+    cluster.wait_for_events(event_count)
+    stop_run(cluster)
+
+
+def read_report(cluster, *arguments):
+    return json.loads(cluster.call(*arguments, "--json").stdout)
+
+
+def read_summary(cluster, run=1):
+    return json.loads(request_from_active_manager(cluster, f"/v1/runs/{run}/summary"))
+
+
+def count_pruned_blocks(cluster):
+    return read_summary(cluster)["pruned_blocks"]
+
+
+def start_with_small_storage(cluster, settings, faults, capacity):
+    cluster.up(settings)  # The launcher refuses node directories without its cluster file.
+    cluster.down()
+    start_with_small_disks(cluster, settings, faults,
+                           {f"storage-{index}": capacity for index in range(3)})
