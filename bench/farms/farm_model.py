@@ -10,7 +10,10 @@ LATE_FRACTION = 0.001
 NORMAL_QUANTILE = 3.09  # Of 1 - LATE_FRACTION.
 FRAGMENT_HEADER_BYTES = 32
 ALGORITHM_S_PER_BYTE = 1e-10  # Of the built-in selection, without its extra time.
+READOUT_S_PER_BYTE = 0.6e-9  # To produce it and to send it.
+FILTER_S_PER_BYTE = 0.3e-9  # To receive it.
 DISK_BYTES_PER_S = 1e9
+SYNC_TIME_S = 1.5e-3
 IDEAL_QUEUE_EVENT_COUNT = 100_000
 IDEAL_QUEUE_PRECISION = 0.01
 
@@ -18,6 +21,24 @@ IDEAL_QUEUE_PRECISION = 0.01
 class SourceGroup(NamedTuple):
     source_count: int
     mean_size: int
+
+
+class Deviation(NamedTuple):
+    """Some nodes of one role have less of one resource than the others."""
+    role: str
+    indices: range
+    resource: str  # A member of Node.
+    value: float
+    is_temporary: bool = False  # It lasts only for Farm.change_interval.
+
+
+class Node(NamedTuple):
+    link_rate: float
+    delay: float = 0  # One way, of its link.
+    loss: float = 0
+    speed: float = 1
+    extra_sync_time: float = 0
+    slot_count: float = 0  # 0 for a drained filter.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -29,8 +50,6 @@ class Farm:
     event_sigma: float
     filter_count: int
     slot_count: int  # Of each filter.
-    slow_filter_count: int
-    slow_filter_speed: float
     selection_time: float
     selection_sigma: float  # Of a lognormal distribution.
     max_selection_time: float
@@ -46,10 +65,13 @@ class Farm:
     uplink_rate: float
     port_queue: int
     mtu: int
-    network_delay: float
+    network_delay: float  # This and `network_loss` are those of each filter's link.
+    network_loss: float
     buffer_time: float | None
     train_depth: float  # Bunch trains: the modulation of the trigger rate.
     train_period: float
+    deviations: tuple[Deviation, ...]
+    change_interval: tuple[float, float]
 
     def list_fragment_sizes(self) -> list[int]:
         return [group.mean_size + FRAGMENT_HEADER_BYTES for group in self.source_groups
@@ -58,9 +80,27 @@ class Farm:
     def get_event_size(self) -> int:
         return sum(self.list_fragment_sizes())
 
-    def list_filter_speeds(self) -> list[float]:
-        return ([self.slow_filter_speed] * self.slow_filter_count
-                + [1.0] * (self.filter_count - self.slow_filter_count))
+    def get_usual_node(self, role: str) -> Node:
+        return {"readout": Node(self.readout_link_rate), "manager": Node(math.inf),
+                "filter": Node(self.filter_link_rate, self.network_delay, self.network_loss,
+                               slot_count=self.slot_count),
+                "storage": Node(self.storage_link_rate, extra_sync_time=self.extra_sync_time)}[role]
+
+    def count_nodes(self, role: str) -> int:
+        return {"readout": sum(group.source_count for group in self.source_groups), "manager": 3,
+                "filter": self.filter_count, "storage": self.storage_count}[role]
+
+    def list_nodes(self, role: str) -> list[Node]:
+        """Returns them during `change_interval`, which is the farm's slowest state."""
+        nodes = [self.get_usual_node(role)] * self.count_nodes(role)
+        for deviation in self.deviations:
+            for index in deviation.indices if deviation.role == role else ():
+                nodes[index] = nodes[index]._replace(**{deviation.resource: deviation.value})
+        return nodes
+
+    def get_goodput(self, link_rate: float, loss: float = 0) -> float:
+        """Returns bytes of data per second."""
+        return link_rate * (1 - loss) * (self.mtu - 52) / (self.mtu + 14) / 8
 
 
 def get_mean_selection_time(farm: Farm) -> float:
@@ -74,6 +114,17 @@ def get_mean_selection_time(farm: Farm) -> float:
             + ALGORITHM_S_PER_BYTE * farm.get_event_size())
 
 
+def list_filter_capacities(farm: Farm) -> list[tuple[float, float]]:
+    """Returns for each filter the event rate of its slots, and that of its link and its thread."""
+    selection_time = get_mean_selection_time(farm)
+    event_size = farm.get_event_size()
+    copy_count = 2 * farm.accept_fraction
+    return [(node.slot_count * node.speed / selection_time,
+             min(farm.get_goodput(node.link_rate, node.loss) / max(1, copy_count),
+                 node.speed / FILTER_S_PER_BYTE / (1 + copy_count)) / event_size)
+            for node in farm.list_nodes("filter")]
+
+
 def get_uplink_bytes_per_event(farm: Farm) -> float:
     """Returns the mean load of the busiest direction of any rack's uplink."""
     def get_rack_share(weights: list[float], rack: int) -> float:
@@ -82,7 +133,7 @@ def get_uplink_bytes_per_event(farm: Farm) -> float:
     loads = []
     for rack in range(farm.rack_count):
         sources = get_rack_share([float(size) for size in farm.list_fragment_sizes()], rack)
-        filters = get_rack_share(farm.list_filter_speeds(), rack)
+        filters = get_rack_share([min(rates) for rates in list_filter_capacities(farm)], rack)
         storage = len(range(rack, farm.storage_count, farm.rack_count)) / farm.storage_count
         copies = 2 * farm.accept_fraction
         loads += [sources * (1 - filters) + copies * filters * (1 - storage),
@@ -92,22 +143,41 @@ def get_uplink_bytes_per_event(farm: Farm) -> float:
 
 def get_capacities(farm: Farm) -> dict[str, float]:
     """Returns the trigger rate that saturates each resource."""
-    goodput = (farm.mtu - 52) / (farm.mtu + 14) / 8  # Bytes of data per bit of a link.
-    event_size = farm.get_event_size()
-    stored_size = 2 * farm.accept_fraction * event_size / farm.storage_count
+    readouts = list(zip(farm.list_nodes("readout"), farm.list_fragment_sizes()))
+    filters = list_filter_capacities(farm)
+    slot_bound_rate = sum(slots for slots, link in filters if slots <= link)
+    link_bound_rate = sum(link for slots, link in filters if slots > link)
+    write_rates = [min(farm.get_goodput(node.link_rate, node.loss), farm.write_rate)
+                   for node in farm.list_nodes("storage")]
     capacities = {
-        "slots": farm.slot_count * sum(farm.list_filter_speeds()) / get_mean_selection_time(farm),
-        "readout_link": goodput * farm.readout_link_rate / max(farm.list_fragment_sizes()),
-        "filter_link": goodput * farm.filter_link_rate * farm.filter_count / event_size,
-        "storage": min(goodput * farm.storage_link_rate, farm.write_rate) / stored_size}
+        "slots" if slot_bound_rate >= link_bound_rate else "filter_link":
+            slot_bound_rate + link_bound_rate,
+        "readout_link": min(farm.get_goodput(node.link_rate, node.loss) / size
+                            for node, size in readouts),
+        "readout_cpu": min(node.speed / READOUT_S_PER_BYTE / size for node, size in readouts),
+        # No node can take both copies of an event.
+        "storage": min(sum(write_rates) / 2, sum(write_rates) - max(write_rates))
+        / (farm.accept_fraction * farm.get_event_size())}
     if farm.rack_count > 1:
-        capacities["uplink"] = goodput * farm.uplink_rate / get_uplink_bytes_per_event(farm)
+        capacities["uplink"] = farm.get_goodput(farm.uplink_rate) / get_uplink_bytes_per_event(farm)
     return capacities
 
 
 def find_bottleneck(farm: Farm) -> tuple[str, float]:
     """Returns the tightest resource and its capacity."""
     return min(get_capacities(farm).items(), key=lambda item: item[1])
+
+
+def list_fixed_latencies(farm: Farm) -> list[float]:
+    """Returns for each filter the round trips and the sync that an accepted event needs.
+
+    The assignment and the report make one round trip, the pull another, and the write a third. It
+    goes to the two storage nodes that answer first.
+    """
+    readout_time = max(2 * node.delay for node in farm.list_nodes("readout"))
+    storage_time = sorted(2 * node.delay + SYNC_TIME_S + node.extra_sync_time
+                          for node in farm.list_nodes("storage"))[1]
+    return [6 * node.delay + readout_time + storage_time for node in farm.list_nodes("filter")]
 
 
 def get_unloaded_latency(farm: Farm) -> float:
@@ -120,13 +190,17 @@ def get_unloaded_latency(farm: Farm) -> float:
     event_bits = 8 * sum(sizes) * get_quantile_factor(math.hypot(farm.event_sigma, sum_sigma))
     fragment_bits = 8 * max(sizes) * get_quantile_factor(
         math.hypot(farm.event_sigma, farm.size_sigma))
-    path_rate = min(farm.filter_link_rate, farm.uplink_rate if farm.rack_count > 1 else math.inf)
-    build_time = max(event_bits / path_rate, fragment_bits / farm.readout_link_rate)
-    selection_time = min(farm.selection_time * get_quantile_factor(farm.selection_sigma),
-                         farm.max_selection_time) / min(farm.list_filter_speeds())
-    storage_time = (max(2 * event_bits / path_rate, event_bits / farm.storage_link_rate)
-                    + event_bits / 8 / farm.write_rate + farm.extra_sync_time)
-    return build_time + selection_time + storage_time
+    readout_rate, filter_rate, storage_rate = (
+        min(node.link_rate for node in farm.list_nodes(role))
+        for role in ("readout", "filter", "storage"))
+    path_rate = min(filter_rate, farm.uplink_rate if farm.rack_count > 1 else math.inf)
+    build_time = max(event_bits / path_rate, fragment_bits / readout_rate)
+    selection_time = (min(farm.selection_time * get_quantile_factor(farm.selection_sigma),
+                          farm.max_selection_time)
+                      / min(node.speed for node in farm.list_nodes("filter")))
+    storage_time = (max(2 * event_bits / path_rate, event_bits / storage_rate)
+                    + event_bits / 8 / farm.write_rate)
+    return build_time + selection_time + storage_time + max(list_fixed_latencies(farm))
 
 
 def find_exclusion(farm: Farm) -> str | None:
@@ -160,15 +234,17 @@ def is_ideal_queue_timely(farm: Farm, rate: float, gaps: list[float],
 
     `gaps` are the times between triggers at a rate of 1 Hz.
     """
-    slots = sorted((0.0, speed) for speed in farm.list_filter_speeds() * farm.slot_count)
+    slots = sorted((0.0, node.speed, latency)
+                   for node, latency in zip(farm.list_nodes("filter"), list_fixed_latencies(farm))
+                   for _ in range(int(node.slot_count)))
     time = 0.0
     late_count = 0
     for gap, selection_time in zip(gaps, selection_times):
         time += gap / rate / (1 + farm.train_depth * math.sin(math.tau * time / farm.train_period))
-        free_time, speed = slots[0]
+        free_time, speed, fixed_latency = slots[0]
         end_time = max(time, free_time) + selection_time / speed
-        heapq.heapreplace(slots, (end_time, speed))
-        late_count += end_time - time > IDEAL_LATENCY_S
+        heapq.heapreplace(slots, (end_time, speed, fixed_latency))
+        late_count += end_time + fixed_latency - time > IDEAL_LATENCY_S
     return late_count <= LATE_FRACTION * len(gaps)
 
 

@@ -170,17 +170,21 @@ void Farm::observe_outcome(const BlockOutcome& outcome) {
   }
 }
 
+void Farm::submit_command(const Command& command) {
+  Host& leader = *hosts_.at(get_leader());
+  leader.process.post(0ns, [this, &leader, command](Time now) {
+    const auto check_result = [this](const CommandResult& result) {
+      simulator_.require(result.status == CommandResult::kCommitted, "command: {}", result.message);
+    };
+    leader.control->submit_command(command, check_result, now);
+  });
+}
+
 void Farm::start_run() {
   const bool is_ready =
       simulator_.run_until([this] { return get_status().ready; }, kStartTimeout, kPollInterval);
   simulator_.require(is_ready, "no progress: the cluster is not ready");
-  Host& leader = *hosts_.at(get_leader());
-  leader.process.post(0ns, [&](Time now) {
-    const auto check_result = [this](const CommandResult& result) {
-      simulator_.require(result.status == CommandResult::kCommitted, "start: {}", result.message);
-    };
-    leader.control->submit_command({.duration = config_.scenario.run_duration}, check_result, now);
-  });
+  submit_command({.duration = config_.scenario.run_duration});
   const bool has_started = simulator_.run_until(
       [this] { return timeline_.run_origin != Duration::max(); }, kStartTimeout);
   simulator_.require(has_started, "no progress: the run does not start");

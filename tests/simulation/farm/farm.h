@@ -38,6 +38,8 @@ class Farm {
   NodeId get_leader() const { return {Role::kManager, log_.contents.head.manager}; }
   /// Empty while the leader is stopped or paused.
   ClusterStatus get_status() const;
+  /// The simulation fails if the leader refuses it.
+  void submit_command(const Command& command);
   void start_node(NodeId node);
   void stop_node(NodeId node);
   void add_sync_time(NodeId node, Duration time) { extra_sync_times_[node] += time; }

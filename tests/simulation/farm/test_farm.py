@@ -8,16 +8,16 @@ import subprocess
 
 import pytest
 
-from farm_model import SourceGroup, compute_ceiling, find_bottleneck, find_exclusion
+from farm_model import Deviation, SourceGroup, compute_ceiling, find_bottleneck, find_exclusion
 from generate_farm import draw_farm, format_scenario
 
 # No resource of this farm is near its limit at 1 kHz.
 IDLE_FARM = dataclasses.replace(
     draw_farm(1), source_groups=(SourceGroup(8, 2000),), size_sigma=0.1, event_sigma=0,
-    filter_count=4, slot_count=8, slow_filter_count=0, selection_time=1e-3, selection_sigma=0.1,
+    filter_count=4, slot_count=8, deviations=(), selection_time=1e-3, selection_sigma=0.1,
     accept_fraction=0.05, storage_count=2, write_rate=1e9, extra_sync_time=0,
     readout_link_rate=10e9, filter_link_rate=10e9, storage_link_rate=10e9, rack_count=1,
-    port_queue=1_000_000, network_delay=0, buffer_time=None, train_depth=0)
+    port_queue=1_000_000, network_delay=0, network_loss=0, buffer_time=None, train_depth=0)
 
 
 @pytest.fixture
@@ -37,8 +37,10 @@ def parse_report(result):
 
 @pytest.mark.parametrize("bottleneck, changes", [
     ("slots", {"selection_time": 0.04}),
-    ("slots", {"selection_time": 0.02, "slow_filter_count": 2, "slow_filter_speed": 0.5,
-               "spins": True}),
+    ("slots", {"selection_time": 0.02, "spins": True,
+               "deviations": (Deviation("filter", range(2), "speed", 0.5),)}),
+    ("slots", {"selection_time": 0.02, "change_interval": (0.5, math.inf),
+               "deviations": (Deviation("filter", range(2), "slot_count", 0, True),)}),
     ("filter_link", {"filter_link_rate": 100e6}),
     ("readout_link", {"readout_link_rate": 100e6}),
     ("uplink", {"rack_count": 2, "uplink_rate": 100e6, "port_queue": 256_000}),
@@ -85,14 +87,18 @@ def test_generated_farm_takes_a_run(run_simulator, seed):
     farm = draw_farm(seed)
     assert farm == draw_farm(seed) and find_exclusion(farm) is None
     report = parse_report(run_simulator(farm, 50))
-    assert report["decided"] > 100 and not report["missed"]
+    assert report["decided"] > 100 and report["has_stopped"] and report["incomplete"] == 0
+    uniform_farm = dataclasses.replace(farm, deviations=(), network_loss=0)
+    assert not parse_report(run_simulator(uniform_farm, 50))["missed"]
 
 
-def test_ceiling_of_one_slot_follows_queueing_theory():
+@pytest.mark.parametrize("delay, extra_sync_time", [(0, 0), (0.01, 0.04)])
+def test_ceiling_of_one_slot_follows_queueing_theory(delay, extra_sync_time):
     service_time = 0.01
     farm = dataclasses.replace(IDLE_FARM, filter_count=1, slot_count=1,
-                               selection_time=service_time, selection_sigma=0.001)
+                               selection_time=service_time, selection_sigma=0.001,
+                               network_delay=delay, extra_sync_time=extra_sync_time)
     # The wait in an M/D/1 queue has the tail exp(-decay * time).
-    decay = math.log(1000) / (0.2 - service_time)
+    decay = math.log(1000) / (0.2 - service_time - 6 * delay - extra_sync_time)
     expected_rate = decay / math.expm1(decay * service_time)
     assert compute_ceiling(farm) == pytest.approx(expected_rate, rel=0.05)

@@ -7,8 +7,8 @@ using Undo = std::function<void()>;
 
 bool has_model(const FaultConfig& fault) {
   using enum FaultAction;
-  constexpr std::array kActions{kKill,           kRestart,  kPause,   kPartition,
-                                kDelayResponses, kThrottle, kSlowSync};
+  constexpr std::array kActions{kKill,           kRestart,  kPause,    kPartition,
+                                kDelayResponses, kThrottle, kSlowSync, kDrain};
   return std::ranges::count(kActions, fault.action) > 0 && fault.disk == DiskState::kIntact &&
          fault.target.role != Role::kEtcd;
 }
@@ -76,6 +76,9 @@ Undo impair_node(Farm& farm, const FaultConfig& fault, NodeId node) {
     case FaultAction::kSlowSync:
       farm.add_sync_time(node, fault.delay);
       return [=, &farm] { farm.add_sync_time(node, -fault.delay); };
+    case FaultAction::kDrain:
+      farm.submit_command({.kind = Command::kDrain, .target = node});
+      return [=, &farm] { farm.submit_command({.kind = Command::kUndrain, .target = node}); };
     case FaultAction::kThrottle:
       return throttle_link(farm.get_network().get_fabric().get_attachment(node).link, fault);
     default:
