@@ -6,9 +6,12 @@
 namespace talvik::simulation {
 namespace {
 
-constexpr Duration kTimeout = 8s;
 constexpr Duration kPollInterval = 10ms;
 constexpr uint64_t kFinalRunEventCount = 10;
+// The slowest workload has one slot. It selects an event in 20 ms on average, and builds it in 15
+// ms.
+constexpr Duration kMaxMeanEventTime = 50ms;
+constexpr Duration kMaxLongEventTime = 3s;  // Two attempts, because a fault may end the first.
 
 void stop_run(Cluster& cluster) {
   if (cluster.get_run().state < RunState::kDraining) execute_command(cluster, {Command::kStop});
@@ -37,13 +40,26 @@ void restore_all_nodes(Cluster& cluster) {
   }
 }
 
+// The trigger may be much faster than the workload, so a large backlog needs more than
+// kProgressTimeout.
+Duration get_backlog_timeout(Cluster& cluster, EventInterval events) {
+  const RunNumber run = cluster.get_checker().get_events().get_run();
+  Duration timeout = kProgressTimeout / 2;
+  for (EventNumber event = events.first; event < events.end; ++event) {
+    timeout += cluster.get_workload().is_long(run, event) ? kMaxLongEventTime : kMaxMeanEventTime;
+  }
+  return std::max(timeout, kProgressTimeout);
+}
+
 // Events that are triggered well after the start of the fault must be decided during it.
 void check_fault_tolerance(Cluster& cluster) {
   const std::function<void()> end_fault = begin_tolerated_fault(cluster);
   cluster.get_simulator().run_for(100ms);
   const RunHistory& run = cluster.get_run();
-  wait_for_events(cluster,
-                  run.first_event + run.events.size() - run.decided_below + kFinalRunEventCount);
+  const EventNumber end_event = run.first_event + run.events.size() + kFinalRunEventCount;
+  wait_until(
+      cluster, "the backlog is decided", [&] { return run.decided_below >= end_event; },
+      get_backlog_timeout(cluster, {run.decided_below, end_event}));
   end_fault();
 }
 
@@ -79,7 +95,7 @@ void check_final_state(Cluster& cluster) {
   std::optional<std::string> defect;
   simulator.run_until(
       [&] { return !(defect = checker.get_storage().find_defect(checker.get_position())); },
-      checker.get_storage().has_corruption() ? kTimeout : 0ns, 200ms);
+      checker.get_storage().has_corruption() ? kProgressTimeout : 0ns, 200ms);
   simulator.require(!defect, "{}", defect.value_or(""));
   checker.get_events().check_trigger_record(cluster.get_disk(kTriggerId).get_file_system());
 
@@ -99,11 +115,12 @@ void check_final_state(Cluster& cluster) {
 
 }  // namespace
 
-bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate) {
+bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate,
+                Duration timeout) {
   Simulator& simulator = cluster.get_simulator();
   if (simulator.has_failed()) return false;
   simulator.trace("phase: wait until {}", goal);
-  const bool has_succeeded = simulator.run_until(predicate, kTimeout, kPollInterval);
+  const bool has_succeeded = simulator.run_until(predicate, timeout, kPollInterval);
   simulator.require(has_succeeded, "no progress: timeout before {}", goal);
   return has_succeeded;
 }

@@ -5,8 +5,11 @@
 
 namespace talvik::simulation {
 
-/// Runs until `predicate` holds. Fails with `goal` in the message after 8 simulated seconds.
-bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate);
+inline constexpr Duration kProgressTimeout = 8s;
+
+/// Runs until `predicate` holds. Fails with `goal` in the message after `timeout`.
+bool wait_until(Cluster& cluster, std::string_view goal, const std::function<bool()>& predicate,
+                Duration timeout = kProgressTimeout);
 /// Waits until the next `count` events of the run are decided.
 void wait_for_events(Cluster& cluster, uint64_t count);
 /// Submits `command` and waits for its result.

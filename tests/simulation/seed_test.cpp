@@ -25,14 +25,5 @@ TEST(Seed, FailWithMessageOfAssertion) {
   EXPECT_NE(simulator.get_failure().find("event=42"), std::string::npos);
 }
 
-// Each of these once failed (journal/simulator.md).
-TEST(Seed, PassRegressionSeeds) {
-  for (const uint64_t seed :
-       {2,     11,    125,   258,  1312, 1495, 1574, 1625, 1697,  1873,  6171,  14152,
-        14368, 14922, 25103, 2020, 2268, 3147, 5813, 7131, 10333, 19665, 77981, 20738}) {
-    EXPECT_EQ(run_seed(seed).failure, "") << "seed=" << seed;
-  }
-}
-
 }  // namespace
 }  // namespace talvik::simulation

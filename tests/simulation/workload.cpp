@@ -188,8 +188,7 @@ FragmentFault Workload::get_fault(SourceId source, RunNumber run, EventNumber ev
 }
 
 bool Workload::is_long(RunNumber run, EventNumber event) const {
-  return run <= last_faulty_run &&
-         create_random(*this, kTimeStream, run, event).draw_uniform() < long_fraction;
+  return create_random(*this, kTimeStream, run, event).draw_uniform() < long_fraction;
 }
 
 Verdict Workload::get_verdict(RunNumber run, EventNumber event, uint16_t filter) const {
