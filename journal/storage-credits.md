@@ -61,6 +61,34 @@ Smaller groups were meant to acknowledge the first batches sooner. They gained n
 Farm 22 got worse, for a reason that is not known yet. A slow disk without `max_write_rate` still gets the fixed
 limit of 32 MiB.
 
+## Predicted instead of past latency
+
+A node delayed its grants by an eighth of its *last* write's latency. That missed three things: a slow link,
+the batches that were granted and still on their way, and the debt that a rate limit charges after a write.
+Under a limit, a node looked fastest just after it had taken a large batch.
+
+The node now predicts the time of the requested batch. The alternative was to put the prediction into the
+credit, and let the filter compare. I did not build it: the filter would need a rule for how long to wait for
+further offers, and the delay of an eighth is that rule already.
+
+Farm simulator, 8 s each; from the verdict to the commit of an accepted event, p50 / p99 in ms. About 12 ms
+of each figure is the commit.
+
+| Case | Past latency | Prediction |
+|---|---|---|
+| `bench/storage_faults.toml` | 12 / 19 | 12 / 18 |
+| The same, two of four nodes sync 12 and 40 ms late | 14 / 37 | 13 / 19 |
+| The same, two of four have links of 250 Mbit/s and 1 Gbit/s | 20 / 59 | 14 / 22 |
+| The same, all links 1 Gbit/s and 75% used | 30 / 102 | 32 / 92 |
+| Four nodes of 23 MB/s, 141 kB events, 90% used | 70 / 125 | 27 / 66 |
+| Four of 6.5 MB/s, 54 kB, 90% | 74 / 123 | 25 / 66 |
+| Four of 17 MB/s, 24 kB, 90% | 85 / 124 | 18 / 36 |
+| Four of 6.9 MB/s, 1 MB, 70% | 80 / 392 | 27 / 325 |
+
+The link's rate counts all bytes that arrive between a grant and its batch. The batch's own size over that
+time would take a long round trip, or a filter's slow link, for a slow node. With two storage nodes there is
+no choice and no gain. A round trip of 20 ms still costs about 67 ms for 1 MB.
+
 ## Small writes
 
 Each batch was one direct write, which waits for the device. Consecutive batches of up to 128 KiB are now

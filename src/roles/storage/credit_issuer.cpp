@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "roles/storage/context.h"
 
 namespace talvik::storage {
 namespace {
@@ -16,21 +17,13 @@ constexpr Duration kIncompleteQueueTime = 20ms;
 /// Likewise for accepted events, under `max_write_rate`.
 constexpr Duration kAcceptedQueueTime = 100ms;
 constexpr double kAssumedWriteRate = 200e6;
-/// A node with a lower write latency grants at once. A slower one waits for a part of its latency.
-constexpr Duration kFastWriteLatency = 16ms;
+/// Nodes that predict less than this count as equally fast, so their disks fill evenly.
+constexpr Duration kFastWriteLatency = 8ms;
 constexpr int kGrantDelayDivisor = 8;
 constexpr int kHedgeDelayFactor = 3;
 constexpr Duration kMaxGrantDelay = 50ms;
 /// Spares small batches the round trip of a request.
 constexpr uint32_t kStandingCreditBytes = 256 << 10;
-
-Duration get_grant_delay(WriteCreditRequest::Kind kind, Duration write_latency) {
-  if (write_latency <= kFastWriteLatency) return {};
-  // If all of storage has a backlog, the late write ends within this time, and a hedge would only
-  // add to the backlog.
-  if (kind == WriteCreditRequest::kHedge) return kHedgeDelayFactor * write_latency;
-  return std::min(write_latency / kGrantDelayDivisor, kMaxGrantDelay);
-}
 
 }  // namespace
 
@@ -53,9 +46,12 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
   return true;
 }
 
-void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes) {
-  const auto entry = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first;
-  set_state(entry->second, Credit::kUsed);
+void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes, Time now) {
+  Credit& credit = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first->second;
+  received_bytes_ += size_bytes;
+  if (credit.state == Credit::kGranted)
+    link_rate_.add_sample(received_bytes_ - credit.received_bytes, now - credit.time, now);
+  set_state(credit, Credit::kUsed);
 }
 
 void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
@@ -71,11 +67,29 @@ void CreditIssuer::handle_disconnect(uint16_t filter) {
   }
 }
 
-uint32_t CreditIssuer::get_standing_credit(Duration write_latency) const {
-  return write_latency <= kFastWriteLatency && !has_backlog() ? kStandingCreditBytes : 0;
+uint32_t CreditIssuer::get_standing_credit(Duration sync_time) const {
+  return sync_time <= kFastWriteLatency && !has_backlog() ? kStandingCreditBytes : 0;
 }
 
-Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
+// The link and the disk work at the same time, so the slower one decides.
+Duration CreditIssuer::predict_time(uint64_t size_bytes, Time now) const {
+  return std::max(
+      link_rate_.predict_time(unreceived_bytes_ + size_bytes, now) + write_state_.sync_time,
+      write_state_.latency +
+          get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_));
+}
+
+Duration CreditIssuer::get_grant_delay(const Credit& credit, Time now) const {
+  const Duration time = predict_time(credit.size_bytes, now);
+  if (time <= kFastWriteLatency) return {};
+  // If all of storage has a backlog, the late write ends within this time, and a hedge would only
+  // add to the backlog.
+  if (credit.kind == WriteCreditRequest::kHedge) return kHedgeDelayFactor * predict_time(0, now);
+  return write_state_.has_alternatives ? std::min(time / kGrantDelayDivisor, kMaxGrantDelay) : 0ns;
+}
+
+Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
+  write_state_ = state;
   while (const Credit* credit = find_first(grants_, Credit::kGranted)) {
     if (now < credit->time + kCreditLifetime) break;
     release_credit(grants_.front().first, grants_.front().second);
@@ -83,7 +97,7 @@ Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
   Time wake_time = kNever;
   for (std::deque<Key>& queue : requests_) {
     while (Credit* credit = find_first(queue, Credit::kRequested)) {
-      const Duration delay = get_grant_delay(credit->kind, write_latency);
+      const Duration delay = get_grant_delay(*credit, now);
       if (now < credit->time + delay) {
         wake_time = std::min(wake_time, credit->time + delay);
         break;
@@ -95,6 +109,7 @@ Time CreditIssuer::grant_credits(Duration write_latency, Time now) {
       }
       set_state(*credit, Credit::kGranted);
       credit->time = now;
+      credit->received_bytes = received_bytes_;
       grants_.push_back(queue.front());
       transport_.send({Role::kFilter, queue.front().first}, WriteCredit{queue.front().second});
     }
@@ -123,7 +138,7 @@ bool CreditIssuer::has_room(const Credit& credit) const {
 
 uint64_t CreditIssuer::get_limit_bytes() const {
   if (max_write_rate_ == 0) return limit_bytes_;
-  const Duration queue_time = std::max(kAcceptedQueueTime, 2 * sync_time_);
+  const Duration queue_time = std::max(kAcceptedQueueTime, 2 * write_state_.sync_time);
   return std::min(limit_bytes_, static_cast<uint64_t>(to_seconds(queue_time) * max_write_rate_));
 }
 
@@ -132,6 +147,8 @@ bool CreditIssuer::has_backlog() const {
 }
 
 void CreditIssuer::set_state(Credit& credit, Credit::State state) {
+  if (credit.state == Credit::kGranted) unreceived_bytes_ -= credit.size_bytes;
+  if (state == Credit::kGranted) unreceived_bytes_ += credit.size_bytes;
   uint64_t& granted_bytes = granted_bytes_.at(credit.kind);
   if (std::exchange(credit.state, state) != Credit::kRequested) {
     TALVIK_ASSERT(credit.size_bytes <= granted_bytes, "size_bytes={} granted_bytes={}",

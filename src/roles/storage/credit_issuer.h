@@ -4,6 +4,7 @@
 #include <map>
 
 #include "config/storage_config.h"
+#include "roles/storage/peak_rate.h"
 #include "wire/storage_messages.h"
 
 namespace talvik::storage {
@@ -12,27 +13,32 @@ namespace talvik::storage {
 /// can still take them, and not in front of this node's disk. A credit lasts until its batch is
 /// acknowledged.
 ///
-/// A filter writes to the nodes that grant first, so a slow node delays its grants. Incomplete
+/// A filter writes to the nodes that grant first. Each node delays a grant by an eighth of the time
+/// that it predicts for the batch, so those are the nodes that will sync it first. Incomplete
 /// events have a small limit of their own, so that a flood of them delays no accepted event much.
 class CreditIssuer {
  public:
+  struct WriteState {
+    Duration latency{};  ///< These three are the SegmentWriter's.
+    Duration sync_time{};
+    uint64_t queued_bytes = 0;
+    bool has_alternatives = true;  ///< A batch can get all its copies without this node.
+  };
+
   CreditIssuer(const StorageConfig& config, Transport& transport);
 
   /// Returns false if `request` is malformed.
   [[nodiscard]] bool handle_request(uint16_t filter, const WriteCreditRequest& request, Time now);
   /// Records that a batch has arrived, with or without a credit.
-  void use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes);
+  void use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes, Time now);
   /// Ends a request or a credit.
   void release_credit(uint16_t filter, uint64_t batch_id);
   void handle_disconnect(uint16_t filter);
-  /// Sets the time that the disk took for its latest group of writes.
-  void set_sync_time(Duration time) { sync_time_ = time; }
 
-  /// Returns BatchWriteResult::standing_credit_bytes. `write_latency` is the time that the node
-  /// currently needs from the arrival of a batch to its acknowledgement.
-  uint32_t get_standing_credit(Duration write_latency) const;
+  /// Returns BatchWriteResult::standing_credit_bytes.
+  uint32_t get_standing_credit(Duration sync_time) const;
   /// Sends the credits that are due, and returns the time of the next one.
-  Time grant_credits(Duration write_latency, Time now);
+  Time grant_credits(const WriteState& state, Time now);
 
  private:
   using Kind = WriteCreditRequest::Kind;
@@ -42,12 +48,15 @@ class CreditIssuer {
     uint64_t size_bytes = 0;
     Kind kind = WriteCreditRequest::kAccepted;
     State state = kRequested;
-    Time time;  // Of the request, and then of the grant.
+    Time time;                    // Of the request, and then of the grant.
+    uint64_t received_bytes = 0;  // By the node before the grant.
   };
 
   /// Drops the keys from the front of `queue` whose credit is not in `state`, and returns the
   /// credit of the next one, or nullptr.
   Credit* find_first(std::deque<Key>& queue, Credit::State state);
+  Duration predict_time(uint64_t size_bytes, Time now) const;
+  Duration get_grant_delay(const Credit& credit, Time now) const;
   bool has_room(const Credit& credit) const;
   uint64_t get_limit_bytes() const;
   bool has_backlog() const;
@@ -56,7 +65,10 @@ class CreditIssuer {
   Transport& transport_;
   uint64_t limit_bytes_;
   double max_write_rate_;
-  Duration sync_time_{};
+  WriteState write_state_;
+  PeakRate link_rate_;
+  uint64_t received_bytes_ = 0;
+  uint64_t unreceived_bytes_ = 0;  // Of the credits that are granted and not yet used.
   uint64_t incomplete_limit_bytes_;
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;

@@ -97,9 +97,11 @@ bool SegmentWriter::is_writable() const {
   return !failing_ && free_bytes_ >= config_.reserved_space + unsynced_bytes_;
 }
 
-Duration SegmentWriter::get_write_latency(Time now) const {
-  const Time oldest_time = writes_.empty() ? now : writes_.front().arrival_time;
-  return std::max(last_latency_, now - std::min(oldest_time, wait_start_time_));
+Duration SegmentWriter::predict_write_latency(Time now) const {
+  const Duration limit_wait = std::max(next_write_time_ - now, 0ns);
+  if (sync_start_time_ == kNever) return limit_wait + sync_time_;
+  const Duration elapsed = now - sync_start_time_;
+  return std::max(limit_wait, sync_time_ - elapsed) + std::max(sync_time_, elapsed);
 }
 
 void SegmentWriter::add_write(Write write) {
@@ -116,7 +118,8 @@ void SegmentWriter::write_group(Time now) {
     group_bytes += write.buffer->size;
     ++submitted_count_;
   }
-  wait_start_time_ = writes_.front().arrival_time;
+  submitted_bytes_ = group_bytes;
+  sync_start_time_ = now;
   measurement_requested_ = false;
   next_write_time_ = std::max(next_write_time_, now - kRateLimitBurst) +
                      get_transfer_time(group_bytes, config_.max_write_rate);
@@ -134,7 +137,7 @@ void SegmentWriter::write_group(Time now) {
 
 void SegmentWriter::probe_disk(Time now) {
   const bool is_measured = std::exchange(measurement_requested_, false);
-  if (is_measured) wait_start_time_ = now;
+  if (is_measured) sync_start_time_ = now;
   job_running_ = true;
   submit_job(
       queue_,
@@ -150,8 +153,8 @@ void SegmentWriter::probe_disk(Time now) {
 void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
   const bool was_writable = is_writable();
   job_running_ = false;
-  if (wait_start_time_ != kNever) last_latency_ = now - std::exchange(wait_start_time_, kNever);
-  last_job_duration_ = now - job_start_time_;
+  if (sync_start_time_ != kNever) sync_time_ = now - std::exchange(sync_start_time_, kNever);
+  submitted_bytes_ = 0;
   failing_ = !free_bytes;
   free_bytes_ = free_bytes.value_or(free_bytes_);
   next_probe_time_ = now + kRetryInterval;
@@ -171,7 +174,6 @@ Time SegmentWriter::advance(Time now) {
   if (job_running_) return kNever;
   const Time due_time = writes_.empty() ? next_probe_time_ : next_write_time_;
   if (now < due_time) return due_time;
-  job_start_time_ = now;
   if (writes_.empty()) {
     probe_disk(now);
   } else {

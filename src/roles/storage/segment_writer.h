@@ -19,7 +19,6 @@ class SegmentWriter {
     /// With `synced`, the data and the file's name are durable. Without, the contents of the
     /// segment from `offset` on are unknown, and every queued write fails too.
     std::function<void(bool synced, Time now)> completion;
-    Time arrival_time;
   };
 
   SegmentWriter(const StorageConfig& config, DiskQueue& queue) : config_(config), queue_(queue) {}
@@ -29,9 +28,12 @@ class SegmentWriter {
   bool is_writable() const;
   uint64_t get_free_bytes() const { return free_bytes_; }
   uint64_t get_unsynced_bytes() const { return unsynced_bytes_; }
-  /// The time from arrival to sync of the latest writes, or the age of the oldest waiting one.
-  Duration get_write_latency(Time now) const;
-  Duration get_last_job_duration() const { return last_job_duration_; }
+  /// The time until a small write that arrives `now` is synced. It includes the wait for the rate
+  /// limit, but not the time that the limit charges for the queued writes.
+  Duration predict_write_latency(Time now) const;
+  /// Of the latest group of writes.
+  Duration get_sync_time() const { return sync_time_; }
+  uint64_t get_queued_bytes() const { return unsynced_bytes_ - submitted_bytes_; }
   /// Makes the next probe sync a block, unless a write comes first. A node that filters avoid
   /// would otherwise never learn that its disk is fast again.
   void request_measurement() { measurement_requested_ = true; }
@@ -49,15 +51,14 @@ class SegmentWriter {
   DiskQueue& queue_;
   std::deque<Write> writes_;
   size_t submitted_count_ = 0;  // The first elements of `writes_`.
+  uint64_t submitted_bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t free_bytes_ = 0;
   bool job_running_ = false;
   bool failing_ = true;
   bool measurement_requested_ = false;
-  Duration last_latency_{};
-  Duration last_job_duration_{};
-  Time job_start_time_;
-  Time wait_start_time_ = kNever;  // Of the oldest write of the running job, or of its probe write.
+  Duration sync_time_{};
+  Time sync_start_time_ = kNever;  // Of the running job, if it writes.
   Time next_write_time_;
   Time next_probe_time_;
 };

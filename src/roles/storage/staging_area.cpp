@@ -101,7 +101,7 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
     ++segment.unsynced_count;
     insert_batch(header, {.location = location});
     writer_.add_write({segment_id, location.entry.offset, std::move(arrival.buffer),
-                       [=, this](bool synced, Time) { finish_write(key, location, synced); }, now});
+                       [=, this](bool synced, Time) { finish_write(key, location, synced); }});
   }
   Batch& batch = batches_.at(key);
   if (arrival.claim) {

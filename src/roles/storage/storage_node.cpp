@@ -89,8 +89,7 @@ class StorageNode final : public Node {
         std::min({archive_.advance(now), writer_.advance(now), receiver_.advance(now)});
     if (!archive_.is_loaded()) return wake_time;
     if (is_writable()) {
-      credits_.set_sync_time(writer_.get_last_job_duration());
-      wake_time = std::min(wake_time, credits_.grant_credits(writer_.get_write_latency(now), now));
+      wake_time = std::min(wake_time, credits_.grant_credits(get_write_state(now), now));
     }
     send_witnesses();
     space_.add_stored_bytes(staging_.take_published_bytes());
@@ -170,6 +169,11 @@ class StorageNode final : public Node {
     archive_.add_entries(message);  // A replaced manager, too, sends only committed entries.
   }
 
+  CreditIssuer::WriteState get_write_state(Time now) const {
+    return {writer_.predict_write_latency(now), writer_.get_sync_time(), writer_.get_queued_bytes(),
+            context_.peers.size() >= kCopyCount};
+  }
+
   bool handle(NodeId peer, const WriteCreditRequest& request, Time now) {
     return credits_.handle_request(peer.index, request, now);
   }
@@ -181,10 +185,9 @@ class StorageNode final : public Node {
 
   void handle(NodeId peer, const BatchWrite& write, Time now) {
     const BatchKey key = write.key;
-    const auto acknowledge = [this, peer, key, now](bool synced) {
+    const auto acknowledge = [this, peer, key](bool synced) {
       credits_.release_credit(peer.index, key.batch_id);
-      const uint32_t credit =
-          synced ? credits_.get_standing_credit(writer_.get_write_latency(now)) : 0;
+      const uint32_t credit = synced ? credits_.get_standing_credit(writer_.get_sync_time()) : 0;
       context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation, credit});
     };
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
@@ -195,7 +198,7 @@ class StorageNode final : public Node {
       if (key.run != context_.ledger.run) ++other_run_message_count_;
       return acknowledge(true);
     }
-    credits_.use_credit(peer.index, key.batch_id, arrival->header.size);
+    credits_.use_credit(peer.index, key.batch_id, arrival->header.size, now);
     arrival->acknowledge = acknowledge;
     staging_.add_batch(std::move(*arrival), now);
   }

@@ -23,7 +23,7 @@ class CreditIssuerTest : public testing::Test {
   }
   /// Returns the filter of each new credit.
   std::vector<uint16_t> grant_credits(Duration write_latency = 2ms) {
-    wake_time = issuer.grant_credits(write_latency, now);
+    wake_time = issuer.grant_credits({write_latency}, now);
     std::vector<uint16_t> filters;
     for (const auto& sent : transport.take_addressed_messages<WriteCredit>())
       filters.push_back(sent.first);
@@ -41,13 +41,14 @@ TEST_F(CreditIssuerTest, limit_bytes_until_acknowledgement_disconnection_or_expi
   request_credits(1, 40);
   EXPECT_THAT(grant_credits(), SizeIs(32));
   EXPECT_EQ(issuer.get_standing_credit(2ms), 0);
-  issuer.use_credit(0, 0, kBatchSize);
+  issuer.use_credit(0, 0, kBatchSize, now);
   EXPECT_THAT(grant_credits(), IsEmpty());
   issuer.release_credit(0, 0);
   EXPECT_THAT(grant_credits(), ElementsAre(0));
   issuer.handle_disconnect(0);
   EXPECT_THAT(grant_credits(), SizeIs(32));
-  for (uint64_t batch_id = 0; batch_id < 30; ++batch_id) issuer.use_credit(1, batch_id, kBatchSize);
+  for (uint64_t batch_id = 0; batch_id < 30; ++batch_id)
+    issuer.use_credit(1, batch_id, kBatchSize, now);
   now = wake_time;
   EXPECT_THAT(grant_credits(), ElementsAre(1, 1));
 }
@@ -60,7 +61,8 @@ TEST_F(CreditIssuerTest, grant_accepted_event_ahead_of_incomplete_ones) {
 }
 
 TEST_F(CreditIssuerTest, grant_hedges_late_and_one_at_a_time_during_a_backlog) {
-  for (uint64_t batch_id = 0; batch_id < 32; ++batch_id) issuer.use_credit(0, batch_id, kBatchSize);
+  for (uint64_t batch_id = 0; batch_id < 32; ++batch_id)
+    issuer.use_credit(0, batch_id, kBatchSize, now);
   request_credits(1, 3, WriteCreditRequest::kHedge);
   EXPECT_THAT(grant_credits(100ms), IsEmpty());
   ASSERT_EQ(wake_time, now + 300ms);
@@ -72,10 +74,9 @@ TEST_F(CreditIssuerTest, limit_queue_time_under_a_rate_limit_unless_syncs_are_sl
   CreditIssuer limited({.max_write_rate = 30e6}, transport);
   for (uint64_t batch_id = 0; batch_id < 40; ++batch_id)
     ASSERT_TRUE(limited.handle_request(0, {batch_id, kBatchSize}, now));
-  limited.grant_credits(2ms, now);
+  limited.grant_credits({.has_alternatives = false}, now);
   EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(3));
-  limited.set_sync_time(200ms);
-  limited.grant_credits(2ms, now);
+  limited.grant_credits({.sync_time = 200ms, .has_alternatives = false}, now);
   EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(9));
 }
 
@@ -86,6 +87,33 @@ TEST_F(CreditIssuerTest, delay_grants_while_the_disk_is_slow) {
   ASSERT_EQ(wake_time, now + 50ms);
   now = wake_time;
   EXPECT_THAT(grant_credits(800ms), ElementsAre(0));
+}
+
+TEST_F(CreditIssuerTest, grant_at_once_if_every_batch_needs_this_node) {
+  request_credits(0, 1);
+  issuer.grant_credits({.latency = 800ms, .has_alternatives = false}, now);
+  EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(1));
+}
+
+TEST_F(CreditIssuerTest, delay_grants_behind_slow_link_until_its_measurement_expires) {
+  request_credits(0, 1);
+  ASSERT_THAT(grant_credits(), ElementsAre(0));
+  issuer.use_credit(0, 0, kBatchSize, now += 80ms);
+  request_credits(1, 1);
+  EXPECT_THAT(grant_credits(), IsEmpty());
+  EXPECT_NEAR(to_seconds(wake_time - now), 0.01, 1e-6);
+  issuer.release_credit(1, 0);
+  now += 1min;
+  request_credits(2, 1);
+  EXPECT_THAT(grant_credits(), ElementsAre(2));
+}
+
+TEST_F(CreditIssuerTest, delay_grant_by_what_the_rate_limit_charges_for_earlier_batches) {
+  CreditIssuer limited({.max_write_rate = 25 * kBatchSize}, transport);
+  for (uint64_t batch_id = 0; batch_id < 2; ++batch_id)
+    ASSERT_TRUE(limited.handle_request(0, {batch_id, kBatchSize}, now));
+  EXPECT_NEAR(to_seconds(limited.grant_credits({}, now) - now), 0.005, 1e-6);
+  EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(1));
 }
 
 }  // namespace
