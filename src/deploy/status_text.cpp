@@ -85,7 +85,7 @@ std::string format_progress(const ClusterStatus& status, const ClusterStatus& pr
       status.counts.accepted, status.counts.rejected, status.counts.incomplete,
       count_events_in_flight(status), 100 * get_dead_time_fraction(status),
       1e3 * to_seconds(status.max_latency));
-  if (status.busy_cause) line += " | busy " + format_node_id(*status.busy_cause);
+  if (status.busy_cause) line += " | busy " + format_busy_cause(*status.busy_cause);
   return line;
 }
 
@@ -111,7 +111,7 @@ std::string describe_obstacles(const ClusterStatus& status) {
   }
   if (count_decided_events(status) < status.triggered) {
     obstacles.push_back(fmt::format("event {} waits for {}", status.decided_below,
-                                    format_node_id(status.bottleneck)));
+                                    format_busy_cause(status.bottleneck)));
   }
   std::vector<NodeId> occupied;
   append_nodes(occupied, Role::kReadout, status.readouts, [](const ReadoutReport& report) {

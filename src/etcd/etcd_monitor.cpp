@@ -39,8 +39,8 @@ EtcdHealth assess_members(const std::vector<RpcResult>& results) {
     absent.insert(absent.end(), leaderless_members.begin(), leaderless_members.end());
   }
   health.has_quorum = 2 * absent.size() < results.size();
-  health.limiting_member =
-      absent.empty() || (health.has_quorum && leader) ? leader.value_or(0) : absent.front();
+  if (absent.size() > 1 && absent.size() == results.size()) absent.clear();
+  if (!absent.empty() && !(health.has_quorum && leader)) health.limiting_member = absent.front();
   std::ranges::sort(absent);
   return health;
 }

@@ -2,6 +2,9 @@
 // report all derive their figures from these functions.
 #pragma once
 
+#include <functional>
+#include <map>
+
 #include "format/trigger_record.h"
 
 namespace talvik {
@@ -10,6 +13,16 @@ inline Duration sum_dead_times(const std::vector<DeadTime>& dead_times) {
   Duration sum{};
   for (const DeadTime& dead_time : dead_times) sum += dead_time.duration;
   return sum;
+}
+
+/// Returns the seconds for each name that `get_name` gives to a cause.
+template <class Function>
+std::map<std::string, double> group_dead_times(const std::vector<DeadTime>& dead_times,
+                                               Function get_name) {
+  std::map<std::string, double> seconds;
+  for (const DeadTime& dead_time : dead_times)
+    seconds[std::string(std::invoke(get_name, dead_time.cause))] += to_seconds(dead_time.duration);
+  return seconds;
 }
 
 /// Returns the time of `interval` that was live or dead.

@@ -49,7 +49,7 @@ std::optional<TriggerChunk> read_trigger_chunk(ByteView& input) {
   return chunk;
 }
 
-void add_dead_time(std::vector<DeadTime>& totals, NodeId cause, Duration duration) {
+void add_dead_time(std::vector<DeadTime>& totals, BusyCause cause, Duration duration) {
   const auto total = std::ranges::find(totals, cause, &DeadTime::cause);
   if (total != totals.end()) {
     total->duration += duration;

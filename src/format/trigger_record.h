@@ -3,7 +3,7 @@
 // their outcomes.
 #pragma once
 
-#include "base/node_id.h"
+#include "format/busy_cause.h"
 #include "format/record_file.h"
 
 namespace talvik {
@@ -11,13 +11,13 @@ namespace talvik {
 inline constexpr RecordFormat kTriggerRecordFormat{0x54564c54, 1};  // "TLVT"
 
 struct DeadTime {
-  NodeId cause;
+  BusyCause cause;
   Duration duration{};
   TALVIK_FIELDS(cause, duration)
 };
 
 /// Adds `duration` to the element of `totals` for `cause`.
-void add_dead_time(std::vector<DeadTime>& totals, NodeId cause, Duration duration);
+void add_dead_time(std::vector<DeadTime>& totals, BusyCause cause, Duration duration);
 
 /// An interval of a run, as the trigger measured it. Times are since the start of the run.
 struct TriggerInterval {

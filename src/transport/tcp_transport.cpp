@@ -392,6 +392,7 @@ Duration TcpTransport::get_message_cost() const {
 void TcpTransport::read_load_counters(LoadCounters& counters) const {
   counters.loops.push_back(loop_.get_times());
   for (const auto& thread : io_threads_) counters.loops.push_back(thread->get_times());
+  link_meter_.read_link_times(counters);
 }
 
 void TcpTransport::start_io_thread() {

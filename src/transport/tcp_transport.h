@@ -9,6 +9,7 @@
 #include "transport/dial_queue.h"
 #include "transport/host_resolver.h"
 #include "transport/io_thread.h"
+#include "transport/link_meter.h"
 #include "transport/sockets.h"
 #include "wire/load_meter.h"
 
@@ -85,6 +86,7 @@ class TcpTransport final : public Transport {
   std::set<NodeId> retired_nodes_;
   Node* node_ = nullptr;
   sockaddr_in local_address_;
+  LinkMeter link_meter_{find_interface_directory(local_address_.sin_addr)};
   HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
   std::optional<DatagramSessions> datagrams_;

@@ -69,6 +69,12 @@ inline bool is_available(const FilterReport& filter) {
   return is_reporting(filter) && !filter.draining && filter.menu_error.empty();
 }
 
+/// True if `filter` is available and reaches every readout that events need.
+inline bool is_ready(const FilterReport& filter) {
+  const std::optional<NodeId>& peer = filter.status.blocked_on;
+  return is_available(filter) && !(peer && peer->role == Role::kReadout);
+}
+
 struct StorageReport : NodeReport<StorageStatus> {
   bool up = false;
 };
@@ -117,8 +123,8 @@ struct ClusterStatus {
   Duration run_time{};  ///< Includes `paused_time`.
   Duration paused_time{};
   std::vector<DeadTime> dead_times;
-  std::optional<NodeId> busy_cause;
-  NodeId bottleneck;            ///< The end of the chain of nodes for which the oldest event waits.
+  std::optional<BusyCause> busy_cause;
+  BusyCause bottleneck;         ///< What the oldest undecided event waits for.
   Duration oldest_event_age{};  ///< Of the oldest undecided event.
   Duration mean_latency{};      ///< Of the oldest event of each block committed in the last second.
   Duration max_latency{};       ///< Likewise.
@@ -127,8 +133,10 @@ struct ClusterStatus {
   uint32_t resync_count = 0;
   bool is_resyncing = false;
   FarmStatistics farm;
-  uint64_t run_stop_sequence = 0;            ///< The entry that stopped the last run.
-  Duration epoch_age{};                      ///< Since this manager became active.
+  uint64_t run_stop_sequence = 0;  ///< The entry that stopped the last run.
+  Duration epoch_age{};            ///< Since this manager became active.
+  /// The same, or since it was last paused or cut off. Before that, no silence is a node's fault.
+  Duration listening_time = Duration::max();
   std::vector<std::string> start_obstacles;  ///< Why a start needs Command::force.
   /// There is no obstacle, and a filter has connected to all its peers.
   bool ready = false;

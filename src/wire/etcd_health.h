@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace talvik {
@@ -13,8 +14,9 @@ struct EtcdHealth {
   /// The members that do not vote. A member that lacks a leader only because others are silent is
   /// not among them.
   std::vector<uint16_t> absent_members;
-  /// The member that a late commit waits for: the leader, or an absent one if there is no quorum.
-  uint16_t limiting_member = 0;
+  /// An absent member without which there is no quorum or no leader. Unset if none of several
+  /// members answers, because that may be the manager's fault.
+  std::optional<uint16_t> limiting_member;
 
   bool operator==(const EtcdHealth&) const = default;
 };

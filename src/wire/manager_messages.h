@@ -25,7 +25,7 @@ struct ManagerStatus {
   std::vector<SourceId> down_sources;
   std::vector<SourceId> masked_sources;  ///< Masked for the events that are triggered now.
   std::vector<uint16_t> writable_storage;
-  NodeId bottleneck;  ///< The node to which the trigger charges dead time.
+  BusyCause bottleneck;  ///< What the trigger charges its dead time to.
   RunNumber last_retired_run = 0;
   EventNumber fired_end = 0;           ///< The lower events have fired.
   std::optional<Duration> last_stamp;  ///< Of the event before `fired_end`, if that is known.

@@ -91,7 +91,7 @@ struct TriggerStatus {
   TriggerInterval totals;
   Duration block_start_time{};  ///< Of the open luminosity block.
   Duration block_length{};      ///< Of the last one that ended, or else the configured length.
-  std::optional<NodeId> busy_cause;
+  std::optional<BusyCause> busy_cause;
   bool finished = false;  ///< It will issue nothing more, and has synced that.
   RunState seen_state = RunState::kReady;
   uint32_t luminosity_block_count = 0;    ///< Closed and synced.

@@ -240,12 +240,12 @@ TEST_P(Race, ChargeLongLogOutageToEtcd) {
   for (const LuminosityBlock& block : get_records<LuminosityBlock>()) totals.extend(block.interval);
   ASSERT_FALSE(totals.dead_times.empty());
   const auto longest = std::ranges::max(totals.dead_times, {}, &DeadTime::duration);
-  EXPECT_EQ(longest.cause.role, Role::kEtcd);
+  EXPECT_EQ(longest.cause.reason, BusyCause::kEtcd);
   // The buffers cover 1 s of the outage, and the credit alone 0.5 s. The catch-up is included.
   EXPECT_GE(longest.duration, 2s);
   EXPECT_LT(longest.duration, 2500ms);
   for (const DeadTime& dead_time : totals.dead_times)
-    EXPECT_NE(dead_time.cause.role, Role::kReadout);
+    EXPECT_NE(dead_time.cause.get_node().value_or(kTriggerId).role, Role::kReadout);
 }
 
 TEST_P(Race, IgnoreRepeatedCommandBehindLongQueue) {
@@ -351,7 +351,7 @@ TEST_P(Race, ThrottleStorageWhileReadoutIsDown) {
   EXPECT_GT(synced_size, kMaxWriteRate);
   EXPECT_LE(synced_size, 3 * kMaxWriteRate + kMemory);
   const ClusterStatus status = cluster->get_status(cluster->get_leader());
-  EXPECT_EQ(std::ranges::count(status.dead_times, kReadout0, &DeadTime::cause), 1);
+  EXPECT_EQ(std::ranges::count(status.dead_times, BusyCause(kReadout0), &DeadTime::cause), 1);
   cluster->start_node(kReadout0);
   finish_test();
 }

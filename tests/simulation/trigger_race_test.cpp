@@ -24,7 +24,7 @@ class TriggerRace : public Race {
 
   Duration get_trigger_dead_time() const {
     const std::vector<DeadTime> dead_times = sum_first_run().dead_times;
-    const auto match = std::ranges::find(dead_times, kTriggerId, &DeadTime::cause);
+    const auto match = std::ranges::find(dead_times, BusyCause(kTriggerId), &DeadTime::cause);
     return match == dead_times.end() ? 0ns : match->duration;
   }
 

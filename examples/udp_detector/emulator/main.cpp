@@ -29,7 +29,8 @@ struct Options {
   double drop_fraction = 0;
   std::vector<uint64_t> missed_trigger;  // A source and an event, or empty.
   std::optional<std::tuple<std::string, unsigned, double>> corrupt_reading;
-  std::vector<double> clock_step;  // A time and a length in seconds, or empty.
+  std::vector<double> clock_step;   // A time and a length in seconds, or empty.
+  std::vector<double> busy_period;  // Likewise.
 };
 
 std::optional<ReadingFault> create_reading_fault(const Options& options) {
@@ -106,6 +107,9 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
   if (const std::vector<double>& step = options.clock_step; !step.empty()) {
     unit.set_clock_step(std::llround(step[0] * 1e9), std::llround(step[1] * 1e9));
   }
+  if (const std::vector<double>& period = options.busy_period; !period.empty()) {
+    unit.set_busy_period(std::llround(period[0] * 1e9), std::llround(period[1] * 1e9));
+  }
   const std::optional<ReadingFault> reading_fault = create_reading_fault(options);
   std::deque<FrontEnd> front_ends;
   for (uint32_t source = 0; source < options.source_count; ++source) {
@@ -149,6 +153,10 @@ int main(int argc, char** argv) try {
                  "dead_time at that time of each run");
   app.add_option("--step-clock", options.clock_step,
                  "SECONDS LENGTH: at that time of each run, the clock skips LENGTH seconds")
+      ->expected(2)
+      ->check(CLI::Range(0.001, 1e5));
+  app.add_option("--busy", options.busy_period,
+                 "SECONDS LENGTH: from that time of each run, the unit is busy for LENGTH seconds")
       ->expected(2)
       ->check(CLI::Range(0.001, 1e5));
   CLI11_PARSE(app, argc, argv);

@@ -70,6 +70,11 @@ void TriggerUnit::set_clock_step(int64_t time_ns, int64_t length_ns) {
   step_length_ns_ = length_ns;
 }
 
+void TriggerUnit::set_busy_period(int64_t time_ns, int64_t length_ns) {
+  busy_start_ns_ = time_ns;
+  busy_end_ns_ = time_ns + length_ns;
+}
+
 void TriggerUnit::start_run(const Command& command) {
   status_.run_id = command.run_id;
   status_.luminosity_block_ns = command.luminosity_block_ns;
@@ -147,7 +152,8 @@ void TriggerUnit::count_time(int64_t end_ns) {
 }
 
 bool TriggerUnit::is_live() const {
-  return mode_ == Operation::kResume && status_.next_event < credit_limit_;
+  return mode_ == Operation::kResume && status_.next_event < credit_limit_ &&
+         (status_.time_ns < busy_start_ns_ || status_.time_ns >= busy_end_ns_);
 }
 
 void TriggerUnit::write_row(const char* kind, int64_t time_ns, uint64_t value, int type) {

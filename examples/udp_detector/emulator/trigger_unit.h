@@ -21,6 +21,8 @@ class TriggerUnit {
   const Status& get_status();
   /// In each run, the clock steps forward by `length_ns` when it reaches `time_ns`.
   void set_clock_step(int64_t time_ns, int64_t length_ns);
+  /// From `time_ns` of each run, an input of its own keeps the unit busy for `length_ns`.
+  void set_busy_period(int64_t time_ns, int64_t length_ns);
 
  private:
   void start_run(const Command& command);
@@ -43,6 +45,8 @@ class TriggerUnit {
   uint64_t credit_limit_ = 0;
   int64_t now_ns_ = 0;
   int64_t clock_origin_ns_ = 0;
+  int64_t busy_start_ns_ = 0;
+  int64_t busy_end_ns_ = 0;
   int64_t step_time_ns_ = INT64_MAX;
   int64_t step_length_ns_ = 0;
   int64_t bunch_count_ = 0;  // The filled crossings before `next_crossing_`.

@@ -66,10 +66,6 @@ void Totals::add_totals(const Totals& other) {
 }
 
 json Totals::format_json() const {
-  json causes = json::object();
-  for (const DeadTime& dead_time : dead_times) {
-    causes[format_node_id(dead_time.cause)] = to_seconds(dead_time.duration);
-  }
   return {{"offered", triggered + vetoed},
           {"vetoed", vetoed},
           {"triggered", triggered},
@@ -78,7 +74,8 @@ json Totals::format_json() const {
           {"incomplete", counts.incomplete},
           {"duration_s", to_seconds(active_time)},
           {"dead_time_fraction", compute_dead_time_fraction(dead_times, active_time)},
-          {"dead_time_by_cause", causes}};
+          {"dead_time_by_cause", group_dead_times(dead_times, format_busy_cause)},
+          {"dead_time_by_reason", group_dead_times(dead_times, &BusyCause::get_reason_name)}};
 }
 
 json format_luminosity_block(const LuminositySummary& block, const BlockQuality& quality) {

@@ -17,6 +17,11 @@ class FailureDomains {
                                                      : first == second;
   }
 
+  /// True if two of `nodes` are in different domains.
+  bool spans_domains(const std::vector<uint16_t>& nodes) const {
+    return std::ranges::any_of(nodes, [&](uint16_t node) { return !share_domain(node, nodes[0]); });
+  }
+
   /// True if `kept_node` is to replace the copies that it has in common with `old_node`. Of two
   /// live nodes in one domain, the one with the lower index keeps its copy.
   bool must_replace(uint16_t kept_node, uint16_t old_node, bool is_old_node_down) const {

@@ -5,6 +5,7 @@
 #include "roles/filter/filter_settings.h"
 #include "roles/filter/fragment_puller.h"
 #include "wire/filter_messages.h"
+#include "wire/load_meter.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
@@ -44,6 +45,7 @@ class Filter final : public Node {
   ManagerFollower manager_;
   MenuFollower menus_{selection_, manager_};
   NodeCounters counters_;
+  LoadMeter load_meter_{transport_};
   EventMemory memory_;
   AttemptList attempts_;  // Ordered by first event.
   FragmentPuller puller_;

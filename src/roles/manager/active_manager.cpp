@@ -39,7 +39,9 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
              now),
       commands_(settings_, sources_, ledger_, menus_),
-      last_outage_({Role::kManager, replica.get_head().manager}, now),
+      bottleneck_(
+          {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
+          now),
       start_time_(now),
       adoption_end_(now + settings.hedge_timeout / 2),
       check_time_(now),
@@ -206,8 +208,8 @@ void ActiveManager::update_progress(Time now) {
   sources_.set_fired_end(std::max(clock_.get_fired_end(), ledger_.decided_below));
   progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
   const EventNumber storable_below = storage_.get_storable_below(progress_.mean_event_bytes, now);
-  is_storage_full_ = storable_below < progress_.available_below;
-  if (is_storage_full_) progress_.available_below = storable_below;
+  bottleneck_.set_storage_full(storable_below < progress_.available_below);
+  progress_.available_below = std::min(progress_.available_below, storable_below);
   progress_time_ = now;
   is_progress_stale_ = false;
 }
@@ -252,7 +254,7 @@ void ActiveManager::run_periodic_checks(Time now) {
                                        : !storage_.is_congested(now);
   };
   scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
-  if (const std::optional<NodeId> outage = find_outage(now)) last_outage_ = {*outage, now};
+  bottleneck_.update_bottleneck(now);
   quality_.update_exclusions(scheduler_.get_next_event(), now);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
@@ -345,7 +347,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .down_sources = ledger_.down_sources,
           .masked_sources = std::move(masked_sources),
           .writable_storage = storage_.get_writable_nodes(now),
-          .bottleneck = find_bottleneck(get_wait_state(now)),
+          .bottleneck = bottleneck_.get_bottleneck(),
           .last_retired_run = ledger_.last_retired_run,
           .fired_end = clock_.get_fired_end()};
 }

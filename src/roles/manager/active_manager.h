@@ -34,7 +34,9 @@ class ActiveManager {
   bool is_isolated(Time now) const;
   size_t count_heard_peers(Time now) const;
   void fill_cluster_status(ClusterStatus& status, Time now) const;
-  void set_limiting_etcd_member(uint16_t member) { limiting_etcd_member_ = member; }
+  void set_limiting_etcd_member(std::optional<uint16_t> member) {
+    bottleneck_.set_silent_etcd_member(member);
+  }
 
  private:
   struct LatencyWindow {
@@ -58,10 +60,6 @@ class ActiveManager {
   bool is_status_due(NodeId node) const;
 
   // In cluster_status.cpp.
-  std::optional<NodeId> find_outage(Time now) const;
-  NodeId find_source_limit(Time now) const;
-  NodeId find_storage_limit() const;
-  WaitState get_wait_state(Time now) const;
   void fill_node_reports(ClusterStatus& status, Time now) const;
 
   const ManagerSettings& settings_;
@@ -77,8 +75,7 @@ class ActiveManager {
   MenuController menus_;
   CommandQueue commands_;
   uint64_t other_run_messages_ = 0;
-  uint16_t limiting_etcd_member_ = 0;
-  std::pair<NodeId, Time> last_outage_;  // Its cause and its end. The first is the failover.
+  BottleneckMonitor bottleneck_;
 
   Time start_time_;
   bool is_adopting_ = true;  // It assigns nothing yet.
@@ -91,7 +88,6 @@ class ActiveManager {
   Time commit_time_;
   bool has_untimed_outcomes_ = true;
   SourceMonitor::Progress progress_;
-  bool is_storage_full_ = false;  // The free space limits `progress_.available_below`.
   bool is_progress_stale_ = true;
   Time progress_time_;
 

@@ -1,86 +1,322 @@
 #include "roles/manager/bottleneck.h"
 
-#include <map>
+#include <cmath>
+#include <utility>
 
 namespace talvik {
 namespace {
 
-bool is_storage_bound(const FilterPool::Filter& filter) {
-  const FilterPool::Load& load = filter.load;
-  // One event that is being stored holds the memory of its whole block.
-  const bool is_memory_full =
-      2 * load.byte_count > static_cast<int64_t>(filter.status.byte_credits);
-  return load.storing_event_count > load.unselected_event_count ||
-         (is_memory_full && load.storing_event_count > 0 &&
-          2 * load.storing_event_count >= load.block_count &&
-          load.unselected_event_count < filter.status.slot_count);
-}
-
-/// `is_storing` means that the event in question is being stored, whatever the others wait for.
-NodeId follow_filter(const WaitState& state, uint16_t index, bool is_storing = false) {
-  const FilterPool::Filter& filter = state.filters.get_filter(index);
-  const FilterStatus& status = filter.status;
-  const NodeId itself{Role::kFilter, index};
-  if (!filter.connected || filter.is_silent || status.is_selection_stalled) return itself;
-  if (status.blocked_on) return *status.blocked_on;
-  if (is_storing || is_storage_bound(filter)) return state.storage_limit;
-  const bool waits_for_source =
-      status.slowest_source && filter.load.unbuilt_block_count > 0 &&
-      status.slowest_source_lag > state.filters.get_farm_costs().get_build_time() / 2;
-  return waits_for_source ? NodeId{Role::kReadout, *status.slowest_source} : itself;
-}
-
-/// Finds the role with the most events, and its node with the most.
-class EventTally {
- public:
-  void add_events(NodeId node, int64_t count) {
-    RoleTally& role = roles_.at(static_cast<size_t>(node.role));
-    role.count += count;
-    // Each filter is added once, so the many filters need no entry in the map.
-    const int64_t node_count = node.role == Role::kFilter ? count : counts_[node] += count;
-    if (node_count <= role.largest_count) return;
-    role.largest_count = node_count;
-    role.largest_node = node;
-  }
-
-  std::optional<NodeId> find_largest() const {
-    return std::ranges::max(roles_, {}, &RoleTally::count).largest_node;
-  }
-
- private:
-  struct RoleTally {
-    int64_t count = 0;
-    int64_t largest_count = 0;
-    std::optional<NodeId> largest_node;
-  };
-
-  std::array<RoleTally, kRoleCount> roles_;
-  std::map<NodeId, int64_t> counts_;
-};
+constexpr Duration kMeasurementInterval = 100ms;
+constexpr Duration kAveragingTime = 300ms;
+constexpr Duration kLogStallTime = 150ms;
+constexpr Duration kSilenceTime = 500ms;
+constexpr Duration kMaxRecoveryTime = 500ms;
+// A shorter pause or isolation of the manager trips no alarm.
+constexpr Duration kInterruptionTime = 1s;
+// No stage of a working cluster but the selection takes this long.
+constexpr double kQueueSeconds = 0.1;
+constexpr double kSaturation = 0.85;
+// One node is named if its utilization, or its queue, is this many times that of every other.
+constexpr double kUtilizationOutlierFactor = 1.25;
+constexpr double kQueueOutlierFactor = 2;
 
 }  // namespace
 
-NodeId find_bottleneck(const WaitState& state) {
-  if (state.outage) return *state.outage;
-  if (state.is_buffer_too_small || state.unavailable_count >= state.available_count) {
-    return state.slowest_source;
+BottleneckMonitor::BottleneckMonitor(const Inputs& inputs, Time now)
+    : inputs_(inputs),
+      ledger_(inputs.replica.get_state()),
+      load_meter_(inputs.transport, kAveragingTime),
+      tick_time_(now),
+      measurement_time_(now),
+      running_start_time_(now),
+      listening_start_time_(now),
+      outage_{BusyCause::kManager, now, now + kMaxRecoveryTime} {}
+
+void BottleneckMonitor::update_bottleneck(Time now) {
+  const Duration tick_interval = now - std::exchange(tick_time_, now);
+  if (tick_interval > kInterruptionTime) running_start_time_ = now;
+  if (tick_interval > kLogStallTime) {
+    stall_recovery_end_time_ = now + std::min(tick_interval, kMaxRecoveryTime);
+    outage_ = {*find_manager_limit(now), now - tick_interval, stall_recovery_end_time_};
   }
-  EventTally tally;
-  for (size_t index = 0; index < state.filters.get_size(); ++index) {
-    const FilterPool::Filter& filter = state.filters.get_filter(index);
-    // A blocked filter may hold no event, and still be the reason why none is assigned.
-    const bool is_blocked =
-        filter.connected && (filter.status.is_selection_stalled ||
-                             (filter.exclusions.none() && filter.status.blocked_on));
-    const int64_t count = filter.load.count_events() + (is_blocked ? 1 : 0);
-    if (count > 0) tally.add_events(follow_filter(state, index), count);
-  }
-  return tally.find_largest().value_or(NodeId{Role::kFilter, 0});
+  load_meter_.update_load(now);
+  if (now < measurement_time_ + kMeasurementInterval) return;
+  if (is_isolated(now)) listening_start_time_ = now;
+  take_measurements(now - std::exchange(measurement_time_, now), now);
+  bottleneck_ = find_cause(now);
 }
 
-NodeId find_stall_cause(const WaitState& state, std::optional<EventHolder> holder) {
-  if (!holder || state.outage) return find_bottleneck(state);
-  return follow_filter(state, holder->filter, holder->stage == EventStage::kStoring);
+Duration BottleneckMonitor::get_running_time(Time now) const {
+  return now - tick_time_ > kInterruptionTime ? 0ns : now - running_start_time_;
+}
+
+Duration BottleneckMonitor::get_listening_time(Time now) const {
+  return std::min(get_running_time(now), now - listening_start_time_);
+}
+
+// The nodes of a manager that cannot commit may have followed another one.
+bool BottleneckMonitor::is_isolated(Time now) const {
+  if (inputs_.replica.get_write_age(now) < kInterruptionTime ||
+      inputs_.trigger.has_reported_within(kInterruptionTime, now)) {
+    return false;
+  }
+  for (uint16_t node = 0; node < inputs_.settings.get_node_count(Role::kStorage); ++node) {
+    if (inputs_.storage.get_peer(node).has_reported_within(kInterruptionTime, now)) return false;
+  }
+  return true;
+}
+
+void BottleneckMonitor::take_measurements(Duration interval, Time now) {
+  const std::vector<SourceId> previous_sources = std::exchange(readouts_, {}).silent_sources;
+  filters_ = {};
+  if (ledger_.is_run_open()) {
+    filters_ = surveyor_.survey_filters(inputs_.scheduler.get_filters(), now);
+    readouts_ =
+        survey_readouts(inputs_.sources, ledger_, inputs_.trigger.status, inputs_.clock, now);
+  }
+  if (inputs_.trigger.status.busy_cause || readouts_.max_credit_utilization > kSaturation)
+    credit_shortage_end_time_ = now + kMaxRecoveryTime;
+  silent_sources_.clear();
+  std::ranges::set_intersection(previous_sources, readouts_.silent_sources,
+                                std::back_inserter(silent_sources_));
+
+  const double decay = std::exp(-to_seconds(interval) / to_seconds(kAveragingTime));
+  const FarmStatistics& totals = inputs_.scheduler.get_statistics();
+  for (size_t stage = 0; stage < FarmStatistics::kStageCount; ++stage) {
+    const FarmStatistics::StageSum& previous = total_statistics_.stages[stage];
+    RecentStage& recent = recent_stages_[stage];
+    recent.seconds = decay * recent.seconds + totals.stages[stage].seconds - previous.seconds;
+    recent.event_count =
+        decay * recent.event_count +
+        static_cast<double>(totals.stages[stage].event_count - previous.event_count);
+  }
+  total_statistics_ = totals;
+  recent_seconds_ = decay * recent_seconds_ + to_seconds(interval);
+  measure_storage(decay, now);
+}
+
+void BottleneckMonitor::measure_storage(double decay, Time now) {
+  storage_nodes_.resize(inputs_.settings.get_node_count(Role::kStorage), {.sync_time = now});
+  for (size_t index = 0; index < storage_nodes_.size(); ++index) {
+    const PeerState<StorageStatus>& peer = inputs_.storage.get_peer(index);
+    const bool is_in_use = peer.connected && peer.status.writable && ledger_.get_storage(index).up;
+    const uint64_t sequence = peer.status.archived.sequence;
+    StorageNode& node = storage_nodes_[index];
+    node.backlog =
+        is_in_use ? decay * node.backlog + static_cast<double>(peer.status.unsynced_bytes) : 0;
+    if (std::exchange(node.archived_sequence, sequence) != sequence || !is_in_use ||
+        sequence == ledger_.position.sequence) {
+      node.sync_time = now;
+    }
+  }
+}
+
+// The mean time of the events that have left `stage` lately. It tends to 0 if none has.
+double BottleneckMonitor::get_stage_seconds(Stage stage) const {
+  return recent_stages_[stage].seconds / std::max(recent_stages_[stage].event_count, 0.1);
+}
+
+BusyCause BottleneckMonitor::find_cause(Time now) {
+  if (const std::optional<BusyCause> cause = find_outage(now)) {
+    const Time start_time = now < outage_.recovery_end_time + kMeasurementInterval
+                                ? outage_.start_time
+                                : now - kMeasurementInterval;
+    outage_ = {*cause, start_time, now + std::min(now - start_time, kMaxRecoveryTime)};
+  }
+  if (const auto cause = find_silent_readout(now)) return *cause;
+  if (now < outage_.recovery_end_time) return outage_.cause;
+  if (!ledger_.is_run_open()) return {};
+  if (const auto cause = find_stopped_filters()) return *cause;
+  if (const auto cause = find_slow_stage(now)) return *cause;
+  if (const auto cause = find_saturated_resource()) return *cause;
+  return find_missing_credit(now).value_or(BusyCause::kUnknown);
+}
+
+// Returns a failure that stops all progress. A saturated manager hears everything late.
+std::optional<BusyCause> BottleneckMonitor::find_outage(Time now) const {
+  if (!inputs_.trigger.status.disk_error.empty()) return BusyCause{BusyCause::kTriggerDisk, 0};
+  std::optional<BusyCause> cause;
+  if (inputs_.replica.get_write_age(now) > kLogStallTime) {
+    cause = {BusyCause::kEtcd, silent_etcd_member_.value_or(BusyCause::kNoIndex)};
+  } else if (get_listening_time(now) > kSilenceTime) {
+    cause = inputs_.trigger.has_reported_within(kSilenceTime, now) ? find_storage_outage(now)
+                                                                   : BusyCause(kTriggerId);
+  }
+  return cause ? find_manager_limit(now).value_or(*cause) : cause;
+}
+
+std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
+  const uint16_t index = inputs_.replica.get_head().manager;
+  if (now < stall_recovery_end_time_) return BusyCause{BusyCause::kManager, index};
+  if (load_meter_.get_utilization() > kSaturation) return BusyCause{BusyCause::kManagerCpu, index};
+  if (load_meter_.get_link_utilization() > kSaturation)
+    return BusyCause{BusyCause::kManagerLink, index};
+  return std::nullopt;
+}
+
+std::optional<BusyCause> BottleneckMonitor::find_storage_outage(Time now) const {
+  const StorageMonitor& storage = inputs_.storage;
+  const std::vector<uint16_t> writable = storage.get_writable_nodes(now);
+  if (storage.get_domains().spans_domains(writable)) {
+    if (!is_storage_full_) return std::nullopt;
+    return BusyCause{BusyCause::kStorage, storage.find_fullest_node()};
+  }
+  BusyCause cause = BusyCause::kStorage;
+  for (uint16_t node = 0; node < inputs_.settings.get_node_count(Role::kStorage); ++node) {
+    if (std::ranges::binary_search(writable, node) ||
+        inputs_.settings.members.is_retired({Role::kStorage, node}))
+      continue;
+    cause.index = node;
+    if (ledger_.get_storage(node).up) break;  // It failed after those that are down already.
+  }
+  return cause;
+}
+
+std::optional<BusyCause> BottleneckMonitor::find_silent_readout(Time now) const {
+  const BusyCause::Reason outage_reason = outage_.cause.reason;
+  const bool may_be_reconnecting =
+      now < outage_.recovery_end_time &&
+      (outage_reason == BusyCause::kManager || outage_reason == BusyCause::kTrigger);
+  if (silent_sources_.empty() || may_be_reconnecting || get_listening_time(now) < kSilenceTime)
+    return std::nullopt;
+  // The silence of most readouts points to what they share.
+  const bool is_general =
+      silent_sources_.size() > std::max<size_t>(readouts_.required_count / 2, 1);
+  return find_manager_limit(now).value_or(
+      BusyCause{BusyCause::kReadout, is_general ? BusyCause::kNoIndex : silent_sources_.front()});
+}
+
+std::optional<BusyCause> BottleneckMonitor::find_stopped_filters() const {
+  if (filters_.usable_count == 0) return BusyCause::kFilter;
+  if (2 * (filters_.stalled.count + filters_.silent.count) < filters_.usable_count)
+    return std::nullopt;
+  if (filters_.stalled.count >= filters_.silent.count)
+    return BusyCause{BusyCause::kSelection, filters_.stalled.first_index};
+  return find_manager_limit(measurement_time_)
+      .value_or(BusyCause{BusyCause::kFilter, filters_.silent.count == 1
+                                                  ? filters_.silent.first_index
+                                                  : BusyCause::kNoIndex});
+}
+
+// Returns the cause if the wait for fragments, for storage or for the commit takes the longest.
+std::optional<BusyCause> BottleneckMonitor::find_slow_stage(Time now) const {
+  const double oldest_seconds = to_seconds(inputs_.clock.get_event_age(ledger_.decided_below, now));
+  if (readouts_.lag_seconds.get_value() > std::max(kQueueSeconds, oldest_seconds / 2)) {
+    return find_manager_limit(now).value_or(
+        BusyCause{BusyCause::kReadoutLag, readouts_.lag_seconds.find_outlier(kQueueOutlierFactor)});
+  }
+  double farm_seconds = 0;
+  for (const Stage stage : {Stage::kAssignment, Stage::kBuild, Stage::kSlotWait, Stage::kSelection})
+    farm_seconds += get_stage_seconds(stage);
+  const double commit_seconds = get_stage_seconds(Stage::kCommit);
+  double storage_seconds = get_stage_seconds(Stage::kStorage);
+  // A write that does not end is in no mean.
+  if (const auto holder = inputs_.scheduler.find_oldest_holder();
+      holder && holder->stage == EventStage::kStoring) {
+    storage_seconds = std::max(storage_seconds, oldest_seconds - farm_seconds);
+  }
+  if (std::max(storage_seconds, commit_seconds) < std::max(farm_seconds, kQueueSeconds))
+    return std::nullopt;
+  if (storage_seconds > commit_seconds) return explain_slow_storage();
+  return find_manager_limit(now).value_or(BusyCause::kEtcd);
+}
+
+std::optional<BusyCause> BottleneckMonitor::find_saturated_resource() const {
+  const uint16_t manager = inputs_.replica.get_head().manager;
+  const NodeLoad& trigger = inputs_.trigger.status.counters.load;
+  const auto describe_peak = [](BusyCause::Reason reason, const PeakFinder& peak) {
+    return std::pair(peak.get_value(),
+                     BusyCause{reason, peak.find_outlier(kUtilizationOutlierFactor)});
+  };
+  const double selecting_count = recent_stages_[Stage::kSelection].seconds / recent_seconds_;
+  const auto [utilization, cause] = std::max<std::pair<double, BusyCause>>({
+      {load_meter_.get_utilization(), {BusyCause::kManagerCpu, manager}},
+      {load_meter_.get_link_utilization(), {BusyCause::kManagerLink, manager}},
+      {trigger.get_utilization(), {BusyCause::kTriggerCpu, 0}},
+      {trigger.link_percent / 100.0, {BusyCause::kTriggerLink, 0}},
+      describe_peak(BusyCause::kReadoutCpu, readouts_.thread_utilization),
+      describe_peak(BusyCause::kReadoutLink, readouts_.link_utilization),
+      {filters_.thread_utilization, BusyCause::kFilterCpu},
+      {filters_.link_utilization, BusyCause::kFilterLink},
+      {std::min(selecting_count / std::max(filters_.slot_count, 1.0), 1.0), BusyCause::kSlots},
+  });
+  return utilization > kSaturation ? std::optional(cause) : std::nullopt;
+}
+
+// With no resource saturated, finds the credit of the filters or the readouts that has run out.
+std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const {
+  if (2 * filters_.storage_bound_count > filters_.usable_count ||
+      find_blocking_node(Role::kStorage))
+    return explain_slow_storage();
+  const double build_seconds = get_stage_seconds(Stage::kBuild);
+  for (const auto& [source, votes] : filters_.lag_votes) {
+    if (2 * votes.count > filters_.active_count &&
+        2 * to_seconds(votes.get_mean_lag()) > build_seconds)
+      return BusyCause{BusyCause::kReadoutLag, source};
+  }
+  if (const std::optional<NodeId> readout = find_blocking_node(Role::kReadout)) return *readout;
+  if (filters_.occupied_slot_count > kSaturation * filters_.slot_count &&
+      get_stage_seconds(Stage::kSlotWait) + get_stage_seconds(Stage::kSelection) >= build_seconds)
+    return BusyCause::kSlots;
+  if (2 * filters_.memory_bound_count > filters_.usable_count) return BusyCause::kFilterMemory;
+
+  const double selection_seconds = get_stage_seconds(Stage::kSelection);
+  const double backlog_seconds =
+      to_seconds(inputs_.clock.get_event_age(inputs_.scheduler.get_next_event(), now));
+  if (backlog_seconds + build_seconds > kQueueSeconds) {
+    const FilterPool::Load& load = inputs_.scheduler.get_filters().get_total_load();
+    if (2 * load.unbuilt_event_count > load.count_events()) return BusyCause::kBuild;
+    return std::nullopt;
+  }
+  // No event waits in a queue, so the buffers hold less than the events in normal processing.
+  const double oldest_seconds = to_seconds(inputs_.clock.get_event_age(ledger_.decided_below, now));
+  if (oldest_seconds > 2 * (selection_seconds + kQueueSeconds) || now >= credit_shortage_end_time_)
+    return std::nullopt;
+  return BusyCause{BusyCause::kReadoutBuffer,
+                   readouts_.buffer_share_per_event.find_outlier(kQueueOutlierFactor)};
+}
+
+// Returns the node of `role` whose answer is overdue at most of the filters.
+std::optional<NodeId> BottleneckMonitor::find_blocking_node(Role role) const {
+  for (const auto& [node, count] : filters_.blocked_counts) {
+    if (node.role == role && 2 * count > filters_.usable_count) return node;
+  }
+  return std::nullopt;
+}
+
+BusyCause BottleneckMonitor::explain_slow_storage() const {
+  for (const SourceId source : ledger_.down_sources) {
+    if (!ledger_.is_masked(source, ledger_.decided_below))
+      return {BusyCause::kMissingFragments, source};
+  }
+  if (const auto source = inputs_.quality.get_flooding_source())
+    return {BusyCause::kMissingFragments, *source};
+  PeakFinder backlog;
+  for (size_t node = 0; node < storage_nodes_.size(); ++node) {
+    if (measurement_time_ - storage_nodes_[node].sync_time > kSilenceTime)
+      return {BusyCause::kStorage, static_cast<uint16_t>(node)};
+    backlog.add_value(node, storage_nodes_[node].backlog);
+  }
+  return {BusyCause::kStorage, backlog.find_outlier(2 * kQueueOutlierFactor)};
+}
+
+BusyCause BottleneckMonitor::find_stall_cause() const {
+  const std::optional<EventHolder> holder = inputs_.scheduler.find_oldest_holder();
+  if (!holder || bottleneck_.get_node() || measurement_time_ < outage_.recovery_end_time)
+    return bottleneck_;
+  const FilterPool::Filter& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
+  if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};
+  if (holder->stage == EventStage::kStoring) return explain_slow_storage();
+  if (filter.status.is_selection_stalled) return {BusyCause::kSelection, holder->filter};
+  return bottleneck_;
+}
+
+// Each filter names only its slowest source, so several slow ones share the votes.
+Duration BottleneckMonitor::get_response_lag(SourceId source) const {
+  const auto votes = filters_.lag_votes.find(source);
+  if (votes == filters_.lag_votes.end() || 4 * votes->second.count < filters_.active_count)
+    return 0ns;
+  return votes->second.get_mean_lag();
 }
 
 }  // namespace talvik

@@ -1,30 +1,111 @@
-// Follows the chain of waiting to its end: a readout's buffer waits for outcomes, an outcome for
-// the log, an event for a filter's credit, and a filter for a readout, its selection or storage.
 #pragma once
 
-#include "roles/manager/attempt_tracker.h"
+#include "roles/manager/filter_survey.h"
+#include "roles/manager/log_replica.h"
+#include "roles/manager/quality_monitor.h"
+#include "roles/manager/readout_survey.h"
+#include "roles/manager/scheduler.h"
+#include "roles/manager/storage_monitor.h"
+#include "wire/load_meter.h"
 
 namespace talvik {
 
-/// What the active manager knows of the undecided events.
-struct WaitState {
-  const FilterPool& filters;
-  /// A failure that stops all progress: of the log, of the trigger, or of all storage pairs.
-  std::optional<NodeId> outage;
-  NodeId slowest_source;
-  /// No event is overdue, and `slowest_source` has room for far fewer events than another readout.
-  bool is_buffer_too_small = false;
-  /// The most loaded storage node, or the readout whose absence makes every event be stored.
-  NodeId storage_limit;
-  uint64_t unavailable_count = 0;  ///< Events that wait for `slowest_source`.
-  uint64_t available_count = 0;  ///< All other undecided events, whether or not a filter has them.
+/// Finds what the undecided events wait for. They fill the readout buffers, so the trigger charges
+/// its dead time to that. Each cause needs a measurement of its own; without one the cause is
+/// unknown (journal/diagnosis.md). Nothing here affects an outcome.
+class BottleneckMonitor {
+ public:
+  /// The parts of the active manager that it reads. They must outlive the monitor.
+  struct Inputs {
+    const ManagerSettings& settings;
+    const Transport& transport;
+    const LogReplica& replica;
+    const RunClock& clock;
+    const PeerState<TriggerStatus>& trigger;
+    const SourceMonitor& sources;
+    const StorageMonitor& storage;
+    const Scheduler& scheduler;
+    const QualityMonitor& quality;
+  };
+
+  BottleneckMonitor(const Inputs& inputs, Time now);
+
+  /// Call it on each tick. It reads the reports of all peers at most ten times a second.
+  void update_bottleneck(Time now);
+  /// `is_full` means that the free space limits the assignments.
+  void set_storage_full(bool is_full) { is_storage_full_ = is_full; }
+  void set_silent_etcd_member(std::optional<uint16_t> member) { silent_etcd_member_ = member; }
+
+  BusyCause get_bottleneck() const { return bottleneck_; }
+  /// Returns what the oldest undecided event waits for.
+  BusyCause find_stall_cause() const;
+  /// How much later than the other readouts `source` answers the filters.
+  Duration get_response_lag(SourceId source) const;
+  NodeLoad get_manager_load() const { return load_meter_.get_load(); }
+  /// The time since the manager became active, or its process last stood still.
+  Duration get_running_time(Time now) const;
+  /// The same, or since it last heard neither etcd nor any node.
+  Duration get_listening_time(Time now) const;
+
+ private:
+  using Stage = FarmStatistics::Stage;
+
+  struct Outage {
+    BusyCause cause;
+    Time start_time;
+    Time recovery_end_time;  // Its backlog is the cause until then.
+  };
+
+  // The sums of these two decay with time.
+  struct RecentStage {
+    double event_count = 0;
+    double seconds = 0;
+  };
+  struct StorageNode {
+    double backlog = 0;
+    uint64_t archived_sequence = 0;
+    Time sync_time;  // When it last synced the ledger, or had nothing to sync.
+  };
+
+  void take_measurements(Duration interval, Time now);
+  void measure_storage(double decay, Time now);
+  bool is_isolated(Time now) const;
+  double get_stage_seconds(Stage stage) const;
+  BusyCause find_cause(Time now);
+  std::optional<BusyCause> find_outage(Time now) const;
+  std::optional<BusyCause> find_manager_limit(Time now) const;
+  std::optional<BusyCause> find_storage_outage(Time now) const;
+  std::optional<BusyCause> find_silent_readout(Time now) const;
+  std::optional<BusyCause> find_stopped_filters() const;
+  std::optional<BusyCause> find_slow_stage(Time now) const;
+  std::optional<BusyCause> find_saturated_resource() const;
+  std::optional<BusyCause> find_missing_credit(Time now) const;
+  std::optional<NodeId> find_blocking_node(Role role) const;
+  BusyCause explain_slow_storage() const;
+
+  Inputs inputs_;
+  const LedgerState& ledger_;
+  LoadMeter load_meter_;
+  std::optional<uint16_t> silent_etcd_member_;
+  bool is_storage_full_ = false;
+  Time tick_time_;
+  Time measurement_time_;
+  Time running_start_time_;
+  Time listening_start_time_;
+
+  FilterSurveyor surveyor_;
+  FilterSurvey filters_;
+  ReadoutSurvey readouts_;
+  std::vector<SourceId> silent_sources_;  // In the last two surveys.
+  FarmStatistics total_statistics_;       // At `measurement_time_`.
+  std::array<RecentStage, FarmStatistics::kStageCount> recent_stages_;
+  double recent_seconds_ = 0;
+  std::vector<StorageNode> storage_nodes_;
+  Time stall_recovery_end_time_;   // Of the manager's own process.
+  Time credit_shortage_end_time_;  // Until then, the readouts count as out of room.
+
+  Outage outage_;
+  BusyCause bottleneck_ = BusyCause::kManager;
 };
-
-/// Returns the node for which most undecided events wait. They fill the readout buffers, so dead
-/// time is charged to it.
-NodeId find_bottleneck(const WaitState& state);
-
-/// Returns the node for which the oldest undecided event waits. `holder` is its filter, if any.
-NodeId find_stall_cause(const WaitState& state, std::optional<EventHolder> holder);
 
 }  // namespace talvik

@@ -22,10 +22,7 @@ std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
   const IndexList silent_readouts = find_nodes_if(
       status.readouts, [](const auto& node) { return !node.masked && !is_reporting(node); });
   add_obstacle(Role::kReadout, silent_readouts, "not reporting, and not masked");
-  const auto ready_count = std::ranges::count_if(status.filters, [](const auto& filter) {
-    const std::optional<NodeId>& peer = filter.status.blocked_on;
-    return is_available(filter) && !(peer && peer->role == Role::kReadout);
-  });
+  const auto ready_count = std::ranges::count_if(status.filters, is_ready);
   const auto in_service_count = std::ranges::count_if(status.filters, [](const auto& filter) {
     return !filter.retired && !filter.draining && filter.menu_error.empty();
   });

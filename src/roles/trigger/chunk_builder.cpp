@@ -75,7 +75,7 @@ std::string ChunkBuilder::check_counters(const talvik_trigger_counters& counters
 
 void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
                                std::span<const talvik_trigger_record> records,
-                               std::span<const TimeInterval> pauses, NodeId cause) {
+                               std::span<const TimeInterval> pauses, BusyCause cause) {
   const talvik_trigger_counters previous = std::exchange(counters_, counters);
   const Duration end_time(counters.time_ns);
   const Duration length = end_time - Duration(previous.time_ns);

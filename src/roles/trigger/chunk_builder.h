@@ -39,7 +39,7 @@ class ChunkBuilder {
   /// Time without credit is paused time as far as `pauses` cover it, and else charged to `cause`.
   void add_reading(const talvik_trigger_counters& counters,
                    std::span<const talvik_trigger_record> records,
-                   std::span<const TimeInterval> pauses, NodeId cause);
+                   std::span<const TimeInterval> pauses, BusyCause cause);
   /// Adds the events below `end_event`, which have no record and fire by `last_time`.
   void add_lost_events(EventNumber end_event, Duration last_time);
   /// Marks a part of the open luminosity block as an estimate.
@@ -55,7 +55,7 @@ class ChunkBuilder {
     Duration inactive_time{};
     uint64_t vetoed_count = 0;
     std::span<const TimeInterval> pauses;
-    NodeId cause;
+    BusyCause cause;
     Duration uncertain_time{};        ///< The most that the reading adds to each luminosity block.
     Duration added_uncertain_time{};  ///< What it has added to the open one.
   };

@@ -98,7 +98,7 @@ void DeviceDriver::update_credit(const Conditions& conditions) {
 }
 
 void DeviceDriver::add_reading(const talvik_trigger_counters& counters,
-                               std::span<const TimeInterval> pauses, NodeId cause, Time now) {
+                               std::span<const TimeInterval> pauses, BusyCause cause, Time now) {
   builder_.add_reading(counters, records_.get_records(), pauses, cause);
   records_.release_records(counters, now);
 }

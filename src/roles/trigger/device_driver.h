@@ -26,7 +26,7 @@ class DeviceDriver {
     const ManagerStatus& status;
     const TriggerControl& control;
     std::optional<EventNumber> credit_limit;  ///< Unset until every required readout has answered.
-    NodeId busy_cause;
+    BusyCause busy_cause;
     Duration status_age;
     Duration start_time;  ///< Of a run clock that starts now. Above 0, the start is late.
     std::optional<Duration> previous_clock;  ///< The run clock as other nodes have kept it.
@@ -71,7 +71,7 @@ class DeviceDriver {
   int read_counters(talvik_trigger_counters& counters, Time now);
   void update_credit(const Conditions& conditions);
   void add_reading(const talvik_trigger_counters& counters, std::span<const TimeInterval> pauses,
-                   NodeId cause, Time now);
+                   BusyCause cause, Time now);
   void finish_run();
 
   const TriggerSettings& settings_;

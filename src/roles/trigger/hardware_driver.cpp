@@ -124,7 +124,12 @@ class HardwareDriver final : public DeviceDriver {
           credit_ >
               get_next_event() - std::min(get_next_event(), conditions.status.decided_below) &&
           conditions.credit_limit > counters.next_event;
-      const NodeId cause = was_enabled && !has_room ? conditions.busy_cause : kTriggerId;
+      BusyCause cause = conditions.busy_cause;
+      const bool is_held =
+          conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
+      if (!is_held && !was_enabled) cause = kTriggerId;
+      if (!is_held && (!hold_reason_.empty() || (has_room && cause != kTriggerId)))
+        cause = BusyCause::kHardware;
       checker_.add_reading({counters, now, get_sequence(), mode_, cause, highest_limit_});
     }
     return !confirm_lost_run(result, now);
@@ -195,8 +200,8 @@ class HardwareDriver final : public DeviceDriver {
         credit_.value_or(0));
   }
 
-  void record_counters(const Conditions& conditions, talvik_trigger_counters counters, NodeId cause,
-                       Time now) {
+  void record_counters(const Conditions& conditions, talvik_trigger_counters counters,
+                       BusyCause cause, Time now) {
     const std::vector<TimeInterval> pauses = find_pauses(conditions, *get_run_time(now));
     const bool is_paused = conditions.status.state == RunState::kPaused && !is_stopping_;
     // Whether inhibited time is paused or dead is known only once a later status has arrived.

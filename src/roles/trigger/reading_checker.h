@@ -3,7 +3,7 @@
 #include <deque>
 #include <optional>
 
-#include "base/node_id.h"
+#include "format/busy_cause.h"
 #include "roles/trigger/counter_rules.h"
 #include "roles/trigger/record_queue.h"
 #include "roles/trigger/trigger_settings.h"
@@ -16,7 +16,7 @@ struct Reading {
   Time time;
   uint64_t sequence = 0;  ///< Of the latest transition.
   uint32_t mode = 0;      ///< RESUME, PAUSE, HOLD or STOP once acknowledged, and else 0.
-  NodeId busy_cause;
+  BusyCause busy_cause;
   EventNumber highest_limit = 0;  ///< That this process has written.
 
   // ReadingChecker sets these.

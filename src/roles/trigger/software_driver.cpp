@@ -162,7 +162,7 @@ class SoftwareDriver final : public DeviceDriver {
   Time creation_time_;
   Duration highest_horizon_{};
   Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.
-  NodeId outage_cause_;
+  BusyCause outage_cause_;
 };
 
 }  // namespace

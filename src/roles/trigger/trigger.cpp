@@ -8,10 +8,7 @@
 namespace talvik {
 namespace {
 
-// A manager, or the trigger's own polling, has stalled after this time.
-constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kRunStartTimeout = 1s;
-constexpr Duration kSlowDiskTime = 100ms;
 constexpr Duration kStandbyInterval = 100ms;
 constexpr Duration kHealthInterval = 1s;
 constexpr EventNumber kMaxMessageEvents = 65536;
@@ -61,6 +58,7 @@ bool Trigger::handle_message(const Frame& frame, Time now) {
     if (credit.run == run_.number) {
       run_.previous_clock.add_sample(credit.run_time, now);
       broadcaster_.handle_credit(frame.peer.index, credit, now);
+      run_.cause_finder.handle_credit(now);
     } else {
       ++counters_.other_run_messages;
     }
@@ -184,7 +182,7 @@ void Trigger::create_driver(Time now) {
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, std::move(origin),
                                              run_.previous_incarnation == 0, now);
-  run_.recovery_end_time = now + kStallTimeout;
+  run_.cause_finder.begin_run(run_.previous_incarnation != 0, now);
   poll_time_ = now;
 }
 
@@ -193,12 +191,16 @@ void Trigger::poll_device(Time now) {
   const ManagerStatus& status = manager_.get_status();
   const TriggerState& state = get_control().state;
   const bool has_queried = broadcaster_.get_resync_count() == state.resync_count;
-  if (now - driver.get_reading_time() > settings_.tick + kStallTimeout ||
-      state.is_resync_requested || !has_queried) {
-    run_.recovery_end_time = now + kStallTimeout;
-  }
   const Broadcaster::Limit credit = broadcaster_.get_limit();
-  const NodeId cause = find_busy_cause(credit, now);
+  const BusyCause cause = run_.cause_finder.find_cause(
+      {.manager = manager_,
+       .credit = credit,
+       .tick = settings_.tick,
+       .is_resyncing =
+           state.is_resync_requested || (!has_queried && broadcaster_.get_resync_count()),
+       .hardware_silence = device_.is_software() ? 0ns : now - driver.get_reading_time(),
+       .sync_time = recorder_.get_wait_time(now)},
+      now);
   std::optional<EventNumber> limit;
   if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
 
@@ -253,18 +255,6 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
   return std::max(credit_limit, run_.extended_limit);
 }
 
-// A full buffer is usually a symptom; the manager knows what keeps it from draining.
-NodeId Trigger::find_busy_cause(const Broadcaster::Limit& limit, Time now) {
-  if (now < run_.recovery_end_time || recorder_.get_wait_time(now) > kSlowDiskTime) {
-    return kTriggerId;
-  }
-  if (limit.source && (!limit.end_event || broadcaster_.is_silent(*limit.source, now))) {
-    return {Role::kReadout, *limit.source};
-  }
-  return now - manager_.get_status_time() > kStallTimeout ? manager_.get_manager()
-                                                          : manager_.get_status().bottleneck;
-}
-
 void Trigger::update_progress(Time now) {
   const std::optional<Duration> run_time = run_.driver->get_run_time(now);
   const EventNumber issued_end = get_control().issued_end;
@@ -308,6 +298,8 @@ void Trigger::send_clock_to_standbys(Time now) {
 void Trigger::send_status(Time now) {
   if (run_.is_replaced) return;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
+  load_meter_.update_load(now);
+  counters_.load = load_meter_.get_load();
   const ManagerStatus& manager_status = manager_.get_status();
   TriggerStatus status{
       .run = run_.number,
@@ -337,10 +329,10 @@ void Trigger::send_status(Time now) {
   } else if (!status.disk_error.empty() && manager_status.state == RunState::kRunning) {
     // No device is driven until the record is open, and the wait will be recorded as dead time.
     const Duration run_time = run_.previous_clock.get_run_time(now).value_or(get_start_time(now));
-    add_dead_time(status.totals.dead_times, kTriggerId,
+    status.busy_cause = {BusyCause::kTriggerDisk, 0};
+    add_dead_time(status.totals.dead_times, *status.busy_cause,
                   std::max(run_time - status.totals.end_time, 0ns));
     status.totals.end_time = std::max(status.totals.end_time, run_time);
-    status.busy_cause = kTriggerId;
   }
   manager_.send(status);
 }

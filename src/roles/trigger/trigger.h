@@ -3,12 +3,13 @@
 #include <set>
 
 #include "roles/common/manager_follower.h"
-#include "roles/trigger/broadcaster.h"
+#include "roles/trigger/busy_cause_finder.h"
 #include "roles/trigger/device_driver.h"
 #include "roles/trigger/record_remover.h"
 #include "roles/trigger/recorder.h"
 #include "roles/trigger/run_totals.h"
 #include "roles/trigger/synced_record.h"
+#include "wire/load_meter.h"
 
 namespace talvik {
 
@@ -46,8 +47,8 @@ class Trigger final : public Node {
     EventNumber deliverable_end = 0;  // The manager may get the lower events.
     EventNumber delivered_end = 0;    // On the present connection to the manager.
     EventNumber extended_limit = 0;   // Outlasts a stall, while the credit catches up.
-    Time recovery_end_time;           // Until then, dead time is the result of its own outage.
-    std::optional<NodeId> busy_cause;
+    BusyCauseFinder cause_finder;
+    std::optional<BusyCause> busy_cause;
   };
 
   const TriggerControl& get_control() const { return *manager_.get_status().trigger; }
@@ -61,7 +62,6 @@ class Trigger final : public Node {
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
-  NodeId find_busy_cause(const Broadcaster::Limit& limit, Time now);
   void update_progress(Time now);
   void send_records(Time now);
   void send_status(Time now);
@@ -78,6 +78,7 @@ class Trigger final : public Node {
   Recorder recorder_;
   RecordRemover remover_;
   NodeCounters counters_;
+  LoadMeter load_meter_{transport_};
   uint64_t transition_sequence_ = 0;
   Run run_;
   Time poll_time_;

@@ -17,7 +17,7 @@ struct ActivitySample {
   double accept_rate_hz = 0;
   double built_bytes_per_s = 0;
   double dead_time_fraction = 0;
-  std::optional<NodeId> dead_time_cause;  ///< The node with the largest share.
+  std::optional<BusyCause> dead_time_cause;  ///< The one with the largest share.
   Duration mean_latency{};
   Duration max_latency{};
   double slot_utilization = 0;

@@ -40,7 +40,7 @@ std::optional<ClusterStatus> ClusterMonitor::get_status() const {
   if (!status) return std::nullopt;
   // A new manager knows the committed outcomes before the trigger has reported to it.
   status->triggered = std::max(status->triggered, count_decided_events(*status));
-  if (status->epoch_age < kStandbyTimeout) return status;
+  if (status->listening_time < kStandbyTimeout) return status;
   // A paused standby keeps its connection open.
   std::vector<uint16_t> unreachable;
   const std::lock_guard lock(mutex_);
@@ -72,7 +72,7 @@ void ClusterMonitor::take_sample() {
     return;
   }
   if (std::exchange(active_epoch_, status->epoch) != status->epoch) record_leadership(*status);
-  if (status->epoch_age < kReportTimeout) return;  // Healthy nodes may not have reported yet.
+  if (status->listening_time < kReportTimeout) return;  // Healthy nodes may not have reported yet.
   const RecentActivity activity = history_.get_recent_activity();
   std::vector<Finding> alarms = find_alarms(*status, activity);
   if (Finding diagnosis = diagnose_cluster(*status, activity, alarms); diagnosis.code == "busy") {

@@ -85,9 +85,12 @@ void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
 
 void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("node_dead_time_seconds_total", "Dead time in this run, by its cause.");
-  for (const DeadTime& part : status.dead_times) {
-    metrics.add_value(part.duration, {{"node", format_node_id(part.cause)}});
-  }
+  for (const auto& [name, seconds] : group_dead_times(status.dead_times, format_busy_cause))
+    metrics.add_value(seconds, {{"node", name}});
+  metrics.add_family("reason_dead_time_seconds_total", "Dead time in this run, by its reason.");
+  for (const auto& [name, seconds] :
+       group_dead_times(status.dead_times, &BusyCause::get_reason_name))
+    metrics.add_value(seconds, {{"reason", name}});
   metrics.add_family("dead_time_seconds_total", "Dead time in this run.")
       .add_value(sum_dead_times(status.dead_times));
   metrics.add_family("active_time_seconds_total", "Live and dead time in this run, without pauses.")
@@ -102,6 +105,27 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.commit_age);
   metrics.add_family("etcd_quota_ratio", "Used fraction of etcd's quota.")
       .add_value(status.etcd.quota_fraction);
+}
+
+void add_load_metrics(const ClusterStatus& status, MetricSet& metrics) {
+  const auto add_member = [&](const char* name, const char* help, auto get_value) {
+    const auto get_node_value = [&](const auto& report) {
+      return get_value(report.status.counters.load);
+    };
+    metrics.add_family(name, help)
+        .add_value(get_value(status.counters.load),
+                   {{"node", format_node_id({Role::kManager, status.active_manager})}});
+    metrics.add_node_values(Role::kTrigger, std::vector{status.trigger}, get_node_value);
+    metrics.add_node_values(Role::kReadout, status.readouts, get_node_value);
+  };
+  add_member("thread_busy_ratio", "Share of the time in which the busiest thread had work.",
+             [](const NodeLoad& load) { return load.get_utilization(); });
+  add_member("thread_cpu_ratio", "Share of the time in which it had a processor.",
+             [](const NodeLoad& load) { return load.cpu_percent / 100.0; });
+  add_member("link_busy_ratio", "Used share of the link's rate; 0 if the rate is unknown.",
+             [](const NodeLoad& load) { return load.link_percent / 100.0; });
+  add_member("queue_delay_seconds", "Mean wait of an input before the node handles it.",
+             [](const NodeLoad& load) { return load.queue_delay; });
 }
 
 void add_farm_metrics(const FarmStatistics& farm, MetricSet& metrics) {
@@ -125,9 +149,9 @@ void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("nodes", "Nodes by role and state.");
   metrics.add_state_counts(Role::kReadout, status.readouts,
                            {"ok", "unreachable", "down", "masked"});
-  metrics.add_state_counts(
-      Role::kFilter, status.filters,
-      {"ok", "unreachable", "draining", "failing", "mismatched", "preparing", "retired"});
+  metrics.add_state_counts(Role::kFilter, status.filters,
+                           {"ok", "unreachable", "draining", "failing", "mismatched", "preparing",
+                            "waiting", "retired"});
   metrics.add_state_counts(Role::kStorage, status.storage_nodes,
                            {"ok", "unreachable", "down", "unwritable", "retired"});
   metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
@@ -229,6 +253,7 @@ std::string format_metrics(const ClusterStatus& status, const RecentActivity& ac
   if (status.active) {
     add_run_metrics(status, metrics);
     add_timing_metrics(status, metrics);
+    add_load_metrics(status, metrics);
     add_farm_metrics(status.farm, metrics);
     add_node_metrics(status, metrics);
     add_pull_metrics(status, metrics);

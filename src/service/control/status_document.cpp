@@ -25,13 +25,15 @@ json encode_finding(const Finding& finding) {
 }
 
 json encode_sample(const ActivitySample& sample) {
+  const std::optional<BusyCause> cause = sample.dead_time_cause;
   return {{"unix_time_s", sample.unix_time_s},
           {"trigger_rate_hz", sample.trigger_rate_hz},
           {"decision_rate_hz", sample.decision_rate_hz},
           {"accept_rate_hz", sample.accept_rate_hz},
           {"built_bytes_per_s", sample.built_bytes_per_s},
           {"dead_time_fraction", sample.dead_time_fraction},
-          {"dead_time_cause", encode_node(sample.dead_time_cause)},
+          {"dead_time_cause", cause ? json(format_busy_cause(*cause)) : json()},
+          {"dead_time_reason", cause ? json(cause->get_reason_name()) : json()},
           {"slot_utilization", sample.slot_utilization},
           {"mean_latency_s", to_seconds(sample.mean_latency)},
           {"max_latency_s", to_seconds(sample.max_latency)}};

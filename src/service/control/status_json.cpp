@@ -17,14 +17,31 @@ using nlohmann::json;
 template <class Value, class Type>
 concept Of = std::same_as<std::remove_const_t<Value>, Type>;
 
+/// A BusyCause has two members: the name of its node or reason, and then this one.
+template <class Cause>
+struct CauseReason {
+  Cause& cause_reference;
+};
+
+template <class Cause>
+void visit_cause(const char* key, const char* reason_key, Cause& cause, auto& visit) {
+  CauseReason<Cause> reason{cause};
+  visit(key, cause);
+  visit(reason_key, reason);
+}
+
 void visit_members(Of<NodeCounters> auto& counters, auto& visit) {
   visit("malformed_frames", counters.malformed_frames);
   visit("other_run_messages", counters.other_run_messages);
   visit("discarded_fragments", counters.discarded_fragments);
+  visit("thread_busy_percent", counters.load.busy_percent);
+  visit("thread_cpu_percent", counters.load.cpu_percent);
+  visit("link_percent", counters.load.link_percent);
+  visit("queue_delay_s", counters.load.queue_delay);
 }
 
 void visit_members(Of<DeadTime> auto& dead_time, auto& visit) {
-  visit("cause", dead_time.cause);
+  visit_cause("cause", "reason", dead_time.cause, visit);
   visit("duration_s", dead_time.duration);
 }
 
@@ -135,8 +152,8 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("run_time_s", status.run_time);
   visit("paused_time_s", status.paused_time);
   visit("dead_times", status.dead_times);
-  visit("busy_cause", status.busy_cause);
-  visit("bottleneck", status.bottleneck);
+  visit_cause("busy_cause", "busy_reason", status.busy_cause, visit);
+  visit_cause("bottleneck", "bottleneck_reason", status.bottleneck, visit);
   visit("oldest_event_age_s", status.oldest_event_age);
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);
@@ -183,6 +200,11 @@ json encode_value(const T& value) {
     return to_seconds(value);
   } else if constexpr (std::same_as<T, NodeId>) {
     return format_node_id(value);
+  } else if constexpr (std::same_as<T, BusyCause>) {
+    return format_busy_cause(value);
+  } else if constexpr (requires { value.cause_reference; }) {
+    const std::optional<BusyCause> cause = value.cause_reference;
+    return cause ? json(cause->get_reason_name()) : json();
   } else if constexpr (std::same_as<T, RunState>) {
     return get_run_state_name(value);
   } else if constexpr (Optional<T>) {
@@ -209,6 +231,12 @@ void decode_value(const json& source, T& value) {
     value = std::chrono::round<Duration>(std::chrono::duration<double>(source.get<double>()));
   } else if constexpr (std::same_as<T, NodeId>) {
     value = parse_node_name(source.get<std::string>());
+  } else if constexpr (std::same_as<T, BusyCause>) {
+    if (const std::string name = source; name.find(':') != std::string::npos)
+      value = parse_node_name(name);
+  } else if constexpr (requires { value.cause_reference; }) {
+    if (const std::optional<BusyCause> cause = value.cause_reference)
+      value.cause_reference = BusyCause{parse_busy_reason(source.get<std::string>()), cause->index};
   } else if constexpr (std::same_as<T, RunState>) {
     value = parse_run_state(source.get<std::string>());
   } else if constexpr (Optional<T>) {

@@ -17,7 +17,8 @@ std::string_view get_node_state(const FilterReport& filter) {
   if (!is_reporting(filter)) return "unreachable";
   if (!filter.menu_error.empty()) return "mismatched";
   if (filter.preparing) return "preparing";
-  return filter.failing ? "failing" : "ok";
+  if (filter.failing) return "failing";
+  return is_ready(filter) ? "ok" : "waiting";
 }
 
 std::string_view get_node_state(const StorageReport& storage) {

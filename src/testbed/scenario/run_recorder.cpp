@@ -160,7 +160,7 @@ json RunRecorder::format_samples() const {
          {"decided", sample.decided},
          {"dead_time_s", to_seconds(sample.dead_time)},
          {"max_latency_ms", to_milliseconds(sample.max_latency)},
-         {"busy_cause", sample.busy_cause ? json(format_node_id(*sample.busy_cause)) : json()},
+         {"busy_cause", sample.busy_cause ? json(format_busy_cause(*sample.busy_cause)) : json()},
          {"readout_bytes", sample.readout_bytes},
          {"readout_occupancy", sample.readout_occupancy},
          {"filter_bytes", sample.filter_bytes},

@@ -32,7 +32,7 @@ class RunRecorder {
     uint64_t decided = 0;
     Duration dead_time{};
     Duration max_latency{};
-    std::optional<NodeId> busy_cause;
+    std::optional<BusyCause> busy_cause;
     uint64_t readout_bytes = 0;
     double readout_occupancy = 0;
     uint64_t filter_bytes = 0;

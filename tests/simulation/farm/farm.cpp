@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "config/load.h"
+#include "format/time_accounting.h"
 #include "simulation/farm/latency_report.h"
 #include "simulation/farm/timed_faults.h"
 #include "simulation/trace.h"
@@ -215,11 +216,10 @@ ordered_json Farm::take_run() {
                       {"failovers", failovers_.size()},
                       {"failover_times", failovers_},
                       {"vetoed", trigger_totals_.vetoed_count}};
-  Duration dead_time{};
-  for (const auto& [cause, time] : trigger_totals_.dead_times) {
-    dead_time += time;
-    report["dead_time_by_cause"][format_node_id(cause)] = to_seconds(time);
-  }
+  const Duration dead_time = sum_dead_times(trigger_totals_.dead_times);
+  report["dead_time_by_cause"] = group_dead_times(trigger_totals_.dead_times, format_busy_cause);
+  report["dead_time_by_reason"] =
+      group_dead_times(trigger_totals_.dead_times, &BusyCause::get_reason_name);
   report["dead_time_fraction"] = to_seconds(dead_time) / to_seconds(duration);
   report.update(summarize_latencies(timeline_, elapsed_time));
   report.update(resources);

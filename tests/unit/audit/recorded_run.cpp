@@ -188,7 +188,7 @@ std::vector<TriggerInterval> RecordedRun::record_triggers() {
     const uint32_t block = intervals.size() - (starts_block ? 0 : 1);
     TriggerChunk chunk{kRun, {block, start, end, event, event + count}};
     chunk.interval.vetoed_count = 1;
-    chunk.interval.dead_times = {{{Role::kReadout, 2}, (end - start) / 100}};
+    chunk.interval.dead_times = {{{BusyCause::kReadout, 2}, (end - start) / 100}};
     for (; event < chunk.interval.end_event; ++event) {
       chunk.time_offsets.push_back(get_trigger(event).time_ns - start.count());
     }

@@ -14,7 +14,7 @@ TEST_F(ControlClientTest, read_status_from_active_manager) {
   managers_[1]->run_on_loop([&] {
     ClusterStatus& status = managers_[1]->status;
     status.decided_below = (uint64_t{1} << 63) + 1;
-    status.dead_times = {{{Role::kReadout, 5}, 1'234'567'891ns}};
+    status.dead_times = {{{BusyCause::kReadoutLag, 5}, 1'234'567'891ns}};
     status.busy_cause = NodeId{Role::kStorage, 1};
     status.filters[1].status.peak_bytes = 4242;
     status.readouts[2].age.reset();
@@ -25,6 +25,8 @@ TEST_F(ControlClientTest, read_status_from_active_manager) {
   EXPECT_EQ(status.state, RunState::kRunning);
   EXPECT_EQ(status.decided_below, (uint64_t{1} << 63) + 1);
   EXPECT_EQ(status.dead_times.at(0).duration, 1'234'567'891ns);
+  EXPECT_EQ(status.dead_times.at(0).cause, BusyCause(BusyCause::kReadoutLag, 5));
+  EXPECT_EQ(status.bottleneck, BusyCause());
   EXPECT_EQ(status.busy_cause, (NodeId{Role::kStorage, 1}));
   EXPECT_EQ(status.filters.at(1).status.peak_bytes, 4242);
   EXPECT_EQ(status.readouts.at(1).age, 10ms);

@@ -55,13 +55,13 @@ TEST_F(DiagnosisTest, warn_before_etcd_reaches_its_quota) {
 
 TEST_F(DiagnosisTest, name_main_cause_of_recent_dead_time) {
   const NodeId earlier_cause{Role::kFilter, 0};
-  const NodeId recent_cause{Role::kReadout, 5};
+  const BusyCause recent_cause{BusyCause::kReadoutLag, 5};
   status_.dead_times = {{earlier_cause, 9s}};
   sample_next_second();
   status_.dead_times = {{earlier_cause, 9100ms}, {recent_cause, 300ms}};
   status_.readouts[5].fragment_lag = 1s;
   sample_next_second();
-  EXPECT_EQ(diagnose().node, recent_cause);
+  EXPECT_EQ(diagnose().node, recent_cause.get_node());
   EXPECT_THAT(diagnose().message, HasSubstr("Busy 40.0% of the time: readout:5 lags by 1000 ms"));
   EXPECT_THAT(diagnose().advice, HasSubstr("talvik ctl mask 5"));
   sample_next_second();
@@ -84,9 +84,9 @@ TEST_F(DiagnosisTest, distrust_outdated_reports) {
 
 TEST_F(DiagnosisTest, raise_stall_alarm) {
   status_.oldest_event_age = 3s;
-  status_.bottleneck = {Role::kFilter, 1};
+  status_.bottleneck = {BusyCause::kFilter, 1};
   EXPECT_EQ(diagnose().code, "stall");
-  EXPECT_EQ(diagnose().node, status_.bottleneck);
+  EXPECT_EQ(diagnose().node, status_.bottleneck.get_node());
 }
 
 TEST_F(DiagnosisTest, order_alarms_by_severity) {

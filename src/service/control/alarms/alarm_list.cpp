@@ -7,6 +7,13 @@ constexpr uint64_t kMinFaultCount = 5;
 constexpr double kWarningFaultFraction = 0.01;
 constexpr double kCriticalFaultFraction = 0.25;
 
+// These alarms rest on what the manager has not heard, so it must have listened for some time.
+constexpr auto kSilenceCodes = std::to_array<std::string_view>(
+    {"stall", "etcd_member_absent", "manager_unreachable", "trigger_unreachable",
+     "readout_unreachable", "readout_lag", "masked_readout_down", "no_filter", "filter_unreachable",
+     "storage_unreachable"});
+constexpr Duration kMinListeningTime = kReportTimeout / 2;
+
 }  // namespace
 
 void AlarmList::add_group(Severity severity, std::string_view code, Role role,
@@ -34,6 +41,11 @@ std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivi
   check_readouts(alarms);
   check_filters(alarms);
   check_storage_nodes(alarms);
+  if (status.listening_time < kMinListeningTime) {
+    std::erase_if(alarms.findings, [](const Finding& alarm) {
+      return std::ranges::count(kSilenceCodes, alarm.code) > 0;
+    });
+  }
   std::ranges::stable_sort(alarms.findings, std::greater(), &Finding::severity);
   return std::move(alarms.findings);
 }

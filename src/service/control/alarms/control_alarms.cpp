@@ -2,6 +2,7 @@
 #include <map>
 
 #include "service/control/alarms/alarm_list.h"
+#include "service/control/cause_explanation.h"
 
 namespace talvik {
 namespace {
@@ -19,7 +20,7 @@ void check_outcome_log(AlarmList& alarms) {
   } else if (status.commit_age > kStallTimeout) {
     const NodeId manager{Role::kManager, status.active_manager};
     alarms.findings.push_back(
-        {Severity::kCritical, "log_unavailable", cause ? cause->node : status.bottleneck,
+        {Severity::kCritical, "log_unavailable", cause ? cause->node : std::nullopt,
          fmt::format("{} has not reached the outcome log for {:.0f} s{}", format_node_id(manager),
                      to_seconds(status.commit_age), cause ? ": " + cause->message : ""),
          cause ? cause->advice : "Check the disks of the etcd members and the network to them."});
@@ -38,11 +39,12 @@ void check_outcome_log(AlarmList& alarms) {
 void check_progress(AlarmList& alarms) {
   const ClusterStatus& status = alarms.status;
   if (status.oldest_event_age <= kStallTimeout || count_events_in_flight(status) == 0) return;
+  const Explanation explanation = explain_cause(status, status.bottleneck);
   alarms.findings.push_back(
-      {Severity::kCritical, "stall", status.bottleneck,
-       fmt::format("Event {} has had no outcome for {:.0f} s, waiting for {}", status.decided_below,
-                   to_seconds(status.oldest_event_age), format_node_id(status.bottleneck)),
-       "Check that node. The events stay in the readout buffers."});
+      {Severity::kCritical, "stall", status.bottleneck.get_node(),
+       fmt::format("Event {} has had no outcome for {:.0f} s: {}", status.decided_below,
+                   to_seconds(status.oldest_event_age), explanation.condition),
+       explanation.advice + " The events stay in the readout buffers."});
 }
 
 void check_managers(AlarmList& alarms) {
@@ -78,14 +80,19 @@ void check_refusals(AlarmList& alarms) {
 }  // namespace
 
 std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
-  const NodeId member{Role::kEtcd, etcd.limiting_member};
   if (etcd.is_full) {
-    return Finding{Severity::kCritical, "etcd_full", member,
+    return Finding{Severity::kCritical, "etcd_full", std::nullopt,
                    "etcd has reached its quota and refuses writes, so nothing can be committed",
                    "Restore two storage nodes, then restart all etcd members together."};
   }
-  if (etcd.has_quorum || etcd.absent_members.empty()) return std::nullopt;
-  return Finding{Severity::kCritical, "log_unavailable", member,
+  if (etcd.has_quorum) return std::nullopt;
+  if (etcd.absent_members.empty()) {
+    return Finding{Severity::kCritical, "log_unavailable", std::nullopt,
+                   "etcd has no majority: no member answers this manager",
+                   "Restart the etcd members, or restore this manager's network."};
+  }
+  return Finding{Severity::kCritical, "log_unavailable",
+                 NodeId{Role::kEtcd, etcd.absent_members.front()},
                  fmt::format("etcd has no majority without {}",
                              format_nodes(Role::kEtcd, etcd.absent_members)),
                  "Restart those members or restore the network to them."};

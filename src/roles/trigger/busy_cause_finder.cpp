@@ -1,0 +1,61 @@
+#include "roles/trigger/busy_cause_finder.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+// A manager, the hardware or this process has stalled after this time. The end of such an outage
+// takes as long again to show in the manager's diagnosis.
+constexpr Duration kStallTimeout = 300ms;
+constexpr Duration kSlowSyncTime = 100ms;
+// A working readout grants new credit within this time after a restart or a resync.
+constexpr Duration kCreditTimeout = 2s;
+
+}  // namespace
+
+void BusyCauseFinder::begin_run(bool is_restart, Time now) {
+  call_time_ = outage_end_time_ = now;
+  outage_cause_ = kTriggerId;
+  awaits_readouts_ = is_restart;
+}
+
+BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
+  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout)
+    begin_run(awaits_readouts_, now);
+  // After a stall of this process, all other evidence is out of date.
+  if (outage_cause_ == kTriggerId && now - outage_end_time_ < kStallTimeout) return kTriggerId;
+  if (const std::optional<BusyCause> cause = find_outage(evidence, now)) {
+    outage_cause_ = *cause;
+    outage_end_time_ = now;
+    awaits_readouts_ |= evidence.is_resyncing;
+  }
+  const Duration recovery_time = now - outage_end_time_;
+  if (recovery_time < kStallTimeout) return outage_cause_;
+  const bool lacks_credit = evidence.credit.source && !evidence.credit.end_event;
+  awaits_readouts_ &= lacks_credit && recovery_time < kCreditTimeout;
+  if (awaits_readouts_) return outage_cause_;
+  outage_cause_ = {};
+  if (evidence.sync_time > kSlowSyncTime) return {BusyCause::kTriggerDisk, 0};
+  if (lacks_credit) return {BusyCause::kReadout, *evidence.credit.source};
+  return evidence.manager.get_status().bottleneck;
+}
+
+std::optional<BusyCause> BusyCauseFinder::find_outage(const Evidence& evidence, Time now) const {
+  if (evidence.hardware_silence > evidence.tick + kStallTimeout) return BusyCause::kHardware;
+  const ManagerFollower& manager = evidence.manager;
+  if (!manager.is_connected() || now - manager.get_status_time() > kStallTimeout) {
+    // A trigger that has heard no readout either may be the one that is cut off.
+    const bool is_manager_lost = credit_time_ > manager.get_status_time() + kStallTimeout / 2 ||
+                                 now - manager.get_status_time() <= kStallTimeout ||
+                                 outage_cause_ == manager.get_manager();
+    return is_manager_lost ? BusyCause(manager.get_manager()) : BusyCause::kUnknown;
+  }
+  if (!evidence.is_resyncing) return std::nullopt;
+  // A resync waits for every readout.
+  const BusyCause bottleneck = manager.get_status().bottleneck;
+  return bottleneck.reason == BusyCause::kReadout && bottleneck.get_node() ? bottleneck
+                                                                           : BusyCause::kResync;
+}
+
+}  // namespace talvik

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "roles/common/manager_follower.h"
+#include "roles/trigger/broadcaster.h"
+
+namespace talvik {
+
+/// Decides what the trigger charges its dead time to during one run. A full buffer is usually a
+/// symptom, so the manager's diagnosis counts unless the trigger has evidence of its own.
+class BusyCauseFinder {
+ public:
+  struct Evidence {
+    const ManagerFollower& manager;
+    Broadcaster::Limit credit;
+    Duration tick;  ///< The longest interval between two calls that is not a delay.
+    bool is_resyncing = false;
+    Duration hardware_silence{};  ///< Since the hardware gave a reading; 0 for the generator.
+    Duration sync_time{};         ///< For which the record has waited for the disk.
+  };
+
+  /// Call it when this process begins to drive the run. `is_restart` means that another one did.
+  void begin_run(bool is_restart, Time now);
+  void handle_credit(Time now) { credit_time_ = now; }
+  /// Call it on each poll of the device.
+  BusyCause find_cause(const Evidence& evidence, Time now);
+
+ private:
+  std::optional<BusyCause> find_outage(const Evidence& evidence, Time now) const;
+
+  Time call_time_;
+  Time credit_time_;
+  BusyCause outage_cause_;
+  Time outage_end_time_;
+  bool awaits_readouts_ = false;  // The outage has made every readout lose its credit.
+};
+
+}  // namespace talvik

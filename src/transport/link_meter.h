@@ -1,0 +1,30 @@
+#pragma once
+
+#include <netinet/in.h>
+
+#include <filesystem>
+
+#include "base/system.h"
+#include "wire/load_meter.h"
+
+namespace talvik {
+
+/// Reads from sysfs how long a network interface has been sending and receiving.
+class LinkMeter {
+ public:
+  /// `directory` is that of the interface, such as /sys/class/net/eth0. The meter reads nothing
+  /// unless the interface has hardware below it that states its rate.
+  explicit LinkMeter(const std::filesystem::path& directory);
+
+  void read_link_times(LoadCounters& counters) const;
+
+ private:
+  double bytes_per_second_ = 0;
+  FileDescriptor sent_bytes_;
+  FileDescriptor received_bytes_;
+};
+
+/// Returns the sysfs directory of the interface that has `address`, or an empty path.
+std::filesystem::path find_interface_directory(in_addr address);
+
+}  // namespace talvik

@@ -1,0 +1,214 @@
+"""Injects every kind of fault, and checks the cause, the nodes named, and that the alarms clear."""
+
+import dataclasses
+import json
+import re
+import signal
+from collections.abc import Callable, Sequence
+
+import pytest
+
+from control_api import get_active_node
+from harness import BINARY, create_fault, wait_until
+from test_udp_detector import build_directory, detector, stop_run  # noqa: F401 (fixtures)
+
+# The buffers fill in under half a second. The standbys take over only in the rows that ask for it.
+SETTINGS = {"readout.buffer_size": "200kB", "cluster.managers": 1, "cluster.etcd_members": 1,
+            "trigger.duration": "10min"}
+REPLICATED = {"cluster.managers": 3, "cluster.etcd_members": 3}
+SWITCHED = {"selection.plugin": BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so",
+            "selection.accept_fraction": None}
+SLOW_SELECTION = {"selection.slots": 1, "selection.extra_time": "10ms",
+                  "selection.extra_time_mode": "sleep"}
+# A loaded test machine really does stall healthy processes for a moment.
+MAX_HEALTHY_SHARE = 0.15
+LOAD_ALARMS = ("busy", "readout_lag")
+
+
+@dataclasses.dataclass
+class Row:
+    reason: str | None  # Of most dead time; None if the fault need not cause any.
+    culprits: str = ""  # A pattern for the nodes that may be named; "leader" is the active manager.
+    faults: Sequence[dict] = ()
+    settings: dict = dataclasses.field(default_factory=dict)
+    alarm: str | None = None  # A code that must appear.
+    inject: Callable | None = None  # Takes the Observer, and returns after the repair.
+    emulator_options: Sequence | None = None  # If set, the trigger and the sources are hardware.
+
+
+def create_faults(action, *targets, length="2s", **keys):
+    return [create_fault(action, target, at="2s", length=length, **keys) for target in targets]
+
+
+class Observer:
+    """Polls the status, and keeps every alarm that it has shown."""
+
+    def __init__(self, cluster):
+        self.cluster = cluster
+        self.alarms = []
+
+    def wait_for_status(self, predicate):
+        def record_alarms(status):
+            if status["state"] == "running":
+                self.alarms += status["alarms"]
+            return predicate(status)
+        return self.cluster.wait_for_status(record_alarms)
+
+    def wait_for_dead_time(self, seconds=1.5):
+        self.wait_for_status(
+            lambda status: sum(part["duration_s"] for part in status["dead_times"]) > seconds)
+
+
+def overload_and_pause(observer):
+    observer.wait_for_dead_time()
+    observer.cluster.control("pause")
+
+
+def hang_selection(observer):
+    switch = observer.cluster.directory / "hang"
+    switch.touch()
+    observer.wait_for_dead_time(3)
+    switch.unlink()
+
+
+def drain_all_filters(observer):
+    observer.cluster.control("drain", "0-1")
+    observer.wait_for_dead_time()
+    observer.cluster.control("undrain", "0-1")
+
+
+def resync_repeatedly(observer):
+    for count in range(1, 6):
+        observer.cluster.control("resync")
+        observer.wait_for_status(lambda status: status["resyncs"] == count)
+        observer.cluster.wait_for_events(50)
+
+
+def hang_mask_repair_and_unmask(observer):
+    cluster = observer.cluster
+    cluster.signal_node("readout:2", signal.SIGSTOP)
+    observer.wait_for_dead_time()
+    cluster.control("mask", 2)
+    cluster.wait_for_events()
+    cluster.signal_node("readout:2", signal.SIGCONT)
+    wait_until(lambda: cluster.control("unmask", 2, check=False).returncode == 0)
+
+
+ROWS = {
+    "busy_hardware": Row("hardware", emulator_options=["--busy", 1, 2],
+                         inject=Observer.wait_for_dead_time),
+    "resync_of_generator": Row("resync", inject=resync_repeatedly),
+    "resync_of_hardware": Row("resync", inject=resync_repeatedly, emulator_options=[]),
+    "paused_trigger": Row("trigger", "trigger:0", create_faults("pause", "trigger"),
+                          emulator_options=[]),
+    "restarted_trigger": Row("trigger", "trigger:0", create_faults("restart", "trigger"),
+                             alarm="trigger_unreachable"),
+    "full_trigger_disk": Row("trigger_disk", "trigger:0", create_faults("full_disk", "trigger"),
+                             alarm="trigger_disk_unwritable"),
+    "paused_only_manager": Row("manager", "leader", create_faults("pause", "manager", length="4s")),
+    "paused_active_manager": Row(None, "leader",
+                                 create_faults("pause", "manager:leader", length="8s"), REPLICATED),
+    "isolated_active_manager": Row(
+        None, "leader", create_faults("partition", "manager:leader", length="5s"), REPLICATED),
+    "control_power_loss": Row("manager", r"(manager|etcd):\d",
+                              create_faults("restart", "manager", "etcd"), REPLICATED),
+    "etcd_without_majority": Row("etcd", "etcd:[12]", create_faults("pause", "etcd:1-2"),
+                                 {"cluster.etcd_members": 3}),
+    "paused_readout": Row("readout", "readout:2", create_faults("pause", "readout:2")),
+    "restarted_readout": Row("readout", "readout:2", create_faults("restart", "readout:2"),
+                             alarm="readout_unreachable"),
+    "readout_cut_from_filters": Row("readout", "readout:2",
+                                    create_faults("partition", "readout:2", peers=["filter"])),
+    "masked_and_repaired_readout": Row("readout", "readout:2", settings={"cluster.filters": 8},
+                                       inject=hang_mask_repair_and_unmask),
+    "late_fragments": Row("readout_lag", "readout:2",
+                          create_faults("delay_fragments", "readout:2", delay="1s"),
+                          alarm="readout_lag"),
+    "late_responses": Row("readout_lag", "readout:2",
+                          create_faults("delay_responses", "readout:2", delay="150ms", length="3s"),
+                          {"readout.buffer_size": "30kB"}, alarm="readout_lag"),
+    "corrupt_fragments": Row("missing_fragments", "readout:2",
+                             create_faults("corrupt_fragments", "readout:2", length="3s"),
+                             {"storage.max_write_rate": "400kB/s"}, alarm="fragments_missing"),
+    "small_buffer": Row("readout_buffer", "readout:2", inject=overload_and_pause, settings={
+        "trigger.rate": "2kHz", "node": [{"target": "readout:2", "buffer_size": "20kB"}]}),
+    "too_few_slots": Row("slots", settings=SLOW_SELECTION, inject=overload_and_pause),
+    "hanging_selection": Row("selection", "filter:[01]", settings=SWITCHED, inject=hang_selection),
+    "paused_filter": Row(None, "filter:1", create_faults("pause", "filter:1")),
+    "drained_filters": Row("filter", inject=drain_all_filters, alarm="no_filter"),
+    "overloaded_storage": Row("storage", inject=overload_and_pause, settings={
+        "storage.max_write_rate": "500kB/s", "selection.accept_fraction": 1}),
+    "slow_storage_disk": Row("storage", "storage:1",
+                             create_faults("slow_sync", "storage:1", delay="2s")),
+    "full_storage_disk": Row("storage", "storage:1", create_faults("full_disk", "storage:1"),
+                             alarm="disk_unwritable"),
+    "paused_storage": Row("storage", "storage:1", create_faults("pause", "storage:1")),
+}
+
+
+def list_healthy_nodes(text, culprits):
+    return [node for node in re.findall(r"[a-z]+:\d+", text) if not re.fullmatch(culprits, node)]
+
+
+def check_dead_time(row, culprits, report):
+    causes = report["dead_time_by_cause"]
+    total = sum(causes.values())
+    assert sum(seconds for cause, seconds in causes.items()
+               if list_healthy_nodes(cause, culprits)) < MAX_HEALTHY_SHARE * total, causes
+    assert sum(seconds for cause, seconds in causes.items()
+               if re.fullmatch(culprits or row.reason, cause)) > total / 2, causes
+    assert report["dead_time_by_reason"].get(row.reason, 0) > total / 2
+
+
+def check_alarms(row, culprits, alarms):
+    for alarm in alarms:
+        if alarm["code"] not in LOAD_ALARMS:
+            assert not list_healthy_nodes(alarm["node"] or "", culprits), alarm
+        assert alarm["code"] != "no_filter" or row.alarm == "no_filter"
+    assert row.alarm in [None] + [alarm["code"] for alarm in alarms]
+
+
+def observe_run(cluster, row, settings):
+    """Returns the report, and the alarms that the status showed before all of them cleared."""
+    # A replaced manager needs a moment to hand its notices to its successor.
+    end_time = sum(float(fault["for"].rstrip("s")) for fault in row.faults[:1]) + (
+        3 if row.reason else 5)
+    if any(fault["action"] == "partition" for fault in row.faults):
+        # No client reaches the private network, so the log must show that the alarms clear.
+        report = cluster.run({**settings, "trigger.duration": f"{end_time + 6}s"}, row.faults)
+        kinds = {entry["code"]: entry["kind"] for entry in read_log(cluster)
+                 if entry["kind"] in ("alarm", "cleared") and entry["code"] not in LOAD_ALARMS}
+        assert "alarm" not in kinds.values(), kinds
+        return report, []
+    launcher = cluster.start_run(settings, row.faults)
+    observer = Observer(cluster)
+    observer.wait_for_status(lambda status: status["rejected"] + status["accepted"] > 100)
+    if row.inject:
+        row.inject(observer)
+    else:
+        observer.wait_for_status(lambda status: status["run_time_s"] > end_time)
+    observer.wait_for_status(lambda status: status["recent"] and not status["alarms"]
+                             and status["diagnosis"]["code"] != "busy")
+    return stop_run(cluster, launcher), observer.alarms
+
+
+def read_log(cluster):
+    return json.loads(cluster.call("log", "--json", "--data", cluster.data_directory).stdout)
+
+
+@pytest.mark.parametrize("name", ROWS)
+def test_fault_is_charged_to_its_cause(cluster, request, name):
+    row = ROWS[name]
+    settings = {**SETTINGS, **row.settings}
+    if row.emulator_options is not None:
+        settings |= request.getfixturevalue("detector").start(*row.emulator_options)
+    cluster.environment["TALVIK_TEST_SWITCHES"] = str(cluster.directory)
+    report, alarms = observe_run(cluster, row, settings)
+    print(report["dead_time_by_cause"], report.get("dead_time_by_reason"))
+    log = read_log(cluster)
+    culprits = row.culprits
+    if culprits == "leader":
+        culprits = report["faults"][0]["nodes"][0]
+    check_alarms(row, culprits, alarms + [entry for entry in log if entry["kind"] == "alarm"])
+    if row.reason:
+        check_dead_time(row, culprits, report)
