@@ -23,7 +23,7 @@ set(CPACK_STRIP_FILES ON)
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4.21), etcd-server (<< 3.5)")
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, etcd-server (>= 3.4.21), etcd-server (<< 3.6)")
 # For the network testbed and the Python package.
 set(CPACK_DEBIAN_PACKAGE_RECOMMENDS "iproute2, nftables, python3, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS prometheus)

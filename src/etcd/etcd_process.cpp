@@ -14,7 +14,6 @@
 #include "base/paths.h"
 #include "base/system.h"
 #include "etcd/credentials.h"
-#include "etcd/etcd_version.h"
 #include "transport/local_address.h"
 #include "transport/sockets.h"
 
@@ -35,7 +34,6 @@ constexpr std::array kFixedFlags{
     "--snapshot-count=5000",
     "--max-snapshots=2",
     "--max-wals=2",
-    "--experimental-backend-bbolt-freelist-type=map",
     "--max-request-bytes=10485760",
     "--grpc-keepalive-min-time=100ms",
     "--enable-grpc-gateway=false",
@@ -117,14 +115,13 @@ std::string read_version_output(const std::string& path) {
 
 }  // namespace
 
-std::string find_etcd_program(const std::string& program) {
+EtcdProgram find_etcd_program(const std::string& program) {
   const std::optional<std::string> path = find_executable(program);
   if (!path) {
     throw InputError(fmt::format(
         "etcd.program=\"{}\" is not an executable file; install the package etcd-server", program));
   }
-  check_etcd_version(*path, read_version_output(*path));
-  return *path;
+  return {*path, parse_etcd_version(*path, read_version_output(*path))};
 }
 
 EtcdCommand::EtcdCommand(const EtcdSettings& settings, size_t index)
@@ -171,7 +168,7 @@ std::vector<std::string> EtcdCommand::build_arguments(const EtcdLaunch& launch) 
     members.push_back(fmt::format("{}={}", get_member_name(url), url));
   }
   std::vector<std::string> arguments{
-      program_,
+      program_.path,
       fmt::format("--name={}", get_member_name(launch.own_peer_url)),
       "--data-dir=" + launch.data_directory.string(),
       fmt::format("--listen-client-urls={}://{}", scheme_, get_listen_address(EtcdPort::kClient)),
@@ -187,6 +184,9 @@ std::vector<std::string> EtcdCommand::build_arguments(const EtcdLaunch& launch) 
                                                << (kElectionBackoffShift * launch.timeout_level)),
   };
   arguments.insert(arguments.end(), kFixedFlags.begin(), kFixedFlags.end());
+  // From 3.5 on this is the default, and the flag has another name.
+  if (program_.version < EtcdVersion{3, 5, 0})
+    arguments.emplace_back("--experimental-backend-bbolt-freelist-type=map");
   if (tls_) add_tls_flags(*tls_, arguments);
   return arguments;
 }

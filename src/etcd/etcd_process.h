@@ -3,14 +3,20 @@
 #include <sys/types.h>
 
 #include "etcd/etcd_endpoints.h"
+#include "etcd/etcd_version.h"
 
 namespace talvik {
 
 /// etcd refuses writes once its database is this large.
 inline constexpr uint64_t kEtcdQuotaBytes = uint64_t{8} << 30;
 
-/// Returns the path of `program`. Throws InputError if it is missing or of an unsupported version.
-std::string find_etcd_program(const std::string& program);
+struct EtcdProgram {
+  std::string path;
+  EtcdVersion version;
+};
+
+/// Throws InputError if `program` is missing or of an unsupported version.
+EtcdProgram find_etcd_program(const std::string& program);
 
 /// What differs between two starts of one member.
 struct EtcdLaunch {
@@ -43,7 +49,7 @@ class EtcdCommand {
  private:
   EtcdSettings settings_;
   EtcdMember member_;
-  std::string program_;
+  EtcdProgram program_;
   std::optional<TlsFiles> tls_;
   std::string scheme_;
   std::string listen_host_;

@@ -2,6 +2,7 @@
 
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -16,6 +17,14 @@ from etcd_cluster import (CLIENT_PORT, PEER_PORT, SUPERVISOR_PORT, EtcdCluster, 
 from harness import BINARY, TIMEOUT_SECONDS, wait_until
 
 CLIENT_HOST = 3
+NEWER_ETCD = os.environ.get("TALVIK_NEWER_ETCD")  # A program named etcd; .ci/run sets it.
+SYSTEM_ETCD = shutil.which("etcd")
+
+
+@pytest.fixture(autouse=True, params=["system", "newer"] if NEWER_ETCD else ["system"])
+def select_etcd(request, monkeypatch):
+    if request.param == "newer":
+        monkeypatch.setenv("PATH", str(Path(NEWER_ETCD).parent), prepend=os.pathsep)
 
 
 @pytest.fixture
@@ -82,6 +91,14 @@ def test_start_on_a_name_from_the_hosts_file_without_a_name_server(tmp_path):
         cluster.start(0)
         # Shorter than the timeout of one query.
         wait_until(lambda: "is a voter with a quorum" in cluster.read_supervisor_log(0), timeout=25)
+
+
+def test_continue_directory_of_the_system_etcd(cluster):
+    """With the newer etcd, this is an upgrade between two runs."""
+    cluster.run({"etcd.program": SYSTEM_ETCD})
+    report = cluster.run()
+    assert len(cluster.read_outcomes(2)) == report["triggered"] > 0
+    cluster.audit()
 
 
 def test_ignore_log_of_another_cluster(members):

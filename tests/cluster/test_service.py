@@ -151,7 +151,7 @@ def write_etcd_program(cluster, version, other_action):
     return path
 
 
-@pytest.mark.parametrize("version", ["3.4.16", "3.5.0"])
+@pytest.mark.parametrize("version", ["3.4.16", "3.5.5", "3.6.0"])
 def test_refuse_untested_etcd_version(cluster, version):
     program = write_etcd_program(cluster, version, 'exec etcd "$@"')
     assert cluster.start_run({"etcd.program": program}).wait(TIMEOUT_SECONDS) == 2
