@@ -42,7 +42,9 @@ function openDialog(command, warning = "", needsToken = false) {
   getElement("command-token-label").hidden = !needsToken;
   renderConfirmButton();
   getElement("command-dialog").showModal();
+  // With the name filled in, a second press of Enter must not be enough to confirm.
   if (needsToken) getElement("command-token").focus();
+  else if (getElement("user").value) getElement("command-cancel").focus();
 }
 
 async function prepareCommand(spec, argumentInput) {
@@ -125,6 +127,10 @@ export function initializeControls() {
   getElement("command-form").onsubmit = confirmCommand;
   getElement("command-cancel").onclick = () => getElement("command-dialog").close();
   getElement("user").oninput = renderConfirmButton;
+  // A held key would open the dialog and then confirm it, or send the last command again.
+  document.addEventListener("keydown", (press) => {
+    if (press.repeat && press.key === "Enter") press.preventDefault();
+  }, true);
   // The second click of a double click would hit whatever the first has brought under the pointer.
   document.addEventListener("click", (click) => {
     if (click.detail < 2 || !click.target.matches(":is(#controls, dialog) button")) return;

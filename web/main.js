@@ -9,6 +9,7 @@ import { addSamples, drawPlots } from "./plots.js";
 
 const POLL_INTERVAL_MS = 500;
 const STALE_AFTER_MS = 3000;
+const SEVERITIES = ["ok", "notice", "warning", "critical"];
 
 let lastUpdateTime = null;
 let lastError = null;
@@ -23,6 +24,18 @@ function renderDiagnosis(finding) {
   getElement("diagnosis").className = `finding ${finding.severity}`;
   setChildren("diagnosis", createFindingContent(finding));
   document.title = `${finding.message} – Talvik`;
+}
+
+/** The top line has the colour of the most severe finding, and names it. */
+function renderFindings({ diagnosis, alarms }) {
+  const getRank = (finding) => SEVERITIES.indexOf(finding.severity);
+  const otherAlarms = alarms.filter((alarm) => alarm.code !== diagnosis.code);
+  const worst = otherAlarms.reduce(
+    (previous, alarm) => (getRank(alarm) > getRank(previous) ? alarm : previous), diagnosis);
+  renderDiagnosis(worst === diagnosis ? diagnosis
+    : { ...diagnosis, severity: worst.severity, message: `${worst.message}. ${diagnosis.message}` });
+  setChildren("alarms", otherAlarms.map(
+    (alarm) => createElement("li", `finding ${alarm.severity}`, ...createFindingContent(alarm))));
 }
 
 function renderHeader(status) {
@@ -55,9 +68,7 @@ function renderBalance(status) {
 
 function renderStatus(status) {
   renderHeader(status);
-  renderDiagnosis(status.diagnosis);
-  setChildren("alarms", status.alarms.filter((alarm) => alarm.code !== status.diagnosis.code)
-    .map((alarm) => createElement("li", `finding ${alarm.severity}`, ...createFindingContent(alarm))));
+  renderFindings(status);
   renderBalance(status);
   renderNodes(status);
   if (status.recent) addSamples([status.recent]);

@@ -80,6 +80,38 @@ def test_shift_takes_a_run(cluster, browser):
     cluster.audit()
 
 
+def press_enter(browser, is_repeated=False):
+    browser.driver.execute_cdp_cmd("Input.dispatchKeyEvent", {
+        "type": "keyDown", "key": "Enter", "code": "Enter", "text": "\r",
+        "windowsVirtualKeyCode": 13, "autoRepeat": is_repeated})
+
+
+def test_held_or_doubled_enter_does_not_confirm_stop(cluster, browser):
+    cluster.up()
+    open_console(cluster, browser)
+    browser.send_command("start")  # The next dialog has the user's name filled in.
+    browser.wait_for_element("button[data-command=stop]:enabled")
+    browser.driver.execute_script("arguments[0].focus()", browser.find("[data-command=stop]"))
+    for index in range(4):
+        press_enter(browser, is_repeated=index > 0)
+        assert browser.count("dialog[open]") == 1
+    press_enter(browser)
+    assert browser.count("dialog[open]") == 0
+    assert "Stop" not in browser.find("#command-result").text
+    assert cluster.wait_for_status(bool)["state"] == "running"
+
+
+def test_top_line_names_storage_node_that_is_down(cluster, browser):
+    cluster.up({"cluster.storage_nodes": 3})
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("storage:2", signal.SIGSTOP)
+    open_console(cluster, browser)
+    browser.wait_for_text("#alarms", "storage:2")
+    browser.wait_for_text("#diagnosis", "storage:2")
+    assert browser.count("#diagnosis.ok") == 0
+
+
 def test_commands_name_their_run_and_their_user(cluster, browser):
     cluster.up({"trigger.first_event": 6000})
     cluster.control("start", "--comment", "first")
