@@ -43,6 +43,8 @@ def test_installed_program_takes_a_run(cluster, install):
         assert (location / path).is_file()
     unit = (location / "lib/systemd/system/talvik.service").read_text()
     assert f"ExecStart={prefix}/bin/talvik up " in unit
+    for name in ("talvik.service", "talvik-node@.service"):
+        assert "\nLimitMEMLOCK=infinity\n" in (location / "lib/systemd/system" / name).read_text()
 
     program = location / "bin/talvik"
     run_program(program, "run", location / "share/talvik/scenarios/demo.toml", "--data", "data",
