@@ -39,6 +39,11 @@ bool is_taking_data(const ClusterStatus& status) {
          !trigger.finished;
 }
 
+bool is_waiting_for_undrain(const ClusterStatus& status) {
+  return is_run_in_progress(status) && count_decided_events(status) < status.triggered &&
+         are_all_filters_drained(status);
+}
+
 }  // namespace
 
 ClusterDriver::ClusterDriver(const Deployment& deployment, SignalReceiver& signals,
@@ -63,6 +68,7 @@ void ClusterDriver::wait_for_cluster() {
   RunNumber interrupted_run = 0;
   bool is_ready = false;
   wait_until("start", [&](const ClusterStatus& status) {
+    if (is_waiting_for_undrain(status)) return has_all_reports(status);
     if (is_taking_data(status)) return is_ready = true;
     if (is_run_in_progress(status)) {
       if (status.trigger.status.finished && std::exchange(interrupted_run, status.run) == 0) {
@@ -80,10 +86,7 @@ void ClusterDriver::wait_for_cluster() {
                 status.trigger.status.silent_sources.empty()) ||
                (started_count < deployment_.nodes.size() && status.settled &&
                 std::ranges::none_of(status.filters, &FilterReport::preparing));
-    const bool needs_operator =
-        status.settled && std::ranges::all_of(status.filters, [](const FilterReport& filter) {
-          return filter.draining || filter.retired;
-        });
+    const bool needs_operator = status.settled && are_all_filters_drained(status);
     return has_all_reports(status) &&
            (is_ready || needs_operator || get_time_without_progress() > kReadinessTimeout);
   });
@@ -93,6 +96,19 @@ void ClusterDriver::wait_for_cluster() {
                                      is_ready ? "ready" : "started", to_seconds(*startup_time_),
                                      get_http_origin(deployment_.config, {Role::kManager, 0})));
   if (!is_ready) console_.print_message("the cluster is not ready for a run: " + describe_wait());
+}
+
+void ClusterDriver::close_open_run() {
+  if (get_status() == nullptr || !is_run_in_progress(*get_status())) return;
+  const RunNumber run = get_status()->run;
+  if (is_waiting_for_undrain(*get_status())) {
+    throw std::runtime_error(
+        fmt::format("cannot close the interrupted run {}: {}", run, describe_wait()));
+  }
+  console_.print_message(fmt::format("closing the interrupted run {}", run));
+  submit_command({.kind = Command::kStop}, get_stall_timeout());  // It may have ended by itself.
+  wait_until("drain", [this](const ClusterStatus& status) { return is_settled(status); });
+  wait_for_cluster();
 }
 
 void ClusterDriver::wait_for_nodes(Duration duration) {

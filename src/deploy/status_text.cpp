@@ -59,6 +59,11 @@ std::vector<NodeId> find_blocked_filters(const ClusterStatus& status) {
   return nodes;
 }
 
+bool are_all_filters_drained(const ClusterStatus& status) {
+  return std::ranges::all_of(
+      status.filters, [](const FilterReport& filter) { return filter.draining || filter.retired; });
+}
+
 std::string format_node_list(const std::vector<NodeId>& nodes) {
   std::vector<std::string> names(std::min(nodes.size(), kMaxListedNodes));
   std::transform(nodes.data(), nodes.data() + names.size(), names.begin(), format_node_id);
@@ -109,7 +114,10 @@ std::string describe_obstacles(const ClusterStatus& status) {
     obstacles.push_back(fmt::format("{} blocked, the first on {}", format_node_list(nodes),
                                     format_node_id(cause.value_or(NodeId{}))));
   }
-  if (count_decided_events(status) < status.triggered) {
+  if (is_run_in_progress(status) && are_all_filters_drained(status)) {
+    obstacles.emplace_back(
+        "every filter is drained; while `talvik up` runs, use `talvik ctl undrain`");
+  } else if (count_decided_events(status) < status.triggered) {
     obstacles.push_back(fmt::format("event {} waits for {}", status.decided_below,
                                     format_busy_cause(status.bottleneck)));
   }

@@ -23,6 +23,7 @@ ScenarioRunner::ScenarioRunner(const Deployment& deployment, Console& console)
 void ScenarioRunner::start_cluster() {
   driver_.start_nodes(find_joining_nodes(config_));
   driver_.wait_for_cluster();
+  driver_.close_open_run();
 }
 
 void ScenarioRunner::take_runs() {
