@@ -75,7 +75,7 @@ ClusterStatus fetch_status(ControlClient& client, StatusDetail detail = StatusDe
 
 /// Excludes a filter's selection workers, and includes the server under an etcd supervisor.
 double measure_node_seconds(NodeId node, pid_t process_id) {
-  return node.role == Role::kEtcd ? measure_cpu_seconds(process_id)
+  return node.role == Role::kEtcd ? ProcessTree().get_cpu_seconds(process_id)
                                   : to_seconds(read_cpu_time(process_id));
 }
 

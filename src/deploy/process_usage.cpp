@@ -26,24 +26,6 @@ uint64_t sum_memory_fields(const std::string& path, const std::vector<std::strin
   return total_bytes;
 }
 
-std::vector<pid_t> list_children(pid_t process_id) {
-  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", process_id));
-  return {std::istream_iterator<pid_t>(file), {}};
-}
-
-/// Returns utime + stime + cutime + cstime, fields 14 to 17 of /proc/PID/stat.
-uint64_t read_cpu_ticks(pid_t process_id) {
-  std::string line;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", process_id)), line);
-  std::istringstream fields(line.substr(line.rfind(')') + 1));  // Field 2 may contain spaces.
-  uint64_t ticks = 0;
-  std::string field;
-  for (int number = 3; number <= 17 && fields >> field; ++number) {
-    if (number >= 14) ticks += std::stoull(field);
-  }
-  return ticks;
-}
-
 std::filesystem::path find_cgroup() {
   constexpr std::string_view kPrefix = "0::/";
   std::ifstream file("/proc/self/cgroup");
@@ -55,20 +37,47 @@ std::filesystem::path find_cgroup() {
 
 }  // namespace
 
-uint64_t measure_resident_bytes(pid_t process_id) {
-  uint64_t total_bytes =
-      sum_memory_fields(fmt::format("/proc/{}/status", process_id), {"RssAnon:", "RssShmem:"});
-  for (const pid_t child : list_children(process_id)) {
-    total_bytes += sum_memory_fields(fmt::format("/proc/{}/status", child), {"RssAnon:"});
+ProcessTree::ProcessTree() {
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    const std::string name = entry.path().filename();
+    std::string line;
+    if (std::isdigit(name[0]) == 0 ||
+        !std::getline(std::ifstream(entry.path() / "stat"), line, '\0'))
+      continue;
+    std::istringstream fields(line.substr(line.rfind(')') + 1));  // Field 2 may contain spaces.
+    const pid_t process_id = std::stoi(name);
+    std::string field;
+    // Field 4 is ppid, and 14 to 17 are utime, stime, cutime and cstime.
+    for (int number = 3; number <= 17 && fields >> field; ++number) {
+      if (number == 4) processes_[std::stoi(field)].children.push_back(process_id);
+      if (number >= 14) processes_[process_id].cpu_ticks += std::stoull(field);
+    }
+  }
+}
+
+std::vector<pid_t> ProcessTree::list_subtree(pid_t process_id) const {
+  if (!processes_.contains(process_id)) return {};
+  std::vector<pid_t> subtree{process_id};
+  for (size_t index = 0; index < subtree.size(); ++index)
+    std::ranges::copy(processes_.at(subtree[index]).children, std::back_inserter(subtree));
+  return subtree;
+}
+
+uint64_t ProcessTree::measure_resident_bytes(pid_t process_id) const {
+  uint64_t total_bytes = 0;
+  for (const pid_t member : list_subtree(process_id)) {
+    total_bytes +=
+        member == process_id
+            ? sum_memory_fields(fmt::format("/proc/{}/status", member), {"RssAnon:", "RssShmem:"})
+            : sum_memory_fields(fmt::format("/proc/{}/smaps_rollup", member), {"Pss_Anon:"});
   }
   return total_bytes;
 }
 
-double measure_cpu_seconds(pid_t process_id) {
-  double seconds =
-      static_cast<double>(read_cpu_ticks(process_id)) / static_cast<double>(sysconf(_SC_CLK_TCK));
-  for (const pid_t child : list_children(process_id)) seconds += measure_cpu_seconds(child);
-  return seconds;
+double ProcessTree::get_cpu_seconds(pid_t process_id) const {
+  uint64_t ticks = 0;
+  for (const pid_t member : list_subtree(process_id)) ticks += processes_.at(member).cpu_ticks;
+  return static_cast<double>(ticks) / static_cast<double>(sysconf(_SC_CLK_TCK));
 }
 
 uint64_t measure_available_bytes() {

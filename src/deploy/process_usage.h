@@ -3,15 +3,36 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <unordered_map>
+#include <vector>
 
 namespace talvik {
 
-/// Returns the resident anonymous and shared memory of a process, plus the anonymous memory of its
-/// children, which map the same shared memory. Program text is excluded, since all nodes share it.
-uint64_t measure_resident_bytes(pid_t process_id);
+/// The host's processes at one moment. It reads all of /proc, because not every kernel lists the
+/// children of a process.
+class ProcessTree {
+ public:
+  ProcessTree();
 
-/// Returns the user and system time so far of a process and its children.
-double measure_cpu_seconds(pid_t process_id);
+  /// Returns the resident anonymous and shared memory of a process, plus the anonymous memory of
+  /// its descendants, which map the same shared memory. A page that forked processes share counts
+  /// once. Program text is excluded, since all nodes share it.
+  uint64_t measure_resident_bytes(pid_t process_id) const;
+
+  /// Returns the user and system time of a process and its descendants.
+  double get_cpu_seconds(pid_t process_id) const;
+
+ private:
+  struct Process {
+    uint64_t cpu_ticks = 0;  // Including those of the children that it has waited for.
+    std::vector<pid_t> children;
+  };
+
+  /// Returns `process_id` and then its descendants; nothing if it has ended.
+  std::vector<pid_t> list_subtree(pid_t process_id) const;
+
+  std::unordered_map<pid_t, Process> processes_;
+};
 
 /// Returns the memory that new processes can use: MemAvailable, or a lower cgroup limit.
 uint64_t measure_available_bytes();

@@ -7,7 +7,7 @@ import pytest
 
 from selection_support import compile_library, find_plugin, list_accepted, stop_run
 
-ABORT, OVERWRITE_QUEUE = 2, 9  # See tests/plugins/scripted_selection.h.
+ABORT, OVERWRITE_QUEUE, LEAK = 2, 9, 10  # See tests/plugins/scripted_selection.h.
 
 
 def create_settings(cluster, **parameters):
@@ -94,6 +94,32 @@ def test_bound_output_of_selection(cluster):
     logs = (cluster.data_directory / "logs").glob("filter-*")
     assert sum(path.stat().st_size for path in logs) < report["triggered"] * 100_000 / 10
     assert list_accepted(cluster)[0][:4] == [0, 4, 8, 10]
+
+
+def test_count_memory_that_a_forked_worker_leaks(cluster):
+    launcher = cluster.start_run({**create_settings(cluster, scripts=[[10, LEAK]]),
+                                  "filter.resident_memory": "0B", "trigger.duration": "10min"})
+    cluster.wait_for_status(
+        lambda status: sum(node["worker_bytes"] for node in status["filters"]) > 256 << 20)
+    cluster.control("stop", check=False)  # The launcher may end the cluster before the answer.
+    report = cluster.finish_run(launcher)
+    assert 256 << 20 < report["peak_resident_bytes_by_role"]["filter"] < 640 << 20
+
+
+@pytest.mark.parametrize("block_events", [None, 150])
+def test_raise_busy_when_products_fill_the_memory(cluster, block_events):
+    memory_size = 32 << 20
+    report = cluster.run({
+        "selection.accept_fraction": None, "selection.plugin": find_plugin("wide_selection"),
+        "selection.parameters": {"path_count": 1, "padding_size": 500_000}, "cluster.filters": 1,
+        "filter.memory": f"{memory_size}B", "filter.resident_memory": "0B",
+        "storage.max_write_rate": "30MB/s", "readout.buffer_size": "100kB",
+        "fragments.distribution": "fixed", "fragments.max_size": "500B",
+        "manager.block_events": block_events,
+        "manager.flush_timeout": "1s" if block_events else None})
+    assert report["accepted"] == report["triggered"] and report["vetoed"] > 0
+    assert memory_size / 4 < report["peak_filter_bytes"] <= memory_size
+    assert report["peak_resident_bytes_by_role"]["filter"] < 2 * memory_size
 
 
 def test_count_cpu_time_of_workers(cluster):

@@ -77,6 +77,7 @@ class ScriptedSelection {
     if (script == Script::kAbort) std::abort();
     if (script == Script::kWriteToPayload) payload[1] = 0;
     if (script == Script::kOverwriteQueue) overwrite_task_queue();
+    if (script == Script::kLeak) memory_.assign(256 << 20, 1);
     if (script == Script::kExit) _exit(0);
     if (script == Script::kKillWorker) raise(SIGKILL);
     while (script == Script::kHang) pause();

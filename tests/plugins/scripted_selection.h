@@ -17,6 +17,7 @@ enum class Script : uint8_t {
   kWaitForGate,  ///< Returns once the file "gate" exists.
   kReadInput,  ///< Returns the next byte of the file that `create` opened, as the value of `paths`.
   kOverwriteQueue,  ///< Fills the task queue, which it shares with the filter, with the byte 0x55.
+  kLeak,            ///< Allocates 256 MiB, and keeps them.
 };
 
 }  // namespace talvik

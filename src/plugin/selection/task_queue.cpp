@@ -42,6 +42,19 @@ void TaskQueue::wait_for_task() {
   syscall(SYS_futex, &end_position_, FUTEX_WAIT, claim_position_.load(), nullptr);
 }
 
+void TaskQueue::wait_for_collection(void (*notify_producer)()) {
+  constexpr timespec kTimeout{1, 0};  // A stray write may clear the flag without a wake-up.
+  is_collection_awaited_ = 1;
+  notify_producer();
+  while (is_collection_awaited_ == 1)
+    syscall(SYS_futex, &is_collection_awaited_, FUTEX_WAIT, 1, &kTimeout);
+}
+
+void TaskQueue::release_consumers() {
+  if (is_collection_awaited_ != 0 && is_collection_awaited_.exchange(0) != 0)
+    syscall(SYS_futex, &is_collection_awaited_, FUTEX_WAKE, INT32_MAX);
+}
+
 std::optional<TaskIndex> TaskQueue::set_owner(uint32_t position, SlotIndex owner) {
   std::atomic<Cell>& cell = cells_[position % kCapacity];
   Cell expected{position, cell.load().task, kUnclaimed};

@@ -89,6 +89,10 @@ class TaskQueue {
   /// Blocks while the queue is empty. It may return early.
   void wait_for_task();
 
+  /// Calls `notify_producer`, and blocks until the producer's next release_consumers.
+  void wait_for_collection(void (*notify_producer)());
+  void release_consumers();
+
   /// Set by the consumer that notifies the producer, which clears it before it collects results.
   std::atomic<uint8_t> is_notified;
   /// While set, the producer collects results periodically. Only a consumer that finds the queue
@@ -107,6 +111,7 @@ class TaskQueue {
 
   std::atomic<uint32_t> end_position_;  // Also the futex on which consumers wait.
   std::atomic<uint32_t> claim_position_;
+  std::atomic<uint32_t> is_collection_awaited_;  // A futex.
   std::array<std::atomic<Cell>, kCapacity> cells_;
   std::array<Task, kCapacity> tasks_;
 };

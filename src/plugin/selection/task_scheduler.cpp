@@ -157,6 +157,7 @@ size_t TaskScheduler::collect_verdicts(bool is_polled) {
     return true;
   });
   if (is_corrupt_) handle_corruption();
+  queue_.release_consumers();
   dispatch_tasks();
   return verdict_count;
 }

@@ -11,6 +11,14 @@ namespace talvik {
 namespace {
 
 constexpr Duration kMaxInterval = 60s;
+constexpr Duration kCheckInterval = 2s;
+
+uint64_t count_resident_pages(pid_t process_id) {
+  uint64_t mapped_count = 0;
+  uint64_t resident_count = 0;
+  std::ifstream("/proc/" + std::to_string(process_id) + "/statm") >> mapped_count >> resident_count;
+  return resident_count;
+}
 
 uint64_t read_proportional_size(pid_t process_id) {
   std::ifstream file("/proc/" + std::to_string(process_id) + "/smaps_rollup");
@@ -24,7 +32,15 @@ uint64_t read_proportional_size(pid_t process_id) {
 }  // namespace
 
 Time MemoryReporter::measure_next_process(std::span<const pid_t> workers, Time now) {
-  if (now < due_time_) return due_time_;
+  if (next_worker_ == 0) {
+    if (now < check_time_) return check_time_;
+    check_time_ = now + kCheckInterval;
+    uint64_t page_count = count_resident_pages(getpid());
+    for (const pid_t worker : workers) page_count += count_resident_pages(worker);
+    const auto [smaller, larger] = std::minmax({page_count, resident_page_count_});
+    if (now < due_time_ && larger - smaller < smaller / 16) return check_time_;
+    resident_page_count_ = page_count;
+  }
   if (next_worker_ < workers.size()) {
     size_ += read_proportional_size(workers[next_worker_++]);
     return now;
@@ -34,7 +50,8 @@ Time MemoryReporter::measure_next_process(std::span<const pid_t> workers, Time n
                       {.kind = WorkerMessage::kMemory, .value = std::exchange(size_, 0)});
   next_worker_ = 0;
   interval_ = std::min(4 * interval_, kMaxInterval);
-  return due_time_ = now + interval_;
+  due_time_ = now + interval_;
+  return check_time_;
 }
 
 }  // namespace talvik

@@ -13,6 +13,9 @@ namespace {
 // The two mprotect calls for an event take up to 10 us, so this keeps them within 1% of a slot.
 constexpr Duration kProtectionInterval = 1ms;
 constexpr Duration kProtectionBurst = 1s;
+// After this many bytes of products a slot waits for the filter, which must get the chance to stop
+// the selection before its memory is full.
+constexpr size_t kMaxUncollectedSize = 512 << 10;
 
 thread_local Task* running_task = nullptr;
 
@@ -46,9 +49,15 @@ void SlotRunner::run_slot(SlotIndex slot, Selector& selector) {
   std::vector<talvik_fragment> fragments;
   protect_queue(PROT_READ | PROT_WRITE);
   prefault_pages();
+  size_t uncollected_size = 0;
   while (true) {
     if (const std::optional<TaskIndex> task = queue_.claim_task(slot)) {
-      run_task(*task, selector, fragments);
+      uncollected_size += run_task(*task, selector, fragments);
+      if (uncollected_size >= kMaxUncollectedSize) {
+        queue_.wait_for_collection(notify_filter);
+        uncollected_size = 0;
+        continue;
+      }
       if (queue_.is_polled == 0 && queue_.is_notified.exchange(1) == 0) notify_filter();
     } else {
       if (queue_.is_polled.exchange(0) != 0) notify_filter();
@@ -79,14 +88,14 @@ void SlotRunner::protect_queue(int protection) const {
                     "mprotect of the task queue");
 }
 
-void SlotRunner::run_task(TaskIndex index, Selector& selector,
-                          std::vector<talvik_fragment>& fragments) {
+size_t SlotRunner::run_task(TaskIndex index, Selector& selector,
+                            std::vector<talvik_fragment>& fragments) {
   Task& task = queue_.get_task(index);
   const TaskInput input = task.input;
   const uint32_t input_checksum = input.compute_checksum();
   if (input_checksum != task.input_checksum) {
     task.state = TaskState{};  // The filter treats an unknown state as corruption.
-    return;
+    return 0;
   }
   task.state.store(TaskState::kClaimed, std::memory_order_relaxed);
   std::unique_lock entry_lock(entry_mutex_);
@@ -130,6 +139,7 @@ void SlotRunner::run_task(TaskIndex index, Selector& selector,
   std::memcpy(&task.result, &result, TaskResult::get_size(path_count));
   task.result_checksum = result.compute_checksum(path_count, products, input_checksum);
   task.state = TaskState::kDone;
+  return products.size();
 }
 
 talvik_event SlotRunner::make_event(const TaskInput& task,

@@ -19,7 +19,8 @@ class SlotRunner {
 
  private:
   void prefault_pages();
-  void run_task(TaskIndex index, Selector& selector, std::vector<talvik_fragment>& fragments);
+  /// Returns the size of the products that it has written.
+  size_t run_task(TaskIndex index, Selector& selector, std::vector<talvik_fragment>& fragments);
   bool acquire_protection(Time now);
   void protect_queue(int protection) const;
   talvik_event make_event(const TaskInput& task, std::vector<talvik_fragment>& fragments) const;

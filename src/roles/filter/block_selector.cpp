@@ -1,5 +1,6 @@
 #include "roles/filter/block_selector.h"
 
+#include <numeric>
 #include <utility>
 
 #include "base/assert.h"
@@ -14,6 +15,8 @@ constexpr size_t kMaxBatchOutputBytes = kMaxOutcomeSize / 4;
 // The slots are stalled after this multiple of the mean selection time without a verdict.
 constexpr double kStallFactor = 3;
 constexpr double kSelectionTimeWindow = 256;
+// Products count twice against the memory, which leaves room for those of the running events.
+constexpr size_t kProductWeight = 2;
 
 std::vector<uint32_t> sum_payload_sizes(const SelectionJob& job, ByteView event_memory) {
   const auto* location =
@@ -41,10 +44,12 @@ std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& 
 }  // namespace
 
 BlockSelector::BlockSelector(const FilterSettings& settings, SelectionPool& pool,
-                             BatchWriter& writer, ReportSender& sender, EventSampler& sampler)
+                             EventMemory& memory, BatchWriter& writer, ReportSender& sender,
+                             EventSampler& sampler)
     : stall_timeout_(settings.hedge_timeout),
       latency_limit_(settings.latency_limit),
       pool_(pool),
+      memory_(memory),
       writer_(writer),
       sender_(sender),
       sampler_(sampler),
@@ -75,13 +80,59 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   for (uint32_t index = 0; index < job.event_count; ++index) {
     if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
   }
-  block.pool_count = job.event_indices.size();
-  if (block.pool_count == 0) return;
-  change_pool_count(block.pool_count, now);
   job.selection_id = attempt->menu->selection_id;
+  block.unsubmitted = std::move(job);
+  submit_events(block, now);
+}
+
+// A block has one job at a time.
+void BlockSelector::submit_events(Block& block, Time now) {
+  if (resume_product_bytes_ || block.pool_count > 0 || block.unsubmitted.event_indices.empty())
+    return;
+  std::vector<uint32_t> indices = std::exchange(block.unsubmitted.event_indices, {});
+  std::ranges::sort(indices);
+  SelectionJob job = block.unsubmitted;
+  job.event_indices = std::move(indices);
+  block.pool_count = job.event_indices.size();
+  change_pool_count(block.pool_count, now);
   block.job = pool_.submit(std::move(job), [this, &block](auto results, Time time) {
     handle_results(block, results, time);
+    submit_events(block, time);
   });
+}
+
+void BlockSelector::cancel_waiting_events() {
+  for (const auto& [id, block] : blocks_) {
+    if (block.pool_count > 0) pool_.cancel_job(block.job);
+  }
+}
+
+// The size of an event's products is known only after its selection, so the assigned events alone
+// may have more than fit.
+void BlockSelector::limit_products(Time now) {
+  const size_t product_bytes = memory_.get_product_bytes();
+  if (resume_product_bytes_) {
+    if (product_bytes > *resume_product_bytes_) return;
+    resume_product_bytes_.reset();
+  } else if (product_bytes == 0) {
+    return;
+  }
+  if (product_bytes > 0 &&
+      memory_.get_used_bytes() + (kProductWeight - 1) * product_bytes > memory_.get_capacity()) {
+    resume_product_bytes_ = product_bytes / 4 * 3;
+    cancel_waiting_events();
+  } else {
+    for (auto& [id, block] : blocks_) submit_events(block, now);
+  }
+}
+
+uint64_t BlockSelector::estimate_byte_credits() const {
+  double fragment_bytes = 1;
+  for (const auto& [id, block] : blocks_)
+    fragment_bytes += static_cast<double>(block.attempt->assignment.estimated_bytes);
+  const auto product_bytes = static_cast<double>(kProductWeight * memory_.get_product_bytes());
+  return static_cast<uint64_t>(static_cast<double>(memory_.get_capacity()) *
+                               (fragment_bytes / (fragment_bytes + product_bytes)));
 }
 
 bool BlockSelector::cancel_block(AttemptId id) {
@@ -90,6 +141,10 @@ bool BlockSelector::cancel_block(AttemptId id) {
   Block& block = found->second;
   std::ranges::fill(block.stages, EventStage::kEnded);
   block.held_count = 0;
+  memory_.remove_product_bytes(
+      std::accumulate(block.product_sizes.begin(), block.product_sizes.end(), size_t{0}));
+  block.product_sizes.clear();
+  block.unsubmitted.event_indices.clear();
   block.unwritten_events.clear();
   block.abandoned_indices.clear();
   if (block.pool_count > 0) pool_.cancel_job(block.job);
@@ -116,7 +171,8 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
     const PathList paths = apply_prescales(verdict.fired_paths, block.attempt->menu->prescales,
                                            assignment.run, assignment.events.first + index);
     if (result.is_abandoned) {
-      block.abandoned_indices.push_back(index);
+      (resume_product_bytes_ ? block.unsubmitted.event_indices : block.abandoned_indices)
+          .push_back(index);
     } else if (paths.empty() && !verdict.error) {
       sample_event(block, index, 0, paths, now);
       get_progress(block).rejected.push_back(
@@ -164,6 +220,11 @@ void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
 void BlockSelector::keep_event(Block& block, UnwrittenEvent event, Time now) {
   block.stages[event.index] = EventStage::kStoring;
   get_progress(block).storing_indices.push_back(event.index);
+  if (const size_t size = event.verdict.products.size(); size > 0) {
+    block.product_sizes.resize(block.stages.size());
+    block.product_sizes[event.index] = size;
+    memory_.add_product_bytes(size);
+  }
   block.unwritten_events.push_back(std::move(event));
   sender_.handle_verdict(block.attempt->start_time, now);
 }
@@ -173,6 +234,8 @@ void BlockSelector::end_event(Block& block, uint32_t index) {
                 block.attempt->assignment.events.first + index);
   block.stages[index] = EventStage::kEnded;
   --block.held_count;
+  if (!block.product_sizes.empty())
+    memory_.remove_product_bytes(std::exchange(block.product_sizes[index], 0));
 }
 
 void BlockSelector::change_pool_count(int64_t change, Time now) {
@@ -188,7 +251,7 @@ Time BlockSelector::advance(Time now) {
     return_events(blocks_.at(id));
   }
   std::vector<OutcomeReport> stored;
-  const Time deadline = std::min(writer_.advance(stored, now), check_stall(now));
+  const Time deadline = writer_.advance(stored, now);
   for (OutcomeReport& report : stored) {
     Block& block = blocks_.at(changed_blocks_.emplace_back(report.attempt));
     const uint32_t first_index =
@@ -204,7 +267,8 @@ Time BlockSelector::advance(Time now) {
     sender_.handle_block_end();
   }
   changed_blocks_.clear();
-  return deadline;
+  limit_products(now);
+  return std::min(deadline, check_stall(now));
 }
 
 // Each batch takes consecutive events.
@@ -272,11 +336,7 @@ Time BlockSelector::check_stall(Time now) {
       verdict_time_ +
       std::max(stall_timeout_, from_seconds(kStallFactor * selection_seconds_.get_value()));
   is_stalled_ = is_full && now >= stall_time;
-  if (is_stalled_ && pool_count_ > pool_.get_slot_count()) {
-    for (const auto& [id, block] : blocks_) {
-      if (block.pool_count > 0) pool_.cancel_job(block.job);
-    }
-  }
+  if (is_stalled_ && pool_count_ > pool_.get_slot_count()) cancel_waiting_events();
   return is_full && !is_stalled_ ? stall_time : kNever;
 }
 

@@ -18,8 +18,8 @@ class BlockSelector {
  public:
   /// The slots count as stalled after at least `hedge_timeout` without a verdict. The references
   /// must outlive the selector.
-  BlockSelector(const FilterSettings& settings, SelectionPool& pool, BatchWriter& writer,
-                ReportSender& sender, EventSampler& sampler);
+  BlockSelector(const FilterSettings& settings, SelectionPool& pool, EventMemory& memory,
+                BatchWriter& writer, ReportSender& sender, EventSampler& sampler);
 
   /// The builder of `attempt` must be complete.
   void add_block(const std::shared_ptr<Attempt>& attempt, Time now);
@@ -33,6 +33,9 @@ class BlockSelector {
 
   /// True while every slot is in an unusually long event. Waiting events are then returned.
   bool is_stalled() const { return is_stalled_; }
+  /// Returns the share of the filter's memory that is left for fragments, if further blocks bring
+  /// as many products as the present ones. The manager counts only fragments.
+  uint64_t estimate_byte_credits() const;
 
  private:
   struct UnwrittenEvent : KeptEvent {
@@ -43,8 +46,10 @@ class BlockSelector {
     Time build_end_time;
     std::vector<MissingRange> missing;
     std::vector<uint32_t> payload_sizes;  // By event.
+    std::vector<uint32_t> product_sizes;  // By event; empty until one has products.
     std::vector<EventStage> stages;       // By event.
     uint32_t held_count = 0;              // The events that have not ended.
+    SelectionJob unsubmitted;             // Its events wait for memory for their products.
     SelectionPool::JobId job = 0;
     uint32_t pool_count = 0;  // The events that the pool has not returned.
     std::vector<UnwrittenEvent> unwritten_events;
@@ -54,6 +59,9 @@ class BlockSelector {
   ProgressReport& get_progress(const Block& block) {
     return sender_.get_progress(block.attempt->assignment);
   }
+  void submit_events(Block& block, Time now);
+  void cancel_waiting_events();
+  void limit_products(Time now);
   void handle_results(Block& block, std::span<const EventResult> results, Time now);
   void add_selection_time(const Block& block, Duration selection_time, Time now);
   void sample_event(Block& block, uint32_t index, uint16_t flags, const PathList& paths, Time now);
@@ -67,6 +75,7 @@ class BlockSelector {
   Duration stall_timeout_;
   Duration latency_limit_;
   SelectionPool& pool_;
+  EventMemory& memory_;
   BatchWriter& writer_;
   ReportSender& sender_;
   EventSampler& sampler_;
@@ -79,6 +88,8 @@ class BlockSelector {
   Time verdict_time_;     // Of the last verdict, or when a slot was last free.
   MovingAverage selection_seconds_;
   bool is_stalled_ = false;
+  // While it is set, no event starts. That ends once the products take at most this many bytes.
+  std::optional<size_t> resume_product_bytes_;
 };
 
 }  // namespace talvik

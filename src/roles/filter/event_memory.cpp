@@ -20,13 +20,18 @@ MutableByteView EventMemory::allocate(size_t size) {
   const auto [address, free_size] = *extent;
   free_extents_.erase(extent);
   if (free_size > size) free_extents_.emplace(address + size, free_size - size);
-  used_bytes_ += size;
-  peak_bytes_ = std::max(peak_bytes_, used_bytes_);
+  extent_bytes_ += size;
+  peak_bytes_ = std::max(peak_bytes_, get_used_bytes());
   return {address, size};
 }
 
+void EventMemory::add_product_bytes(size_t size) {
+  product_bytes_ += size;
+  peak_bytes_ = std::max(peak_bytes_, get_used_bytes());
+}
+
 void EventMemory::release(MutableByteView extent) {
-  used_bytes_ -= extent.size();
+  extent_bytes_ -= extent.size();
   size_t size = extent.size();
   auto next = free_extents_.upper_bound(extent.data());
   if (next != free_extents_.end() && next->first == extent.data() + size) {

@@ -15,16 +15,22 @@ class EventMemory {
   /// Returns at least `size` bytes, aligned to a cache line, or an empty view if there is no room.
   MutableByteView allocate(size_t size);
   void release(MutableByteView extent);
+  /// Accounts for the selection's products of kept events, which are on the heap.
+  void add_product_bytes(size_t size);
+  void remove_product_bytes(size_t size) { product_bytes_ -= size; }
 
   uint8_t* get_base() const { return memory_.data(); }
   size_t get_capacity() const { return memory_.size(); }
-  size_t get_used_bytes() const { return used_bytes_; }
+  /// Of the extents and the products.
+  size_t get_used_bytes() const { return extent_bytes_ + product_bytes_; }
+  size_t get_product_bytes() const { return product_bytes_; }
   size_t get_peak_bytes() const { return peak_bytes_; }
 
  private:
   MutableByteView memory_;
   std::map<uint8_t*, size_t> free_extents_;
-  size_t used_bytes_ = 0;
+  size_t extent_bytes_ = 0;
+  size_t product_bytes_ = 0;
   size_t peak_bytes_ = 0;
 };
 

@@ -15,7 +15,7 @@ Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transpo
               attempts_, counters_, combine_seeds(seed, 0)),
       writer_(settings.members, transport, combine_seeds(seed, 1)),
       sender_(manager_, settings.hedge_timeout),
-      selector_(settings, selection, writer_, sender_, sampler_) {}
+      selector_(settings, selection, memory_, writer_, sender_, sampler_) {}
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);
@@ -185,7 +185,7 @@ void Filter::send_status(Time now) {
   load_meter_.update_load(now);
   counters_.load = load_meter_.get_load();
   status_ = {.slot_count = selection_.get_slot_count(),
-             .byte_credits = memory_.get_capacity(),
+             .byte_credits = selector_.estimate_byte_credits(),
              .is_selection_stalled = selector_.is_stalled(),
              .blocked_on = find_blocking_node(),
              .slowest_source = puller_.get_latency().find_slowest(),

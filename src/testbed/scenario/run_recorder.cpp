@@ -56,8 +56,10 @@ void RunRecorder::record_status(const ClusterStatus& status, Time now) {
     raise_to(peak.fragment_lag, readout.fragment_lag);
     raise_to(peak.response_lag, readout.response_lag);
   }
-  if (now >= next_memory_time_) record_memory(now);
   const bool state_changed = samples_.empty() || samples_.back().state != status.state;
+  // A leak is largest at the end of a run.
+  if (now >= next_memory_time_ || (state_changed && status.state == RunState::kStopped))
+    record_memory(now);
   if (now >= next_sample_time_ || state_changed || status.settled) {
     next_sample_time_ = now + sample_interval_;
     record_sample(status);
@@ -68,8 +70,9 @@ void RunRecorder::add_cpu_seconds(double sign) {
   for (size_t role = 0; role < kRoleCount; ++role) {
     running_cpu_seconds_[role] += sign * processes_.get_cpu_seconds()[role];
   }
+  const ProcessTree tree;
   for (const auto& [node, process_id] : processes_.get_process_ids()) {
-    running_cpu_seconds_[static_cast<size_t>(node.role)] += sign * measure_cpu_seconds(process_id);
+    running_cpu_seconds_[static_cast<size_t>(node.role)] += sign * tree.get_cpu_seconds(process_id);
   }
 }
 
@@ -122,9 +125,10 @@ void RunRecorder::record_sample(const ClusterStatus& status) {
 
 void RunRecorder::record_memory(Time now) {
   resident_bytes_ = {};
+  const ProcessTree tree;
   for (const auto& [node, process_id] : processes_.get_process_ids()) {
     const auto role = static_cast<size_t>(node.role);
-    const uint64_t bytes = measure_resident_bytes(process_id);
+    const uint64_t bytes = tree.measure_resident_bytes(process_id);
     resident_bytes_[role] += bytes;
     raise_to(peak_node_resident_bytes_[role], bytes);
     raise_to(peak_resident_bytes_[role], resident_bytes_[role]);
