@@ -41,6 +41,13 @@ Supervisors only read each other's status. With no commands there is nothing to 
 | A starting member queries its peers while its own port accepts but does not answer (`isMemberBootstrapped`, 1 s a peer) | Three simultaneous starts took 2.1 s in 4 of 5 trials. Started one after another, they take 0.2 s |
 | Raft ticks and syncs share one goroutine (`raftNode.start`) | See the next section |
 
+## etcd 3.5
+
+3.5.16 needed one change: its freelist flag has another name, and the value that Talvik passed is its default.
+The supervisor's readers of the write-ahead log and the database work as they are. Versions before 3.5.6 are
+refused, because they can lose an acknowledged write or apply an entry twice after a crash. 3.6 is refused
+until it has been tested: neither Debian nor conda-forge offered it.
+
 ## Slow disks
 
 A vote is synced before it is answered. If that takes longer than the candidate's timeout, no election

@@ -74,6 +74,13 @@ check now counts slots, and subtracts the threads that the host already has.
 | 400 readouts, 580 filters with 32 slots, 3 kHz | 12.0 GB |
 | 400 readouts, 1,500 filters with 2 slots, 1 kHz | 12.5 GB |
 
+## The workers' memory
+
+A report gave 162 MB while a worker leaked 500 MB. The launcher summed a node's children, and forked workers
+are grandchildren. Summing all descendants still gave 5.7 MB for a leak of 256 MiB, because
+`/proc/PID/task/PID/children` is a kernel option that the test machine lacks. The launcher now builds the
+tree from each process's parent id. It sums `Pss_Anon`, since forked workers share most of their pages.
+
 ## Old disks
 
 `disk = "old"` needs a state that a crash could have left. Copying a live directory does not give

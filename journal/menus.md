@@ -30,15 +30,27 @@ Two traps in that rule, both found by reading:
 
 A filter copies the library to a sealed memfd, hashes what it copies, and passes that descriptor to its
 workers. Keeping the file open would not survive `cp` onto it. Loading from `/proc/self/fd` breaks
-`$ORIGIN`, which ABI 1 plug-ins may use, so the filter reads the library's run path and puts those
-directories in the worker's `LD_LIBRARY_PATH`.
+`$ORIGIN`, because the loader takes it from the name that it opens.
+
+| Option | Result |
+|---|---|
+| Put the `$ORIGIN` entries in the worker's `LD_LIBRARY_PATH` (92b5397) | They overtake the other entries of the run path, and the run paths of indirect dependencies. Workers ran another build than `replay` |
+| Put the whole run path there | Right order, but it still applies to indirect dependencies and to the worker program. Not built |
+| **Write the directory into the copy**, in an added segment | The loader's own rules apply. A literal `dlopen("$ORIGIN/...")` still fails |
+
+`replay` had a second difference. It loaded the selection into `talvik`, which links 70 libraries, and a
+dependency named `libz.so.1` resolved to that of `talvik`. It now starts a worker too.
 
 A filter that restarts after the file was replaced has lost the memfd. Excluding it is correct, but a
 power failure would then exclude all filters. So each keeps a copy on disk, by hash. If even those are
 gone, a stopped run stores its last events whole and flagged; otherwise it could never end.
 
-Libraries that the plug-in links are not hashed, since system libraries differ between hosts for good
-reasons. A plug-in can put their checksums in its version, on which the filters must agree.
+At first the libraries that the plug-in links were not compared, since some differ between hosts for good
+reasons. But the physics is usually in them, so that default was wrong, and the exceptions are now a list.
+The worker reads each build id from memory. Hashing the files would read gigabytes for each worker, and could
+see a file that was replaced during a `create` of a minute. The list is stored in the menu's `version`,
+on which filters already had to agree, so no record changed its layout. The next run takes the list of
+most filters; otherwise one security update would have excluded the whole farm for good.
 
 ## `configure`
 

@@ -32,7 +32,7 @@ selection of 1 MB, and 70 ms with one of 500 MB (medians of 17): the kernel free
 and copies another. The first version advertised its slots when it asked for the forks, which for 192
 such slots is seconds too early. It now waits for them.
 
-So fork is the default, and spares serve the selections that cannot be forked. A crash is retried once,
+So a selection that is safe to fork is forked, and spares serve the others. A crash is retried once,
 because an earlier event may have damaged the heap. With spares that would cost a second worker, so the
 retry needs a spare of its own.
 
@@ -40,9 +40,16 @@ retry needs a spare of its own.
 
 | Option | Result |
 |---|---|
-| A flag in the plug-in's table | ABI 1 has none, so its plug-ins would never be forked. An author rarely knows what the libraries below do. Not built |
 | Always fork | A lost thread is a deadlock; a shared socket or file offset is a wrong answer. Not built |
-| **Inspect the process after `create`** | Threads, children, timers, descriptors and shared mappings are all in `/proc/self` |
+| Inspect the process after `create` (92b5397) | Threads, children, timers, descriptors and shared mappings are all in `/proc/self`. A seeded generator is not: 2 filters with 8 slots drew 69 distinct numbers in 521 |
+| **A function in the plug-in's table, and then that inspection** | Every draw is distinct, also with plug-ins built against the older headers |
+
+The first guess was that an author rarely knows what the libraries below do, so that inspection would beat
+a declaration. But the state that matters most is ordinary memory, which nothing can inspect, and the
+result was wrong physics without any error. The declaration is a function and not a flag, so that whoever
+declares it has to think about what it must renew. The price is the "2 spares" row above for every
+selection that does not declare it. A worker whose function fails is a failed start, with back-off;
+treating it as a crash would have forked it again 160 times a second while the slot looked usable.
 
 A read-only file, such as a calibration, is the commonest thing to stay open. Each worker reopens it at
 the same offset, so it is no obstacle. Neither is a log with `O_APPEND`.
@@ -85,6 +92,42 @@ Tasks live outside the ring; in the old ring a slow event blocked the reuse of a
 
 Products go through a sparse memfd with `pwrite` and `pread`, not through the mapping. Only events that
 fire a path pay for that, and no worker needs page tables for it.
+
+### Stray writes
+
+The queue is writable in the process that runs the user's code. At 92b5397, a selection that filled it with
+0x55 on 7 events aborted both filters three times each, and the run then never drained.
+
+| Option | One empty selection | After a stray write |
+|---|---|---|
+| Trust the queue (92b5397) | 1.1 to 1.8 us | An abort, a stall, or a wrong verdict |
+| Checksums on inputs and results, and checks of the positions | Within the noise of the last row | Detected, but not whose it was. Every event in the queue is flagged, and all workers restart |
+| The same, and `mprotect` around each `select` | 7.7 to 12.0 us | The writer crashes, and no other event notices |
+| **The same, with `mprotect` for up to 1,000 events a second in each worker** | 1.4 to 2.2 us | As the row above for any selection of 1 ms or more; otherwise as the second row |
+| Protection keys | Not built: the test machine's CPU has none | They would cover threads too |
+
+These are `plugin_benchmark selection` with one 16-byte source, three runs each, at a load of 30 to 80. The
+guess for two `mprotect` calls was 2 us, and they took 8. The events of a corrupt queue are failed and not
+returned to the manager, because the guilty one would then restart the workers of one filter after another.
+
+The test that corrupts each field of each call led to two more checks. A `select` that overwrites
+`output->path_count` makes `talvik_fire_path` do nothing, and a bit beyond the last word with a path was
+ignored. Both rejected a good event.
+
+### Products as memory
+
+Products were on the filter's heap, and outside every credit. Three things now bound them:
+
+1. They count as used memory, so the filter pulls no more blocks.
+2. The filter scales the byte credit that it reports by the fragments' share of what it holds. The manager
+   keeps counting fragments only.
+3. The filter takes events back from the pool while products fill half of the free memory. Credits alone
+   cannot do that: a block of 150 events with 2 kB of fragments each has 75 MB of 500 kB products.
+
+With those three, that block still reached 42 MB in a filter of 32 MiB on a loaded host, because the worker
+ran ahead while the filter had no CPU. So a worker that has written 512 KiB now waits until the filter has
+collected them. Reserving the limit of 4 MiB for each queued event would have been simpler, but allows only
+96 events in 384 MiB, also to a selection without products.
 
 ## Timeouts
 
