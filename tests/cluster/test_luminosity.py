@@ -256,3 +256,24 @@ def test_show_dead_time_while_trigger_disk_is_full(cluster, restarts):
     status = wait_until(get_late_status, timeout=30)
     assert status["dead_time_fraction"] > 0.4
     assert max(status["dead_times"], key=lambda part: part["duration_s"])["cause"] == "trigger:0"
+
+
+def test_find_bad_blocks_in_files_of_an_earlier_release(cluster):
+    """A build of commit 92b5397 wrote the archive with record_released_luminosity.py."""
+    shutil.unpack_archive(REPOSITORY / "tests/cluster/data/luminosity-92b5397.tar.xz",
+                          cluster.directory)
+    destination = cluster.directory / "tier-0"
+    assert list_good_blocks(cluster, destination) == [0, *range(7, 20)]
+    flags = talvik.Run(destination, 1).load_luminosity_blocks()["quality_flags"]
+    assert flags[1] == talvik.QualityFlag.SELECTION_ERRORS
+    assert flags[2] & talvik.QualityFlag.MIXED_PRESCALES and flags[2] & talvik.QualityFlag.UNCERTAIN
+    assert "warning: run=1 luminosity_block=3: path=jet has fired=4" in cluster.call(
+        "audit", destination, "--allow-lost-trigger-record").stdout
+
+    stream = talvik.Run(destination / "run-000001/streams/physics", 1)
+    blocks = stream.load_luminosity_blocks()
+    assert (blocks["selection_errors"] == -1).all()
+    assert (blocks["quality_flags"] & talvik.QualityFlag.QUALITY_UNKNOWN).all()
+    assert stream.load_path_counts()["prescale"][[0, -1], 0].tolist() == [1, 2]
+    with pytest.raises(ValueError, match="max_errors=5"):
+        stream.load_luminosity_blocks(max_errors=5)
