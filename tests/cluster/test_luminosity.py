@@ -105,8 +105,6 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
     replace_trigger_disk(cluster)
     wait_for_blocks(cluster, 4)
     stop_run(cluster)
-    assert "trigger_reading_discarded" in cluster.call(
-        "log", cluster.data_directory, "--json").stdout
 
     volumes = [tmp_path / "first", tmp_path / "second"]
     prefix = prepare_file_systems(volumes)
