@@ -21,6 +21,8 @@ constexpr uint64_t kFilterMemorySlack = 1 << 20;
 /// A buffer that is derived from `buffer_time` is this much larger than the time needs.
 constexpr double kReserveFactor = 1.5;
 constexpr Duration kResidentTime = 750ms;
+/// However low the rate, a filter that has work fills its slots and builds the next blocks.
+constexpr double kResidentEventsPerSlot = 4;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
@@ -113,9 +115,15 @@ void read_filter(TableReader& table, Config& config) {
     table.fail("memory",
                fmt::format("must be at least {}B, for two events of maximum size", min_memory));
   }
-  filter.resident_memory = static_cast<uint64_t>(
-      std::min(to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
-               static_cast<double>(filter.memory)));
+  double event_size = 0;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    event_size += get_mean_payload_size(config, source);
+  }
+  const double resident_size =
+      std::max(to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
+               kResidentEventsPerSlot * config.selection.slots * event_size);
+  filter.resident_memory =
+      static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
   read_scheduling(table, filter.scheduling);
