@@ -15,7 +15,10 @@ constexpr Duration kPollInterval = 250ms;
 constexpr Duration kOverdueTime = 100ms;
 constexpr Duration kPollTimeout = 1s;
 
-EtcdHealth assess_members(const std::vector<RpcResult>& results) {
+// Every member lacks a leader during an election, so one is absent only if it stays behind for two
+// polls. `lagging_members` holds those of the previous poll, and gets those of this one.
+EtcdHealth assess_members(const std::vector<RpcResult>& results,
+                          std::vector<uint16_t>& lagging_members) {
   EtcdHealth health;
   std::vector<uint16_t> leaderless_members;
   std::optional<uint16_t> leader;
@@ -35,10 +38,10 @@ EtcdHealth assess_members(const std::vector<RpcResult>& results) {
     }
   }
   std::vector<uint16_t>& absent = health.absent_members;
-  if (2 * absent.size() < results.size()) {
-    absent.insert(absent.end(), leaderless_members.begin(), leaderless_members.end());
-  }
-  health.has_quorum = 2 * absent.size() < results.size();
+  health.has_quorum = 2 * (absent.size() + leaderless_members.size()) < results.size();
+  if (!leader) leaderless_members.clear();
+  std::ranges::set_intersection(leaderless_members, lagging_members, std::back_inserter(absent));
+  lagging_members = std::move(leaderless_members);
   if (absent.size() > 1 && absent.size() == results.size()) absent.clear();
   if (!absent.empty() && !(health.has_quorum && leader)) health.limiting_member = absent.front();
   std::ranges::sort(absent);
@@ -60,17 +63,20 @@ void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
+  std::vector<uint16_t> lagging_members;
   while (!stop_token.stop_requested()) {
     // Dead time is charged as it passes, so its cause cannot wait for kPollTimeout.
     const auto update_limiting_member = [&, start = get_monotonic_time()](const auto& results) {
       if (get_monotonic_time() - start < kOverdueTime) return false;
       EtcdHealth health = health_;
-      health.limiting_member = assess_members(results).limiting_member;
+      std::vector<uint16_t> previous_members = lagging_members;
+      health.limiting_member = assess_members(results, previous_members).limiting_member;
       publish_health(health);
       return false;
     };
     publish_health(assess_members(
-        client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member)));
+        client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member),
+        lagging_members));
     stop_condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
   }
 }

@@ -8,8 +8,7 @@ from collections.abc import Callable, Sequence
 
 import pytest
 
-from control_api import get_active_node
-from harness import BINARY, create_fault, wait_until
+from harness import BINARY, count_decided, create_fault, wait_until
 from test_udp_detector import build_directory, detector, stop_run  # noqa: F401 (fixtures)
 
 # The buffers fill in under half a second. The standbys take over only in the rows that ask for it.
@@ -95,7 +94,7 @@ def hang_mask_repair_and_unmask(observer):
 
 
 ROWS = {
-    "busy_hardware": Row("hardware", emulator_options=["--busy", 1, 2],
+    "busy_hardware": Row("hardware", emulator_options=["--busy", 1, 1.7],
                          inject=Observer.wait_for_dead_time),
     "resync_of_generator": Row("resync", inject=resync_repeatedly),
     "resync_of_hardware": Row("resync", inject=resync_repeatedly, emulator_options=[]),
@@ -182,7 +181,8 @@ def observe_run(cluster, row, settings):
         return report, []
     launcher = cluster.start_run(settings, row.faults)
     observer = Observer(cluster)
-    observer.wait_for_status(lambda status: status["rejected"] + status["accepted"] > 100)
+    cluster.wait_for_status(lambda status: count_decided(status) > 100 and all(
+        storage["published_sequence"] for storage in status["storage_nodes"]))
     if row.inject:
         row.inject(observer)
     else:

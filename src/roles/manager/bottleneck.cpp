@@ -30,7 +30,7 @@ BottleneckMonitor::BottleneckMonitor(const Inputs& inputs, Time now)
       measurement_time_(now),
       running_start_time_(now),
       listening_start_time_(now),
-      outage_{BusyCause::kManager, now, now + kMaxRecoveryTime} {}
+      outage_{BusyCause::kManager, now, ledger_.is_run_open() ? now + kMaxRecoveryTime : now} {}
 
 void BottleneckMonitor::update_bottleneck(Time now) {
   const Duration tick_interval = now - std::exchange(tick_time_, now);
@@ -93,6 +93,11 @@ void BottleneckMonitor::take_measurements(Duration interval, Time now) {
   total_statistics_ = totals;
   recent_seconds_ = decay * recent_seconds_ + to_seconds(interval);
   measure_storage(decay, now);
+  if (now >= saturation_end_time_) saturation_.reset();
+  if (const std::optional<BusyCause> cause = find_saturated_resource()) {
+    saturation_ = cause;
+    saturation_end_time_ = now + kMaxRecoveryTime;
+  }
 }
 
 void BottleneckMonitor::measure_storage(double decay, Time now) {
@@ -128,7 +133,7 @@ BusyCause BottleneckMonitor::find_cause(Time now) {
   if (!ledger_.is_run_open()) return {};
   if (const auto cause = find_stopped_filters()) return *cause;
   if (const auto cause = find_slow_stage(now)) return *cause;
-  if (const auto cause = find_saturated_resource()) return *cause;
+  if (saturation_) return *saturation_;
   return find_missing_credit(now).value_or(BusyCause::kUnknown);
 }
 
@@ -151,7 +156,8 @@ std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
   if (load_meter_.get_utilization() > kSaturation) return BusyCause{BusyCause::kManagerCpu, index};
   if (load_meter_.get_link_utilization() > kSaturation)
     return BusyCause{BusyCause::kManagerLink, index};
-  return std::nullopt;
+  return saturation_ && saturation_->get_node() == NodeId{Role::kManager, index} ? saturation_
+                                                                                 : std::nullopt;
 }
 
 std::optional<BusyCause> BottleneckMonitor::find_storage_outage(Time now) const {
@@ -182,8 +188,8 @@ std::optional<BusyCause> BottleneckMonitor::find_silent_readout(Time now) const 
   // The silence of most readouts points to what they share.
   const bool is_general =
       silent_sources_.size() > std::max<size_t>(readouts_.required_count / 2, 1);
-  return find_manager_limit(now).value_or(
-      BusyCause{BusyCause::kReadout, is_general ? BusyCause::kNoIndex : silent_sources_.front()});
+  return explain_late_readout(
+      {BusyCause::kReadout, is_general ? BusyCause::kNoIndex : silent_sources_.front()}, now);
 }
 
 std::optional<BusyCause> BottleneckMonitor::find_stopped_filters() const {
@@ -202,8 +208,8 @@ std::optional<BusyCause> BottleneckMonitor::find_stopped_filters() const {
 std::optional<BusyCause> BottleneckMonitor::find_slow_stage(Time now) const {
   const double oldest_seconds = to_seconds(inputs_.clock.get_event_age(ledger_.decided_below, now));
   if (readouts_.lag_seconds.get_value() > std::max(kQueueSeconds, oldest_seconds / 2)) {
-    return find_manager_limit(now).value_or(
-        BusyCause{BusyCause::kReadoutLag, readouts_.lag_seconds.find_outlier(kQueueOutlierFactor)});
+    return explain_late_readout(
+        {BusyCause::kReadoutLag, readouts_.lag_seconds.find_outlier(kQueueOutlierFactor)}, now);
   }
   double farm_seconds = 0;
   for (const Stage stage : {Stage::kAssignment, Stage::kBuild, Stage::kSlotWait, Stage::kSelection})
@@ -282,6 +288,17 @@ std::optional<NodeId> BottleneckMonitor::find_blocking_node(Role role) const {
     if (node.role == role && 2 * count > filters_.usable_count) return node;
   }
   return std::nullopt;
+}
+
+// A saturated readout, or manager, also delays the reports from which `symptom` is measured.
+BusyCause BottleneckMonitor::explain_late_readout(BusyCause symptom, Time now) const {
+  const bool is_saturated =
+      saturation_ &&
+      (saturation_->reason == BusyCause::kReadoutCpu ||
+       saturation_->reason == BusyCause::kReadoutLink) &&
+      (saturation_->index == symptom.index ||
+       (!saturation_->get_node() && symptom.reason == BusyCause::kReadoutLag));
+  return is_saturated ? *saturation_ : find_manager_limit(now).value_or(symptom);
 }
 
 BusyCause BottleneckMonitor::explain_slow_storage() const {

@@ -81,6 +81,7 @@ class BottleneckMonitor {
   std::optional<BusyCause> find_saturated_resource() const;
   std::optional<BusyCause> find_missing_credit(Time now) const;
   std::optional<NodeId> find_blocking_node(Role role) const;
+  BusyCause explain_late_readout(BusyCause symptom, Time now) const;
   BusyCause explain_slow_storage() const;
 
   Inputs inputs_;
@@ -105,6 +106,9 @@ class BottleneckMonitor {
   Time credit_shortage_end_time_;  // Until then, the readouts count as out of room.
 
   Outage outage_;
+  // A utilization fluctuates, so a saturation counts for a while after it was last measured.
+  std::optional<BusyCause> saturation_;
+  Time saturation_end_time_;
   BusyCause bottleneck_ = BusyCause::kManager;
 };
 

@@ -1,6 +1,12 @@
 #include "roles/manager/readout_survey.h"
 
 namespace talvik {
+namespace {
+
+// The reports of a saturated readout may be so late that it counts as silent.
+constexpr Duration kLoadLifetime = 1s;
+
+}  // namespace
 
 Duration measure_fragment_lag(const SourceMonitor& sources, SourceId source, const RunClock& clock,
                               Time now) {
@@ -18,13 +24,15 @@ ReadoutSurvey survey_readouts(const SourceMonitor& sources, const LedgerState& l
   for (SourceId source = 0; source < ledger.source_count; ++source) {
     if (ledger.is_down(source) || ledger.is_masked(source, ledger.decided_below)) continue;
     ++survey.required_count;
+    const ReadoutStatus& status = sources.get_peer(source).status;
+    if (sources.get_peer(source).has_reported_within(kLoadLifetime, now)) {
+      survey.thread_utilization.add_value(source, status.counters.load.get_utilization());
+      survey.link_utilization.add_value(source, status.counters.load.link_percent / 100.0);
+    }
     if (!sources.is_in_contact(source, trigger, now)) {
       survey.silent_sources.push_back(source);
       continue;
     }
-    const ReadoutStatus& status = sources.get_peer(source).status;
-    survey.thread_utilization.add_value(source, status.counters.load.get_utilization());
-    survey.link_utilization.add_value(source, status.counters.load.link_percent / 100.0);
     survey.lag_seconds.add_value(source,
                                  to_seconds(measure_fragment_lag(sources, source, clock, now)));
     survey.buffer_share_per_event.add_value(source,

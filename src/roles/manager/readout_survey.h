@@ -30,7 +30,7 @@ class PeakFinder {
 /// What the readouts that events wait for report, summed for the diagnosis.
 struct ReadoutSurvey {
   size_t required_count = 0;
-  std::vector<SourceId> silent_sources;  ///< Sorted. The other fields leave them out.
+  std::vector<SourceId> silent_sources;  ///< Sorted.
   PeakFinder thread_utilization;
   PeakFinder link_utilization;
   PeakFinder lag_seconds;

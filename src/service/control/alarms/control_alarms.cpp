@@ -88,7 +88,7 @@ std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
   if (etcd.has_quorum) return std::nullopt;
   if (etcd.absent_members.empty()) {
     return Finding{Severity::kCritical, "log_unavailable", std::nullopt,
-                   "etcd has no majority: no member answers this manager",
+                   "etcd has no majority that this manager reaches",
                    "Restart the etcd members, or restore this manager's network."};
   }
   return Finding{Severity::kCritical, "log_unavailable",
