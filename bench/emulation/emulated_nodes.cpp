@@ -124,7 +124,9 @@ class EmulatedReadout final : public EmulatedNode {
 
  private:
   void handle_status(bool is_new_manager, Time now) override {
-    if (is_new_manager || now >= status_time_ + kReadoutAnswerInterval) send_status(now);
+    if (is_new_manager ||
+        now >= status_time_ + get_readout_answer_interval(config_.cluster.readouts))
+      send_status(now);
   }
 
   void send_status(Time now) {

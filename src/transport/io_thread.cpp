@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include "transport/operation_timer.h"
+
 namespace talvik {
 namespace {
 
@@ -25,12 +27,6 @@ void append_record(Bytes& batch, Record record, ByteView body) {
   record.body_size = static_cast<uint32_t>(body.size());
   Encoder(batch).write_bytes(view_object(record));
   Encoder(batch).write_bytes(body);
-}
-
-Duration get_thread_cpu_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return time.tv_sec * 1s + time.tv_nsec * 1ns;
 }
 
 void for_each_record(ByteView batch, const auto& function) {

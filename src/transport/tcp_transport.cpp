@@ -75,12 +75,12 @@ class TcpTransport::Connection final : public FrameHandler {
     if (deferred_ && (events & (EPOLLERR | EPOLLHUP)) != 0) {
       close();
     } else if (!deferred_ && (events & ~EPOLLOUT) != 0) {
-      receive();
+      run_operation([this] { receive(); });
     }
     owner_.flush_connections();
     if (!handshake_ && !closing_ && !owner_.io_threads_.empty() &&
         (peer_.role == Role::kFilter || peer_.role == Role::kReadout)) {
-      move_to_thread(*owner_.io_threads_[peer_.index % owner_.io_threads_.size()]);
+      move_to_thread(owner_.get_io_thread(peer_));
     }
   }
 
@@ -105,7 +105,9 @@ class TcpTransport::Connection final : public FrameHandler {
   void flush() {
     unflushed_ = false;
     if (closing_) return;
-    if (!writer_.flush()) close();
+    run_operation([this] {
+      if (!writer_.flush()) close();
+    });
     const uint32_t events =
         (deferred_ ? 0U : EPOLLIN) | (writer_.get_queued_size() > 0 ? EPOLLOUT : 0U);
     if (events != watched_events_) owner_.loop_.modify(socket_.get(), events);
@@ -191,6 +193,13 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
  private:
+  // A read or write, which may count for Transport::get_message_cost.
+  void run_operation(const auto& operation) {
+    const bool is_measured =
+        !handshake_ && owner_.self_.role == Role::kManager && peer_.role == Role::kFilter;
+    is_measured ? owner_.operation_timer_.run_operation(operation) : operation();
+  }
+
   void apply_peer_options() {
     const Role local = owner_.self_.role;
     set_peer_options(socket_.get(), local, peer_.role,
@@ -339,8 +348,10 @@ TcpTransport::~TcpTransport() = default;
 
 void TcpTransport::attach(Node& node) {
   node_ = &node;
-  while (self_.role == Role::kManager && io_threads_.size() < config_.tcp.manager_io_threads)
-    start_io_thread();
+  // The last thread is the readouts', so that releases never queue behind the filters' reports.
+  if (self_.role == Role::kManager && config_.tcp.manager_io_threads > 0) {
+    while (io_threads_.size() <= config_.tcp.manager_io_threads) start_io_thread();
+  }
   if (listener_) {
     loop_.watch(listener_.get(), EPOLLIN, [this](uint32_t, Time now) { accept_connections(now); });
   }
@@ -384,15 +395,22 @@ uint64_t TcpTransport::get_malformed_frame_count() const {
 }
 
 Duration TcpTransport::get_message_cost() const {
+  if (io_threads_.empty()) return operation_timer_.get_mean_time();
+  const auto threads = std::span(io_threads_).first(io_threads_.size() - 1);
   Duration sum{};
-  for (const auto& thread : io_threads_) sum += thread->get_message_cost();
-  return sum / std::max<int64_t>(std::ssize(io_threads_), 1);
+  for (const auto& thread : threads) sum += thread->get_message_cost();
+  return sum / std::ssize(threads);
 }
 
 void TcpTransport::read_load_counters(LoadCounters& counters) const {
   counters.loops.push_back(loop_.get_times());
   for (const auto& thread : io_threads_) counters.loops.push_back(thread->get_times());
   link_meter_.read_link_times(counters);
+}
+
+IoThread& TcpTransport::get_io_thread(NodeId peer) {
+  const size_t last_index = io_threads_.size() - 1;
+  return *io_threads_[peer.role == Role::kReadout ? last_index : peer.index % last_index];
 }
 
 void TcpTransport::start_io_thread() {

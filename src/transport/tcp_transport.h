@@ -10,6 +10,7 @@
 #include "transport/host_resolver.h"
 #include "transport/io_thread.h"
 #include "transport/link_meter.h"
+#include "transport/operation_timer.h"
 #include "transport/sockets.h"
 #include "wire/load_meter.h"
 
@@ -65,6 +66,7 @@ class TcpTransport final : public Transport {
   Peer& add_peer(NodeId peer);
   Peer* find_peer(NodeId peer);
   Connection* find_connection(NodeId peer);
+  IoThread& get_io_thread(NodeId peer);
   void start_io_thread();
   void open_datagram_socket();
   bool has_datagrams(NodeId peer) const;
@@ -92,6 +94,7 @@ class TcpTransport final : public Transport {
   std::optional<DatagramSessions> datagrams_;
   std::array<std::vector<Peer>, kRoleCount> peers_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;  // They outlive the connections.
+  OperationTimer operation_timer_;                     // For a manager without I/O threads.
   uint32_t last_serial_ = 0;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
   std::vector<DialQueue> dial_queues_;                                // By the role of the peers.

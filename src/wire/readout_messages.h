@@ -5,8 +5,18 @@
 
 namespace talvik {
 
-/// A readout answers a ManagerStatus unless it has reported within this time.
-inline constexpr Duration kReadoutAnswerInterval = 25ms;
+/// In a large cluster, the manager exchanges statuses with one readout in this time.
+inline constexpr Duration kReadoutStatusSpacing = 400us;
+
+/// The interval between the periodic ManagerStatus messages to one readout, during a run.
+constexpr Duration get_readout_status_interval(size_t source_count) {
+  return std::clamp<Duration>(kReadoutStatusSpacing * source_count, 100ms, 160ms);
+}
+
+/// A readout answers a ManagerStatus at once unless it has reported within this time.
+constexpr Duration get_readout_answer_interval(size_t source_count) {
+  return std::clamp<Duration>(kReadoutStatusSpacing * source_count * 3 / 4, 25ms, 120ms);
+}
 
 /// The state of a source, as its plug-in reports it, or the error of a failed run transition.
 struct SourceHealth {

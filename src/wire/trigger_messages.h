@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_file.h"
+#include "wire/packed_times.h"
 #include "wire/readout_messages.h"
 
 namespace talvik {
@@ -17,7 +18,7 @@ struct TriggerBatch {
   bool query = false;
   /// They may lie in the future. A trigger reaches the source only once it has fired: when the run
   /// clock has passed its time, or a filter requests it or a later event.
-  std::vector<Duration> times;
+  PackedTimes times;
   std::optional<Duration> run_time;  ///< The run clock when the message was sent.
   /// In a query: the resyncs of the run, and the event at which the front ends' counters restarted.
   uint32_t resync_count = 0;

@@ -2,66 +2,82 @@
 
 #include <algorithm>
 #include <nlohmann/json.hpp>
+#include <utility>
 
 #include "config/node_selector.h"
 
 namespace talvik {
 namespace {
 
-constexpr Duration kRecentTime = 300ms;
-// A readout answers each ManagerStatus. Between runs, nothing else wakes it.
-constexpr Duration kRunStatusInterval = 100ms;
-constexpr Duration kIdleStatusInterval = 400ms;
-// A readout gets a release sooner if that frees this fraction of its buffer.
-constexpr uint64_t kReleaseStepDivisor = 16;
-
-// The events that it holds, and those for which it has room.
-uint64_t estimate_event_capacity(const ReadoutStatus& status) {
-  return status.held_bytes / std::max(status.mean_fragment_bytes, 1U) + status.room_below -
-         std::min(status.room_below, status.resolved_below);
-}
+constexpr Duration kTriggerTimeout = 300ms;
+// These two are added to the interval between a readout's reports.
+constexpr Duration kOverdueMargin = 50ms;
+constexpr Duration kContactMargin = 200ms;
 
 }  // namespace
 
 SourceMonitor::SourceMonitor(const ManagerSettings& settings, const LedgerState& ledger, Time now)
     : settings_(settings),
       ledger_(ledger),
-      sources_(std::max(settings_.source_count, ledger.source_count)) {
+      sources_(std::max(settings_.source_count, ledger.source_count)),
+      releases_(settings.source_count) {
+  for (size_t source = 0; source < sources_.size(); ++source) silent_sources_.insert(source);
   restart_timeouts(now);
 }
 
 void SourceMonitor::handle_status(SourceId source, const ReadoutStatus& status, Time now) {
-  sources_[source].update(status, now);
-  sources_[source].fired_end = fired_end_;
+  Source& state = sources_[source];
+  const uint64_t previous_bytes = state.status.mean_fragment_bytes;
+  state.update(status, now);
+  state.fired_end = fired_end_;
+  if (!std::ranges::binary_search(trigger_silent_sources_, source)) state.reachable_time = now;
+  report_times_.assign(source, now);
+  silent_sources_.erase(source);
+  if (assignable_limits_.contains(source)) {
+    mean_event_bytes_ += status.mean_fragment_bytes - previous_bytes;
+    update_assignable_limit(source);
+  }
+  if (status.run != ledger_.run) return releases_.discard_status(source);
+  releases_.handle_status(source, status);
+  if (source < ledger_.source_count &&
+      (status.is_source_silent || status.gap_end > ledger_.gap_ends[source])) {
+    faulty_sources_.insert(source);
+  } else {
+    faulty_sources_.erase(source);
+  }
+}
+
+void SourceMonitor::handle_disconnect(SourceId source) {
+  sources_[source].connected = false;
+  releases_.discard_status(source);
+  mark_silent(source);
 }
 
 void SourceMonitor::send_due_statuses(Transport& transport, const ManagerStatus& status,
                                       bool has_changed, Time now) {
-  const Duration interval = ledger_.is_run_open() ? kRunStatusInterval : kIdleStatusInterval;
-  const uint64_t decided_count = count_decided_events(ledger_);
-  Bytes body;
-  for (SourceId id = 0; id < settings_.source_count; ++id) {
-    Source& source = sources_[id];
-    // Each has its own phase, so that no burst of messages delays the assignments.
-    const Duration phase = interval * id / settings_.source_count;
-    const int64_t period = (now.time_since_epoch() + phase) / interval;
-    const bool has_release = source.connected && source.status.run == ledger_.run &&
-                             decided_count - source.released_count >
-                                 estimate_event_capacity(source.status) / kReleaseStepDivisor;
-    if (!has_changed && !has_release && period == source.status_period) continue;
-    source.status_period = period;
-    source.released_count = decided_count;
-    if (body.empty()) body = encode(status);
-    transport.send_frame({Role::kReadout, id}, ManagerStatus::kType, body, {});
-  }
+  releases_.send_due_statuses(transport, status, count_decided_events(ledger_), has_changed, now);
 }
 
-void SourceMonitor::restart_timeouts(Time now) {
-  for (Source& source : sources_) source.reachable_time = now;
-}
+void SourceMonitor::restart_timeouts(Time now) { restart_time_ = update_time_ = now; }
 
 bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
-  return sources_[source].has_reported_within(kRunStatusInterval * 3 / 2, now);
+  return sources_[source].has_reported_within(
+      get_readout_status_interval(sources_.size()) + kOverdueMargin, now);
+}
+
+Duration SourceMonitor::get_contact_timeout() const {
+  return get_readout_status_interval(sources_.size()) + kContactMargin;
+}
+
+void SourceMonitor::mark_silent(SourceId source) {
+  report_times_.erase(source);
+  silent_sources_.insert(source);
+  if (assignable_limits_.contains(source)) update_assignable_limit(source);
+}
+
+void SourceMonitor::expire_reports(Time now) {
+  while (!report_times_.empty() && now - report_times_.begin()->first > get_contact_timeout())
+    mark_silent(report_times_.begin()->second);
 }
 
 EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
@@ -78,15 +94,17 @@ EventNumber SourceMonitor::estimate_resolved_below(SourceId source, Time now) co
 
 bool SourceMonitor::is_in_contact(SourceId source, const TriggerStatus& trigger, Time now) const {
   const Source& state = sources_[source];
-  return state.status.run == ledger_.run && state.has_reported_within(kRecentTime, now) &&
+  return state.status.run == ledger_.run && state.has_reported_within(get_contact_timeout(), now) &&
          !std::ranges::binary_search(trigger.silent_sources, source);
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
-EventNumber SourceMonitor::get_assignable_below(SourceId source, const TriggerStatus& trigger,
-                                                Time now) const {
-  return std::max(get_resolved_below(source),
-                  is_in_contact(source, trigger, now) ? sources_[source].status.room_below : 0);
+void SourceMonitor::update_assignable_limit(SourceId source) {
+  const ReadoutStatus& status = sources_[source].status;
+  const bool is_reachable = status.run == ledger_.run && report_times_.contains(source) &&
+                            !std::ranges::binary_search(progress_inputs_.silent_sources, source);
+  assignable_limits_.assign(
+      source, std::max(get_resolved_below(source), is_reachable ? status.room_below : 0));
 }
 
 std::string SourceMonitor::describe_plugins() const {
@@ -109,20 +127,24 @@ std::string SourceMonitor::describe_plugins() const {
 }
 
 SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
-                                                    const TriggerStatus& trigger, Time now) const {
-  Progress progress{.available_below = UINT64_MAX};
-  for (SourceId source = 0; source < ledger_.source_count; ++source) {
-    if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
-    progress.mean_event_bytes += sources_[source].status.mean_fragment_bytes;
-    if (sources_[source].status.run == ledger_.run) {
-      progress.gap_end = std::max(progress.gap_end, sources_[source].status.gap_end);
+                                                    const TriggerStatus& trigger, Time now) {
+  expire_reports(now);
+  ProgressInputs inputs{ledger_.run, ledger_.down_sources, ledger_.get_masked_sources(next_event),
+                        trigger.silent_sources};
+  if (inputs != progress_inputs_) {
+    progress_inputs_ = std::move(inputs);
+    assignable_limits_ = {};
+    mean_event_bytes_ = 0;
+    for (SourceId source = 0; source < ledger_.source_count; ++source) {
+      if (ledger_.is_down(source) || ledger_.is_masked(source, next_event)) continue;
+      mean_event_bytes_ += sources_[source].status.mean_fragment_bytes;
+      update_assignable_limit(source);
     }
-    const EventNumber assignable_below = get_assignable_below(source, trigger, now);
-    progress.max_room_below = std::max(progress.max_room_below, assignable_below);
-    if (assignable_below < progress.available_below) {
-      progress.available_below = assignable_below;
-      progress.slowest_source = source;
-    }
+  }
+  Progress progress{.available_below = UINT64_MAX, .mean_event_bytes = mean_event_bytes_};
+  if (!assignable_limits_.empty()) {
+    std::tie(progress.available_below, progress.slowest_source) = *assignable_limits_.begin();
+    progress.max_room_below = assignable_limits_.rbegin()->first;
   }
   progress.available_below =
       std::min({progress.available_below, fired_end_, ledger_.find_mask_boundary(next_event)});
@@ -131,20 +153,51 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
 
 void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time now) {
   if (!ledger_.is_run_open()) restart_timeouts(now);
+  expire_reports(now);
   // A source is not to blame while the trigger is silent.
-  const bool has_trigger = trigger.has_reported_within(kRecentTime, now);
-  for (SourceId id = 0; id < ledger_.source_count; ++id) {
+  const std::vector<SourceId> previous_sources = std::exchange(trigger_silent_sources_, {});
+  if (trigger.has_reported_within(kTriggerTimeout, now))
+    trigger_silent_sources_ = trigger.status.silent_sources;
+  std::erase_if(trigger_silent_sources_, [&](SourceId id) { return id >= sources_.size(); });
+  for (const SourceId id : previous_sources) {
     Source& source = sources_[id];
-    if (source.status_time &&
-        (!has_trigger || !std::ranges::binary_search(trigger.status.silent_sources, id))) {
+    if (source.status_time && !std::ranges::binary_search(trigger_silent_sources_, id))
       source.reachable_time = std::max(source.reachable_time, *source.status_time);
+  }
+  suspend_unconfirmed_timeouts(trigger, now);
+  update_time_ = now;
+}
+
+// A starved manager does not hear healthy readouts. So a silence counts only while the trigger
+// confirms it, or while the manager hears at least as many readouts as it misses.
+void SourceMonitor::suspend_unconfirmed_timeouts(const PeerState<TriggerStatus>& trigger,
+                                                 Time now) {
+  // A trigger that has finished its run may no longer watch the readouts.
+  const bool is_trigger_idle =
+      trigger.has_reported_within(kTriggerTimeout, now) && trigger.status.finished;
+  std::vector<SourceId> unconfirmed;
+  for (const SourceId id : silent_sources_) {
+    if (!ledger_.is_down(id) && !std::ranges::binary_search(trigger_silent_sources_, id) &&
+        (sources_[id].connected || !is_trigger_idle)) {
+      unconfirmed.push_back(id);
     }
+  }
+  if (unconfirmed.size() <= report_times_.size()) return;
+  for (const SourceId id : unconfirmed) {
+    Time& time = sources_[id].reachable_time;
+    time = std::min(now, std::max(time, restart_time_) + (now - update_time_));
   }
 }
 
 void SourceMonitor::collect_records(const TriggerStatus& trigger,
                                     std::vector<LedgerRecord>& records, Time now) {
-  for (SourceId source = 0; source < ledger_.source_count; ++source) {
+  expire_reports(now);
+  std::set<SourceId> candidates = silent_sources_;
+  candidates.insert(trigger_silent_sources_.begin(), trigger_silent_sources_.end());
+  candidates.insert(faulty_sources_.begin(), faulty_sources_.end());
+  candidates.insert(ledger_.down_sources.begin(), ledger_.down_sources.end());
+  for (const SourceId source : candidates) {
+    if (source >= ledger_.source_count) break;
     if (const auto change = check_source(source, trigger, now)) records.emplace_back(*change);
   }
 }
@@ -161,7 +214,8 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
 
   if (!ledger_.is_down(id)) {
     source.down_time.reset();
-    if (now - source.reachable_time > settings_.source_timeout || is_silent) {
+    if (now - std::max(source.reachable_time, restart_time_) > settings_.source_timeout ||
+        is_silent) {
       return make_change(SourceChange::kDown, ledger_.decided_below);
     }
     // A masked readout may miss triggers on every tick, which needs no record.
@@ -178,7 +232,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
   const bool has_caught_up =
       !ledger_.is_run_open() || (source.status.run == ledger_.run && !is_silent &&
                                  source.status.room_below > ledger_.get_decided_end());
-  if (reaches_trigger && has_caught_up && source.has_reported_within(kRecentTime, now)) {
+  if (reaches_trigger && has_caught_up && source.has_reported_within(get_contact_timeout(), now)) {
     source.reachable_time = std::max(source.reachable_time, *source.status_time);
     return make_change(SourceChange::kUp, ledger_.get_decided_end());
   }

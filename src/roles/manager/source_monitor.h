@@ -3,7 +3,7 @@
 #include "ledger/ledger_state.h"
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/peer_state.h"
-#include "wire/manager_messages.h"
+#include "roles/manager/release_sender.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {
@@ -12,7 +12,8 @@ inline uint64_t count_decided_events(const LedgerState& ledger) {
   return ledger.counts.accepted + ledger.counts.rejected + ledger.counts.incomplete;
 }
 
-/// Tracks the progress of the readouts, and decides when one is down or up again.
+/// Tracks the progress of the readouts, and decides when one is down or up again. The
+/// periodic calls visit only the sources that are silent, down or due for a status.
 class SourceMonitor {
  public:
   struct Progress {
@@ -20,17 +21,15 @@ class SourceMonitor {
     SourceId slowest_source = 0;
     EventNumber max_room_below = 0;  ///< Of the required source with the most room.
     uint64_t mean_event_bytes = 0;
-    EventNumber gap_end = 0;  ///< A required source may have missed the lower events.
   };
 
   SourceMonitor(const ManagerSettings& settings, const LedgerState& ledger, Time now);
 
   void handle_status(SourceId source, const ReadoutStatus& status, Time now);
-  /// Sends `status` to the readouts that need it: all if `has_changed`, and otherwise each in turn,
-  /// and more often the smaller its buffer is. Call it after each commit, and periodically.
+  /// See ReleaseSender. Call it after each commit, and periodically.
   void send_due_statuses(Transport& transport, const ManagerStatus& status, bool has_changed,
                          Time now);
-  void handle_disconnect(SourceId source) { sources_[source].connected = false; }
+  void handle_disconnect(SourceId source);
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);
   /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
@@ -41,7 +40,7 @@ class SourceMonitor {
   /// True if `source` has joined the run, and both this manager and the trigger hear from it.
   bool is_in_contact(SourceId source, const TriggerStatus& trigger, Time now) const;
   /// The progress from `next_event` on, up to the first mask boundary.
-  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now) const;
+  Progress get_progress(EventNumber next_event, const TriggerStatus& trigger, Time now);
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
@@ -57,20 +56,44 @@ class SourceMonitor {
 
  private:
   struct Source : PeerState<ReadoutStatus> {
-    Time reachable_time;          // When it last reached both the manager and the trigger.
-    EventNumber fired_end = 0;    // At the time of its report.
-    int64_t status_period = 0;    // In which it last got a ManagerStatus.
-    uint64_t released_count = 0;  // The decided events of the run at that time.
+    Time reachable_time;        // When it last reached both the manager and the trigger.
+    EventNumber fired_end = 0;  // At the time of its report.
     std::optional<Time> down_time;
   };
 
-  EventNumber get_assignable_below(SourceId source, const TriggerStatus& trigger, Time now) const;
+  /// What `assignable_limits_` depends on, beside the reports. It rarely changes.
+  struct ProgressInputs {
+    RunNumber run = 0;
+    std::vector<SourceId> down_sources;
+    std::vector<SourceId> masked_sources;
+    std::vector<SourceId> silent_sources;  // According to the trigger.
+    bool operator==(const ProgressInputs&) const = default;
+  };
+
+  Duration get_contact_timeout() const;
+  void mark_silent(SourceId source);
+  void expire_reports(Time now);
+  void update_assignable_limit(SourceId source);
+  void suspend_unconfirmed_timeouts(const PeerState<TriggerStatus>& trigger, Time now);
   std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
   const ManagerSettings& settings_;
   const LedgerState& ledger_;
   std::vector<Source> sources_;
+  ReleaseSender releases_;
   EventNumber fired_end_ = 0;
+
+  // Each source is in one of these two: it has reported within the contact timeout, or not.
+  IndexedSet<Time> report_times_;
+  std::set<SourceId> silent_sources_;
+  std::vector<SourceId> trigger_silent_sources_;  // Empty while the trigger itself is silent.
+  std::set<SourceId> faulty_sources_;             // Their last report may need a record.
+  Time restart_time_;                             // No timeout counts the time before it.
+  Time update_time_;
+
+  ProgressInputs progress_inputs_;
+  IndexedSet<EventNumber> assignable_limits_;  // Of the required sources.
+  uint64_t mean_event_bytes_ = 0;              // Likewise.
 };
 
 }  // namespace talvik

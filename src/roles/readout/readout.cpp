@@ -18,12 +18,6 @@ constexpr Duration kTimeoutCheckInterval = 10ms;
 constexpr Duration kMaxHeartbeatInterval = 250ms;
 constexpr Duration kMinCreditHeartbeatInterval = 150ms;
 
-/// True if `limit` exceeds `sent_limit` by more than 1 / `divisor` of its distance from `position`.
-/// A small or nearly full buffer thus reports often, and a large one rarely.
-bool has_grown(EventNumber limit, EventNumber sent_limit, EventNumber position, uint64_t divisor) {
-  return limit > sent_limit + (limit - std::min(limit, position)) / divisor;
-}
-
 }  // namespace
 
 Readout::Readout(const ReadoutSettings& settings, Transport& transport,
@@ -56,8 +50,11 @@ bool Readout::handle_message(const Frame& frame, Time now) {
     case Role::kFilter:
       return server_.handle_message(frame, now);
     case Role::kTrigger:
-      return dispatch_message<TriggerBatch>(
-          frame, [&](const auto& batch) { handle_triggers(batch, now); });
+      return dispatch_message<TriggerBatch>(frame, [&](const auto& batch) {
+        const std::optional<std::vector<Duration>> times = unpack_times(batch.times);
+        if (times) handle_triggers(batch, *times, now);
+        return times.has_value();
+      });
     default:
       return dispatch_message<ManagerStatus>(
           frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
@@ -70,8 +67,8 @@ Time Readout::advance(Time now) {
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
   server_.answer_waiting_requests();
   if (const ManagerStatus& status = manager_.get_status(); status.is_held_for_resync) {
-    is_status_owed_ |= status_.resolved_below < status.fired_end &&
-                       status.fired_end <= buffer_->get_resolved_below();
+    is_status_due_ |= status_.resolved_below < status.fired_end &&
+                      status.fired_end <= buffer_->get_resolved_below();
   }
   return std::min({transition_time, send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever});
@@ -136,15 +133,14 @@ void Readout::create_buffer(RunNumber run, EventNumber first_event) {
   buffer_.emplace(settings_, source_, pool_, released_, run, first_event, std::move(contents));
   triggers_ = TriggerQueue(first_event);
   read_time_ = Time{};
-  is_status_owed_ = true;
+  is_status_due_ = true;
 }
 
 void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Time now) {
   const ManagerFollower::Result result = manager_.handle_status(peer, status, now);
   if (result == ManagerFollower::kStale || !enter_run(status.run)) return;
-  if (result == ManagerFollower::kNewManager || now >= status_time_ + kReadoutAnswerInterval) {
-    is_status_owed_ = true;
-  }
+  is_status_due_ |= result == ManagerFollower::kNewManager || status.state == RunState::kStopped;
+  answer_time_ = create_pacer().get_answer_time(status_time_, now);
   run_clock_.add_sample(status.run_time, now);
   fired_end_ = std::max(fired_end_, status.released.below);
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
@@ -171,7 +167,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
 }
 
 void Readout::handle_query(const TriggerBatch& query, Time now) {
-  has_query_ = is_credit_owed_ = true;
+  has_query_ = is_credit_due_ = true;
   if (has_position() && query.resync_count <= controller_.get_target().resync_count) return;
   const EventNumber first_event = std::max(query.first_event, query.counter_origin);
   const bool is_new = !has_position();
@@ -195,7 +191,8 @@ void Readout::handle_query(const TriggerBatch& query, Time now) {
   controller_.request_start(run_, query.resync_count, query.counter_origin, next_event);
 }
 
-void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
+void Readout::handle_triggers(const TriggerBatch& batch, std::span<const Duration> times,
+                              Time now) {
   if (!enter_run(batch.run) || run_ == 0) return;
   run_clock_.add_sample(batch.run_time, now);
   if (batch.query) return handle_query(batch, now);
@@ -204,10 +201,10 @@ void Readout::handle_triggers(const TriggerBatch& batch, Time now) {
   fire_triggers(now);  // A skip that takes effect raises the credit.
   const EventNumber next_event = triggers_.get_end_event();
   const EventNumber end_event =
-      std::min(batch.first_event + batch.times.size(), buffer_->get_credit_limit());
+      std::min(batch.first_event + times.size(), buffer_->get_credit_limit());
   if (end_event <= next_event) return;
-  triggers_.add_triggers(
-      run_, std::span(batch.times).subspan(next_event - batch.first_event, end_event - next_event));
+  triggers_.add_triggers(run_,
+                         times.subspan(next_event - batch.first_event, end_event - next_event));
 }
 
 // Passes the triggers that have fired to the source, and reads their fragments.
@@ -249,6 +246,10 @@ void Readout::read_source(Time now) {
   }
 }
 
+ReportPacer Readout::create_pacer() const {
+  return {manager_.get_status().source_count, 2 * pool_.get_held_bytes() > capacity_bytes_};
+}
+
 Time Readout::send_credit_if_due(Time now) {
   if (!has_query_ || !controller_.is_started()) return kNever;
   const EventNumber limit = buffer_->get_credit_limit();
@@ -256,8 +257,11 @@ Time Readout::send_credit_if_due(Time now) {
   const EventNumber next_event =
       std::max(triggers_.get_end_event(), properties_.needs_triggers ? 0 : fired_end_);
   const EventNumber position = std::max(next_event, buffer_->get_resolved_below());
-  if (std::exchange(is_credit_owed_, false) || has_grown(limit, granted_limit_, position, 8) ||
+  Time growth_time =
+      create_pacer().get_credit_time({limit, granted_limit_, credit_time_}, position);
+  if (std::exchange(is_credit_due_, false) || now >= growth_time ||
       now >= credit_time_ + kMinCreditHeartbeatInterval) {
+    growth_time = kNever;
     credit_time_ = now;
     granted_limit_ = limit;
     transport_.send(kTriggerId,
@@ -268,19 +272,23 @@ Time Readout::send_credit_if_due(Time now) {
                                   .needs_triggers = properties_.needs_triggers,
                                   .resync_count = controller_.get_target().resync_count});
   }
-  return is_taking_data() ? credit_time_ + kMaxHeartbeatInterval : kNever;
+  return std::min(growth_time, is_taking_data() ? credit_time_ + kMaxHeartbeatInterval : kNever);
 }
 
 Time Readout::send_status_if_due(Time now) {
   const EventNumber room_below = controller_.is_started() ? buffer_->get_room_below() : 0;
   const Time heartbeat_time =
       is_needed_by_run() || is_taking_data() ? status_time_ + kMaxHeartbeatInterval : kNever;
-  if (!is_status_owed_ && now < heartbeat_time && status_.health == controller_.get_health() &&
-      status_.is_source_silent == buffer_->is_source_silent() &&
-      !has_grown(room_below, status_.room_below, buffer_->get_resolved_below(), 3)) {
-    return heartbeat_time;
+  const Time growth_time = create_pacer().get_status_time(
+      {room_below, status_.room_below, status_time_}, buffer_->get_resolved_below(),
+      std::max(fired_end_, server_.get_requested_end(run_)));
+  const Time due_time = std::min({heartbeat_time, answer_time_, growth_time});
+  if (!is_status_due_ && now < due_time && status_.health == controller_.get_health() &&
+      status_.is_source_silent == buffer_->is_source_silent()) {
+    return due_time;
   }
-  is_status_owed_ = false;
+  is_status_due_ = false;
+  answer_time_ = kNever;
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
   load_meter_.update_load(now);

@@ -3,6 +3,7 @@
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
 #include "roles/readout/readout_settings.h"
+#include "roles/readout/report_pacer.h"
 #include "roles/readout/request_server.h"
 #include "roles/readout/source_controller.h"
 #include "roles/readout/trigger_queue.h"
@@ -44,9 +45,10 @@ class Readout final : public Node, private FragmentStore {
   void create_buffer(RunNumber run, EventNumber first_event);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   void handle_query(const TriggerBatch& query, Time now);
-  void handle_triggers(const TriggerBatch& batch, Time now);
+  void handle_triggers(const TriggerBatch& batch, std::span<const Duration> times, Time now);
   void fire_triggers(Time now);
   void read_source(Time now);
+  ReportPacer create_pacer() const;
   Time send_credit_if_due(Time now);
   Time send_status_if_due(Time now);
 
@@ -76,9 +78,10 @@ class Readout final : public Node, private FragmentStore {
 
   bool has_query_ = false;  // The trigger has asked for credit on this connection.
   EventNumber granted_limit_ = 0;
-  bool is_credit_owed_ = false;
+  bool is_credit_due_ = false;
   Time credit_time_;
-  bool is_status_owed_ = false;
+  bool is_status_due_ = false;
+  Time answer_time_ = kNever;  // Of the answer to the last ManagerStatus.
   Time status_time_;
   ReadoutStatus status_;  // The last one sent.
 };

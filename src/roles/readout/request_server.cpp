@@ -22,6 +22,7 @@ bool is_valid_request(const FragmentRequest& request) {
 bool RequestServer::handle_message(const Frame& frame, Time now) {
   const auto handle_request = [&](const FragmentRequest& request) {
     if (!is_valid_request(request)) return false;
+    requested_end_ = std::max(requested_end_, {request.run, request.events.get_end()});
     // The fragments may have arrived since the store last read its source.
     const bool is_early =
         find_fragment(request, request.events.count - 1).state == FragmentLookup::kPending;

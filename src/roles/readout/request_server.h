@@ -21,6 +21,10 @@ class RequestServer {
   void handle_disconnect(NodeId peer);
   /// Answers the waiting requests that are ready. Call it after the store has changed.
   void answer_waiting_requests();
+  /// No filter has requested this or a later event of `run`.
+  EventNumber get_requested_end(RunNumber run) const {
+    return requested_end_.first == run ? requested_end_.second : 0;
+  }
 
  private:
   struct Request {
@@ -40,6 +44,7 @@ class RequestServer {
   Transport& transport_;
   FragmentStore& store_;
   std::multimap<std::pair<RunNumber, EventNumber>, Request> waiting_requests_;  // By pending event.
+  std::pair<RunNumber, EventNumber> requested_end_;
   std::vector<ByteView> response_parts_;
   std::vector<ByteView> message_parts_;
   std::vector<FragmentHeader> placeholders_;

@@ -8,8 +8,9 @@ namespace {
 constexpr Duration kSilenceTimeout = 500ms;
 constexpr EventNumber kMaxBatchEvents = 65536;
 constexpr EventNumber kNoMaskEnd = UINT64_MAX;
-// Above the processor time of one send across a network (journal/scale-out.md).
-constexpr Duration kIntervalPerReceiver = 45us;
+// Limits the announcements to 10,000 a second, whatever the number of readouts
+// (journal/readout-reports.md).
+constexpr Duration kIntervalPerReceiver = 100us;
 
 }  // namespace
 
@@ -146,15 +147,18 @@ void Broadcaster::send_triggers_to(SourceId source) {
 void Broadcaster::send_batch(SourceId source, EventInterval events) {
   if (requested_events_ != std::pair(events.first, events.end)) {
     requested_events_ = {events.first, events.end};
-    TriggerBatch batch{.run = query_.run, .first_event = events.first, .run_time = query_.run_time};
+    std::vector<Duration> times;
     for (encoded_end_ = events.first; encoded_end_ < events.end;) {
       const TriggerSpan span =
           slice_span(*triggers_.find_span(encoded_end_), {encoded_end_, events.end});
       if (span.times.empty()) break;
-      batch.times.insert(batch.times.end(), span.times.begin(), span.times.end());
+      times.insert(times.end(), span.times.begin(), span.times.end());
       encoded_end_ = span.events.end;
     }
-    encoded_batch_ = encode(batch);
+    encoded_batch_ = encode(TriggerBatch{.run = query_.run,
+                                         .first_event = events.first,
+                                         .times = pack_times(times),
+                                         .run_time = query_.run_time});
   }
   transport_.send_frame({Role::kReadout, source}, TriggerBatch::kType, encoded_batch_, {});
   links_[source].next_event = encoded_end_;

@@ -187,3 +187,7 @@ talvik_plant_race_bug(ignored_receive_delay roles/manager/attempt_checks.cpp
 talvik_plant_race_bug(cancelled_hedge roles/manager/receive_delay.cpp
   "backlog_ / 2" "backlog_ + median.value_or(0ns)"
   HedgeDeadFilterDuringLastingBacklog "cancelled hedge")
+# A manager that hears none of its readouts counts their silence.
+talvik_plant_race_bug(starved_timeout roles/manager/source_monitor.cpp
+  "if (unconfirmed.size() <= report_times_.size())" "if (true)"
+  DeclareNoHealthyReadoutDown "unjustified down")

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/random.h"
 #include "config/config.h"
 
 namespace talvik {
@@ -39,6 +40,49 @@ TEST(SourceMonitorTest, restart_timeout_when_a_source_comes_up) {
   EXPECT_THAT(commit_changes(), IsEmpty());
   now += settings.source_timeout + 1ms;
   EXPECT_THAT(commit_changes(), ElementsAre(SourceChange::kDown));
+}
+
+TEST(SourceMonitorTest, match_a_scan_of_all_sources_after_any_sequence_of_reports) {
+  constexpr SourceId kSourceCount = 4;
+  ManagerSettings settings{Config{}};
+  settings.source_count = kSourceCount;
+  LedgerState ledger;
+  ledger.apply_entry({.records = {RunStart{.run = 1, .source_count = kSourceCount}}}, {1});
+  Time now = Time{} + 1h;
+  SourceMonitor monitor(settings, ledger, now);
+  monitor.set_fired_end(1000);
+  TriggerStatus trigger;
+  Random random(1);
+  for (int step = 0; step < 5000; ++step) {
+    now += 1ms * random.draw_below(80);
+    const auto source = static_cast<SourceId>(random.draw_below(kSourceCount));
+    const std::vector<SourceId> list(random.draw_below(2), source);
+    if (const uint64_t action = random.draw_below(12); action == 0) {
+      monitor.handle_disconnect(source);
+    } else if (action < 3) {
+      (action == 1 ? trigger.silent_sources : ledger.down_sources) = list;
+    } else {
+      monitor.handle_status(source,
+                            {.run = action == 3 ? 0U : 1U,
+                             .resolved_below = random.draw_below(500),
+                             .mean_fragment_bytes = static_cast<uint32_t>(random.draw_below(99)),
+                             .room_below = random.draw_below(999)},
+                            now);
+    }
+    SourceMonitor::Progress expected{.available_below = 1000};
+    for (SourceId id = 0; id < kSourceCount; ++id) {
+      if (ledger.is_down(id)) continue;
+      const ReadoutStatus& status = monitor.get_peer(id).status;
+      const EventNumber limit =
+          std::max(monitor.get_resolved_below(id),
+                   monitor.is_in_contact(id, trigger, now) ? status.room_below : 0);
+      expected.available_below = std::min(expected.available_below, limit);
+      expected.mean_event_bytes += status.mean_fragment_bytes;
+    }
+    const SourceMonitor::Progress progress = monitor.get_progress(0, trigger, now);
+    ASSERT_EQ(progress.available_below, expected.available_below) << "step=" << step;
+    ASSERT_EQ(progress.mean_event_bytes, expected.mean_event_bytes) << "step=" << step;
+  }
 }
 
 }  // namespace

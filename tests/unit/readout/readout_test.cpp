@@ -39,9 +39,12 @@ struct ReadoutFixture {
                                              .counter_origin = resync_count > 0 ? first_event : 0});
   }
   void announce_triggers(EventNumber first, EventNumber end) {
-    TriggerBatch batch{.run = kRun, .first_event = first, .run_time = 0s};
-    for (EventNumber event = first; event < end; ++event) batch.times.push_back(get_stamp(event));
-    deliver_message(kTriggerId, batch);
+    std::vector<Duration> times;
+    for (EventNumber event = first; event < end; ++event) times.push_back(get_stamp(event));
+    deliver_message(
+        kTriggerId,
+        TriggerBatch{
+            .run = kRun, .first_event = first, .times = pack_times(times), .run_time = 0s});
   }
   /// Returns the status of the response. `trigger_times` is that of FragmentRequest.
   FragmentResponse::Status request_fragments(EventRange events,

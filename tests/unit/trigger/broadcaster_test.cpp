@@ -16,7 +16,7 @@ class BroadcasterTest : public testing::Test, public Transport {
     if (batch.query) return;
     ++batch_count;
     skipped_count = batch.first_event - delivered_count;
-    delivered_count += batch.times.size();
+    delivered_count += batch.times.count;
   }
   void disconnect(NodeId /*peer*/) override {}
   void resume_receive(NodeId /*peer*/) override {}

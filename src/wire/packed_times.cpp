@@ -1,0 +1,75 @@
+#include "wire/packed_times.h"
+
+#include <cmath>
+#include <numeric>
+
+namespace talvik {
+namespace {
+
+// So many bits fit in one 8-byte word at any bit offset.
+constexpr int kMaxLowBitCount = 56;
+
+// Returns at least kMaxLowBitCount bits from `position` on. Those beyond the end are 0.
+uint64_t read_bits(ByteView bits, size_t position) {
+  uint64_t word = 0;
+  if (const size_t offset = position / 8; offset + sizeof word <= bits.size()) {
+    std::memcpy(&word, &bits[offset], sizeof word);
+  } else if (offset < bits.size()) {
+    std::memcpy(&word, &bits[offset], bits.size() - offset);
+  }
+  return word >> position % 8;
+}
+
+void write_bits(Bytes& bits, size_t position, uint64_t value, int bit_count) {
+  bits.resize((position + bit_count + 7) / 8);
+  value <<= position % 8;
+  for (size_t offset = position / 8; value != 0; value >>= 8)
+    bits[offset++] |= static_cast<uint8_t>(value);
+}
+
+}  // namespace
+
+PackedTimes pack_times(std::span<const Duration> times) {
+  if (times.empty()) return {};
+  PackedTimes packed{static_cast<uint32_t>(times.size()), times.front().count()};
+  std::vector<uint64_t> differences(times.size() - 1);
+  double mean_ns = 0;
+  for (size_t index = 0; index < differences.size(); ++index) {
+    differences[index] = static_cast<uint64_t>(times[index + 1].count()) - times[index].count();
+    packed.unit_ns = std::gcd(packed.unit_ns, differences[index]);
+    mean_ns += static_cast<double>(differences[index]) / static_cast<double>(differences.size());
+  }
+  packed.unit_ns = std::max<uint64_t>(packed.unit_ns, 1);
+  const int low_bit_count = packed.low_bit_count = static_cast<uint8_t>(std::min(
+      std::ilogb(std::max(mean_ns / static_cast<double>(packed.unit_ns), 1.0)), kMaxLowBitCount));
+  size_t position = 0;
+  for (const uint64_t difference : differences) {
+    const uint64_t value = difference / packed.unit_ns;
+    const uint64_t low_bits = value & ((uint64_t{1} << low_bit_count) - 1);
+    position += value >> low_bit_count;
+    write_bits(packed.bits, position, 2 * low_bits + 1, low_bit_count + 1);
+    position += low_bit_count + 1;
+  }
+  return packed;
+}
+
+std::optional<std::vector<Duration>> unpack_times(const PackedTimes& packed) {
+  if (packed.low_bit_count > kMaxLowBitCount) return std::nullopt;
+  const size_t bit_count = 8 * packed.bits.size();
+  const uint64_t low_mask = (uint64_t{1} << packed.low_bit_count) - 1;
+  std::vector<Duration> times;
+  if (packed.count > 0) times.emplace_back(packed.first_ns);
+  for (size_t position = 0; times.size() < packed.count;) {
+    uint64_t high_bits = 0;
+    for (; position < bit_count && read_bits(packed.bits, position) % 2 == 0; ++position)
+      ++high_bits;
+    const uint64_t value =
+        high_bits << packed.low_bit_count | (read_bits(packed.bits, position + 1) & low_mask);
+    position += packed.low_bit_count + 1;
+    if (position > bit_count) return std::nullopt;
+    times.emplace_back(static_cast<int64_t>(times.back().count() + value * packed.unit_ns));
+  }
+  return times;
+}
+
+}  // namespace talvik
