@@ -104,6 +104,14 @@ Config parse_recorded_config(std::string_view text, const std::string& name) {
   return read_config(text, name, {}, TableReader::UnknownKeys::kRemove);
 }
 
+Duration read_recorded_latency_limit(std::string_view text) {
+  try {
+    return parse_recorded_config(text, "the recorded configuration").manager.latency_limit;
+  } catch (const InputError&) {
+    return kDefaultLatencyLimit;
+  }
+}
+
 Config load_config(const std::filesystem::path& path, const std::vector<std::string>& overrides) {
   Config config = parse_config(read_text_file(path, "the configuration"), path, overrides);
   check_runnable(config, path);

@@ -16,6 +16,8 @@ Config parse_config(std::string_view text, const std::string& name = "config",
 /// Parses a configuration that this or an earlier release has stored. Keys that no longer exist are
 /// removed, also from Config::text.
 Config parse_recorded_config(std::string_view text, const std::string& name);
+/// Returns its `manager.latency_limit`; or the default if it is invalid, which the audit reports.
+Duration read_recorded_latency_limit(std::string_view text);
 
 /// Reads a file of at most 1 MiB. `description` names its purpose in errors.
 std::string read_text_file(const std::filesystem::path& path, std::string_view description);

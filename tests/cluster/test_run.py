@@ -27,6 +27,13 @@ def test_report_matches_outcomes_of_back_to_back_runs(cluster):
     assert all(sorted(row["storage_nodes"].split()) == ["0", "1"] for row in accepted)
 
 
+def test_count_late_events_by_the_latency_limit(cluster):
+    report = cluster.run({
+        "manager.latency_limit": "1min", "trigger.max_count": 4, "selection.extra_time": "300ms",
+        "selection.extra_time_distribution": "fixed", "selection.extra_time_mode": "sleep"})
+    assert report["latency_ms"]["p50"] >= 300 and report["late"] == 0
+
+
 def test_decide_single_trigger_before_run_ends(cluster):
     cluster.up({"trigger.max_count": 1})
     cluster.control("start")

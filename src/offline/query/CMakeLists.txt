@@ -1,1 +1,1 @@
-talvik_add_library(query talvik_reader)
+talvik_add_library(query talvik_config talvik_reader)

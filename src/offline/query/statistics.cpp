@@ -1,6 +1,7 @@
 #include "offline/query/statistics.h"
 
 #include <nlohmann/json.hpp>
+#include "config/load.h"
 #include "format/time_accounting.h"
 #include "offline/query/menu_summary.h"
 
@@ -9,7 +10,6 @@ namespace {
 
 using nlohmann::json;
 
-constexpr Duration kLatencyLimit = 250ms;
 /// A longer trigger chunk gets one row of the series, so that memory depends on the size of the
 /// trigger record and not on the times in it.
 constexpr Duration kMaxSplitChunkLength = 10min;
@@ -171,7 +171,8 @@ json Statistics::format_json() const {
   return result;
 }
 
-RunStatistics::RunStatistics(const RunIndex& run) : run_(run) {
+RunStatistics::RunStatistics(const RunIndex& run)
+    : run_(run), latency_limit_(read_recorded_latency_limit(run.start.configuration)) {
   statistics_.totals.counts = run.counts;
   statistics_.unconfirmed_count = count_unconfirmed_events(run);
 }
@@ -229,7 +230,7 @@ void RunStatistics::add_block(const DecidedBlock& block, std::span<const Trigger
     const TriggerTime& time = times[index];
     const std::optional<Duration> latency = block.get_latency(time);
     const bool is_known = latency && !lost_blocks_.contains(time.luminosity_block);
-    if (kind == OutcomeKind::kAccepted && (!is_known || *latency > kLatencyLimit)) {
+    if (kind == OutcomeKind::kAccepted && (!is_known || *latency > latency_limit_)) {
       ++statistics_.accepted_late_count;
     }
     if (!is_known) {
@@ -241,7 +242,7 @@ void RunStatistics::add_block(const DecidedBlock& block, std::span<const Trigger
     }
     recent_latency_.add_sample(*latency);
     if (kind == OutcomeKind::kAccepted) statistics_.accepted_latency.add_sample(*latency);
-    if (*latency > kLatencyLimit) ++statistics_.late_count;
+    if (*latency > latency_limit_) ++statistics_.late_count;
   });
 }
 

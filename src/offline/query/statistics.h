@@ -82,6 +82,7 @@ class RunStatistics {
   void advance_periods(int64_t second, uint32_t luminosity_block);
 
   const RunIndex& run_;
+  Duration latency_limit_;
   Statistics statistics_;
   std::map<int64_t, Second> seconds_;
   std::map<uint32_t, Quantiles> block_latencies_;
