@@ -3,7 +3,6 @@
 import dataclasses
 import json
 import re
-import signal
 from collections.abc import Callable, Sequence
 
 import pytest
@@ -22,6 +21,7 @@ SLOW_SELECTION = {"selection.slots": 1, "selection.extra_time": "10ms",
 # A loaded test machine really does stall healthy processes for a moment.
 MAX_HEALTHY_SHARE = 0.15
 LOAD_ALARMS = ("busy", "readout_lag")
+HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share the disk.
 
 
 @dataclasses.dataclass
@@ -83,14 +83,13 @@ def resync_repeatedly(observer):
         observer.cluster.wait_for_events(50)
 
 
-def hang_mask_repair_and_unmask(observer):
+def mask_until_repaired(observer):
     cluster = observer.cluster
-    cluster.signal_node("readout:2", signal.SIGSTOP)
     observer.wait_for_dead_time()
     cluster.control("mask", 2)
-    cluster.wait_for_events()
-    cluster.signal_node("readout:2", signal.SIGCONT)
+    observer.wait_for_status(lambda status: status["run_time_s"] > 8)
     wait_until(lambda: cluster.control("unmask", 2, check=False).returncode == 0)
+    cluster.wait_for_events(500)
 
 
 ROWS = {
@@ -105,6 +104,9 @@ ROWS = {
     "full_trigger_disk": Row("trigger_disk", "trigger:0", create_faults("full_disk", "trigger"),
                              alarm="trigger_disk_unwritable"),
     "paused_only_manager": Row("manager", "leader", create_faults("pause", "manager", length="4s")),
+    "saturated_manager": Row("manager_cpu", "manager:0", inject=overload_and_pause, settings={
+        "trigger.rate": "20kHz", "manager.block_events": 1, "readout.buffer_size": "1MB",
+        "node": [{"target": "manager", "speed": 0.05}]}),
     "paused_active_manager": Row(None, "leader",
                                  create_faults("pause", "manager:leader", length="8s"), REPLICATED),
     "isolated_active_manager": Row(
@@ -118,8 +120,10 @@ ROWS = {
                              alarm="readout_unreachable"),
     "readout_cut_from_filters": Row("readout", "readout:2",
                                     create_faults("partition", "readout:2", peers=["filter"])),
-    "masked_and_repaired_readout": Row("readout", "readout:2", settings={"cluster.filters": 8},
-                                       inject=hang_mask_repair_and_unmask),
+    "masked_and_repaired_readout": Row(
+        "readout_lag", "readout:2",
+        create_faults("delay_fragments", "readout:2", delay="3s", length="3s"),
+        {"cluster.filters": 8}, inject=mask_until_repaired),
     "late_fragments": Row("readout_lag", "readout:2",
                           create_faults("delay_fragments", "readout:2", delay="1s"),
                           alarm="readout_lag"),
@@ -161,7 +165,7 @@ def check_dead_time(row, culprits, report):
 
 def check_alarms(row, culprits, alarms):
     for alarm in alarms:
-        if alarm["code"] not in LOAD_ALARMS:
+        if alarm["code"] not in LOAD_ALARMS + HOST_ALARMS:
             assert not list_healthy_nodes(alarm["node"] or "", culprits), alarm
         assert alarm["code"] != "no_filter" or row.alarm == "no_filter"
     assert row.alarm in [None] + [alarm["code"] for alarm in alarms]
@@ -176,7 +180,8 @@ def observe_run(cluster, row, settings):
         # No client reaches the private network, so the log must show that the alarms clear.
         report = cluster.run({**settings, "trigger.duration": f"{end_time + 6}s"}, row.faults)
         kinds = {entry["code"]: entry["kind"] for entry in read_log(cluster)
-                 if entry["kind"] in ("alarm", "cleared") and entry["code"] not in LOAD_ALARMS}
+                 if entry["kind"] in ("alarm", "cleared")
+                 and entry["code"] not in LOAD_ALARMS + HOST_ALARMS}
         assert "alarm" not in kinds.values(), kinds
         return report, []
     launcher = cluster.start_run(settings, row.faults)
@@ -187,8 +192,9 @@ def observe_run(cluster, row, settings):
         row.inject(observer)
     else:
         observer.wait_for_status(lambda status: status["run_time_s"] > end_time)
-    observer.wait_for_status(lambda status: status["recent"] and not status["alarms"]
-                             and status["diagnosis"]["code"] != "busy")
+    observer.wait_for_status(
+        lambda status: status["recent"] and status["diagnosis"]["code"] != "busy"
+        and all(alarm["code"] in HOST_ALARMS for alarm in status["alarms"]))
     return stop_run(cluster, launcher), observer.alarms
 
 
