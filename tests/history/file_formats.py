@@ -231,7 +231,7 @@ def read_lineage(run_directory):
         bodies = list(read_bodies(path.read_bytes(), 0, b"TLVG", may_be_torn=False))
         require(len(bodies) == 2 and bodies[0] == bodies[1], "the lineage is not two equal records")
         yield {"run": int(run_directory.name.removeprefix("run-")),
-               **Decoder(bodies[0]).read_last_value(LINEAGE)}
+               **Decoder(bodies[0][0]).read_last_value(LINEAGE)}
 
 
 def read_fragments(data, offset, run, event, fragment_count, source_count):
