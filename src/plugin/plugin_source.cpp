@@ -1,5 +1,6 @@
 #include "plugin/plugin_source.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 
 #include <nlohmann/json.hpp>
@@ -66,6 +67,10 @@ class Abi2Source final : public FragmentSource {
     if (properties_.buffer_count < 1 || properties_.buffer_count > kMaxBufferCount) {
       throw InputError(fmt::format("plug-in {}: buffer_count={} is not in 1..{}", plugin_.name,
                                    properties_.buffer_count, kMaxBufferCount));
+    }
+    if (properties_.descriptor >= 0 && fcntl(properties_.descriptor, F_GETFD) < 0) {
+      throw InputError(fmt::format("plug-in {}: descriptor={} is not open", plugin_.name,
+                                   properties_.descriptor));
     }
   }
 

@@ -30,6 +30,7 @@ talvik_add_test_plugin(echo_source echo_source.c "TABLE_SIZE=sizeof kPlugin")
 # These tables end before get_properties and before read_fragments.
 talvik_add_test_plugin(short_table_source echo_source.c TABLE_SIZE=48)
 talvik_add_test_plugin(truncated_table_source echo_source.c TABLE_SIZE=40)
+talvik_add_test_plugin(released_detector released_detector.c)
 talvik_add_test_plugin(modulo0_plugins modulo_plugins.c REMAINDER=0)
 talvik_add_test_plugin(modulo1_plugins modulo_plugins.c REMAINDER=1)
 talvik_add_test_plugin(switched_selection switched_selection.c)
