@@ -1,5 +1,6 @@
 """Builds examples/udp_detector outside the tree, and compares runs with the emulator's own log."""
 
+import csv
 import fcntl
 import json
 import os
@@ -168,7 +169,7 @@ def test_decide_every_fired_trigger_after_restarts(cluster, detector, disk):
 
 def test_recover_desynchronized_front_end_with_resync(cluster, detector):
     launcher = cluster.start_run({**detector.start("--miss-trigger", 2, 100), **LONG_RUN,
-                                  "manager.source_timeout": "3s"})
+                                  "manager.source_timeout": "10min"})  # No step may wait for it.
     status = cluster.wait_for_status(lambda status: list_alarms(status, "resync"))
     assert "readout:2" in list_alarms(status, "resync")[0]
     cluster.control("resync")
@@ -181,6 +182,43 @@ def test_recover_desynchronized_front_end_with_resync(cluster, detector):
     assert [(int(row["event"]), row["missing_sources"]) for row in cluster.read_outcomes()
             if row["outcome"] == "incomplete"] == [
                 (event, "2") for event in range(100, reset_event)]
+
+
+@pytest.mark.parametrize("counter", ["triggers", "vetoes"])
+def test_discard_corrupt_counter_reading(cluster, detector, counter):
+    launcher = cluster.start_run({**detector.start("--corrupt-reading", counter, 24, 0.5),
+                                  **LONG_RUN})
+    cluster.wait_for_status(lambda status: list_alarms(status, "trigger_reading_discarded"))
+    cluster.wait_for_status(lambda status: status["trigger"]["credit"])
+    assert stop_run(cluster, launcher)["incomplete"] == 0
+    assert detector.compare_log()["lost_records"] == 0
+
+
+def test_count_no_live_time_for_step_of_hardware_clock(cluster, detector):
+    launcher = cluster.start_run({**detector.start("--step-clock", 0.5, 60), **LONG_RUN})
+    cluster.wait_for_status(lambda status: list_alarms(status, "ahead of the time that has passed"))
+    cluster.wait_for_events()
+    report = stop_run(cluster, launcher)
+    assert (report["triggered"], report["incomplete"]) == (detector.count_rows("trigger"), 0)
+    rows = list(csv.DictReader(detector.log_path.open()))
+    busy_time_s = sum(int(row["value"]) for row in rows if row["kind"] == "busy") / 1e9
+    # The reading that contains the step counts as dead; a stall of the host lengthens it.
+    assert 59.999 < report["duration_s"] * report["dead_time_fraction"] - busy_time_s < 61
+
+
+def test_lose_no_fragment_to_unmask_of_suspended_readout(cluster, detector):
+    launcher = cluster.start_run({**detector.start(rate_hz=2000), **LONG_RUN,
+                                  "readout.buffer_time": "300ms", "manager.source_timeout": "1min"})
+    cluster.wait_for_events()
+    cluster.control("mask", "1")
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    detector.wait_for_rows("trigger", 2000)
+    cluster.control("unmask", "1", "--force")
+    detector.wait_for_rows("veto", 200)
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.wait_for_events(500)
+    assert cluster.get_status()["readouts"][1]["lost_fragments"] == 0
+    stop_run(cluster, launcher)
 
 
 def test_fire_nothing_while_run_is_paused(cluster, detector):

@@ -49,7 +49,7 @@ class TriggerRace : public Race {
     start_cluster(kFastTrigger, {}, hardware);
     execute_command(*cluster, {Command::kResync});
     wait_for("the resync is committed", [&] { return get_records<Resync>().size() == 2; });
-    EXPECT_EQ(get_records<Resync>().back().counter_origin, cluster->get_run().decided_below);
+    EXPECT_EQ(get_records<Resync>().back().counter_origin, cluster->get_run().reserved_end);
     // The next process must reset the counters, and the one after it must not.
     for (int restart = 0; restart < 2; ++restart) {
       restart_node(kTriggerId, StopMode::kKill);

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "roles/manager/filter_message_checks.h"
+#include "roles/manager/resync.h"
 #include "roles/manager/trigger_reservations.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
@@ -307,7 +308,7 @@ void ActiveManager::write_entry(Time now) {
   entry_check_time_ = now;
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
-  if (!commands_.collect_records(trigger_.status.totals.end_event, records) &&
+  if (!commands_.collect_records(trigger_.status, records, now) &&
       !collect_trigger_claim(ledger_, trigger_.status, records)) {
     sources_.collect_records(trigger_.status, records, now);
     if (records.empty())
@@ -315,6 +316,7 @@ void ActiveManager::write_entry(Time now) {
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
+    collect_resync(ledger_, trigger_.status, sources_, records);
     storage_.collect_records(records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
@@ -334,6 +336,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
       return !std::ranges::binary_search(still_masked, source);
     });
   }
+  const EventNumber fired_end = clock_.get_fired_end();
   return {.epoch = replica_.get_head().epoch,
           .position = ledger_.position,
           .send_time = now.time_since_epoch(),
@@ -349,11 +352,14 @@ ManagerStatus ActiveManager::create_status(Time now) const {
           .writable_storage = storage_.get_writable_nodes(now),
           .bottleneck = bottleneck_.get_bottleneck(),
           .last_retired_run = ledger_.last_retired_run,
-          .fired_end = clock_.get_fired_end()};
+          .fired_end = fired_end,
+          .last_stamp = clock_.get_last_stamp(),
+          .is_held_for_resync = find_counter_origin(ledger_, trigger_.status) == fired_end};
 }
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(status.trigger.emplace(create_trigger_control(ledger_)), now);
+  commands_.get_unmask_handshake().fill_control(*status.trigger);
   transport_.send(kTriggerId, status);
 }
 
@@ -367,6 +373,7 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.down_sources);
   encoder.write(status.masked_sources);
   encoder.write(status.writable_storage);
+  encoder.write(status.is_held_for_resync);
   const bool has_changed = state != broadcast_state_;
   sources_.send_due_statuses(transport_, status, has_changed, now);
   if (!has_changed && now < broadcast_time_ + kStatusInterval) return;

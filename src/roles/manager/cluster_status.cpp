@@ -49,7 +49,8 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.counters.load = bottleneck_.get_manager_load();
   status.epoch_age = now - start_time_;
   status.resync_count = ledger_.trigger.resync_count;
-  status.is_resyncing = ledger_.trigger.is_resync_requested;
+  status.is_resyncing =
+      ledger_.trigger.is_resync_requested || ledger_.decided_below < ledger_.trigger.counter_origin;
   status.hedge_count = scheduler_.get_hedge_count();
   status.farm = scheduler_.get_statistics();
   status.storage_change_sequence = ledger_.storage_change_sequence;

@@ -33,7 +33,8 @@ void CommandQueue::submit(const Command& command, Callback callback) {
   pending_.push_back({command, std::move(callback)});
 }
 
-bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<LedgerRecord>& records) {
+bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records,
+                                   Time now) {
   for (; !deferred_.empty(); deferred_.pop_back()) pending_.push_front(std::move(deferred_.back()));
   while (!pending_.empty()) {
     const Command& command = pending_.front().command;
@@ -43,11 +44,18 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
       answer_first({.run = repeated->run, .event = repeated->event});
       continue;
     }
-    if (!menus_.prepare_command(command)) {
+    using enum UnmaskHandshake::State;
+    const UnmaskHandshake::State handshake =
+        command.kind == Command::kUnmask && command.objection.empty()
+            ? unmask_.request_credit(command.get_target_indices(), trigger, now)
+            : kConfirmed;
+    if (handshake == kWaiting || !menus_.prepare_command(command)) {
       defer_first();
       continue;
     }
-    Translation translation = validate_and_translate(command, triggered_end);
+    Translation translation =
+        validate_and_translate(command, std::max(trigger.totals.end_event, trigger.unmask_event));
+    if (handshake == kTimedOut) translation = "the trigger did not confirm its new credit limit";
     if (const auto* reason = std::get_if<std::string>(&translation)) {
       answer_first({CommandResult::kRefused,
                     fmt::format("cannot {}: {}", describe_command(command), *reason), ledger_.run});
@@ -63,10 +71,9 @@ bool CommandQueue::collect_records(EventNumber triggered_end, std::vector<Ledger
     is_first_in_flight_ = true;
     return true;
   }
-  const auto is_configure = [](const Pending& pending) {
-    return pending.command.kind == Command::kConfigure;
-  };
-  if (std::ranges::none_of(deferred_, is_configure)) menus_.clear_candidate();
+  const auto get_kind = [](const Pending& pending) { return pending.command.kind; };
+  if (std::ranges::count(deferred_, Command::kConfigure, get_kind) == 0) menus_.clear_candidate();
+  if (std::ranges::count(deferred_, Command::kUnmask, get_kind) == 0) unmask_.clear_request();
   return false;
 }
 

@@ -7,6 +7,7 @@
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/menu_controller.h"
 #include "roles/manager/source_monitor.h"
+#include "roles/manager/unmask_handshake.h"
 #include "wire/command.h"
 
 namespace talvik {
@@ -23,7 +24,8 @@ class CommandQueue {
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
   /// decide events or change masks or the run state. Returns false if there is no command.
-  bool collect_records(EventNumber triggered_end, std::vector<LedgerRecord>& records);
+  bool collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
+  const UnmaskHandshake& get_unmask_handshake() const { return unmask_; }
   /// Confirms the command of the last collect_records call, if there was one.
   void handle_commit();
   /// Answers every command with CommandResult::kNotActive.
@@ -50,8 +52,9 @@ class CommandQueue {
   const SourceMonitor& sources_;
   const LedgerState& ledger_;
   MenuController& menus_;
+  UnmaskHandshake unmask_{ledger_};
   std::deque<Pending> pending_;
-  std::vector<Pending> deferred_;  // They wait for `menus_`, and later commands pass them.
+  std::vector<Pending> deferred_;  // They wait for other nodes, and later commands pass them.
   bool is_first_in_flight_ = false;
 };
 

@@ -122,12 +122,8 @@ void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& tri
     records.emplace_back(
         TriggerReservation{ledger.run, trigger.incarnation, issued_end, issued_end});
   }
-  if (!trigger.finished) {
-    if (state.is_resync_requested && trigger.resync_count == state.resync_count &&
-        trigger.final_count == ledger.decided_below) {
-      records.emplace_back(Resync{ledger.run, trigger.final_count});
-    }
-  } else if (ledger.state != RunState::kDraining) {
+  if (!trigger.finished) return;
+  if (ledger.state != RunState::kDraining) {
     records.emplace_back(RunStateChange{ledger.run, RunState::kDraining});
   } else if (may_stop && records.empty() && trigger.seen_state == RunState::kDraining &&
              ledger.luminosity.luminosity_block >= trigger.luminosity_block_count &&

@@ -23,7 +23,7 @@ std::optional<uint32_t> find_unstarted_block(const LedgerState& ledger,
                                              std::optional<Duration> run_time);
 
 /// Adds the trigger's new count, progress and lost records, the decided luminosity blocks, and the
-/// next step of a resync or of the run's end. The run stops only if `may_stop`.
+/// next step of the run's end. The run stops only if `may_stop`.
 void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& trigger, bool may_stop,
                              std::vector<LedgerRecord>& records);
 

@@ -9,10 +9,6 @@ namespace {
 
 constexpr Duration kMaxChunkLength = 1s;  // Time offsets are 32 bits of nanoseconds.
 constexpr Duration kEmptyChunkLength = 100ms;
-// These bound the work and the events that one corrupt reading can cause.
-constexpr Duration kMaxReadingLength = 7 * 24h;
-constexpr uint64_t kMaxReadingEvents = 1 << 28;
-constexpr Duration kMinLuminosityBlockLength = 10ms;
 
 /// A trigger that fires until its credit is used is live from `start_time` to its last trigger.
 /// Returns how much of `live_time` lies elsewhere in the reading, at an unknown position.
@@ -53,25 +49,6 @@ ChunkBuilder::ChunkBuilder(RunNumber run, const TriggerInterval& open_block, uin
       block_start_(open_block.start_time),
       next_time_(open_block.end_time),
       published_end_(open_block.end_event) {}
-
-std::string ChunkBuilder::check_counters(const talvik_trigger_counters& counters) const {
-  if (counters.time_ns < counters_.time_ns || counters.dead_time_ns < 0 ||
-      counters.time_ns - counters_.time_ns > kMaxReadingLength.count()) {
-    return fmt::format("time_ns={} with dead_time_ns={} cannot follow time_ns={}", counters.time_ns,
-                       counters.dead_time_ns, counters_.time_ns);
-  }
-  if (counters.next_event - counters_.next_event > kMaxReadingEvents) {
-    return fmt::format("next_event={} cannot follow next_event={}", counters.next_event,
-                       counters_.next_event);
-  }
-  const uint32_t block = chunk_.interval.luminosity_block;
-  if (counters.luminosity_block >
-      block + 1 + (Duration(counters.time_ns) - block_start_) / kMinLuminosityBlockLength) {
-    return fmt::format("luminosity_block={} cannot follow luminosity_block={}",
-                       counters.luminosity_block, block);
-  }
-  return {};
-}
 
 void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
                                std::span<const talvik_trigger_record> records,

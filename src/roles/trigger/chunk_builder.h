@@ -32,10 +32,8 @@ class ChunkBuilder {
 
   /// The counters at the end of the last reading.
   const talvik_trigger_counters& get_counters() const { return counters_; }
-  /// Returns why `counters` cannot follow the last reading, or an empty string.
-  std::string check_counters(const talvik_trigger_counters& counters) const;
 
-  /// `counters` must pass `check_counters`. An event without a valid record in `records` is lost.
+  /// No counter may have decreased. An event without a valid record in `records` is lost.
   /// Time without credit is paused time as far as `pauses` cover it, and else charged to `cause`.
   void add_reading(const talvik_trigger_counters& counters,
                    std::span<const talvik_trigger_record> records,

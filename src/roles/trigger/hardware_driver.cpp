@@ -17,7 +17,7 @@ class HardwareDriver final : public DeviceDriver {
                  bool is_first_process, Time now)
       : DeviceDriver(settings, device, std::move(origin), now),
         phase_(is_first_process ? Phase::kStarting : Phase::kJoining),
-        checker_(settings, builder_.get_counters(), !is_first_process, records_, reading_errors_) {}
+        checker_(settings, get_recorded_counters(), !is_first_process, records_, reading_errors_) {}
 
   Duration poll_device(const Conditions& conditions, Time now) override {
     if (is_finished()) {
@@ -52,6 +52,13 @@ class HardwareDriver final : public DeviceDriver {
  private:
   enum class Phase : uint8_t { kJoining, kStarting, kRunning };
 
+  talvik_trigger_counters get_recorded_counters() const {
+    talvik_trigger_counters counters = builder_.get_counters();
+    // The end of the run has closed the block in which the hardware stays.
+    if (has_record_ended_) --counters.luminosity_block;
+    return counters;
+  }
+
   void join_run(const Conditions& conditions, Time now) {
     const int result =
         apply_transition(TALVIK_TRANSITION_JOIN, conditions, builder_.get_counters(), now);
@@ -59,6 +66,7 @@ class HardwareDriver final : public DeviceDriver {
     if (!confirm_lost_run(result, now)) return;
     if (has_run_started(conditions) || conditions.previous_clock) return interrupt_run(conditions);
     no_run_count_ = 0;
+    no_run_time_ = kNever;
     phase_ = Phase::kStarting;
   }
 
@@ -108,10 +116,10 @@ class HardwareDriver final : public DeviceDriver {
 
   // True once the hardware has given TALVIK_NO_RUN for long enough to rule out a corrupt result.
   bool confirm_lost_run(int result, Time now) {
-    if (result == TALVIK_OK && std::exchange(no_run_count_, 0) > 0) {
-      reading_errors_.add_error("the result TALVIK_NO_RUN did not last", now);
-    }
-    return result == TALVIK_NO_RUN && ++no_run_count_ >= kNoRunResultCount;
+    if (result == TALVIK_OK) no_run_count_ = 0;
+    if (result != TALVIK_NO_RUN) return false;
+    no_run_time_ = now;
+    return ++no_run_count_ >= kNoRunResultCount;
   }
 
   // Returns false if the hardware has lost the run.
@@ -137,6 +145,10 @@ class HardwareDriver final : public DeviceDriver {
 
   void handle_reading(const Conditions& conditions, const Reading& reading, Time now) {
     const talvik_trigger_counters& counters = reading.counters;
+    if (reading.time >= no_run_time_) {
+      no_run_time_ = kNever;
+      reading_errors_.add_error("the result TALVIK_NO_RUN did not last", now);
+    }
     if (counters.clock_ns > clock_ns_) {
       clock_ns_ = counters.clock_ns;
       clock_.add_sample(Duration(clock_ns_), reading.time);
@@ -145,6 +157,7 @@ class HardwareDriver final : public DeviceDriver {
     if (std::exchange(event_count_, counters.next_event) != counters.next_event) firing_time_ = now;
     resync_count_ = applied_resync_count_;
     check_busy_level(conditions, counters, now);
+    builder_.add_uncertainty({.live_time = reading.unmeasured_time});
     record_counters(conditions, counters, reading.busy_cause, now);
     if (mode_ != 0 && reading.mode == mode_ && reading.sequence == get_sequence()) {
       confirm_mode(reading, now);
@@ -230,6 +243,7 @@ class HardwareDriver final : public DeviceDriver {
   ReadingChecker checker_;
   std::string hold_reason_;
   int no_run_count_ = 0;
+  Time no_run_time_ = kNever;  // Of the last such result, until a later reading is accepted.
   uint64_t requested_unmask_id_ = 0;
   EventNumber event_count_ = 0;
   Time firing_time_;  // At which `event_count_` last changed.

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/codec.h"
 #include "roles/common/run_time_bound.h"
 
 namespace talvik {
@@ -217,6 +218,7 @@ void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
       skipped_time_ += step;
       surplus_time_ += std::max(step - Duration(counters.time_ns - accepted_.time_ns), 0ns);
       count_as_dead(counters, Duration::max());
+      unmeasured_time_ = std::max(unmeasured_time_ - step, 0ns);
       break;
     }
     case CounterDefect::kEventCount:
@@ -312,6 +314,7 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
   Duration clock =
       std::min(Duration(counters.clock_ns), std::max(next_clock, 0ns) - (next.time - reading.time));
   const Duration time(counters.time_ns);
+  if (!expected_run_time_) expect_run_time(std::min(clock, kMaxEncodedDuration), reading.time);
   // The first reading may have waited for any time, which a later one shows.
   if (const size_t index = pending_.size() - 2; !has_accepted_reading_) {
     const Reading& latest = pending_[find_defect(index) ? 0 : index];

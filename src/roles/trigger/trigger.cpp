@@ -205,6 +205,7 @@ void Trigger::poll_device(Time now) {
   if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
 
   const bool had_clock = driver.get_run_time(now).has_value();
+  const bool had_final_count = driver.get_final_count().has_value();
   poll_time_ = now + driver.poll_device(
                          {status, get_control(), limit, cause, now - manager_.get_status_time(),
                           get_start_time(now), run_.previous_clock.get_run_time(now)},
@@ -218,6 +219,7 @@ void Trigger::poll_device(Time now) {
                        triggers_.find_unfired_event(*driver.get_run_time(now)) >= limit.value_or(0);
   run_.busy_cause = is_busy ? std::optional(cause) : std::nullopt;
   update_progress(now);
+  if (!had_final_count && driver.get_final_count()) send_status(now);
   if (now >= standby_time_) send_clock_to_standbys(now);
   // A source needs the run clock to extend the stamps of a run that starts late.
   const bool starts_late = !had_clock && driver.get_run_time(now) && get_start_time(now) > 0ns;
@@ -322,6 +324,7 @@ void Trigger::send_status(Time now) {
       status.resync_count = *resync_count;
       if (get_control().state.is_resync_requested) status.final_count = driver->get_final_count();
     }
+    driver->fill_status(status, now);
     if (health_error_.empty()) status.device_error = driver->get_error();
   } else if (run_.is_read && !status.finished) {
     status.claim = {run_.previous_incarnation, run_.is_record_missing,

@@ -67,6 +67,8 @@ void visit_members(Of<NodeReport<TriggerStatus>> auto& trigger, auto& visit) {
   visit("free_bytes", trigger.status.free_disk_bytes);
   visit("disk_error", trigger.status.disk_error);
   visit("device_error", trigger.status.device_error);
+  visit("reading_error", trigger.status.reading_error);
+  visit("credit", trigger.status.credit);
 }
 
 void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {

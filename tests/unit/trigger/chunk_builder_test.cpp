@@ -1,6 +1,7 @@
 #include "roles/trigger/chunk_builder.h"
 
 #include "roles/common/trigger_window.h"
+#include "roles/trigger/counter_rules.h"
 #include "support/check_property.h"
 
 namespace talvik {
@@ -33,7 +34,6 @@ TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
       counters.vetoed_count += draw_between(0, 1000);
       counters.luminosity_block = counters.time_ns / kBlockLengthNs;
       counters.luminosity_block_start_ns = counters.luminosity_block * kBlockLengthNs;
-      RC_ASSERT(builder.check_counters(counters).empty());
       builder.add_reading(counters, records, pauses, kTriggerId);
       RC_ASSERT(window.get_events().end == counters.next_event);
       if (draw_between(0, 2) == 0) builder.flush_chunk();
@@ -71,15 +71,17 @@ TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
 
 TEST(ChunkBuilder, refuse_counters_that_decrease_or_jump) {
   const ChunkBuilder builder(1, {.end_time = 1000ns, .end_event = 10}, 0, 0ns, {});
-  EXPECT_EQ(builder.check_counters({.time_ns = 1000, .next_event = 10}), "");
+  EXPECT_EQ(
+      find_sequence_defect(builder.get_counters(), {.time_ns = 1000, .next_event = 10}).description,
+      "");
   for (const talvik_trigger_counters& counters : std::vector<talvik_trigger_counters>{
            {.time_ns = 999, .next_event = 10},
            {.time_ns = INT64_MAX, .next_event = 10},
            {.time_ns = 1000, .next_event = 9},
-           {.time_ns = 1000, .next_event = UINT64_MAX / 2},
            {.luminosity_block = 1000, .time_ns = 1000, .next_event = 10}}) {
-    EXPECT_NE(builder.check_counters(counters), "");
+    EXPECT_NE(find_sequence_defect(builder.get_counters(), counters).description, "");
   }
+  EXPECT_TRUE(find_rate_defect(builder.get_counters(), {.next_event = UINT64_MAX / 2}, 0, 1s));
 }
 
 }  // namespace

@@ -1,0 +1,28 @@
+#include "roles/manager/resync.h"
+
+namespace talvik {
+
+std::optional<EventNumber> find_counter_origin(const LedgerState& ledger,
+                                               const TriggerStatus& trigger) {
+  const bool is_current = ledger.trigger.is_resync_requested && ledger.is_run_open() &&
+                          !trigger.finished && trigger.run == ledger.run &&
+                          trigger.incarnation == ledger.reservation.incarnation &&
+                          trigger.resync_count == ledger.trigger.resync_count;
+  return is_current ? trigger.final_count : std::nullopt;
+}
+
+void collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
+                    const SourceMonitor& sources, std::vector<LedgerRecord>& records) {
+  const std::optional<EventNumber> origin = find_counter_origin(ledger, trigger);
+  if (origin != ledger.reservation.issued_end) return;
+  for (SourceId source = 0; source < ledger.source_count; ++source) {
+    const EventNumber awaited = ledger.find_undecided(sources.get_resolved_below(source)).first;
+    const bool is_masked = std::ranges::any_of(ledger.masks, [&](const SourceMask& mask) {
+      return mask.source == source && mask.events.first <= awaited && mask.events.end >= *origin;
+    });
+    if (awaited < *origin && !is_masked && !ledger.is_down(source)) return;
+  }
+  records.emplace_back(Resync{ledger.run, origin});
+}
+
+}  // namespace talvik
