@@ -120,6 +120,7 @@ def test_raise_busy_when_products_fill_the_memory(cluster, block_events):
     assert report["accepted"] == report["triggered"] and report["vetoed"] > 0
     assert memory_size / 4 < report["peak_filter_bytes"] <= memory_size
     assert report["peak_resident_bytes_by_role"]["filter"] < 2 * memory_size
+    assert any("storage" in cause for cause in report["dead_time_by_cause"])
 
 
 def test_count_cpu_time_of_workers(cluster):
