@@ -57,6 +57,14 @@ EventRange BlockBuilder::get_unresolved_events(SourceId source) const {
   return {events_.first + next_indices_[source], events_.count - next_indices_[source]};
 }
 
+EventRange BlockBuilder::get_unresolved_events(SourceId source, EventRange events) const {
+  const FragmentLocation* location =
+      table_ + size_t{source} * events_.count + (events.first - events_.first);
+  for (; events.count > 0 && is_resolved(*location); ++location)
+    events = {events.first + 1, events.count - 1};
+  return events;
+}
+
 uint8_t* BlockBuilder::allocate_response(size_t size) {
   const auto recycled =
       std::ranges::find_if(recycled_responses_, [&](auto room) { return room.size() >= size; });

@@ -21,6 +21,8 @@ class BlockBuilder {
   uint16_t get_source_count() const { return static_cast<uint16_t>(next_indices_.size()); }
   /// The events from the first one that is unresolved for `source`; empty if none is.
   EventRange get_unresolved_events(SourceId source) const;
+  /// The same for `events`, which are a part of the block.
+  EventRange get_unresolved_events(SourceId source, EventRange events) const;
   /// The stamps of the triggers of `events`; negative where the trigger's record is lost.
   std::span<const Duration> get_trigger_times(EventRange events) const {
     return std::span(trigger_times_).subspan(events.first - events_.first, events.count);
@@ -35,7 +37,7 @@ class BlockBuilder {
   uint8_t* allocate_response(size_t size);
   /// Offers the room of a response that did not arrive to the next one.
   void recycle_response(MutableByteView response);
-  /// Verifies the fragments of `events`, which start at or before the first unresolved one, and
+  /// Verifies the fragments of `events`, and
   /// returns the number of bad ones. A bad fragment proves nothing unless `is_copy`, because the
   /// readout may have reused its memory during the transfer. It is missing after two copies with a
   /// wrong checksum, or one with a wrong stamp.

@@ -4,7 +4,7 @@
 
 namespace talvik {
 
-/// The requests of one attempt to one source.
+/// The requests of one SourcePull.
 struct SourceTrace {
   Time start_time;  ///< Of the first request.
   uint32_t request_count = 0;
@@ -20,7 +20,7 @@ class BuildTrace {
   /// Charges the time since the previous call to the wait that it named, except for `pause`, in
   /// which the filter did not run.
   void start_wait(BuildWait wait, Duration pause, Time now);
-  /// `source` has delivered its last fragment.
+  /// A pull of `source` has ended.
   void add_source(SourceId source, const SourceTrace& trace, Time now);
 
   /// How long `wait` has lasted since `start_wait`, or 0 if that named another.

@@ -14,12 +14,18 @@ constexpr size_t kMaxAwaitedCount = 16;
 constexpr uint8_t kMaxLossCount = 4;
 // For an awaited source that is disconnected, or could not hold the request.
 constexpr Duration kRetryInterval = 10ms;
+// A response may exceed its expected size by this part, and then needs no second request.
+constexpr uint32_t kSizeMarginDivisor = 4;
 // A longer build leaves too little of the latency limit for the selection and the commit.
 constexpr double kLateBuildShare = 0.4;
 constexpr Duration kLogInterval = 1s;
 
 bool is_unresolved(const Attempt& attempt, SourceId source) {
   return attempt.builder->get_unresolved_events(source).count > 0;
+}
+
+bool is_unresolved(const Attempt& attempt, const SourcePull& pull) {
+  return attempt.builder->get_unresolved_events(pull.source, pull.events).count > 0;
 }
 
 bool is_awaited(const PullProgress& progress, SourceId source) {
@@ -38,17 +44,38 @@ void discard_response(Attempt& attempt, SourcePull& pull) {
 // Returns null if the attempt no longer needs an answer to `request`.
 std::shared_ptr<Attempt> find_attempt(const PullRequest& request) {
   std::shared_ptr<Attempt> attempt = request.attempt.lock();
-  if (attempt && attempt->is_building() && is_unresolved(*attempt, request.pull.source))
-    return attempt;
+  if (attempt && attempt->is_building() && is_unresolved(*attempt, request.pull)) return attempt;
   return nullptr;
+}
+
+bool has_unsent_pulls(const PullProgress& progress) {
+  return !progress.unsent_pulls.empty() || progress.unrequested_count > 0 ||
+         !progress.deferred_pulls.empty();
+}
+
+SourcePull take_next_pull(Attempt& attempt) {
+  PullProgress& progress = attempt.pull;
+  if (progress.unrequested_count == 0) {
+    SourcePull pull = std::move(progress.deferred_pulls.front());
+    progress.deferred_pulls.pop_front();
+    return pull;
+  }
+  --progress.unrequested_count;
+  if (++progress.next_source == attempt.builder->get_source_count()) progress.next_source = 0;
+  return {progress.next_source, attempt.assignment.events};
+}
+
+// Returns the size of the first of the fewest equal parts of `count` that do not exceed `max_size`.
+uint32_t get_part_size(uint32_t count, size_t max_size) {
+  const size_t part_count = (count + max_size - 1) / max_size;
+  return static_cast<uint32_t>((count + part_count - 1) / part_count);
 }
 
 BuildWait find_wait(const Attempt& attempt, bool has_memory) {
   const PullProgress& progress = attempt.pull;
   if (!progress.awaited_sources.empty()) return BuildWait::kSlowSource;
   if (attempt.phase == Attempt::kProbing && !has_memory) return BuildWait::kMemory;
-  return progress.unsent_pulls.empty() && progress.unrequested_count == 0 ? BuildWait::kResponses
-                                                                          : BuildWait::kWindow;
+  return has_unsent_pulls(progress) ? BuildWait::kWindow : BuildWait::kResponses;
 }
 
 }  // namespace
@@ -115,7 +142,7 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
     discard_response(*attempt, pull);
   } else if (pull.response.missing_ranges.empty()) {
     pull.needs_copy |= !add_fragments(*attempt, pull, response);
-    if (!is_unresolved(*attempt, pull.source))
+    if (!is_unresolved(*attempt, pull))
       return progress.trace.add_source(pull.source, pull.trace, now);
     pull.response = {};
   }
@@ -229,7 +256,7 @@ void FragmentPuller::start_attempt(Attempt& attempt) {
         !is_connected(source) || !tracker_.is_reachable(source) || latency_.is_slow(source);
     if (!is_slow || !is_unresolved(attempt, source)) continue;
     progress.awaited_sources.push_back(source);
-    progress.unsent_pulls.push_back({source});
+    progress.unsent_pulls.push_back({source, attempt.assignment.events});
     if (progress.awaited_sources.size() == kMaxAwaitedCount) break;
   }
 }
@@ -254,7 +281,8 @@ bool FragmentPuller::reserve_memory(const Attempt& attempt) const {
 
 void FragmentPuller::request_minority_sources(Attempt& attempt) {
   for (const SourceId source : attempt.builder->adopt_majority_stamps()) {
-    add_unsent_pull(attempt.pull, {.source = source, .needs_copy = true});
+    add_unsent_pull(attempt.pull,
+                    {.source = source, .events = attempt.assignment.events, .needs_copy = true});
   }
   abandon_down_sources(*attempt.builder);
 }
@@ -267,26 +295,24 @@ bool FragmentPuller::request_awaited_sources(const std::shared_ptr<Attempt>& att
   if (progress.awaited_sources.empty()) return false;
   if (now < progress.retry_time) return true;
   progress.retry_time = kNever;
-  std::erase_if(progress.unsent_pulls, [&](SourcePull pull) {
+  const auto send_if_awaited = [&](SourcePull pull) {
     if (!is_awaited(progress, pull.source)) return false;
     if (is_connected(pull.source)) return send_request(attempt, pull, true, now);
     progress.retry_time = now + kRetryInterval;
     return false;
-  });
+  };
+  std::erase_if(progress.unsent_pulls, send_if_awaited);
+  std::erase_if(progress.deferred_pulls, send_if_awaited);
   return true;
 }
 
 // Returns false if the window is full.
 bool FragmentPuller::request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now) {
   PullProgress& progress = attempt->pull;
-  while (!progress.unsent_pulls.empty() || progress.unrequested_count > 0) {
-    if (progress.unsent_pulls.empty()) {
-      progress.unsent_pulls.push_back({progress.next_source});
-      --progress.unrequested_count;
-      if (++progress.next_source == attempt->builder->get_source_count()) progress.next_source = 0;
-    }
+  while (has_unsent_pulls(progress)) {
+    if (progress.unsent_pulls.empty()) progress.unsent_pulls.push_back(take_next_pull(*attempt));
     SourcePull& pull = progress.unsent_pulls.back();
-    if (is_unresolved(*attempt, pull.source)) {
+    if (is_unresolved(*attempt, pull)) {
       if (!is_connected(pull.source)) {
         progress.awaited_sources = {pull.source};
         progress.retry_time = now + kRetryInterval;
@@ -311,31 +337,42 @@ size_t FragmentPuller::estimate_fragment_bytes(const Attempt& attempt, SourceId 
   return std::clamp(bytes, sizeof(FragmentHeader), kMaxPayloadSize);
 }
 
+// Datagrams cost less for a small response, their losses show at once and are repaired in two round
+// trips, and they need no round trips for TCP's slow start. The connection costs less for a large
+// response, which it does not copy.
+bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited,
+                                     Time now) {
+  const bool prefers_datagram =
+      pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
+      (!is_awaited &&
+       (window_.has_recent_loss(now) || window_.has_long_path() || sample_bytes_ > 0));
+  return prefers_datagram && max_datagram_response_ > 0 && !pull.needs_connection &&
+         !pull.needs_copy && transport_.check_datagram_path({Role::kReadout, pull.source}, now);
+}
+
 // Moves from `pull`, or returns false if the window has no room.
-//
-// Datagrams cost less for a small response, and their losses show at once and are repaired in two
-// round trips. The connection costs less for a large one, which it does not copy.
 bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull,
                                   bool is_awaited, Time now) {
-  EventRange events = attempt->builder->get_unresolved_events(pull.source);
-  const size_t fragment_bytes = estimate_fragment_bytes(*attempt, pull.source);
-  uint32_t max_bytes = is_awaited ? UINT32_MAX : window_.get_max_response_bytes(sources_.size());
-  size_t expected_bytes =
-      std::clamp<size_t>(max_bytes / fragment_bytes, 1, events.count) * fragment_bytes;
   const bool is_begun = pull.response.size > 0;
-  const bool prefers_datagram =
-      is_begun || expected_bytes <= max_datagram_response_ ||
-      (!is_awaited && (window_.has_recent_loss(now) || sample_bytes_ > 0));
-  const bool is_datagram = prefers_datagram && max_datagram_response_ > 0 &&
-                           !pull.needs_connection && !pull.needs_copy &&
-                           transport_.check_datagram_path({Role::kReadout, pull.source}, now);
+  EventRange events = is_begun ? pull.response.events
+                               : attempt->builder->get_unresolved_events(pull.source, pull.events);
+  const size_t fragment_bytes = estimate_fragment_bytes(*attempt, pull.source);
+  uint32_t max_bytes = UINT32_MAX;
+  if (!is_awaited) {
+    max_bytes = window_.get_max_response_bytes(sources_.size(), now);
+    if (!is_begun)
+      events.count = get_part_size(events.count, std::max<size_t>(max_bytes / fragment_bytes, 1));
+    max_bytes += max_bytes / kSizeMarginDivisor;
+  }
+  size_t expected_bytes = events.count * fragment_bytes;
+  const bool is_datagram = choose_datagram(pull, expected_bytes, is_awaited, now);
   PayloadRanges ranges;
   if (is_datagram) {
     if (is_awaited) max_bytes = std::max(max_datagram_response_, kMaxDatagramPayloadSize);
     ranges = is_begun ? get_first_ranges(pull.response.missing_ranges, max_bytes)
                       : PayloadRanges{{0, max_bytes}};
     expected_bytes = is_begun ? count_bytes(ranges) : std::min<size_t>(expected_bytes, max_bytes);
-    if (is_begun) std::tie(events, max_bytes) = std::pair(pull.response.events, pull.response.size);
+    if (is_begun) max_bytes = pull.response.size;
   } else {
     discard_response(*attempt, pull);
   }
@@ -344,6 +381,11 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
       is_awaited ? PullWindow::Share{} : window_.acquire_share(expected_bytes, now);
   if (!share) return false;
   sample_bytes_ -= std::min(sample_bytes_, share->bytes);
+  const auto rest_count = static_cast<uint32_t>(pull.events.get_end() - events.get_end());
+  if (!is_awaited && rest_count > 0) {
+    attempt->pull.deferred_pulls.push_back({pull.source, {events.get_end(), rest_count}});
+    pull.events = events;
+  }
   const std::span<const Duration> trigger_times =
       pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>();
   tracker_.send_request(

@@ -29,18 +29,20 @@ void PathEstimator::add_response(const Mark& mark, Time first_byte_time, Time no
   round_trip_ = std::min(round_trip_, period_round_trip_);
   unloaded_time_ = std::max(unloaded_time_, round_trip_);
   if (mark.is_unloaded)
-    unloaded_time_ += (first_byte_time - mark.send_time - unloaded_time_) / kUnloadedSampleCount;
+    unloaded_time_ += (now - mark.send_time - unloaded_time_) / kUnloadedSampleCount;
   // A filter that reads a backlog receives bytes faster than the link delivered them, but it did
   // not request them faster.
   const Duration interval =
       std::max({now - mark.send_time, mark.send_time - mark.answered_send_time, Duration(1)});
   const double rate = static_cast<double>(count_bytes_since(mark)) / to_seconds(interval);
+  outstanding_bytes_.add_sample(static_cast<double>(count_bytes_since(mark)));
   period_peak_rate_ = std::max(period_peak_rate_, rate);
   peak_rate_ = std::max(peak_rate_, rate);
 }
 
-size_t PathEstimator::get_transit_bytes() const {
-  return static_cast<size_t>(peak_rate_ * to_seconds(unloaded_time_));
+bool PathEstimator::has_queue() const {
+  return outstanding_bytes_.get_value() >
+         peak_rate_ * to_seconds(unloaded_time_) + kMaxUnloadedBytes / 2.0;
 }
 
 }  // namespace talvik

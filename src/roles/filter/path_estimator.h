@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/moving_average.h"
 #include "base/types.h"
 
 namespace talvik {
@@ -27,18 +28,19 @@ class PathEstimator {
   uint64_t count_bytes_since(const Mark& mark) const {
     return received_bytes_ - mark.received_bytes;
   }
-  /// The bytes that can be outstanding without a queue at any link.
-  size_t get_transit_bytes() const;
-  /// Losses have shown that `get_transit_bytes` is too large.
+  /// True if the latest responses had more bytes ahead of them than the path holds in transit.
+  bool has_queue() const;
+  /// Losses have shown a queue that `has_queue` missed.
   void reset_unloaded_time() { unloaded_time_ = round_trip_; }
 
  private:
   uint64_t received_bytes_ = 0;
   Time answered_send_time_;
   Duration round_trip_{};
-  // The mean round trip of unloaded requests. It includes jitter and the waits for processors.
+  // The mean time of unloaded requests, with jitter, a source's slow link and busy processors.
   Duration unloaded_time_{};
-  double peak_rate_ = 0;  // Bytes per second.
+  MovingAverage outstanding_bytes_{8};  // That arrived while a request was outstanding.
+  double peak_rate_ = 0;                // Bytes per second.
   // The extremes of the period that ends at `period_end_`. The estimates also cover the one before.
   double period_peak_rate_ = 0;
   Duration period_round_trip_ = Duration::max();

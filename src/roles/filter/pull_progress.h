@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "roles/filter/build_trace.h"
 #include "roles/filter/payload_ranges.h"
 
@@ -13,9 +15,10 @@ struct PartialResponse {
   PayloadRanges missing_ranges;
 };
 
-/// What earlier requests of an attempt to a source mean for its next one.
+/// Consecutive fragments of one source that an attempt pulls with one request at a time.
 struct SourcePull {
   SourceId source = 0;
+  EventRange events;
   uint8_t loss_count = 0;  ///< Consecutive datagram requests of which nothing arrived.
   bool needs_connection = false;
   bool needs_copy = false;  ///< See FragmentRequest.
@@ -23,12 +26,14 @@ struct SourcePull {
   SourceTrace trace;
 };
 
-/// FragmentPuller's state of one attempt. An unresolved source has one outstanding request, or is
-/// in `unsent_pulls`, or the rotation has not reached it.
+/// FragmentPuller's state of one attempt. An unresolved fragment belongs to a pull that is
+/// outstanding, unsent or deferred, or the rotation has not reached its source.
 struct PullProgress {
   /// The slow, pending or disconnected sources. No other is asked until these are resolved.
   std::vector<SourceId> awaited_sources;
   std::vector<SourcePull> unsent_pulls;
+  /// The events that did not fit in a source's response. They follow the rotation.
+  std::list<SourcePull> deferred_pulls;
   SourceId next_source = 0;        ///< Of the rotation.
   uint16_t unrequested_count = 0;  ///< The sources that the rotation has not reached.
   Time retry_time;                 ///< Of the unsent pulls of awaited sources.

@@ -10,6 +10,8 @@ namespace {
 
 constexpr size_t kMinSize = 32'000;
 constexpr size_t kInitialSize = 64'000;
+// In bytes per second. On a long path, the window skips the sizes below this rate.
+constexpr double kStartRate = 12.5e6;
 constexpr size_t kMaxSize = 64 << 20;
 constexpr size_t kResponsesPerSmallWindow = 4;
 constexpr size_t kResponsesPerLargeWindow = 32;
@@ -28,16 +30,19 @@ constexpr int kBurstsPerWindow = 8;
 PullWindow::PullWindow(std::optional<size_t> fixed_size)
     : is_fixed_(fixed_size.has_value()), size_(fixed_size.value_or(kInitialSize)) {}
 
-uint32_t PullWindow::get_max_response_bytes(size_t source_count) const {
+uint32_t PullWindow::get_max_response_bytes(size_t source_count, Time now) const {
+  if (has_recent_loss(now)) source_count = kResponsesPerLargeWindow;
   const size_t bytes = std::max(size_ / std::min(source_count, kResponsesPerLargeWindow),
                                 std::min(size_ / kResponsesPerSmallWindow, kMinSize));
-  return static_cast<uint32_t>(std::min<size_t>(bytes, UINT32_MAX));
+  return static_cast<uint32_t>(std::min<size_t>(bytes, INT32_MAX));
 }
+
+bool PullWindow::has_long_path() const { return get_round_trip() >= kMinPacedRoundTrip; }
 
 std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time now) {
   const bool was_paced = std::exchange(is_paced_, pacing_time_ > now);
   if ((held_bytes_ > 0 && held_bytes_ + bytes > size_) || is_paced_) return std::nullopt;
-  if (!is_fixed_ && get_round_trip() >= kMinPacedRoundTrip) {
+  if (!is_fixed_ && has_long_path()) {
     const auto get_send_time = [&](size_t size) {
       return from_seconds(to_seconds(get_round_trip()) * static_cast<double>(size) /
                           static_cast<double>(size_));
@@ -61,10 +66,6 @@ void PullWindow::release_share(Share& share) {
   held_bytes_ -= share.bytes;
 }
 
-bool PullWindow::can_queue(size_t window_size, size_t response_bytes) const {
-  return window_size > path_.get_transit_bytes() + std::max(response_bytes, kMinSize);
-}
-
 void PullWindow::handle_arrival(size_t bytes) {
   path_.add_bytes(bytes);
   excess_lost_bytes_ -= std::min(excess_lost_bytes_, bytes / kGrowthDivisor);
@@ -73,19 +74,22 @@ void PullWindow::handle_arrival(size_t bytes) {
 void PullWindow::handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now) {
   if (share.bytes == 0) return;
   path_.add_response(share.mark, first_byte_time, now);
-  const bool is_holding = congestion_time_ && now - *congestion_time_ < kHoldTime;
+  const bool is_holding = now < congestion_time_ + kHoldTime;
   if (is_fixed_ || !share.is_held || path_.count_bytes_since(share.mark) <= share.window_size / 2 ||
-      now - share.mark.send_time > get_round_trip() + kMaxQueueDelay ||
-      (is_holding && can_queue(size_, share.bytes))) {
+      now - share.mark.send_time > get_round_trip() + std::max(get_round_trip(), kMaxQueueDelay) ||
+      (is_holding && (path_.has_queue() || share.mark.send_time < congestion_time_))) {
     return;
   }
-  size_ = std::min(size_ + bytes / (congestion_time_ ? kGrowthDivisor : 1), kMaxSize);
+  const auto start_size = static_cast<size_t>(kStartRate * to_seconds(get_round_trip()));
+  size_ = std::min(now < congestion_time_ + kLossLifetime ? size_ + bytes / kGrowthDivisor
+                                                          : std::max(size_ + bytes, start_size),
+                   kMaxSize);
 }
 
 void PullWindow::handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now) {
   loss_expiry_ = now + kLossLifetime;
   if (is_fixed_ || share.bytes == 0) return;
-  if (!can_queue(share.window_size, share.bytes)) {
+  if (!path_.has_queue()) {
     excess_lost_bytes_ = std::min(excess_lost_bytes_ + lost_bytes, size_);
     if (!is_burst && excess_lost_bytes_ < size_) return;
     path_.reset_unloaded_time();

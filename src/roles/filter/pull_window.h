@@ -9,14 +9,14 @@ namespace talvik {
 /// Limits the response bytes that a filter has requested and not yet received, so that they fit in
 /// the path and in the queue of its narrowest port.
 ///
-/// A loss is congestion if the window exceeds what the path holds without a queue, if it is a
-/// burst, or if more than a twentieth of the bytes is lost. The lost bytes then are those that did
-/// not fit, so the window shrinks by as many, but to no less than half its size at the time of the
-/// request. Other losses and slow responses never shrink it.
+/// A loss is congestion if the path has a queue, if it is a burst, or if more than a twentieth of
+/// the bytes is lost. The lost bytes then are those that did not fit, so the window shrinks by as
+/// many, but to no less than half its size at the time of the request. Other losses and slow
+/// responses never shrink it.
 ///
 /// A response enlarges the window if more than half a window arrived while it was outstanding, and
-/// it took at most 5 ms longer than the round trip. Until the first congestion it adds its size,
-/// and later a twentieth of that; for one second after congestion, only if it met no queue.
+/// it queued for at most 5 ms or one round trip. It adds its own size. Within 5 s of congestion it
+/// adds a twentieth of that, and within 1 s only while the path has no queue.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
@@ -33,8 +33,10 @@ class PullWindow {
   size_t get_size() const { return size_; }
   Duration get_round_trip() const { return path_.get_round_trip(); }
   /// The largest response to ask for. The window is spread over many sources, because the link of
-  /// one may be much slower than the filter's.
-  uint32_t get_max_response_bytes(size_t source_count) const;
+  /// one may be much slower than the filter's. After a loss, responses are short bursts anyway.
+  uint32_t get_max_response_bytes(size_t source_count, Time now) const;
+  /// True if the round trip is long enough for pacing.
+  bool has_long_path() const;
   /// True if there was a loss of any kind in the last few seconds.
   bool has_recent_loss(Time now) const { return now < loss_expiry_; }
 
@@ -55,8 +57,6 @@ class PullWindow {
   void handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now);
 
  private:
-  bool can_queue(size_t window_size, size_t response_bytes) const;
-
   bool is_fixed_;
   size_t size_;
   size_t held_bytes_ = 0;
@@ -66,7 +66,7 @@ class PullWindow {
   Time burst_start_;
   bool is_paced_ = false;  // The last call of acquire_share came before `pacing_time_`.
   Time loss_expiry_;
-  std::optional<Time> congestion_time_;
+  Time congestion_time_ = Time::min();
 };
 
 }  // namespace talvik

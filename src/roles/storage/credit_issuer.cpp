@@ -84,7 +84,10 @@ Duration CreditIssuer::get_grant_delay(const Credit& credit, Time now) const {
   if (time <= kFastWriteLatency) return {};
   // If all of storage has a backlog, the late write ends within this time, and a hedge would only
   // add to the backlog.
-  if (credit.kind == WriteCreditRequest::kHedge) return kHedgeDelayFactor * predict_time(0, now);
+  if (credit.kind == WriteCreditRequest::kHedge) {
+    return write_state_.sync_time +
+           kHedgeDelayFactor * (predict_time(0, now) - write_state_.sync_time);
+  }
   return write_state_.has_alternatives ? std::min(time / kGrantDelayDivisor, kMaxGrantDelay) : 0ns;
 }
 

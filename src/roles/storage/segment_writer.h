@@ -56,7 +56,7 @@ class SegmentWriter {
   uint64_t free_bytes_ = 0;
   bool job_running_ = false;
   bool failing_ = true;
-  bool measurement_requested_ = false;
+  bool measurement_requested_ = true;
   Duration sync_time_{};
   Time sync_start_time_ = kNever;  // Of the running job, if it writes.
   Time next_write_time_;

@@ -46,6 +46,18 @@ TEST(FragmentPullerTest, fill_long_path_within_50_ms_of_cold_start) {
   EXPECT_GT(model.run_for(50ms, 8), 0.9);
 }
 
+TEST(FragmentPullerTest, fill_long_lossy_path_from_one_source) {
+  PullModel model({.source_count = 1,
+                   .payload_size = 20'000,
+                   .block_events = 100,
+                   .queue_bytes = 128e3,
+                   .round_trip = 10ms,
+                   .part_size = 1400,
+                   .loss_probability = 0.001});
+  model.run_for(1s, 3);
+  EXPECT_GT(model.run_for(1s, 3), 0.75);
+}
+
 TEST(FragmentPullerTest, fill_link_despite_random_loss) {
   PullModel model({.round_trip = 2ms, .part_size = 1400, .loss_probability = 0.01});
   model.run_for(1s, 3);

@@ -99,7 +99,7 @@ TEST(PullWindowTest, admit_one_oversized_response) {
   window.acquire_share(9000, {});
   EXPECT_FALSE(window.acquire_share(1001, {}));
   EXPECT_TRUE(window.acquire_share(1000, {}));
-  EXPECT_EQ(window.get_max_response_bytes(400), 2500);
+  EXPECT_EQ(window.get_max_response_bytes(400, {}), 2500);
 }
 
 }  // namespace
