@@ -93,8 +93,8 @@ def mask_until_repaired(observer):
 
 
 ROWS = {
-    "busy_hardware": Row("hardware", emulator_options=["--busy", 1, 1.7],
-                         inject=Observer.wait_for_dead_time),
+    "busy_hardware": Row("hardware", emulator_options=["--busy", 1, 3],
+                         inject=Observer.wait_for_dead_time, alarm="trigger_device_error"),
     "resync_of_generator": Row("resync", inject=resync_repeatedly),
     "resync_of_hardware": Row("resync", inject=resync_repeatedly, emulator_options=[]),
     "paused_trigger": Row("trigger", "trigger:0", create_faults("pause", "trigger"),
@@ -164,6 +164,8 @@ def check_dead_time(row, culprits, report):
 
 
 def check_alarms(row, culprits, alarms):
+    if row.reason == "hardware":
+        culprits = "trigger:0"  # It reports the faults of its hardware.
     for alarm in alarms:
         if alarm["code"] not in LOAD_ALARMS + HOST_ALARMS:
             assert not list_healthy_nodes(alarm["node"] or "", culprits), alarm

@@ -33,13 +33,13 @@ BottleneckMonitor::BottleneckMonitor(const Inputs& inputs, Time now)
       outage_{BusyCause::kManager, now, ledger_.is_run_open() ? now + kMaxRecoveryTime : now} {}
 
 void BottleneckMonitor::update_bottleneck(Time now) {
+  load_meter_.update_load(now);
   const Duration tick_interval = now - std::exchange(tick_time_, now);
   if (tick_interval > kInterruptionTime) running_start_time_ = now;
   if (tick_interval > kLogStallTime) {
     stall_recovery_end_time_ = now + std::min(tick_interval, kMaxRecoveryTime);
     outage_ = {*find_manager_limit(now), now - tick_interval, stall_recovery_end_time_};
   }
-  load_meter_.update_load(now);
   if (now < measurement_time_ + kMeasurementInterval) return;
   if (is_isolated(now)) listening_start_time_ = now;
   take_measurements(now - std::exchange(measurement_time_, now), now);
@@ -152,8 +152,11 @@ std::optional<BusyCause> BottleneckMonitor::find_outage(Time now) const {
 
 std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
   const uint16_t index = inputs_.replica.get_head().manager;
-  if (now < stall_recovery_end_time_) return BusyCause{BusyCause::kManager, index};
-  if (load_meter_.get_utilization() > kSaturation) return BusyCause{BusyCause::kManagerCpu, index};
+  // A pause of the process counts as busy time if it begins inside a batch.
+  const bool is_saturated = load_meter_.get_utilization() > kSaturation;
+  if (now < stall_recovery_end_time_ && (!is_saturated || get_running_time(now) < kMaxRecoveryTime))
+    return BusyCause{BusyCause::kManager, index};
+  if (is_saturated) return BusyCause{BusyCause::kManagerCpu, index};
   if (load_meter_.get_link_utilization() > kSaturation)
     return BusyCause{BusyCause::kManagerLink, index};
   return saturation_ && saturation_->get_node() == NodeId{Role::kManager, index} ? saturation_
