@@ -61,10 +61,10 @@ groups:
           summary: The alarm {{ $labels.code }} is raised. `talvik status` names the cause.
 
       - alert: TalvikDataLoss
-        expr: max by (job, code) (talvik_alarm{code=~"data_loss|ledger_loss"})
+        expr: max by (job, code) (talvik_alarm{code=~"data_loss|ledger_loss|copies_unavailable"})
         labels: {severity: critical}
         annotations:
-          summary: No storage node has a copy of some data. `talvik status` says which.
+          summary: No live storage node has a copy of some data. `talvik status` says which.
 
       - alert: TalvikReadoutDown
         expr: max by (job) (talvik_nodes{role="readout", state="down"}) > 0
@@ -86,6 +86,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Saved events have only one copy. Stop no storage node until they are repaired.
+
+      - alert: TalvikTransferBacklog
+        expr: max by (job) (talvik_alarm{code="transfer_backlog"})
+        labels: {severity: warning}
+        annotations:
+          summary: The transfer has stopped, or is too slow. Read the errors of `talvik transfer`.
 
       - alert: TalvikDiskFilling
         expr: max by (job, node) (predict_linear(talvik_storage_free_bytes[10m], 3600)) < 0

@@ -1,6 +1,6 @@
 // The maps of readouts and filters, and the table of storage nodes.
 import { createElement, getElement, setTable, setText } from "./dom.js";
-import { formatCount, formatQuantity } from "./format.js";
+import { formatCount, formatDuration, formatQuantity } from "./format.js";
 
 const SLOW_LAG_MS = 40;
 const LATE_LAG_MS = 250;
@@ -113,6 +113,9 @@ function renderStorage(status) {
     return [`storage:${index}`, state, ...values.map((value) => (isReporting ? value : "–"))];
   });
   setTable("storage", ["node", "state", "stored", "free", "one copy"], rows);
+  const { backlog_bytes: bytes, backlog_s: seconds, followed } = status.transfer;
+  setText("transfer-backlog", `Transfer backlog: ${formatQuantity(bytes, "B")}, ` +
+    formatDuration(seconds) + (followed ? "" : " (no transfer follows this run)"));
 }
 
 export function renderNodes(status) {

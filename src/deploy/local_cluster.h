@@ -29,6 +29,7 @@ class LocalCluster {
   void request_start(NodeId node, std::function<void()> before_start = {});
   /// `node` stays down until the next request_start.
   void kill_node(NodeId node);
+  bool is_start_pending(NodeId node) const { return pending_starts_.contains(node); }
   /// Reaps, starts and restarts nodes. Returns the latest time for its next call, given that the
   /// caller also calls it on SIGCHLD.
   Time supervise(Time now);

@@ -46,6 +46,7 @@ void Supervisor::start_nodes() {
   driver_.start_nodes();
   is_whole_cluster() ? driver_.wait_for_cluster() : driver_.wait_for_nodes(kHostStartupTime);
   driver_.stop_monitor();
+  resume_retirements();
 }
 
 int Supervisor::supervise_nodes() {

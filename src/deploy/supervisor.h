@@ -46,6 +46,10 @@ class Supervisor {
 
   void reload_members(const SupervisorRequest& request);
   void check_retirements(const Config& next) const;
+  /// Starts the retired storage nodes of this host whose disks still hold events.
+  void resume_retirements();
+  /// Returns why the reload is not complete, or an empty string.
+  std::string describe_reload_wait(const ClusterStatus* status) const;
   void advance_reload();
 
   Config source_;

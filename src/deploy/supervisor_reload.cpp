@@ -4,6 +4,7 @@
 #include "config/membership.h"
 #include "deploy/status_text.h"
 #include "deploy/supervisor.h"
+#include "format/segment_file.h"
 
 namespace talvik {
 namespace {
@@ -15,17 +16,41 @@ bool has_two_copies_of_all(const StorageReport& node) {
          node.status.single_copy_batch_count == 0;
 }
 
+bool is_checking_copies(const StorageReport& node) {
+  return node.up && !node.retired &&
+         (!is_reporting(node) ||
+          (node.status.published_sequence == 0 && node.status.missing_batch_count == 0));
+}
+
 /// A storage node deletes a copy only after the ledger has placed it on another node.
 bool is_emptied(const ClusterStatus& status, NodeId node) {
+  const StorageReport& report = status.storage_nodes[node.index];
+  return is_reporting(report) && report.status.stored_bytes == 0 &&
+         report.status.published_sequence >= status.storage_change_sequence;
+}
+
+/// True if every batch of the retired `node` is on two other nodes.
+bool is_replaced(const ClusterStatus& status, NodeId node) {
   if (node.index >= status.storage_nodes.size()) return false;
   const StorageReport& report = status.storage_nodes[node.index];
-  return report.retired && !report.up && is_reporting(report) && report.status.stored_bytes == 0 &&
-         report.status.published_sequence >= status.storage_change_sequence &&
+  return report.retired && !report.up &&
+         (is_emptied(status, node) || count_unavailable_batches(status) == 0) &&
          std::ranges::all_of(status.storage_nodes, [&](const StorageReport& other) {
            return other.retired ||
                   (has_two_copies_of_all(other) &&
                    other.status.published_sequence >= status.storage_change_sequence);
          });
+}
+
+bool holds_event_files(const std::filesystem::path& node_directory) {
+  for (const char* name : {kEventDirectory, kStagingDirectory}) {
+    std::error_code unreadable;
+    std::filesystem::recursive_directory_iterator entry(node_directory / name, unreadable);
+    for (; !unreadable && entry != end(entry); entry.increment(unreadable)) {
+      if (entry->path().extension() == ".tve" || entry->path().extension() == ".tvs") return true;
+    }
+  }
+  return false;
 }
 
 bool has_joined(const ClusterStatus& status, NodeId node) {
@@ -76,6 +101,27 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
       cluster.kill_node(node);  // The manager reassigns a filter's events at once.
     }
   }
+  resume_retirements();
+}
+
+void Supervisor::resume_retirements() {
+  const Config& config = deployment_.config;
+  const auto is_on_this_host = [&](NodeId node) {
+    if (deployment_.placement) return true;
+    for (const HostConfig& host : find_hosts(config, options_.host)) {
+      for (const NodeSelector& selector : host.nodes) {
+        if (std::ranges::count(select_nodes(config, selector), node) > 0) return true;
+      }
+    }
+    return false;
+  };
+  for (const NodeId node : config.retired_nodes) {
+    if (node.role != Role::kStorage || !is_on_this_host(node) ||
+        !holds_event_files(config.nodes.at(node).data_directory))
+      continue;
+    driver_.get_cluster().request_start(node);
+    retiring_nodes_.insert(node);
+  }
 }
 
 void Supervisor::check_retirements(const Config& next) const {
@@ -111,12 +157,32 @@ void Supervisor::check_retirements(const Config& next) const {
   }
 }
 
+std::string Supervisor::describe_reload_wait(const ClusterStatus* status) const {
+  const std::set<NodeId>& nodes = joining_nodes_.empty() ? retiring_nodes_ : joining_nodes_;
+  if (!nodes.empty()) {
+    return fmt::format("{} {}; every host must reload the same file",
+                       format_node_list({nodes.begin(), nodes.end()}),
+                       joining_nodes_.empty() ? "still holds copies, so keep its disk"
+                                              : "has not reported to the active manager");
+  }
+  if (std::ranges::count(deployment_.config.retired_nodes, Role::kStorage, &NodeId::role) == 0)
+    return {};
+  if (status == nullptr || std::ranges::any_of(status->storage_nodes, is_checking_copies)) {
+    return "the storage nodes have not yet compared their files with the ledger";
+  }
+  return {};
+}
+
 void Supervisor::advance_reload() {
   if (reload_requests_.empty() && retiring_nodes_.empty()) return;
-  if (const ClusterStatus* status = driver_.get_status()) {
+  const ClusterStatus* status = driver_.get_status();
+  if (status != nullptr) {
     std::erase_if(joining_nodes_, [&](NodeId node) { return has_joined(*status, node); });
     std::erase_if(retiring_nodes_, [&](NodeId node) {
-      if (!is_emptied(*status, node)) return false;
+      LocalCluster& cluster = driver_.get_cluster();
+      const bool is_alive =
+          cluster.get_processes().is_running(node) || cluster.is_start_pending(node);
+      if (!is_replaced(*status, node) || (is_alive && !is_emptied(*status, node))) return false;
       driver_.get_cluster().kill_node(node);
       const std::string message =
           format_node_id(node) + " has stopped; its events are on two other nodes";
@@ -125,21 +191,25 @@ void Supervisor::advance_reload() {
       return true;
     });
   }
-  const bool is_complete = joining_nodes_.empty() && retiring_nodes_.empty();
-  const std::set<NodeId>& nodes = joining_nodes_.empty() ? retiring_nodes_ : joining_nodes_;
-  const std::string reason = fmt::format(
-      "{} {}; every host must reload the same file", format_node_list({nodes.begin(), nodes.end()}),
-      joining_nodes_.empty() ? "still holds copies, so keep its disk"
-                             : "has not reported to the active manager");
-  if (!is_complete) report_wait(reason, reload_requests_);
+  const std::string reason = describe_reload_wait(status);
+  Result result{1, reason};
+  if (!reason.empty()) {
+    report_wait(reason, reload_requests_);
+  } else if (const uint64_t count = status != nullptr ? count_unavailable_batches(*status) : 0) {
+    result.message = fmt::format(
+        "reloaded, but {} batches of events are only on storage nodes that are down or retired; "
+        "keep their disks",
+        count);
+  } else {
+    result = {0, "reloaded " + options_.file.string()};
+  }
   reload_requests_.remove_if([&](const PendingRequest& request) {
     // Copying a full disk takes hours.
+    const bool is_copying = joining_nodes_.empty() && !retiring_nodes_.empty();
     const bool is_over =
-        is_complete || has_expired(request, joining_nodes_.empty() ? Duration::max()
-                                                                   : driver_.get_stall_timeout());
-    if (is_over)
-      request.client.send_reply(is_complete ? "reloaded " + options_.file.string() : reason,
-                                is_complete ? 0 : 1);
+        reason.empty() ||
+        has_expired(request, is_copying ? Duration::max() : driver_.get_stall_timeout());
+    if (is_over) request.client.send_reply(result.message, result.exit_status);
     return is_over || !request.client.is_connected();
   });
 }

@@ -104,6 +104,17 @@ struct PathReport {
   uint64_t kept = 0;
 };
 
+/// The closed luminosity blocks that no transfer has confirmed.
+struct TransferReport {
+  RunNumber run = 0;  ///< Of the oldest one; 0 if there is none.
+  bool is_followed =
+      false;  ///< A transfer has declared that it follows that run, or else the last.
+  uint64_t backlog_bytes = 0;
+  Duration start_unix_time{};  ///< When the oldest one ended.
+  Duration backlog_age{};      ///< The control server sets this and the next.
+  Duration max_backlog_age{};
+};
+
 /// A standby fills only the fields up to `counts`, and those about managers and etcd.
 struct ClusterStatus {
   bool active = false;
@@ -159,7 +170,17 @@ struct ClusterStatus {
   std::vector<RefusedPeer> refused_nodes;
   uint64_t storage_change_sequence = 0;  ///< The last entry that marked a storage node up or down.
   MenuReport menu;
+  TransferReport transfer;
 };
+
+/// Returns the number of batches whose holders are both down.
+inline uint64_t count_unavailable_batches(const ClusterStatus& status) {
+  uint64_t count = 0;
+  for (const StorageReport& node : status.storage_nodes) {
+    if (is_reporting(node)) count = std::max(count, node.status.unavailable_batch_count);
+  }
+  return count;
+}
 
 /// Implemented by the manager. Call it only on the manager's thread.
 class ControlTarget {

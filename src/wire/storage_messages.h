@@ -100,11 +100,14 @@ struct StorageStatus {
   uint64_t stored_bytes = 0;
   uint64_t unsynced_bytes = 0;
   NodeCounters counters;
-  std::vector<LostEvents> lost_events;  ///< A part of the missing batches.
-  uint64_t lost_ledger_file_count = 0;  ///< Of earlier runs, and intact on no node that is up.
+  std::vector<LostEvents> lost_events;   ///< A part of the missing batches.
+  uint64_t lost_ledger_file_count = 0;   ///< Of earlier runs, and intact on no node that is up.
+  uint64_t unavailable_batch_count = 0;  ///< Those of any node whose holders are both down.
+  uint64_t mean_event_bytes = 0;  ///< Of the events that filters have recently sent, with products.
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, stored_bytes,
-                unsynced_bytes, counters, lost_events, lost_ledger_file_count)
+                unsynced_bytes, counters, lost_events, lost_ledger_file_count,
+                unavailable_batch_count, mean_event_bytes)
 };
 
 /// Manager to storage: consecutive committed entries, encoded.
@@ -119,6 +122,7 @@ struct LedgerEntries {
 /// manager commits it only if FailureDomains::must_replace holds for `old_node`, the other two
 /// nodes are up and in different failure domains, `new_incarnation` is current, and no
 /// StorageChange and no Relocation by this sender follows `basis_sequence`.
+/// A retired sender need not be up if `old_node` is down, and no such node has a later Relocation.
 /// There is no answer: the sender watches the ledger, and may repeat the request.
 struct RelocationRequest {
   static constexpr MessageType kType = MessageType::kRelocationRequest;

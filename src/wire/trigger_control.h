@@ -20,6 +20,14 @@ struct MaskEnd {
   TALVIK_FIELDS(source, event)
 };
 
+/// The storage nodes have the space to keep every event below `end_event`.
+struct StorageLimit {
+  EventNumber end_event = UINT64_MAX;
+  /// The fullest node. Unset if it is a stalled event that keeps the limit from rising.
+  std::optional<NodeId> cause;
+  TALVIK_FIELDS(end_event, cause)
+};
+
 struct TriggerControl {
   uint64_t incarnation = 0;    ///< Of the last TriggerReservation, or 0.
   EventNumber issued_end = 0;  ///< Likewise.
@@ -33,8 +41,9 @@ struct TriggerControl {
   std::vector<MaskEnd> mask_ends;
   /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
   uint64_t unmask_id = 0;
+  std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
-                pauses, mask_ends, unmask_id)
+                pauses, mask_ends, unmask_id, storage_limit)
 };
 
 }  // namespace talvik

@@ -263,7 +263,8 @@ def test_lose_nothing_in_a_crash_before_any_step(cluster, tmp_path, tool):
         summary = read_summary(cluster, run)
         assert summary["pruned"] and summary["retired"] == (tool == "transfer")
         cluster.call("audit", destination)
-        assert len(cluster.call("dump", destination).stdout.splitlines()) == summary["accepted"] > 0
+        events = cluster.call("dump", destination, "--run", run).stdout.splitlines()
+        assert len(events) == summary["accepted"] > 0
         if result.returncode == 0:
             break
     assert run > 20

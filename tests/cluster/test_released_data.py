@@ -19,7 +19,6 @@ from pathlib import Path
 import pytest
 
 from record_released_transfer import SETTINGS as TRANSFER_SETTINGS
-from selection_support import stop_run
 from transfer_support import take_run
 
 PRUNE_AND_RETIRE = ["--prune", "--redundant", "--retire"]
@@ -127,7 +126,7 @@ def test_continue_released_open_run_with_its_mask(five_runs):
 
 def test_transfer_and_retire_runs_of_a_release_without_transfer(five_runs):
     five_runs.up({"cluster.storage_nodes": 3})
-    stop_run(five_runs)
+    five_runs.wait_for_status(lambda status: status["settled"])
     destination = five_runs.directory / "tier-0"
     remote = ["--config", five_runs.config_path]
     output = five_runs.call("transfer", destination, *remote, *PRUNE_AND_RETIRE).stdout
@@ -170,8 +169,7 @@ def test_continue_released_transfer_without_writing_its_files_again(transferred_
     destination = cluster.directory / "tier-0"
     released_files = {path: path.read_bytes() for path in destination.rglob("*.tvx")}
     cluster.up(TRANSFER_SETTINGS)
-    cluster.wait_for_events()
-    stop_run(cluster)
+    cluster.wait_for_status(lambda status: status["settled"])
     take_run(cluster, 100)
     options = ["--config", cluster.config_path, *PRUNE_AND_RETIRE]
     refused = cluster.call("transfer", cluster.directory / "mount-point", "--run", 4, *options,

@@ -360,6 +360,8 @@ ManagerStatus ActiveManager::create_status(Time now) const {
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(status.trigger.emplace(create_trigger_control(ledger_)), now);
   commands_.get_unmask_handshake().fill_control(*status.trigger);
+  status.trigger->storage_limit = storage_.get_trigger_limit(
+      progress_.mean_event_bytes, clock_.get_event_age(ledger_.decided_below, now), now);
   transport_.send(kTriggerId, status);
 }
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "roles/manager/active_manager.h"
+#include "roles/manager/retention_commands.h"
 #include "roles/manager/start_obstacles.h"
 #include "wire/filter_messages.h"
 
@@ -54,6 +55,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.hedge_count = scheduler_.get_hedge_count();
   status.farm = scheduler_.get_statistics();
   status.storage_change_sequence = ledger_.storage_change_sequence;
+  status.transfer = create_transfer_report(ledger_);
   status.run_stop_sequence = ledger_.run_stop_sequence;
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
@@ -94,8 +96,7 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
                      static_cast<uint64_t>(filter.load.count_events()), filter.decided_events});
   }
   for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
-    status.storage_nodes.push_back(
-        {storage_.get_peer(node).get_report(now), ledger_.get_storage(node).up});
+    status.storage_nodes.push_back(storage_.create_report(node, progress_.mean_event_bytes, now));
   }
   for (const auto [role, index] : settings_.members.retired_nodes) {
     (role == Role::kFilter ? status.filters[index].retired : status.storage_nodes[index].retired) =

@@ -13,7 +13,11 @@ ManagerSettings::ManagerSettings(const Config& config)
       configuration_text(config.text),
       storage_timeout(config.storage.timeout),
       max_unsynced_size(config.storage.max_unsynced_size),
-      reserved_space(config.storage.reserved_space) {}
+      reserved_space(config.storage.reserved_space) {
+  for (SourceId source = 0; source < source_count; ++source) {
+    nominal_event_bytes += get_source_sizes(config.fragments, source).mean_size;
+  }
+}
 
 uint16_t ManagerSettings::get_node_count(Role role) const {
   const std::array<size_t, kRoleCount> counts = {

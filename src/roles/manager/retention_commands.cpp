@@ -105,6 +105,18 @@ Translation translate_retention_command(const Command& command, const LedgerStat
   return translation;
 }
 
+TransferReport create_transfer_report(const LedgerState& ledger) {
+  const TransferBacklog& backlog = ledger.transfer_backlog;
+  const std::span<const TransferBacklog::Span> spans = backlog.get_pending_spans();
+  if (spans.empty())
+    return {.is_followed = backlog.is_followed(std::max<RunNumber>(ledger.run, 1))};
+  TransferReport report{.run = spans.front().run,
+                        .is_followed = backlog.is_followed(spans.front().run),
+                        .start_unix_time = Duration(spans.front().unix_time_ns)};
+  for (const TransferBacklog::Span& span : spans) report.backlog_bytes += span.size_bytes;
+  return report;
+}
+
 RunCheckpoint create_run_checkpoint(LedgerState ledger) {
   ledger.recent_requests.clear();
   ledger.menus = {.revision = ledger.menus.revision};  // The entry's MenuRecord replaces the rest.

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "ledger/ledger_state.h"
-#include "wire/command.h"
+#include "wire/control.h"
 
 namespace talvik {
 
@@ -10,6 +10,8 @@ namespace talvik {
 /// it.
 std::variant<std::vector<LedgerRecord>, std::string> translate_retention_command(
     const Command& command, const LedgerState& ledger);
+
+TransferReport create_transfer_report(const LedgerState& ledger);
 
 /// Returns the checkpoint for the entry that starts the run after that of `ledger`.
 RunCheckpoint create_run_checkpoint(LedgerState ledger);

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kSilenceTimeout = 300ms;
 constexpr Duration kCongestionLifetime = 500ms;
+constexpr Duration kStalledEventAge = 1s;
 constexpr size_t kMaxMessageSize = 1 << 20;
 constexpr uint64_t kMaxUnconfirmedEntries = 2000;
 // The log keeps this many entries for a connected node that is behind the two most advanced ones.
@@ -35,6 +36,9 @@ void StorageMonitor::handle_status(uint16_t node, const StorageStatus& status, T
   if (!state.connected) state.sent_sequence = status.received_sequence;
   state.update(status, now);
   state.timeout_start = now;
+  state.decided_count =
+      ledger_.counts.accepted + ledger_.counts.rejected + ledger_.counts.incomplete;
+  state.counted_run = ledger_.run;
   if (status.unsynced_bytes > settings_.max_unsynced_size)
     state.congestion_end = now + kCongestionLifetime;
   stream_entries();
@@ -89,6 +93,43 @@ EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time n
   const uint64_t event_count = get_storable_bytes(now) / std::max<uint64_t>(bytes_per_event, 1);
   return ledger_.decided_below +
          std::min(std::max<uint64_t>(event_count, 1), UINT64_MAX - ledger_.decided_below);
+}
+
+StorageBudget StorageMonitor::create_budget(uint64_t mean_event_bytes) const {
+  uint64_t event_bytes = std::max(mean_event_bytes, settings_.nominal_event_bytes);
+  for (const StorageNode& node : nodes_) {
+    if (node.connected) event_bytes = std::max(event_bytes, node.status.mean_event_bytes);
+  }
+  return {std::min(event_bytes, kMaxFreeBytes), settings_.reserved_space};
+}
+
+std::optional<StorageLimit> StorageMonitor::get_trigger_limit(uint64_t mean_event_bytes,
+                                                              Duration oldest_event_age,
+                                                              Time now) const {
+  StorageBudget budget = create_budget(mean_event_bytes);
+  uint64_t decided_count = UINT64_MAX;
+  std::pair<uint64_t, uint16_t> fullest{UINT64_MAX, 0};  // The free bytes and the node.
+  for (const uint16_t index : get_writable_nodes(now)) {
+    const StorageNode& node = nodes_[index];
+    if (!node.status_time) return std::nullopt;
+    budget.add_node(node.status, settings_.members.storage_domains[index]);
+    decided_count =
+        std::min(decided_count, node.counted_run == ledger_.run ? node.decided_count : 0);
+    fullest = std::min(fullest, {node.status.free_bytes, index});
+  }
+  const std::optional<uint64_t> event_count = budget.count_events();
+  if (!event_count) return std::nullopt;
+  const EventNumber base = ledger_.first_event + decided_count;
+  StorageLimit limit{base + std::min(*event_count, UINT64_MAX - base)};
+  if (oldest_event_age < kStalledEventAge) limit.cause = NodeId{Role::kStorage, fullest.second};
+  return limit;
+}
+
+StorageReport StorageMonitor::create_report(uint16_t node, uint64_t mean_event_bytes,
+                                            Time now) const {
+  StorageReport report{nodes_[node].get_report(now), ledger_.get_storage(node).up};
+  report.status.writable &= create_budget(mean_event_bytes).count_copies(report.status) > 0;
+  return report;
 }
 
 uint16_t StorageMonitor::find_fullest_node() const {
@@ -199,9 +240,14 @@ bool StorageMonitor::is_valid_request(const RelocationRequest& request) const {
   const Relocation& relocation = request.relocation;
   const StorageState kept = ledger_.get_storage(relocation.kept_node);
   const StorageState target = ledger_.get_storage(relocation.new_node);
-  return kept.up && target.up &&
-         domains_.must_replace(relocation.kept_node, relocation.old_node,
-                               !ledger_.get_storage(relocation.old_node).up) &&
+  const StorageState old = ledger_.get_storage(relocation.old_node);
+  const auto ends_term = [&](const StorageState& node) {
+    return !node.up && node.relocation_sequence > request.basis_sequence;
+  };
+  const bool has_last_copies = is_retired(relocation.kept_node) && !old.up &&
+                               std::ranges::none_of(ledger_.storage, ends_term);
+  return (kept.up || has_last_copies) && target.up &&
+         domains_.must_replace(relocation.kept_node, relocation.old_node, !old.up) &&
          !domains_.share_domain(relocation.kept_node, relocation.new_node) &&
          target.incarnation == request.new_incarnation &&
          request.basis_sequence >= ledger_.storage_change_sequence &&

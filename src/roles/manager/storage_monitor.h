@@ -4,7 +4,9 @@
 #include "roles/manager/ledger_tail.h"
 #include "roles/manager/manager_settings.h"
 #include "roles/manager/peer_state.h"
+#include "roles/manager/storage_budget.h"
 #include "wire/storage_messages.h"
+#include "wire/trigger_control.h"
 
 namespace talvik {
 
@@ -29,6 +31,12 @@ class StorageMonitor {
   /// Limits the assignments to the events that the free space can take. Nothing beyond an undecided
   /// event can be pruned, so later events that filled the disks would block it forever.
   EventNumber get_storable_below(uint64_t mean_event_bytes, Time now) const;
+  /// Limits the triggers to those that fit even if all are kept, as they are once a readout fails.
+  /// A luminosity block can be pruned only after all its events are stored.
+  std::optional<StorageLimit> get_trigger_limit(uint64_t mean_event_bytes,
+                                                Duration oldest_event_age, Time now) const;
+  /// A node that has no space for a further trigger is not writable in it.
+  StorageReport create_report(uint16_t node, uint64_t mean_event_bytes, Time now) const;
   /// Returns the connected node with the least free space.
   uint16_t find_fullest_node() const;
   /// True if at least half of the nodes have recently held more than they write between two syncs.
@@ -45,6 +53,9 @@ class StorageMonitor {
     Time timeout_start;
     Time congestion_end;
     uint64_t sent_sequence = 0;
+    /// The events of `counted_run` that were decided when `status` arrived.
+    uint64_t decided_count = 0;
+    RunNumber counted_run = 0;
     std::optional<RelocationRequest> request;
   };
 
@@ -53,6 +64,7 @@ class StorageMonitor {
   }
   /// Returns the bytes of which the writable nodes can store a copy in two failure domains.
   uint64_t get_storable_bytes(Time now) const;
+  StorageBudget create_budget(uint64_t mean_event_bytes) const;
   bool is_committed_incarnation(uint16_t node) const;
   bool is_valid_request(const RelocationRequest& request) const;
 

@@ -33,8 +33,13 @@ inline NodeId get_storage_id(uint16_t index) { return {Role::kStorage, index}; }
 /// Returns the sequence number of the latest entry that invalidated all earlier RelocationRequest
 /// messages of `kept_node`.
 inline uint64_t get_relocation_term(const LedgerSummary& ledger, uint16_t kept_node) {
-  return std::max(ledger.storage_change_sequence,
-                  ledger.get_storage_node(kept_node).relocation_sequence);
+  const StorageNodeSummary kept = ledger.get_storage_node(kept_node);
+  uint64_t term = std::max(ledger.storage_change_sequence, kept.relocation_sequence);
+  // Two retired holders of a batch may each try to replace the other.
+  for (const StorageNodeSummary& node : ledger.storage_nodes) {
+    if (kept.down && node.down) term = std::max(term, node.relocation_sequence);
+  }
+  return term;
 }
 
 struct Context {
@@ -44,6 +49,7 @@ struct Context {
   Transport& transport;
   ManagerFollower follower;
   FailureDomains domains;
+  bool is_retired = false;   ///< The ledger then has it as down, although it runs.
   std::set<uint16_t> peers;  ///< The connected storage nodes.
   LedgerSummary ledger;      ///< Of the synced archive. Only LedgerArchive changes it.
   /// Of the entries received so far, from a failed append until `ledger` has caught up.

@@ -27,6 +27,30 @@ void add_relocation(const Relocation& relocation, uint16_t node, uint64_t sequen
   for (const BatchKey& key : relocation.batches) placements[key] = placement;
 }
 
+/// Adds every relocated batch of `entry`, and each new one whose holders are both down. Only a
+/// batch with two such holders gets an `other_holder`.
+void add_unavailable_batches(const LedgerSummary& ledger, const LedgerEntry& entry,
+                             Placements& placements) {
+  const auto place = [&](uint16_t first, uint16_t second) {
+    const bool are_down =
+        ledger.get_storage_node(first).down && ledger.get_storage_node(second).down;
+    return Placement{are_down ? std::optional(second) : std::nullopt};
+  };
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* outcome = std::get_if<BlockOutcome>(&record)) {
+      const Placement placement = place(outcome->storage_nodes[0], outcome->storage_nodes[1]);
+      if (outcome->kept.empty() || !placement.other_holder) continue;
+      placements[{outcome->run, outcome->first_event, outcome->batch_id}] = placement;
+    } else if (const auto* relocation = std::get_if<Relocation>(&record)) {
+      for (const BatchKey& key : relocation->batches) {
+        placements[key] = place(relocation->kept_node, relocation->new_node);
+      }
+    }
+  }
+}
+
+using EntryReader = std::function<void(const LedgerEntry&, Placements&)>;
+
 /// True if `ledger` has pruned every batch of its prefix `earlier`.
 bool has_pruned_prefix(const LedgerSummary& ledger, const LedgerSummary& earlier) {
   const EventNumber decided_end = earlier.decided.empty() ? 0 : earlier.decided.back().end;
@@ -39,7 +63,7 @@ bool has_pruned_prefix(const LedgerSummary& ledger, const LedgerSummary& earlier
 
 /// Returns nothing, and sets `inventory.damaged_ledger_file`, if the file is damaged.
 Placements read_placements(FileSystem& disk, const LedgerSummary& ledger, uint64_t file_index,
-                           uint16_t node, Inventory& inventory) {
+                           const EntryReader& read_entry, Inventory& inventory) {
   const Bytes contents = read_ledger_file(disk, file_index);
   inventory.read_bytes += contents.size();
   const std::optional<LedgerFile> file = parse_ledger_file(contents, file_index);
@@ -52,7 +76,7 @@ Placements read_placements(FileSystem& disk, const LedgerSummary& ledger, uint64
   inventory.are_earlier_files_pruned |= has_pruned_prefix(ledger, file->summary);
   Placements placements;
   for (const ByteView encoded : std::span(file->entries).first(entry_count)) {
-    if (const auto entry = decode<LedgerEntry>(encoded)) add_placements(*entry, node, placements);
+    if (const auto entry = decode<LedgerEntry>(encoded)) read_entry(*entry, placements);
   }
   return placements;
 }
@@ -68,6 +92,20 @@ std::set<uint64_t> find_later_relocation_files(const LedgerSummary& ledger, uint
     }
   }
   return file_indexes;
+}
+
+/// Omits the batches that are pruned, or for which a later file has a placement.
+Placements read_latest_placements(FileSystem& disk, const LedgerSummary& ledger,
+                                  uint64_t file_index, const EntryReader& read_entry,
+                                  Inventory& inventory) {
+  Placements placements = read_placements(disk, ledger, file_index, read_entry, inventory);
+  std::erase_if(placements, [&](const auto& pair) { return ledger.is_pruned(pair.first); });
+  for (const uint64_t later_index : find_later_relocation_files(ledger, file_index, placements)) {
+    for (const auto& later : read_placements(disk, ledger, later_index, read_entry, inventory)) {
+      placements.erase(later.first);
+    }
+  }
+  return placements;
 }
 
 }  // namespace
@@ -89,12 +127,16 @@ Inventory take_inventory(FileSystem& disk, const LedgerSummary& ledger, uint64_t
   if (file_index < ledger.retention.get_first_kept_file())
     return {.are_earlier_files_pruned = true};
   Placements& placements = inventory.placements;
-  placements = read_placements(disk, ledger, file_index, node, inventory);
-  std::erase_if(placements, [&](const auto& pair) { return ledger.is_pruned(pair.first); });
-  for (const uint64_t later_index : find_later_relocation_files(ledger, file_index, placements)) {
-    for (const auto& later : read_placements(disk, ledger, later_index, node, inventory)) {
-      placements.erase(later.first);
-    }
+  const auto read_entry = [node](const LedgerEntry& entry, Placements& found) {
+    add_placements(entry, node, found);
+  };
+  placements = read_latest_placements(disk, ledger, file_index, read_entry, inventory);
+  if (std::ranges::count_if(ledger.storage_nodes, &StorageNodeSummary::down) >= 2) {
+    inventory.unavailable_count = std::ranges::count_if(
+        read_latest_placements(disk, ledger, file_index,
+                               std::bind_front(add_unavailable_batches, std::cref(ledger)),
+                               inventory),
+        [](const auto& pair) { return pair.second.other_holder.has_value(); });
   }
   if (inventory.damaged_ledger_file) return inventory;
 

@@ -31,6 +31,7 @@ struct Inventory {
   std::set<BatchKey> published;  ///< Those of `placements` that are in a segment's index.
   /// A ledger file that was needed but is damaged. Nothing else is valid then.
   std::optional<uint64_t> damaged_ledger_file;
+  uint64_t unavailable_count = 0;  ///< Its batches on any two nodes that are both down.
   bool found_damaged_segment = false;
   bool are_earlier_files_pruned = false;  ///< They place no batch that is still stored.
   uint64_t read_bytes = 0;                ///< Of ledger files.

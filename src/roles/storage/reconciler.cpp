@@ -40,6 +40,12 @@ uint64_t Reconciler::get_single_copy_count() const {
   return std::max(count, check_ ? check_->result.single_copy_count : 0);
 }
 
+uint64_t Reconciler::get_unavailable_count() const {
+  uint64_t count = 0;
+  for (const auto& [file_index, backlog] : backlogs_) count += backlog.unavailable_count;
+  return count;
+}
+
 std::vector<LostEvents> Reconciler::list_lost_events() const {
   LostEventTable table;
   for (const auto& [file_index, backlog] : backlogs_) {
@@ -119,6 +125,7 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
 }
 
 void Reconciler::apply_inventory(Inventory& inventory) {
+  check_->result.unavailable_count = inventory.unavailable_count;
   std::set<BatchKey> removed;
   std::map<uint16_t, std::vector<BatchKey>> single_copies;  // By the holder to replace.
   for (const auto& [key, placement] : inventory.placements) {
@@ -171,7 +178,8 @@ void Reconciler::finish_check(Time now) {
   if (std::exchange(backlog_checked_, false) && !term_ended)
     next_check_time_ = now + kCheckInterval;
   result.unchecked |= has_new_entries;
-  if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0) {
+  if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0 ||
+      result.unavailable_count > 0) {
     backlogs_[check_->file_index] = result;
     backlog_time_ = std::min(backlog_time_, result.due_time);
   }

@@ -24,6 +24,7 @@ class Reconciler {
   uint64_t get_reconciled_sequence() const;
   uint64_t get_missing_count() const;
   uint64_t get_single_copy_count() const;
+  uint64_t get_unavailable_count() const;
   std::vector<LostEvents> list_lost_events() const;
   /// Returns true if it has removed batches since the last call.
   bool take_removal_flag() { return std::exchange(removed_batches_, false); }
@@ -40,6 +41,7 @@ class Reconciler {
     bool unchecked = false;  ///< It has entries that no check has covered.
     uint64_t missing_count = 0;
     uint64_t single_copy_count = 0;
+    uint64_t unavailable_count = 0;
     LostEventTable lost_events;
   };
   struct Check {

@@ -26,7 +26,8 @@ std::optional<uint16_t> Relocator::select_new_node() {
 
 void Relocator::start_group(uint16_t old_node, const std::vector<BatchKey>& keys) {
   const std::optional<uint16_t> new_node = select_new_node();
-  if (!new_node || context_.is_down(context_.index)) return;
+  const bool has_last_copies = context_.is_retired && context_.is_down(old_node);
+  if (!new_node || (context_.is_down(context_.index) && !has_last_copies)) return;
   ++group_count_;
   const auto end = keys.begin() + static_cast<ptrdiff_t>(std::min(keys.size(), kMaxGroupBatches));
   group_ = Group{.term = get_relocation_term(context_.ledger, context_.index),

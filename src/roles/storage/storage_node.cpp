@@ -1,6 +1,7 @@
 #include "roles/storage/storage_node.h"
 
 #include "base/log.h"
+#include "base/moving_average.h"
 
 #include "roles/storage/credit_issuer.h"
 #include "roles/storage/payload_receiver.h"
@@ -17,15 +18,15 @@ namespace {
 /// Routes messages to the parts of the role, and reports their state to the manager.
 class StorageNode final : public Node {
  public:
-  StorageNode(const StorageConfig& config, FailureDomains domains, uint16_t index,
-              uint64_t incarnation, Transport& transport,
-              const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
-      : context_{config,
+  StorageNode(const StorageSettings& settings, uint16_t index, uint64_t incarnation,
+              Transport& transport, const std::function<std::unique_ptr<DiskQueue>()>& create_queue)
+      : context_{settings,
                  index,
                  incarnation,
                  transport,
                  ManagerFollower(transport),
-                 std::move(domains)},
+                 FailureDomains(settings.members),
+                 settings.members.is_retired(get_storage_id(index))},
         write_queue_(create_queue()),
         ledger_queue_(create_queue()),
         maintenance_queue_(create_queue()) {}
@@ -52,6 +53,7 @@ class StorageNode final : public Node {
 
   void handle_membership(const Membership& members, Time /*now*/) override {
     context_.domains = FailureDomains(members);
+    context_.is_retired = members.is_retired(get_storage_id(context_.index));
   }
 
   PayloadTarget get_payload_target(const Frame& frame, Time now) override {
@@ -142,7 +144,9 @@ class StorageNode final : public Node {
                          context_.transport.get_malformed_frame_count() + invalid_batch_count_,
                      .other_run_messages = other_run_message_count_},
         .lost_events = reconciler_.list_lost_events(),
-        .lost_ledger_file_count = archive_.get_lost_file_count()});
+        .lost_ledger_file_count = archive_.get_lost_file_count(),
+        .unavailable_batch_count = reconciler_.get_unavailable_count(),
+        .mean_event_bytes = static_cast<uint64_t>(mean_event_bytes_.get_value())});
   }
 
   /// Returns the payload that `peer` has just sent, if it is an intact batch with `key`.
@@ -198,6 +202,9 @@ class StorageNode final : public Node {
       if (key.run != context_.ledger.run) ++other_run_message_count_;
       return acknowledge(true);
     }
+    const auto event_count = static_cast<double>(arrival->header.stored_count);
+    mean_event_bytes_.add_sample(static_cast<double>(arrival->header.size) / event_count,
+                                 event_count);
     credits_.use_credit(peer.index, key.batch_id, arrival->header.size, now);
     arrival->acknowledge = acknowledge;
     staging_.add_batch(std::move(*arrival), now);
@@ -279,6 +286,7 @@ class StorageNode final : public Node {
   RunArchiver run_archiver_{context_, *maintenance_queue_};
 
   std::set<NodeId> managers_without_witness_;
+  MovingAverage mean_event_bytes_{/*window=*/64};
   bool status_requested_ = false;
   uint64_t invalid_batch_count_ = 0;
   uint64_t other_run_message_count_ = 0;
@@ -292,8 +300,8 @@ namespace talvik {
 std::unique_ptr<Node> create_storage_node(
     const StorageSettings& settings, uint16_t index, uint64_t incarnation, Transport& transport,
     const std::function<std::unique_ptr<DiskQueue>()>& create_queue) {
-  return std::make_unique<storage::StorageNode>(settings, FailureDomains(settings.members), index,
-                                                incarnation, transport, create_queue);
+  return std::make_unique<storage::StorageNode>(settings, index, incarnation, transport,
+                                                create_queue);
 }
 
 }  // namespace talvik

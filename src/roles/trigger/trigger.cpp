@@ -94,6 +94,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   }
   reopen_run_if_outdated(status);
   const TriggerControl& control = get_control();
+  if (control.storage_limit) run_.storage_limit = *control.storage_limit;
   run_.start_age.add_sample(control.start_age, now);
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
@@ -192,7 +193,7 @@ void Trigger::poll_device(Time now) {
   const TriggerState& state = get_control().state;
   const bool has_queried = broadcaster_.get_resync_count() == state.resync_count;
   const Broadcaster::Limit credit = broadcaster_.get_limit();
-  const BusyCause cause = run_.cause_finder.find_cause(
+  BusyCause cause = run_.cause_finder.find_cause(
       {.manager = manager_,
        .credit = credit,
        .tick = settings_.tick,
@@ -203,6 +204,10 @@ void Trigger::poll_device(Time now) {
       now);
   std::optional<EventNumber> limit;
   if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
+  if (const StorageLimit& storage = run_.storage_limit; limit > storage.end_event) {
+    limit = storage.end_event;
+    if (storage.cause && cause == status.bottleneck) cause = *storage.cause;
+  }
 
   const bool had_clock = driver.get_run_time(now).has_value();
   const bool had_final_count = driver.get_final_count().has_value();

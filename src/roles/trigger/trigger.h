@@ -46,7 +46,8 @@ class Trigger final : public Node {
     std::deque<std::pair<Time, EventNumber>> delayed_limits;
     EventNumber deliverable_end = 0;  // The manager may get the lower events.
     EventNumber delivered_end = 0;    // On the present connection to the manager.
-    EventNumber extended_limit = 0;   // Outlasts a stall, while the credit catches up.
+    StorageLimit storage_limit;
+    EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
     BusyCauseFinder cause_finder;
     std::optional<BusyCause> busy_cause;
   };

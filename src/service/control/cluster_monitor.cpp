@@ -21,6 +21,14 @@ struct SharedState {
   TALVIK_FIELDS(samples, pending_notices)
 };
 
+void set_backlog_ages(const Config& config, TransferReport& transfer) {
+  // A block waits for its segments to be published, and several blocks are written at a time.
+  transfer.max_backlog_age =
+      2 * config.storage.segment_max_age + 10 * config.trigger.luminosity_block + 5s;
+  if (transfer.run != 0)
+    transfer.backlog_age = std::max(get_unix_time() - transfer.start_unix_time, 0ns);
+}
+
 }  // namespace
 
 ClusterMonitor::ClusterMonitor(const Config& config, uint16_t manager, const TargetProxy& proxy)
@@ -40,6 +48,7 @@ std::optional<ClusterStatus> ClusterMonitor::get_status() const {
   if (!status) return std::nullopt;
   // A new manager knows the committed outcomes before the trigger has reported to it.
   status->triggered = std::max(status->triggered, count_decided_events(*status));
+  set_backlog_ages(config_, status->transfer);
   if (status->listening_time < kStandbyTimeout) return status;
   // A paused standby keeps its connection open.
   std::vector<uint16_t> unreachable;

@@ -230,6 +230,12 @@ void add_storage_metrics(const ClusterStatus& status, MetricSet& metrics) {
              &StorageStatus::single_copy_batch_count);
   add_member("storage_missing_batches", "Batches that belong here and are not yet restored.",
              &StorageStatus::missing_batch_count);
+  metrics
+      .add_family("transfer_backlog_bytes",
+                  "Kept events of the closed luminosity blocks that await their transfer.")
+      .add_value(status.transfer.backlog_bytes);
+  metrics.add_family("transfer_backlog_seconds", "Time since the oldest of those blocks ended.")
+      .add_value(status.transfer.backlog_age);
 }
 
 void add_alarm_metrics(const ClusterStatus& status, const RecentActivity& activity,

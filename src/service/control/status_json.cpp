@@ -116,11 +116,20 @@ void visit_members(Of<StorageReport> auto& storage, auto& visit) {
   visit("archived_sequence", storage.status.archived.sequence);
   visit("published_sequence", storage.status.published_sequence);
   visit("missing_batches", storage.status.missing_batch_count);
+  visit("unavailable_batches", storage.status.unavailable_batch_count);
   visit("lost_ledger_files", storage.status.lost_ledger_file_count);
   visit("single_copy_batches", storage.status.single_copy_batch_count);
   visit("free_bytes", storage.status.free_bytes);
   visit("stored_bytes", storage.status.stored_bytes);
   visit("unsynced_bytes", storage.status.unsynced_bytes);
+}
+
+void visit_members(Of<TransferReport> auto& transfer, auto& visit) {
+  visit("run", transfer.run);
+  visit("followed", transfer.is_followed);
+  visit("backlog_bytes", transfer.backlog_bytes);
+  visit("backlog_s", transfer.backlog_age);
+  visit("max_backlog_s", transfer.max_backlog_age);
 }
 
 void visit_members(Of<MenuReport> auto& menu, auto& visit) {
@@ -174,6 +183,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("storage_change_sequence", status.storage_change_sequence);
   visit("refused_nodes", status.refused_nodes);
   visit("menu", status.menu);
+  visit("transfer", status.transfer);
   visit("ready", status.ready);
   visit("start_obstacles", status.start_obstacles);
   visit("settled", status.settled);

@@ -57,6 +57,13 @@ std::string format_state_counts(json counts) {
   return text;
 }
 
+std::string format_transfer_row(const json& transfer) {
+  if (!transfer.at("followed")) return {};
+  return format_row("transfer", fmt::format("backlog of {:.3f} GB, {:.0f} s",
+                                            transfer.at("backlog_bytes").get<double>() / 1e9,
+                                            transfer.at("backlog_s").get<double>()));
+}
+
 std::string format_excluded_rows(const json& nodes_by_state) {
   static const std::map<std::string, std::string_view> descriptions = {
       {"masked", "masked, and responding"},
@@ -121,6 +128,7 @@ std::string format_status_text(const std::string& document) {
   return text + format_row("readouts", format_state_counts(counts.at("readouts"))) +
          format_row("filters", format_state_counts(counts.at("filters"))) +
          format_row("storage", format_state_counts(counts.at("storage_nodes"))) +
+         format_transfer_row(status.at("transfer")) +
          format_excluded_rows(status.at("excluded_nodes")) +
          format_row("version", fmt::format("{}, commit {}", get_text(status.at("version")),
                                            get_text(status.at("commit")))) +

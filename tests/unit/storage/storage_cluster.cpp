@@ -109,6 +109,11 @@ void StorageCluster::kill_node(uint16_t index) {
   host.status = {};
 }
 
+void StorageCluster::retire_node(uint16_t index) {
+  config_.retired_nodes.insert(hosts_[index]->id);
+  commit(StorageChange{index, false, hosts_[index]->change.incarnation});
+}
+
 void StorageCluster::cut_power(uint16_t index) {
   kill_node(index);
   get_disk(index).lose_power(&random_);
@@ -179,12 +184,21 @@ void StorageCluster::handle_relocation(const RelocationRequest& request) {
   EXPECT_FALSE(domains.share_domain(relocation.kept_node, relocation.new_node));
   const bool is_needed = domains.must_replace(relocation.kept_node, relocation.old_node,
                                               !hosts_[relocation.old_node]->change.up);
-  if (!accept_relocations || !is_needed || !kept.change.up || !target.up ||
+  const bool has_last_copies =
+      config_.retired_nodes.contains(kept.id) && !hosts_[relocation.old_node]->change.up &&
+      std::ranges::all_of(hosts_, [&](const auto& host) {
+        return host->change.up || host->relocation_sequence <= request.basis_sequence;
+      });
+  if (!accept_relocations || !is_needed || (!kept.change.up && !has_last_copies) || !target.up ||
       target.incarnation != request.new_incarnation ||
       request.basis_sequence < std::max(storage_change_sequence_, kept.relocation_sequence)) {
     refused_relocations.push_back(request);
     return;
   }
+  commit_relocation(relocation);
+}
+
+void StorageCluster::commit_relocation(const Relocation& relocation) {
   for (const BatchKey& key : relocation.batches) {
     if (!holders_.contains(key)) continue;  // Pruned.
     const NodePair expected{relocation.kept_node, relocation.old_node};
@@ -192,13 +206,15 @@ void StorageCluster::handle_relocation(const RelocationRequest& request) {
     holders_[key] = {relocation.kept_node, relocation.new_node};
   }
   commit(relocation);
-  kept.relocation_sequence = position_.sequence;
+  hosts_[relocation.kept_node]->relocation_sequence = position_.sequence;
 }
 
 void StorageCluster::handle_status(Host& host, const StorageStatus& status) {
   host.status = status;
-  if (!host.change.up || host.change.incarnation != status.incarnation) {
+  const bool is_retired = config_.retired_nodes.contains(host.id);
+  if ((!host.change.up && !is_retired) || host.change.incarnation != status.incarnation) {
     commit(StorageChange{host.id.index, true, status.incarnation});
+    if (is_retired) retire_node(host.id.index);
   }
   if (!host.streamed_sequence) host.streamed_sequence = status.received_sequence;
 }

@@ -26,6 +26,8 @@ class StorageCluster {
   void set_failure_domains(const std::vector<uint16_t>& domains);
   void start_node(uint16_t index);
   void kill_node(uint16_t index);
+  /// Applies to the node's later processes.
+  void retire_node(uint16_t index);
   void cut_power(uint16_t index);
   void replace_disk(uint16_t index, MemoryFileSystem disk = {});
   /// Closes the connection, which reopens a few steps later.
@@ -39,6 +41,7 @@ class StorageCluster {
   void commit_empty_entries(size_t entry_count);
   /// Commits the outcome of the one event of `key`.
   void commit_outcome(const BatchKey& key, NodePair nodes);
+  void commit_relocation(const Relocation& relocation);
   /// Stops streaming the entries committed so far.
   void trim_log() { trimmed_sequence_ = position_.sequence; }
   /// False if the manager would refuse an outcome that cites this acknowledgement.

@@ -41,6 +41,7 @@ std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivi
   check_readouts(alarms);
   check_filters(alarms);
   check_storage_nodes(alarms);
+  check_transfer(alarms);
   if (status.listening_time < kMinListeningTime) {
     std::erase_if(alarms.findings, [](const Finding& alarm) {
       return std::ranges::count(kSilenceCodes, alarm.code) > 0;

@@ -29,5 +29,6 @@ void check_trigger(AlarmList& alarms);
 void check_readouts(AlarmList& alarms);
 void check_filters(AlarmList& alarms);
 void check_storage_nodes(AlarmList& alarms);
+void check_transfer(AlarmList& alarms);
 
 }  // namespace talvik

@@ -52,7 +52,19 @@ void check_data_loss(AlarmList& alarms) {
   alarms.findings.push_back(
       {Severity::kCritical, "data_loss", NodeId{Role::kStorage, holder},
        fmt::format("No running storage node has a copy of {}", fmt::join(texts, "; ")),
-       "Restore the files from a disk or a copy, or prune the run to accept the loss."});
+       "Restore the files from a disk or a copy, or accept the loss with `talvik transfer --prune "
+       "--allow-lost-events`."});
+}
+
+void check_availability(AlarmList& alarms) {
+  const uint64_t batch_count = count_unavailable_batches(alarms.status);
+  if (batch_count == 0) return;
+  alarms.findings.push_back(
+      {Severity::kCritical, "copies_unavailable", std::nullopt,
+       fmt::format("{} batches of events are only on storage nodes that are down or retired",
+                   batch_count),
+       "Keep their disks, and start those nodes. `talvik up` or `talvik reload` starts a retired "
+       "one until it has handed over its copies."});
 }
 
 void check_ledger_loss(AlarmList& alarms) {
@@ -114,6 +126,7 @@ void check_disk_space(AlarmList& alarms) {
 
 void check_storage_nodes(AlarmList& alarms) {
   check_data_loss(alarms);
+  check_availability(alarms);
   check_ledger_loss(alarms);
   check_presence(alarms);
   check_copies(alarms);

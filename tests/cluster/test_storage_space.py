@@ -1,0 +1,81 @@
+"""Storage that fills up or is being emptied, and what the shift sees of it."""
+
+import re
+import shutil
+import signal
+
+import pytest
+
+from control_api import request_from_active_manager
+from harness import wait_until
+from selection_support import find_alarm, stop_run
+from transfer_support import SETTINGS, SMALL_DISK_SETTINGS, start_with_small_storage, take_run
+
+
+def test_raise_busy_while_the_open_block_can_still_be_stored(cluster, start_transfer, tmp_path):
+    """The incomplete events of one luminosity block would fill the disks four times."""
+    settings = {**SMALL_DISK_SETTINGS, "selection.accept_fraction": 0.01, "restart.policy": "never",
+                "trigger.luminosity_block": "3s", "manager.source_timeout": "2s"}
+    start_with_small_storage(cluster, settings, [], 10_000_000)
+    transfer = start_transfer(tmp_path / "tier-0", "--run", 1, "--prune", "--redundant")
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:1", signal.SIGKILL)
+    wait_until(lambda: cluster.wait_for_status(bool)["incomplete"] > 800, timeout=90)
+    cluster.control("mask", "readout:1")
+    cluster.wait_for_events(1000)
+    status = stop_run(cluster)
+    assert any(part["cause"].startswith("storage") for part in status["dead_times"])
+    wait_until(lambda: transfer.poll() is not None)
+    cluster.call("audit", tmp_path / "tier-0")
+
+
+@pytest.mark.parametrize("options", [["--prune", "--redundant"], []])
+def test_report_the_backlog_of_a_stopped_transfer(cluster, start_transfer, tmp_path, options):
+    cluster.up({**SETTINGS, "trigger.luminosity_block": "200ms"})
+    cluster.control("start")
+    status = cluster.wait_for_status(lambda status: status["transfer"]["backlog_bytes"] > 0)
+    assert not status["transfer"]["followed"]
+    transfer = start_transfer(tmp_path / "tier-0", *options)
+    wait_until(lambda: list(tmp_path.glob("tier-0/*/blocks/*")))
+    transfer.kill()
+    status = cluster.wait_for_status(lambda status: find_alarm(status, "transfer_backlog"))
+    assert status["transfer"]["backlog_s"] > status["transfer"]["max_backlog_s"]
+    metrics = request_from_active_manager(cluster, "/metrics")
+    for unit, member in [("bytes", "backlog_bytes"), ("seconds", "backlog_s")]:
+        value = re.search(rf"^talvik_transfer_backlog_{unit} (.*)", metrics, re.MULTILINE)[1]
+        assert float(value) >= status["transfer"][member] > 0
+    assert re.search(r"transfer +backlog of",
+                     cluster.call("status", "--config", cluster.config_path).stdout)
+    start_transfer(tmp_path / "tier-0", *options)
+    stop_run(cluster)
+    status = cluster.wait_for_status(lambda status: status["transfer"]["backlog_s"] == 0)
+    assert status["transfer"]["backlog_bytes"] == 0 and not find_alarm(status, "transfer_backlog")
+
+
+def test_hand_over_only_copies_of_a_retired_node_after_a_restart(cluster):
+    settings = {"cluster.storage_nodes": 4, "storage.segment_max_age": "500ms",
+                "restart.policy": "never"}
+    cluster.up({**settings, "cluster.storage_nodes": 2})
+    take_run(cluster)
+    cluster.down()
+    shutil.rmtree(cluster.data_directory / "storage-1")
+    disk = (cluster.data_directory / "storage-0").rename(cluster.directory / "disk")
+
+    settings["cluster.retired"] = "storage:0-1"
+    reload = ["reload", cluster.scenario_path, "--data", cluster.data_directory]
+    cluster.up(settings)
+    wait_until(lambda: find_alarm(cluster.wait_for_status(bool), "copies_unavailable"), timeout=60)
+    result = cluster.call(*reload, check=False)
+    assert result.returncode == 1 and "only on storage nodes that are down" in result.stderr
+    cluster.down()
+
+    disk.rename(cluster.data_directory / "storage-0")
+    cluster.up(settings)
+    cluster.call(*reload)
+    cluster.wait_for_status(lambda status: not status["alarms"])
+    cluster.down()
+    shutil.rmtree(cluster.data_directory / "storage-0")
+    cluster.audit()
+    assert {" ".join(sorted(row["storage_nodes"].split()))
+            for row in cluster.read_outcomes()} == {"", "2 3"}
