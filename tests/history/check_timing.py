@@ -60,20 +60,57 @@ def get_commit_deadline(history, sequence):
                default=math.inf)
 
 
-def check_run_origin(history, run):
-    """The run clock starts with the commit of the run, so that a late start is dead time."""
-    if run.origin_unix_ns is None:
-        return
-    delay = run.get_origin_unix_s() - get_commit_deadline(history, run.start["sequence"])
-    history.statistics["runs_on_wall_clock"] += 1
-    was_killed = any(start <= 0 <= end + delay for start, end
-                     in list_fault_intervals(history, run, "trigger:0", KILLING_ACTIONS))
+def get_origin_deadline(history, run):
+    """Returns a Unix time by which the run clock had started.
+
+    Faults can delay every trigger on its way to the sources. Only then do the statuses count too.
+    """
+    has_fault = any(run.number in history.list_fault_runs(fault) for fault in history.faults)
+    return min([run.get_origin_unix_s(), *(
+        record["received_unix_s"] - record["trigger"]["clock_s"]
+        for record in history.client_records
+        if has_fault and record["type"] == "status" and record["trigger"]["run"] == run.number
+        and record["trigger"]["clock_s"])])
+
+
+def get_allowed_start_time(history, run, commit_time, delay):
+    """Returns how long after `commit_time` the nodes may have become ready."""
+    def list_fault_ends(nodes, actions, slack):
+        """Returns them relative to `commit_time`, for the faults that overlap the start."""
+        offset = run.get_origin_unix_s() - commit_time
+        return [end + offset + slack for node in nodes
+                for start, end in list_fault_intervals(history, run, node, actions)
+                if start + offset <= delay and end + offset + slack >= 0]
+
     # Until a trigger has reported, only the managers know when the run was started.
     first_sequence = next((record["sequence"] for record in run.reservations
                            if record["issued_end"] > run.start["first_event"]), 0)
-    epochs = {entry["epoch"] for entry in history.ledger[run.start["sequence"] - 1:first_sequence]}
-    if delay > WALL_CLOCK_TOLERANCE_S + MAX_START_TIME_S * (not was_killed or len(epochs) > 1):
-        history.report("wall_clock", f"the clock of run={run.number} omits {delay:.3f} s")
+    entries = history.ledger[run.start["sequence"] - 1:first_sequence]
+    successors = {f"manager:{entry['manager']}" for entry in entries
+                  if entry["epoch"] > entries[0]["epoch"]}
+    nodes = {node for fault in history.faults for node in fault["nodes"]
+             if not node.startswith(("filter", "storage"))}
+    time_witnesses = successors and successors | {node for node in nodes if node.startswith("etcd")}
+    if (list_fault_ends(["trigger:0"], KILLING_ACTIONS, 0)
+            and not list_fault_ends(time_witnesses, SILENCING_ACTIONS, SLACK_S)):
+        return 0
+    claim_times = [get_commit_deadline(history, claim["sequence"]) - commit_time
+                   for claim in run.reservations[:1]]
+    fault_ends = list_fault_ends(nodes, {fault["action"] for fault in history.faults}, SLACK_S)
+    return min(max([0, *claim_times, *fault_ends]), MAX_START_TIME_S)
+
+
+def check_run_origin(history, run):
+    """The run clock starts when the nodes are ready, and a later start is dead time."""
+    commit_time = get_commit_deadline(history, run.start["sequence"])
+    if run.origin_unix_ns is None or commit_time == math.inf:
+        return
+    delay = get_origin_deadline(history, run) - commit_time
+    allowed_time = get_allowed_start_time(history, run, commit_time, delay)
+    history.statistics["runs_on_wall_clock"] += 1
+    if delay > allowed_time + WALL_CLOCK_TOLERANCE_S:
+        history.report("wall_clock", f"the clock of run={run.number} omits {delay:.3f} s, of which "
+                                     f"its start explains {allowed_time:.3f} s")
 
 
 def check_paused_time(history, run):

@@ -76,7 +76,8 @@ class Client:
             answer = self.send_request(manager, "/v1/status")
             if answer["code"] == 200:
                 status = {name: answer["body"][name] for name in STATUS_MEMBERS}
-                self.write_record({"type": "status", **answer, "body": status})
+                trigger = {name: answer["body"]["trigger"][name] for name in ("run", "clock_s")}
+                self.write_record({"type": "status", **answer, "body": status, "trigger": trigger})
                 if status["run"] > 0:
                     self.statuses[status["run"]] = status
 

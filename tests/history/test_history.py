@@ -225,7 +225,7 @@ class Tamperer:
     def tamper_late_run_clock(self):
         for incarnation in self.summary["incarnations"]:
             for seen in incarnation["triggers"]:
-                seen["origin_unix_ns"] += 10**10
+                seen["origin_unix_ns"] += 600_000_000
 
     def tamper_outage_as_pause(self):
         self.list_records("luminosity_block")[0]["paused_time"] += 10**11
