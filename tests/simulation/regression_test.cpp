@@ -43,7 +43,7 @@ TEST_P(Regression, BuildLargestEventsInSmallestAcceptedMemory) {
 
 TEST_P(Regression, FinishYoungerBlockWhileOlderOneWaitsForMemory) {
   start_cluster({"filter.memory=20kB", "manager.block_events=2", "readout.buffer_size=400kB",
-                 "manager.hedge_timeout=5s"},
+                 "manager.hedge_timeout=5s", "pull.window=1000B"},
                 {.max_payload_size = 2048, .large_fraction = 1});
   // Each filter is pulling a block that fills its memory. The survivor gets the other's blocks.
   cluster->get_network().should_delay = [](const Message& message) {
