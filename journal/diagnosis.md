@@ -6,6 +6,69 @@ After 0.5 s of dead time and a 2 s pause, the status of cbf6d5c said 19% and the
 the whole run's dead time by a time from which only the pauses of uncommitted blocks were subtracted. All
 figures now come from `format/time_accounting.h`.
 
+## Causes from evidence
+
+The two sections "The chain of waiting" and "Small buffers" describe the design that this one replaced. Its result
+type was a node, so it had to name one. Each correction moved the fallback to another healthy node. At 92b5397,
+the rows of `tests/cluster/test_fault_causes.py` gave:
+
+| Fault | Charged at 92b5397 | Charged now |
+|---|---|---|
+| The hardware is busy for 2 s | `readout:0` 1.87 s, and three other nodes | `hardware` 2.00 s |
+| Five resyncs | `trigger:0` 0.20 s | `resync` 0.18 s |
+| Too few slots | `filter:0` 1.12 s, `filter:1` 0.47 s | `slots` 1.54 s |
+| Two equal storage nodes are overloaded | `storage:0` 1.44 s of 1.52 | `storage` 1.60 s |
+| All filters are drained | `filter:0`, also in a critical alarm | `filter` 1.64 s |
+
+The result is now a reason with an optional node (`BusyCause`), and its default is `unknown`. It has the three
+bytes of a node id, and its first six reasons are the roles, so older records read as they are. Three rules decide
+whether a node is named:
+
+- **It must stand out.** Its utilization is 1.25 times, or its queue at least twice, that of every other node.
+  Sixteen saturated readouts give `readout_cpu` and no node.
+- **A complaint is a vote.** One filter that cannot reach a readout may be the faulty one.
+- **The observer must have been listening.** A manager that is saturated, or has just stood still, charges late
+  commits and silent peers to itself.
+
+The order is: outages, silent nodes, the stage in which events spend the longest, the most saturated resource, and
+the credit that has run out. The old design counted events in each stage. That fails for storage: 1% of the events
+can wait there for seconds while a hundred times as many pass through the selection, so stages are compared by time.
+
+The farm simulator offered twice the capacity of each of eight resources. Five were right at once. The share of the
+dead time with the right reason in the others:
+
+| Resource | First version | A saturation outranks its symptoms, and counts for 0.5 s |
+|---|---|---|
+| Readout link | 49%; most of the rest `readout_lag` | 100% |
+| Readout CPU | 54%; the rest `readout`, `readout_lag` and `build` | 99% |
+| Manager link | 87%; 5% went to the healthy trigger | 100% |
+
+We had assumed that a fragment lag is evidence about the source. It is computed from the readout's reports, and
+those wait in the same full link or thread.
+
+Utilization is the time that an event loop does not wait for input, and not its CPU time: a thread that shares its
+core is saturated at 50% CPU. A link's utilization comes from sysfs, and only for interfaces with hardware below
+them, because a veth pair or tunnel states a speed that does not limit it. That code has only been tested on a
+made-up sysfs directory. Without a rate, a full link shows as `build` or `readout_lag`.
+
+**Cost.** The old diagnosis scanned all filters for each status that the manager built, which was after each commit
+and every 10 ms. With 400 + 1,500 peers at 100 kHz (`control_headroom`, on a loaded host), the new scan takes a
+median of 90 us of CPU, ten times a second. Sums kept up to date on each of 25,000 reports a second would save little
+of that, so we did not build them. One status for the API takes 0.74 ms, and each client cost that again. A cache
+would have hidden a command's effect from the client that sent it. Requests now wait for the next status and share
+it, and statuses are spaced to take 1% of the thread.
+
+## False alarms
+
+A manager that resumed after a pause saw reports that were all as old as the pause. It queued an alarm for each role,
+and handed them to its successor for the ledger. A manager that is cut off is in the same position. Alarms that rest
+on silence now need 1.5 s of listening first, and the log 3 s.
+
+The lag alarm that never cleared was the maximum over all filters. A filter that had waited for a hung source kept
+reporting that lag once it got no more blocks. Six variants with a paused readout process at 500 Hz did not show it;
+a hung source did at once, with 1,069 ms of lag 6 s after the unmask. Only filters that decided an event in the last
+second vote now.
+
 ## The chain of waiting
 
 The old diagnosis was a list of tests in a fixed order, with `etcd:0` for any late commit. The new one follows

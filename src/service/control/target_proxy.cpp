@@ -1,10 +1,16 @@
 #include "service/control/target_proxy.h"
 
+#include <thread>
+
 namespace talvik {
 namespace {
 
 constexpr Duration kResultTimeout = 2s;
 constexpr Duration kCloseCheckInterval = 20ms;
+// A status copies the report of every node, which takes 0.7 ms for 1,900 of them. The manager's
+// thread gets this many times that cost for its other work before the next one.
+constexpr int kStatusIntervalFactor = 100;
+constexpr Duration kMaxStatusInterval = 200ms;
 
 }  // namespace
 
@@ -26,9 +32,18 @@ std::optional<Result> TargetProxy::call_target(Call call) const {
 }
 
 std::optional<ClusterStatus> TargetProxy::get_status() const {
-  return call_target<ClusterStatus>([](ControlTarget& target, const auto& set_result, Time now) {
-    set_result(target.get_cluster_status(now));
-  });
+  const Time request_time = get_monotonic_time();
+  const std::lock_guard lock(snapshot_mutex_);
+  if (snapshot_.time > request_time) return snapshot_.status;
+  std::this_thread::sleep_until(
+      snapshot_.time +
+      std::min(snapshot_.cost * (kStatusIntervalFactor + 1), snapshot_.cost + kMaxStatusInterval));
+  std::optional<Snapshot> snapshot =
+      call_target<Snapshot>([](ControlTarget& target, const auto& set_result, Time now) {
+        set_result({target.get_cluster_status(now), now, get_monotonic_time() - now});
+      });
+  snapshot_ = std::move(snapshot).value_or(Snapshot{.time = get_monotonic_time()});
+  return snapshot_.status;
 }
 
 std::optional<CommandResult> TargetProxy::submit_command(const Command& command) const {

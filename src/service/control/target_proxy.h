@@ -13,6 +13,7 @@ class TargetProxy {
   TargetProxy(EventLoop& loop, ControlTarget& target) : loop_(loop), target_(target) {}
 
   /// Returns `std::nullopt` if the loop does not answer in time.
+  /// The result is newer than the call. Concurrent calls share one.
   std::optional<ClusterStatus> get_status() const;
   /// Returns `std::nullopt` if the command has no result in time. It may still be committed.
   std::optional<CommandResult> submit_command(const Command& command) const;
@@ -20,12 +21,20 @@ class TargetProxy {
   void close() { *closed_ = true; }
 
  private:
+  struct Snapshot {
+    std::optional<ClusterStatus> status;
+    Time time;
+    Duration cost{};
+  };
+
   template <class Result, class Call>
   std::optional<Result> call_target(Call call) const;
 
   EventLoop& loop_;
   ControlTarget& target_;
   std::shared_ptr<std::atomic<bool>> closed_ = std::make_shared<std::atomic<bool>>(false);
+  mutable std::mutex snapshot_mutex_;
+  mutable Snapshot snapshot_;  // Guarded by snapshot_mutex_.
 };
 
 }  // namespace talvik
