@@ -95,6 +95,7 @@ def prepare_file_systems(directories):
 def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector, switches,
                                                               tmp_path):
     start_run(cluster, detector.start("--corrupt-reading", "triggers", 24, 0.7, rate_hz=1000))
+    cluster.wait_for_status(lambda status: find_alarm(status, "trigger_reading_discarded"))
     for prescale in (2, 5):
         wait_for_blocks(cluster, 3)
         cluster.control("prescale", f"{PATH}={prescale}")
@@ -222,7 +223,7 @@ def test_report_block_with_selection_errors_as_bad_everywhere(cluster, switches,
 
 
 def test_commit_prescale_before_its_block_while_trigger_is_paused(cluster, detector):
-    cluster.up(detector.start())
+    cluster.up({**detector.start(), "readout.buffer_time": "500ms"})
     cluster.control("start")
     run_time_s = cluster.wait_for_events()["run_time_s"]
     latest_start = time.monotonic() - run_time_s

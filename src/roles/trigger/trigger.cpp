@@ -135,9 +135,9 @@ void Trigger::open_run(const ManagerStatus& status) {
 // Until this process holds the reservation, the claim or the progress of an earlier one
 // can still be committed, and the record on disk may lack either.
 void Trigger::reopen_run_if_outdated(const ManagerStatus& status) {
-  if (run_.driver) return;
   const TriggerControl& control = get_control();
-  if (control.incarnation != run_.previous_incarnation && control.incarnation != incarnation_) {
+  if (run_.driver || control.incarnation == incarnation_) return;
+  if (control.incarnation != run_.previous_incarnation) {
     // The lineage already lists the present incarnation, which no claim can now commit.
     incarnation_ = combine_seeds(incarnation_, control.incarnation);
   } else if (control.pending_blocks.open.get_end() == run_.origin.pending_blocks.open.get_end()) {
