@@ -16,6 +16,10 @@ constexpr uint16_t kFirstPaddingSize = 10'000;
 // The interval between the tests of a path doubles from 50 ms to 12.8 s.
 constexpr Duration kMinTestInterval = 50ms;
 constexpr uint16_t kMaxTestBackoffCount = 8;
+// A path has failed when this test starts, at least 750 ms after the first.
+constexpr uint16_t kFailureTestCount = 5;
+// A smaller buffer overflows within a millisecond at 25 Gbit/s, or with one request of each filter.
+constexpr uint32_t kMinReceiveBufferSize = 2 << 20;
 
 static_assert(sizeof(DatagramHeader) + kMaxDatagramBodySize + kMinPayloadPartSize <=
               kMinDatagramSize);
@@ -37,6 +41,19 @@ DatagramSessions::DatagramSessions(NodeId self, const sockaddr_in& address, Even
               std::bind_front(&DatagramSessions::handle_datagram, this)) {
   heads_.reserve(DatagramSocket::kMaxSegmentCount *
                  (sizeof(DatagramHeader) + kMaxDatagramBodySize));
+  if (const uint32_t size = get_faults().small_buffer_bytes) {
+    spdlog::warn(
+        "net.core.rmem_max limits the UDP receive buffer to {} bytes, so bursts of "
+        "datagrams are dropped; set it to 16777216",
+        size);
+  }
+}
+
+DatagramFaults DatagramSessions::get_faults() const {
+  const uint32_t size = socket_.get_receive_buffer_size();
+  return {.small_buffer_bytes = size < kMinReceiveBufferSize ? size : 0,
+          .failed_path_count = static_cast<uint16_t>(failed_peers_.size()),
+          .first_failed_source = failed_peers_.empty() ? SourceId{} : *failed_peers_.begin()};
 }
 
 void DatagramSessions::open_session(uint16_t peer, int connection, uint64_t token, Time now) {
@@ -51,6 +68,7 @@ void DatagramSessions::open_session(uint16_t peer, int connection, uint64_t toke
 
 void DatagramSessions::close_session(uint16_t peer) {
   if (Session* session = find_session(peer)) *session = {};
+  failed_peers_.erase(peer);
 }
 
 DatagramSessions::Session* DatagramSessions::find_session(uint16_t peer) {
@@ -63,8 +81,8 @@ bool DatagramSessions::check_path(uint16_t peer, Time now) {
   if (session->max_datagram_size > 0) return true;
   if (now < session->test_time) return false;
   session->test_time = now + kMinTestInterval * (1 << session->test_count);
-  if (session->test_count < kMaxTestBackoffCount && ++session->test_count == kMaxTestBackoffCount &&
-      std::has_single_bit(++failed_path_count_)) {
+  if (session->test_count < kMaxTestBackoffCount && ++session->test_count == kFailureTestCount &&
+      failed_peers_.insert(peer).second && std::has_single_bit(++failed_path_count_)) {
     spdlog::warn(
         "no datagram of the full MTU arrives from readout:{} at UDP port={}; all its "
         "fragments use TCP, which takes more CPU time and hides congestion (count={})",
@@ -178,6 +196,7 @@ bool DatagramSessions::handle_path_test(Session& session, const Datagram& datagr
   } else if (size == test->max_datagram_size ||
              datagram.payload.size() == datagram.header.total_payload_size) {
     session.max_datagram_size = test->max_datagram_size;
+    failed_peers_.erase(datagram.header.sender_index);
     session.test_count = 0;
     session.test_time = {};
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "transport/datagram_socket.h"
 #include "wire/datagram_header.h"
 
@@ -9,8 +11,8 @@ namespace talvik {
 /// a session for as long as it has a connection. A datagram is accepted only from the address of
 /// that connection, and with the random token that the readout has sent on it.
 ///
-/// A filter uses a path only after a test has returned a datagram of the full size. So a firewall,
-/// a wrong MTU or a device without offload costs speed, and nothing else.
+/// A filter uses a path only after a test has returned a datagram of the full size. So a firewall
+/// or a wrong MTU costs speed, and nothing else.
 class DatagramSessions {
  public:
   /// Takes one part of a message.
@@ -33,6 +35,7 @@ class DatagramSessions {
                     std::span<const ByteView> payload);
   void flush() { socket_.flush(); }
 
+  DatagramFaults get_faults() const;
   uint64_t get_malformed_count() const { return malformed_count_; }
 
  private:
@@ -61,6 +64,7 @@ class DatagramSessions {
   Bytes heads_;                    // The headers and bodies to which vectors_ points.
   std::vector<iovec> vectors_;
   uint64_t malformed_count_ = 0;
+  std::set<uint16_t> failed_peers_;
   uint64_t failed_path_count_ = 0;
 };
 

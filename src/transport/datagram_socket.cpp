@@ -6,6 +6,7 @@
 #include <climits>
 #include <cstring>
 
+#include "base/log.h"
 #include "transport/socket_options.h"
 
 namespace talvik {
@@ -19,11 +20,15 @@ constexpr size_t kMaxQueuedSize = 64 << 20;
 // Bounds the time between two runs of the loop's pollers.
 constexpr int kMaxBatchesPerEvent = 8;
 
-// The first option needs CAP_NET_ADMIN; net.core.rmem_max or wmem_max caps the second.
-void set_buffer_size(int socket, int forcing_option, int option, int size) {
+// Returns the granted size. The first option needs CAP_NET_ADMIN; net.core.rmem_max or wmem_max
+// caps the second.
+uint32_t set_buffer_size(int socket, int forcing_option, int option, int size) {
   if (!set_option(socket, SOL_SOCKET, forcing_option, size)) {
     set_option(socket, SOL_SOCKET, option, size);
   }
+  socklen_t length = sizeof size;
+  getsockopt(socket, SOL_SOCKET, option, &size, &length);
+  return size / 2;  // Linux doubles it, for its own overhead.
 }
 
 // Returns the size of the datagrams that the kernel has merged into `message`.
@@ -46,7 +51,8 @@ DatagramSocket::DatagramSocket(const sockaddr_in& address, bool receives_payload
   check_system_call(socket_ && bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address),
                                     sizeof address) == 0,
                     "bind a UDP socket");
-  set_buffer_size(socket_.get(), SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBufferSize);
+  receive_buffer_size_ =
+      set_buffer_size(socket_.get(), SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBufferSize);
   set_buffer_size(socket_.get(), SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferSize);
   set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (receives_payloads) set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
@@ -77,11 +83,11 @@ msghdr DatagramSocket::make_message(const sockaddr_in& address, std::span<iovec>
 void DatagramSocket::send_segments(const sockaddr_in& address, std::span<iovec> parts,
                                    uint16_t segment_size) {
   flush();
-  if (!is_full_ && parts.size() <= IOV_MAX) {
+  if (!is_full_ && parts.size() <= IOV_MAX && (has_segmentation_ || segment_size == 0)) {
     Control control;
     const msghdr message = make_message(address, parts, segment_size, control);
-    if (sendmsg(socket_.get(), &message, 0) >= 0 || errno != EAGAIN) return;
-    set_full(true);
+    if (sendmsg(socket_.get(), &message, 0) >= 0 || (errno != EAGAIN && errno != EIO)) return;
+    if (errno == EAGAIN) set_full(true);
   }
   queue_segments(address, parts, segment_size);
   flush();
@@ -94,7 +100,22 @@ void DatagramSocket::queue_segments(const sockaddr_in& address, std::span<const 
   for (const iovec& part : parts) {
     Encoder(queued_bytes_).write_bytes({static_cast<const uint8_t*>(part.iov_base), part.iov_len});
   }
-  queue_.push_back({address, queued_bytes_.size() - start, segment_size});
+  queue_send({address, queued_bytes_.size() - start, segment_size});
+}
+
+void DatagramSocket::queue_send(QueuedSend send) {
+  if (has_segmentation_ || send.segment_size == 0) return queue_.push_back(send);
+  for (size_t offset = 0; offset < send.size; offset += send.segment_size)
+    queue_.push_back({send.address, std::min<size_t>(send.segment_size, send.size - offset), 0});
+}
+
+// Linux 6.1 refuses UDP_SEGMENT on a device without checksum offload, and on an IPsec route.
+void DatagramSocket::disable_segmentation() {
+  spdlog::warn(
+      "UDP_SEGMENT failed with EIO, so each datagram is now sent by itself, which takes more "
+      "CPU time; enable the device's transmit checksum offload and restart this node");
+  has_segmentation_ = false;
+  for (const QueuedSend& send : std::exchange(queue_, {})) queue_send(send);
 }
 
 void DatagramSocket::flush() {
@@ -108,6 +129,10 @@ void DatagramSocket::flush() {
     }
     const int sent_count = sendmmsg(socket_.get(), sent_.messages.data(), count, 0);
     if (sent_count < 0 && errno == EAGAIN) return set_full(true);
+    if (sent_count < 0 && errno == EIO && queue_.front().segment_size > 0) {
+      disable_segmentation();
+      continue;
+    }
     // Any other error concerns the first message alone.
     for (int index = 0; index < std::max(sent_count, 1); ++index) {
       sent_size_ += queue_.front().size;

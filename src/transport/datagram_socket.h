@@ -9,7 +9,7 @@
 namespace talvik {
 
 /// A non-blocking UDP socket that sends in order and in few system calls, with segmentation and
-/// receive offload. A datagram that cannot be sent is dropped.
+/// receive offload where the device allows it. A datagram that cannot be sent is dropped.
 class DatagramSocket {
  public:
   using Handler = std::function<void(const sockaddr_in& sender, ByteView datagram, Time now)>;
@@ -34,6 +34,8 @@ class DatagramSocket {
   /// that is 0. It copies them only if the socket is full.
   void send_segments(const sockaddr_in& address, std::span<iovec> parts, uint16_t segment_size);
   void flush();
+  /// The size that the kernel has granted, in the unit of net.core.rmem_max.
+  uint32_t get_receive_buffer_size() const { return receive_buffer_size_; }
 
  private:
   static constexpr size_t kBatchSize = 32;
@@ -57,6 +59,8 @@ class DatagramSocket {
                              uint16_t segment_size, Control& control);
   void queue_segments(const sockaddr_in& address, std::span<const iovec> parts,
                       uint16_t segment_size);
+  void queue_send(QueuedSend send);
+  void disable_segmentation();
   void set_full(bool is_full);
   void handle_events(uint32_t events);
   size_t receive_batch();
@@ -70,7 +74,9 @@ class DatagramSocket {
   std::deque<QueuedSend> queue_;
   Bytes queued_bytes_;
   size_t sent_size_ = 0;  // Of queued_bytes_.
+  uint32_t receive_buffer_size_ = 0;
   bool is_full_ = false;
+  bool has_segmentation_ = true;
 };
 
 }  // namespace talvik

@@ -385,6 +385,11 @@ void TcpTransport::reset_datagram_path(NodeId peer) {
   if (has_datagrams(peer)) datagrams_->reset_path(peer.index);
 }
 
+DatagramFaults TcpTransport::get_datagram_faults() const {
+  return datagrams_ ? datagrams_->get_faults()
+                    : DatagramFaults{.is_port_unavailable = is_udp_port_unavailable_};
+}
+
 void TcpTransport::send_datagrams(NodeId peer, MessageType type, ByteView body,
                                   std::span<const ByteView> payload) {
   if (has_datagrams(peer)) datagrams_->send_message(peer.index, type, body, payload);
@@ -427,6 +432,7 @@ void TcpTransport::open_datagram_socket() {
                        std::bind_front(&TcpTransport::handle_datagram, this));
   } catch (const std::system_error& error) {
     // Another program may have drawn the port for an outgoing socket.
+    is_udp_port_unavailable_ = true;
     spdlog::warn("all fragments use TCP, because UDP port={} is unavailable: {}",
                  ntohs(local_address_.sin_port), error.what());
   }

@@ -46,6 +46,7 @@ class TcpTransport final : public Transport {
                                std::span<const ByteView> payload) override;
   bool check_datagram_path(NodeId peer, Time now) override;
   void reset_datagram_path(NodeId peer) override;
+  DatagramFaults get_datagram_faults() const override;
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override;
   Duration get_message_cost() const override;
@@ -92,6 +93,7 @@ class TcpTransport final : public Transport {
   HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
   std::optional<DatagramSessions> datagrams_;
+  bool is_udp_port_unavailable_ = false;
   std::array<std::vector<Peer>, kRoleCount> peers_;
   std::vector<std::unique_ptr<IoThread>> io_threads_;  // They outlive the connections.
   OperationTimer operation_timer_;                     // For a manager without I/O threads.

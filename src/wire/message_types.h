@@ -73,7 +73,8 @@ struct NodeCounters {
   uint64_t other_run_messages = 0;
   uint64_t discarded_fragments = 0;
   NodeLoad load;
-  TALVIK_FIELDS(malformed_frames, other_run_messages, discarded_fragments, load)
+  DatagramFaults datagram_faults;
+  TALVIK_FIELDS(malformed_frames, other_run_messages, discarded_fragments, load, datagram_faults)
 };
 
 }  // namespace talvik

@@ -30,6 +30,15 @@ struct RefusedPeer {
   std::string reason;
 };
 
+/// What keeps a filter or readout from using datagrams at full speed.
+struct DatagramFaults {
+  uint32_t small_buffer_bytes = 0;  ///< The size of the receive buffer if it is too small, or 0.
+  bool is_port_unavailable = false;
+  uint16_t failed_path_count = 0;  ///< The readouts that leave this filter's path tests unanswered.
+  SourceId first_failed_source = 0;
+  TALVIK_FIELDS(small_buffer_bytes, is_port_unavailable, failed_path_count, first_failed_source)
+};
+
 /// The filters and storage nodes, which `talvik reload` can add and retire.
 struct Membership {
   uint16_t filter_count = 0;
@@ -68,6 +77,7 @@ class Transport {
   virtual bool check_datagram_path(NodeId /*peer*/, Time /*now*/) { return false; }
   /// Makes check_datagram_path false until the path passes a new test.
   virtual void reset_datagram_path(NodeId /*peer*/) {}
+  virtual DatagramFaults get_datagram_faults() const { return {}; }
   /// Sends a message beside the connection, after check_datagram_path or in answer to a datagram.
   /// Each datagram arrives as a Frame of its own, with the whole body and a part of the payload. It
   /// may be lost, duplicated or reordered, but does not outlive the connection.

@@ -182,6 +182,7 @@ bool Filter::is_status_stale(Time now) const {
 void Filter::send_status(Time now) {
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
+  counters_.datagram_faults = transport_.get_datagram_faults();
   load_meter_.update_load(now);
   counters_.load = load_meter_.get_load();
   status_ = {.slot_count = selection_.get_slot_count(),

@@ -291,6 +291,7 @@ Time Readout::send_status_if_due(Time now) {
   answer_time_ = kNever;
   status_time_ = now;
   counters_.malformed_frames = transport_.get_malformed_frame_count();
+  counters_.datagram_faults = transport_.get_datagram_faults();
   load_meter_.update_load(now);
   counters_.load = load_meter_.get_load();
   status_.run = buffer_->get_run();

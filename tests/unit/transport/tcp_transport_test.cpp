@@ -399,6 +399,30 @@ TEST_F(TcpTransportTest, offer_datagram_path_for_each_connection) {
   EXPECT_EQ(dialer->payloads[0], payload);
 }
 
+TEST_F(TcpTransportTest, report_unavailable_udp_port_and_use_tcp) {
+  const FileDescriptor other_program(socket(AF_INET, SOCK_DGRAM, 0));
+  const sockaddr_in address = resolve_endpoint(config.nodes.at(kListenerId).endpoint);
+  ASSERT_EQ(bind(other_program.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+            0);
+  connect_nodes();
+  EXPECT_TRUE(listener->transport.get_datagram_faults().is_port_unavailable);
+  expect_delivery({});
+}
+
+TEST_F(TcpTransportTest, measure_message_cost_of_a_manager_without_io_threads) {
+  constexpr NodeId kManagerId{Role::kManager, 0};
+  config.nodes[kManagerId] = config.nodes.extract(kListenerId).mapped();
+  listener.emplace(config, kManagerId, get_loop());
+  start_dialer();
+  wait_for_calls(1);
+  EXPECT_EQ(listener->transport.get_message_cost(), 0ns);
+  for (size_t count = 1; count <= 50; ++count) {
+    dialer->transport.send_frame(kManagerId, kType, {}, {});
+    wait_until([&] { return listener->bodies.size() == count; });
+  }
+  EXPECT_GT(listener->transport.get_message_cost(), 0ns);
+}
+
 TEST_F(TcpTransportTest, disconnect_peer_that_leaves_64_mib_unread) {
   start_listener();
   const FileDescriptor client = open_connection();

@@ -1,4 +1,4 @@
-// Alarms about the filters and their selection.
+// Alarms about the filters, their pulls and their selection.
 #include <fmt/format.h>
 
 #include "service/control/alarms/alarm_list.h"
@@ -69,6 +69,54 @@ void check_selection_errors(AlarmList& alarms) {
                    "These events are stored whole and flagged. The filter's log has the cause.");
 }
 
+/// Adds one alarm for the readouts and filters that have `fault`, and returns true if there are
+/// any. `describe_condition` gets the DatagramFaults of the first.
+bool add_datagram_alarm(AlarmList& alarms, std::string_view code, auto DatagramFaults::*fault,
+                        const std::string& advice, const auto& describe_condition) {
+  std::optional<std::pair<NodeId, DatagramFaults>> first;
+  std::vector<std::string> names;
+  const auto add_nodes = [&](Role role, const auto& reports) {
+    const IndexList indices = find_nodes_if(reports, [&](const auto& node) {
+      return is_reporting(node) && node.status.counters.datagram_faults.*fault;
+    });
+    if (indices.empty()) return;
+    if (!first) first = {{role, indices[0]}, reports[indices[0]].status.counters.datagram_faults};
+    names.push_back(format_nodes(role, indices));
+  };
+  add_nodes(Role::kReadout, alarms.status.readouts);
+  add_nodes(Role::kFilter, alarms.status.filters);
+  if (!first) return false;
+  alarms.findings.push_back(
+      {Severity::kWarning, code, first->first,
+       fmt::format("{} {}", fmt::join(names, ", "), describe_condition(first->second)), advice});
+  return true;
+}
+
+void check_datagrams(AlarmList& alarms) {
+  add_datagram_alarm(alarms, "socket_buffer_small", &DatagramFaults::small_buffer_bytes,
+                     "Set net.core.rmem_max to 16777216 on its host, and restart it.",
+                     [](const DatagramFaults& faults) {
+                       return fmt::format(
+                           "limited to a UDP receive buffer of {} bytes, which drops bursts",
+                           faults.small_buffer_bytes);
+                     });
+  if (add_datagram_alarm(
+          alarms, "tcp_fallback", &DatagramFaults::is_port_unavailable,
+          "Its log has the cause. End the program that has the port, and restart the node.",
+          [](const DatagramFaults&) { return "using only TCP: its UDP port is unavailable"; })) {
+    return;
+  }
+  add_datagram_alarm(
+      alarms, "tcp_fallback", &DatagramFaults::failed_path_count,
+      "Let UDP pass to and from the readouts' ports, and give the whole path one MTU.",
+      [](const DatagramFaults& faults) {
+        return fmt::format(
+            "pulling over TCP: no full UDP datagram arrives from {} of the readouts, first "
+            "readout:{}",
+            faults.failed_path_count, faults.first_failed_source);
+      });
+}
+
 void add_path_alarm(AlarmList& alarms, PathActivity::Anomaly anomaly, std::string_view code,
                     std::string_view condition) {
   std::vector<std::string_view> names;
@@ -89,6 +137,7 @@ void add_path_alarm(AlarmList& alarms, PathActivity::Anomaly anomaly, std::strin
 
 void check_filters(AlarmList& alarms) {
   check_presence(alarms);
+  check_datagrams(alarms);
   check_menu(alarms);
   check_selection_errors(alarms);
   add_path_alarm(alarms, PathActivity::kSilent, "path_silent", "stopped firing");
