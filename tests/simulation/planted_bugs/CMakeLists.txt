@@ -191,3 +191,27 @@ talvik_plant_race_bug(cancelled_hedge roles/manager/receive_delay.cpp
 talvik_plant_race_bug(starved_timeout roles/manager/source_monitor.cpp
   "if (unconfirmed.size() <= report_times_.size())" "if (true)"
   DeclareNoHealthyReadoutDown "unjustified down")
+# A reading is checked against the present limit instead of the highest one.
+talvik_plant_race_bug(latest_limit roles/trigger/device_driver.cpp
+  "std::max(highest_limit_, limit.value_or(0))" "limit.value_or(0)"
+  AcceptTriggersFiredUnderLoweredLimit "false alarm")
+# A restarted trigger knows only the limits that it has written itself.
+talvik_plant_race_bug(forgotten_limit roles/trigger/reading_checker.cpp
+  "is_limit_known_(!is_joining)" "is_limit_known_(is_joining || true)"
+  AcceptTriggersFiredUnderLoweredLimit "false alarm")
+# The trigger reports an overrun, but lets the hardware go on.
+talvik_plant_race_bug(unheld_overrun roles/trigger/hardware_driver.cpp
+  "state.is_resync_requested || !hold_reason_.empty()" "state.is_resync_requested"
+  HoldTriggerAndDecideEveryEventAfterOverrun "unheld overrun")
+# An unmask commits before the trigger has lowered its limit.
+talvik_plant_race_bug(early_unmask roles/manager/unmask_handshake.cpp
+  "if (!ledger_.is_run_open() ||" "if (true ||"
+  UnmaskWithinCreditOfSuspendedReadout "early unmask")
+# A resync frees the fragments of the undecided events.
+talvik_plant_race_bug(resync_frees_fragments roles/readout/fragment_buffer.cpp
+  "remove_fragments({event, UINT64_MAX})" "remove_fragments({0 * event, UINT64_MAX})"
+  KeepFragmentsOfUndecidedEventsThroughResync "release before commit|unjustified loss")
+# A resync resets a front end that still has fragments to send.
+talvik_plant_race_bug(early_reset roles/manager/resync.cpp
+  "if (awaited < *origin &&" "if (false &&"
+  ResetNoFrontEndBeforeItHasDelivered "counter reset|unjustified loss")
