@@ -36,7 +36,8 @@ struct Record {
   uint64_t type : 16;
 };
 
-/// From the trigger unit, in answer to a command and after new triggers.
+/// From the trigger unit, in answer to a command and after new triggers. If the records do not fit
+/// into an answer, continuations follow it, which have a `serial` of 0 and the next records.
 struct Status {
   uint64_t fencing_token = 0;  ///< The highest that it has seen.
   uint64_t serial = 0;         ///< Of the last command that it has executed.
@@ -47,7 +48,7 @@ struct Status {
   int64_t luminosity_block_ns = 0;
   uint64_t next_event = 0;
   uint64_t vetoed_count = 0;
-  uint64_t first_record = 0;  ///< The event of `records[0]`, the oldest record that it has.
+  uint64_t first_record = 0;  ///< The event of `records[0]`. Except in a continuation, the oldest.
   uint64_t record_count = 0;  ///< The datagram ends after these records.
   std::array<Record, 1024> records;
 

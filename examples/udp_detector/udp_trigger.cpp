@@ -12,6 +12,7 @@
 namespace udp_detector {
 namespace {
 
+constexpr int kReceiveBufferSize = 512 << 10;  // Holds a status and its continuations.
 constexpr int kMaxUnansweredPings = 3;
 constexpr int kFirstPingTimeoutMs = 500;
 
@@ -40,6 +41,7 @@ class UdpTrigger {
  public:
   explicit UdpTrigger(const talvik_trigger_context& context)
       : detector_(read_detector_address(context.parameters)) {
+    socket_.resize_receive_buffer(kReceiveBufferSize);
     send_ping();
     pollfd descriptor{socket_.get_descriptor(), POLLIN};
     poll(&descriptor, 1, kFirstPingTimeoutMs);
@@ -141,7 +143,8 @@ class UdpTrigger {
   // corrupt.
   void take_records(const Status& status) {
     const bool is_reordered = status.clock_ns < std::exchange(previous_clock_ns_, status.clock_ns);
-    if (is_reordered) return;
+    const bool follows_loss = status.serial == 0 && status.first_record > command_.next_record;
+    if (is_reordered || follows_loss) return;
     const uint64_t end_record = status.first_record + status.record_count;
     if (status.record_count > 0)
       command_.next_record = std::min(command_.next_record, status.next_event);

@@ -15,6 +15,7 @@ namespace udp_detector {
 namespace {
 
 constexpr timespec kTriggerPollInterval{0, 400'000};
+constexpr size_t kMaxBurstRecordCount = 16384;
 constexpr int64_t kLogFlushIntervalNs = 100'000'000;
 
 struct Options {
@@ -62,12 +63,16 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
 [[noreturn]] void run_trigger_unit(TriggerUnit& unit, const UdpSocket& socket,
                                    std::deque<FrontEnd>& front_ends,
                                    std::optional<ReadingFault> fault, std::ostream& log) {
-  Status status{};
-  const auto send_status = [&](const sockaddr_in& peer) -> const Status& {
-    status = unit.get_status();
+  // Returns the unit's fencing token.
+  const auto send_status = [&](const sockaddr_in& peer, size_t max_record_count = 0) {
+    Status status = unit.get_status(0);
     if (fault) fault->corrupt_status(status);
-    socket.send_datagram(peer, &status, status.get_size());
-    return status;
+    for (size_t count = status.record_count;; count += status.record_count) {
+      socket.send_datagram(peer, &status, status.get_size());
+      if (status.record_count < status.records.size() || count >= max_record_count) break;
+      status = unit.get_status(count);
+    }
+    return status.fencing_token;
   };
   sockaddr_in controller{};
   for (int64_t flush_time_ns = 0;;) {
@@ -80,8 +85,11 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
     while (const size_t size = socket.receive_datagram(peer, &command, sizeof command)) {
       LinkRequest request;
       if (size == sizeof command) {
+        const uint64_t first_record = unit.get_first_record();
         unit.execute_command(command);
-        if (send_status(peer).fencing_token == command.fencing_token) controller = peer;
+        // Repeated acknowledgements would each start the same burst.
+        const size_t max_count = unit.get_first_record() > first_record ? kMaxBurstRecordCount : 0;
+        if (send_status(peer, max_count) == command.fencing_token) controller = peer;
       } else if (size == sizeof request) {
         std::memcpy(static_cast<void*>(&request), &command, size);
         if (request.source < front_ends.size())

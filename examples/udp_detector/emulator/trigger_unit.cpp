@@ -59,10 +59,14 @@ void TriggerUnit::execute_command(const Command& command) {
   }
 }
 
-const Status& TriggerUnit::get_status() {
-  status_.record_count = std::min(records_.size(), status_.records.size());
-  std::copy_n(records_.begin(), status_.record_count, status_.records.begin());
-  return status_;
+Status TriggerUnit::get_status(size_t skipped_count) const {
+  Status status = status_;
+  if (skipped_count > 0) status.serial = 0;
+  status.first_record += skipped_count;
+  status.record_count = std::min(records_.size() - skipped_count, status.records.size());
+  std::copy_n(records_.begin() + static_cast<ptrdiff_t>(skipped_count), status.record_count,
+              status.records.begin());
+  return status;
 }
 
 void TriggerUnit::set_clock_step(int64_t time_ns, int64_t length_ns) {

@@ -18,7 +18,9 @@ class TriggerUnit {
   bool advance_time(int64_t now_ns);
   /// Executes `command` at the time of the last `advance_time`, unless it is outdated.
   void execute_command(const Command& command);
-  const Status& get_status();
+  /// The status has the records that follow the oldest `skipped_count`.
+  Status get_status(size_t skipped_count) const;
+  uint64_t get_first_record() const { return status_.first_record; }
   /// In each run, the clock steps forward by `length_ns` when it reaches `time_ns`.
   void set_clock_step(int64_t time_ns, int64_t length_ns);
   /// From `time_ns` of each run, an input of its own keeps the unit busy for `length_ns`.
