@@ -16,8 +16,9 @@ constexpr Duration kFaultTime = 200ms;
 constexpr size_t kFaultReadingCount = 8;
 // After STOP nothing need change, so an equal reading counts as a new one after this time.
 constexpr Duration kRepetitionTime = 250ms;
-// Exceeds the error of the run clock that the other nodes give to a restarted trigger.
 constexpr Duration kClockTolerance = 200ms;
+// A restarted trigger has only the other nodes' run clock, which lags if they were paused.
+constexpr Duration kFirstReadingClockTolerance = 10s;
 constexpr Duration kMaxClockStep = 2h;
 constexpr Duration kOverrunHoldTime = 1s;
 // Of events that lie beyond the limit and the readouts' buffers, and have no record.
@@ -121,6 +122,10 @@ std::optional<Duration> ReadingChecker::get_expected_run_time(Time now) const {
   return *expected_run_time_ + interval + 2 * get_max_drift(interval);
 }
 
+Duration ReadingChecker::get_clock_tolerance() const {
+  return has_accepted_reading_ || is_limit_known_ ? kClockTolerance : kFirstReadingClockTolerance;
+}
+
 talvik_trigger_counters ReadingChecker::correct_counters(const talvik_trigger_counters& raw) const {
   talvik_trigger_counters counters = raw;
   counters.luminosity_block += offsets_.luminosity_block;
@@ -142,7 +147,7 @@ CounterDefect ReadingChecker::find_defect(size_t index) const {
   const talvik_trigger_counters counters = correct_counters(pending_[index].counters);
   const std::optional<Duration> expected = get_expected_run_time(pending_[index + 1].time);
   if (expected && counters.time_ns > accepted_.time_ns &&
-      Duration(counters.time_ns) > *expected + kClockTolerance) {
+      Duration(counters.time_ns) > *expected + get_clock_tolerance()) {
     const bool is_step = Duration(counters.time_ns) <= *expected + kMaxClockStep;
     return {
         is_step ? CounterDefect::kClockStep : CounterDefect::kTime,
@@ -320,13 +325,14 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
     const Reading& latest = pending_[find_defect(index) ? 0 : index];
     expect_run_time(Duration(correct_counters(latest.counters).time_ns), latest.time);
   }
-  const Duration expected = *get_expected_run_time(reading.time);
-  if (clock > std::max(expected, time) + kClockTolerance) {
+  if (clock > std::max(*get_expected_run_time(reading.time), time) + get_clock_tolerance()) {
     errors_.add_error(
         fmt::format("clock_ns={} is ahead of the time that has passed", clock.count()), now);
     clock = time;
   }
   counters.clock_ns = std::max(clock, 0ns).count();
+  expect_run_time(clock, reading.time);
+  const Duration expected = *get_expected_run_time(reading.time);
   // The expectation follows the clock only as fast as two clocks can drift apart.
   const Duration drift = 4 * get_max_drift(std::chrono::abs(reading.time - expectation_time_));
   expected_run_time_ = std::clamp(clock, expected - drift, expected);

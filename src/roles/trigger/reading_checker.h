@@ -51,6 +51,7 @@ class ReadingChecker {
 
  private:
   std::optional<Duration> get_expected_run_time(Time now) const;
+  Duration get_clock_tolerance() const;
   talvik_trigger_counters correct_counters(const talvik_trigger_counters& raw) const;
   CounterDefect find_defect(size_t index) const;
   CounterDefect find_jump(size_t index) const;
