@@ -122,6 +122,9 @@ std::string format_status_text(const std::string& document) {
     if (alarm != status.at("diagnosis")) text += format_finding(alarm);
   }
   if (status.at("run") != 0) text += format_run_rows(status);
+  if (const json credit = status.at("trigger").value("credit", json()); !credit.is_null()) {
+    text += format_row("credit", credit.dump() + " more events may fire");
+  }
   if (!status.at("recent").is_null()) text += format_recent_rows(status.at("recent"));
   const json& counts = status.at("node_counts");
   const size_t manager = status.at("active_manager");
