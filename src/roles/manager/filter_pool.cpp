@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/assert.h"
-#include "base/random.h"
 
 namespace talvik {
 namespace {
@@ -11,6 +10,10 @@ namespace {
 constexpr Duration kIdleSilenceTimeout = 2 * kIdleStatusTimeout;
 // Bounds what a filter allocates for a small block, beside its fragments.
 constexpr int64_t kBlockMemoryOverhead = 16 << 10;
+
+// Neighbouring indices share machines and racks. Multiples of the golden ratio order the indices so
+// that the first few, however many, are evenly spaced.
+uint32_t get_spread_position(uint16_t index) { return index * 2'654'435'769U; }
 
 }  // namespace
 
@@ -51,6 +54,9 @@ void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
     filter.costs->add_selections(report.times);
   }
   if (report.build) {
+    if (report.events.count > 1)
+      filter.build_excess_seconds.add_sample(
+          to_seconds(report.build->total - get_farm_costs().get_build_time()));
     model_.add_build(*report.build, report.events.count, get_costs(index), report_age, now);
   }
   model_.add_selections(report.times);
@@ -138,10 +144,9 @@ double FilterPool::get_work_seconds(uint16_t index) const {
          get_costs(index).get_event_cost(std::max(filter.status.slot_count, 1U));
 }
 
-// The time that an event takes if nothing is ahead of it.
+// The time that an event takes if nothing is ahead of it, less the farm's mean build time.
 double FilterPool::get_service_seconds(uint16_t index) const {
-  const CostModel& costs = get_costs(index);
-  return costs.get_selection_mean() + to_seconds(costs.get_build_time());
+  return get_costs(index).get_selection_mean() + filters_[index].build_excess_seconds.get_value();
 }
 
 double FilterPool::estimate_free_slots(uint16_t index, Time now) const {
@@ -157,20 +162,24 @@ void FilterPool::update_rankings() {
   for (const uint16_t index : modified_filters_) {
     const Filter& filter = filters_[index];
     Ranking& ranking = rankings_[index];
-    if (ranking.rank) (ranking.is_busy ? busy_ranks_ : idle_ranks_).erase(*ranking.rank);
+    if (ranking.rank) ranks_[ranking.group].erase(*ranking.rank);
     usable_slot_count_ -= ranking.usable_slot_count;
     heard_filter_count_ -= ranking.is_heard ? 1 : 0;
-    ranking = {.is_busy = filter.load.block_count > 0,
+    ranking = {.group = filter.load.block_count > 0 ? kBusy
+                        : filter.costs              ? kIdle
+                                                    : kUnused,
                .is_heard = filter.connected && !filter.is_silent};
     heard_filter_count_ += ranking.is_heard ? 1 : 0;
     if (!filter.connected || filter.exclusions.any()) continue;
     usable_slot_count_ += ranking.usable_slot_count = filter.status.slot_count;
     if (!has_credit(index)) continue;
     const double start_seconds =
-        ranking.is_busy ? to_seconds(filter.load_time.time_since_epoch()) + get_work_seconds(index)
-                        : 0;
-    ranking.rank = {start_seconds + get_service_seconds(index), combine_seeds(0, index), index};
-    (ranking.is_busy ? busy_ranks_ : idle_ranks_).insert(*ranking.rank);
+        ranking.group == kBusy
+            ? to_seconds(filter.load_time.time_since_epoch()) + get_work_seconds(index)
+            : 0;
+    ranking.rank = {ranking.group == kUnused ? 0 : start_seconds + get_service_seconds(index),
+                    get_spread_position(index), index};
+    ranks_[ranking.group].insert(*ranking.rank);
   }
   modified_filters_.clear();
 }
@@ -190,15 +199,22 @@ std::optional<FilterPool::Rank> FilterPool::find_best(const std::set<Rank>& rank
 
 std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoided, Time now) {
   update_rankings();
-  const std::optional<Rank> idle = find_best(idle_ranks_, avoided, now);
-  const std::optional<Rank> busy = find_best(busy_ranks_, avoided, now);
-  if (!busy) return idle ? std::optional(std::get<uint16_t>(*idle)) : std::nullopt;
-  const auto [end_seconds, hash, index] = *busy;
-  // The end of its work is an estimate, whereas the idle filter has reported its own.
-  const double busy_seconds =
-      std::max(end_seconds - to_seconds(now.time_since_epoch()), get_service_seconds(index)) +
-      get_costs(index).get_selection_deviation();
-  return idle && std::get<double>(*idle) <= busy_seconds ? std::get<uint16_t>(*idle) : index;
+  std::optional<std::pair<double, uint16_t>> best;
+  for (const Group group : {kIdle, kUnused, kBusy}) {
+    const std::optional<Rank> rank = find_best(ranks_[group], avoided, now);
+    if (!rank) continue;
+    const auto [end_seconds, position, index] = *rank;
+    double seconds = get_service_seconds(index);
+    // A filter's first build meets cold memory and connections.
+    if (group == kUnused) seconds += to_seconds(get_farm_costs().get_build_time()) / 2;
+    if (group == kBusy) {
+      // The end of its work is an estimate, whereas an idle filter has reported its own.
+      seconds = std::max(seconds, end_seconds - to_seconds(now.time_since_epoch())) +
+                get_costs(index).get_selection_deviation();
+    }
+    if (!best || seconds < best->first) best = {seconds, index};
+  }
+  return best ? std::optional(best->second) : std::nullopt;
 }
 
 }  // namespace talvik

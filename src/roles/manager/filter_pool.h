@@ -37,6 +37,8 @@ class FilterPool {
     Time contact_time;               ///< Of its last report, or of the end of its idle time.
     Duration report_interval{};      ///< The longest that it may be using.
     Time report_send_time;
+    /// By how much its last few builds outlasted those that other filters made at the time.
+    MovingAverage build_excess_seconds{4};
     Duration sent_report_interval{};
     Time assignment_time;    ///< Of its latest block.
     Time load_time;          ///< It has been working on `load` since about then.
@@ -90,12 +92,13 @@ class FilterPool {
 
  private:
   // When it would finish a new block: for an idle filter a time span, and for a busy one a time on
-  // the manager's clock. Then a hash, which spreads the first blocks over the racks; then the
-  // index.
+  // the manager's clock. Then its position in an order that spreads over machines and racks; then
+  // the index.
   using Rank = std::tuple<double, uint32_t, uint16_t>;
+  enum Group : uint8_t { kUnused, kIdle, kBusy, kGroupCount };
   struct Ranking {
     std::optional<Rank> rank;
-    bool is_busy = false;
+    Group group = kUnused;
     bool is_heard = false;
     bool is_modified = false;  // The other members are out of date.
     uint32_t usable_slot_count = 0;
@@ -114,8 +117,7 @@ class FilterPool {
   int64_t busy_filter_count_ = 0;
   int64_t usable_slot_count_ = 0;
   size_t heard_filter_count_ = 0;
-  std::set<Rank> idle_ranks_;
-  std::set<Rank> busy_ranks_;
+  std::array<std::set<Rank>, kGroupCount> ranks_;
   std::vector<Ranking> rankings_;  // By filter.
   std::vector<uint16_t> modified_filters_;
 };
