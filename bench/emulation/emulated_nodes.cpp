@@ -38,6 +38,7 @@ class EmulatedNode : public Node {
   void handle_disconnect(NodeId peer, Time /*now*/) override { manager_.handle_disconnect(peer); }
 
   bool handle_message(const Frame& frame, Time now) override {
+    if (manager_.handle_witness_request(frame)) return true;
     return dispatch_message<ManagerStatus>(frame, [&](const ManagerStatus& status) {
       const ManagerFollower::Result result = manager_.handle_status(frame.peer, status, now);
       if (result != ManagerFollower::kStale) {

@@ -9,7 +9,7 @@ namespace talvik {
 
 /// Active manager to every other node, on connection, on each change of state and periodically.
 /// Its run state, outcomes and source states are committed. A node follows the sender with the
-/// highest epoch. With epoch 0, it is a standby's request for a Witness.
+/// highest epoch.
 struct ManagerStatus {
   static constexpr MessageType kType = MessageType::kManagerStatus;
   uint64_t epoch = 0;
@@ -42,6 +42,12 @@ struct Witness {
   static constexpr MessageType kType = MessageType::kWitness;
   LedgerPosition position;
   TALVIK_FIELDS(position)
+};
+
+/// Standby to every node that is no manager, during a census. The node answers with a Witness.
+struct WitnessRequest {
+  static constexpr MessageType kType = MessageType::kWitnessRequest;
+  TALVIK_FIELDS()
 };
 
 /// Active manager to the standbys, while it hears under half of the other nodes.

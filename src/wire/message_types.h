@@ -36,12 +36,14 @@ enum class MessageType : uint16_t {
   kReportEnd,
   kCensusRequest,
   kCensusResult,
+  kWitnessRequest,
   kSampleRequest = 70,
   kEventSample,
   kPullProbe = 80,
   kPullEcho,
-  kDatagramOffer,  // This and the next are the transport's.
+  kDatagramOffer,  // This and the next two are the transport's.
   kPathTest,
+  kKeepalive,
   kFirstStoragePeerMessage = 100,
 };
 

@@ -70,15 +70,16 @@ std::string describe_body(const Message& message) {
 std::string describe_message(const Message& message) {
   return fmt::format(
       "{} > {} {}", format_node_id(message.sender), format_node_id(message.receiver),
-      describe_body<
-          ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus, TriggerRecords,
-          RunSummaryRequest, RunSummaryResponse, ReadoutStatus, FragmentRequest, FragmentResponse,
-          PullProbe, PullEcho, FilterStatus, Assignment, Cancellation, OutcomeReport,
-          ProgressReport, ReportEnd, CensusRequest, CensusResult, HeldBlock, SelectionRequest,
-          SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement, BlockReturn,
-          BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn, BatchWriteResult,
-          StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest, LedgerFileResponse,
-          FetchRequest, FetchResponse, CopyRequest, CopyResponse>(message));
+      describe_body<ManagerStatus, Witness, TriggerBatch, TriggerCredit, TriggerStatus,
+                    TriggerRecords, RunSummaryRequest, RunSummaryResponse, ReadoutStatus,
+                    FragmentRequest, FragmentResponse, PullProbe, PullEcho, FilterStatus,
+                    Assignment, Cancellation, OutcomeReport, ProgressReport, ReportEnd,
+                    CensusRequest, WitnessRequest, CensusResult, HeldBlock, SelectionRequest,
+                    SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement,
+                    BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
+                    BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
+                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
+                    CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

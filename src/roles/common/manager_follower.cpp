@@ -10,12 +10,12 @@ void ManagerFollower::handle_disconnect(NodeId peer) {
   if (peer == manager_) connected_ = false;
 }
 
+bool ManagerFollower::handle_witness_request(const Frame& frame) {
+  return dispatch_message<WitnessRequest>(frame, [&](const auto&) { handle_connect(frame.peer); });
+}
+
 ManagerFollower::Result ManagerFollower::handle_status(NodeId peer, const ManagerStatus& status,
                                                        Time now) {
-  if (status.epoch == 0) {
-    handle_connect(peer);
-    return kStale;
-  }
   if (peer.role != Role::kManager || status.epoch < status_.epoch ||
       status.position.sequence < status_.position.sequence) {
     return kStale;

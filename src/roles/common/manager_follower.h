@@ -12,6 +12,8 @@ class ManagerFollower {
   /// Sends the Witness message if `peer` is a manager.
   void handle_connect(NodeId peer);
   void handle_disconnect(NodeId peer);
+  /// Answers `frame` and returns true if it is a WitnessRequest.
+  bool handle_witness_request(const Frame& frame);
 
   enum Result : uint8_t {
     kStale,      ///< From a replaced manager; ignored.

@@ -49,7 +49,7 @@ bool Filter::handle_message(const Frame& frame, Time now) {
                                       }) ||
          dispatch_message<ManagerStatus>(
              frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); }) ||
-         menus_.handle_message(frame) ||
+         menus_.handle_message(frame) || manager_.handle_witness_request(frame) ||
          dispatch_message<Cancellation>(frame, [&](const Cancellation& cancellation) {
            if (!is_current(cancellation.epoch, cancellation.run)) return;
            for (const std::shared_ptr<Attempt>& attempt : attempts_) {

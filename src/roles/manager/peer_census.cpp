@@ -35,10 +35,9 @@ bool PeerCensus::handle_message(const Frame& frame, Time now) {
 
 void PeerCensus::poll_peers() {
   witnesses_.clear();
-  const Bytes body = encode(ManagerStatus{.trigger = TriggerControl{}});
   for (const Role role : kPeerRoles) {
     for (NodeId id{role}; id.index < settings_.get_node_count(role); ++id.index) {
-      transport_.send_frame(id, ManagerStatus::kType, body, {});
+      transport_.send(id, WitnessRequest{});
     }
   }
 }

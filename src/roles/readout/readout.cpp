@@ -56,6 +56,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
         return times.has_value();
       });
     default:
+      if (manager_.handle_witness_request(frame)) return true;
       return dispatch_message<ManagerStatus>(
           frame, [&](const auto& status) { handle_manager_status(frame.peer, status, now); });
   }

@@ -74,7 +74,7 @@ class StorageNode final : public Node {
   bool handle_message(const Frame& frame, Time now) override {
     switch (frame.peer.role) {
       case Role::kManager:
-        return route<ManagerStatus, LedgerEntries>(frame, now);
+        return route<ManagerStatus, WitnessRequest, LedgerEntries>(frame, now);
       case Role::kFilter:
         return frame.payload_size > 0 ? route<BatchWrite>(frame, now)
                                       : route<WriteCreditRequest, WriteCreditReturn>(frame, now);
@@ -113,6 +113,11 @@ class StorageNode final : public Node {
 
   bool is_writable() const {
     return archive_.is_healthy() && staging_.is_loaded() && writer_.is_writable();
+  }
+
+  bool handle(NodeId peer, const WitnessRequest& /*request*/, Time now) {
+    handle_connect(peer, now);
+    return true;
   }
 
   void send_witnesses() {

@@ -49,6 +49,7 @@ void Trigger::handle_disconnect(NodeId peer, Time /*now*/) {
 
 bool Trigger::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kManager) {
+    if (manager_.handle_witness_request(frame)) return true;
     return dispatch_message<ManagerStatus>(frame, [&](const ManagerStatus& status) {
       if (status.trigger) handle_manager_status(frame.peer, status, now);
       return status.trigger.has_value();
