@@ -66,6 +66,17 @@ def list_good_blocks(cluster, path, *options):
     return [block for first, last in ranges for block in range(first, last + 1)]
 
 
+def change_prescale(cluster, prescale):
+    """Returns the first luminosity block that has `prescale`."""
+    output = cluster.control("prescale", f"{PATH}={prescale}").stdout
+    return int(re.search(r"luminosity block (\d+)", output)[1])
+
+
+def wait_for_good_blocks(cluster, first_block):
+    wait_until(lambda: sum(block >= first_block
+                           for block in list_good_blocks(cluster, cluster.data_directory)) >= 3)
+
+
 def read_logged_blocks(detector, blocks):
     """Returns the triggers and the live time in nanoseconds of each of `blocks`, from the log."""
     rows = np.loadtxt(detector.log_path, dtype=LOG_ROW, delimiter=",", skiprows=1)
@@ -96,15 +107,14 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
                                                               tmp_path):
     start_run(cluster, detector.start("--corrupt-reading", "triggers", 24, 0.7, rate_hz=1000))
     cluster.wait_for_status(lambda status: find_alarm(status, "trigger_reading_discarded"))
+    wait_for_good_blocks(cluster, 0)
     for prescale in (2, 5):
-        wait_for_blocks(cluster, 3)
-        cluster.control("prescale", f"{PATH}={prescale}")
-    wait_for_blocks(cluster, 3)
+        wait_for_good_blocks(cluster, change_prescale(cluster, prescale))
     fail_selection(cluster, switches)
     wait_for_blocks(cluster, 2)
-    cluster.control("prescale", f"{PATH}=1.5")
+    last_block = change_prescale(cluster, 1.5)
     replace_trigger_disk(cluster)
-    wait_for_blocks(cluster, 4)
+    wait_for_good_blocks(cluster, last_block)
     stop_run(cluster)
 
     volumes = [tmp_path / "first", tmp_path / "second"]
@@ -185,9 +195,9 @@ def test_keep_boundaries_of_undecided_blocks_after_loss_of_trigger_disk(
 def test_report_block_with_selection_errors_as_bad_everywhere(cluster, switches, tmp_path):
     start_run(cluster)
     wait_for_blocks(cluster, 1)
-    cluster.control("prescale", f"{PATH}=2.5")
+    first_block = change_prescale(cluster, 2.5)
     fail_selection(cluster, switches)
-    wait_for_blocks(cluster, 3)
+    wait_for_good_blocks(cluster, first_block)
     stop_run(cluster)
     destination = tmp_path / "tier-0"
     cluster.call("transfer", destination, "--config", cluster.config_path, "--run", 1)
