@@ -12,6 +12,8 @@ constexpr int kBuildTimeoutFactor = 4;
 // Bounds that multiple for a filter that is cut off from a readout. The usual time may include a
 // wait for `source_timeout`, and such a filter completes no build that would correct it.
 constexpr Duration kMaxBlockedExtraTime = 3s;
+// A saturated link drops reports, also several times in a row.
+constexpr Duration kRetransmissionDelay = 1s;
 constexpr int kMaxBackoffExponent = 4;
 
 }  // namespace
@@ -26,7 +28,9 @@ void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
   }
   hedge_budget_.add_time(interval);
   filters_.get_model().set_message_cost(transport_.get_message_cost(),
-                                        filters_.get_busy_filter_count());
+                                        filters_.get_busy_filter_count(),
+                                        clock_.get_event_age(next_event_, now));
+  if (filters_.get_model().is_manager_link_saturated()) receive_delay += kRetransmissionDelay;
   std::vector<uint16_t> due_filters;
   for (; !check_queue_.empty() && check_queue_.top().first <= now; check_queue_.pop()) {
     const auto [time, filter] = check_queue_.top();
@@ -114,7 +118,10 @@ bool Scheduler::is_storage_stalled(uint16_t filter, const Attempt& attempt,
   if (!peer || std::ranges::count(attempt.stages, EventStage::kStoring) == 0) return false;
   // The status names one node, so a readout may hide a storage node.
   const Time progress_time = is_responsive(*peer) ? state.report_send_time : stored_start_time_;
-  return (progress_time - attempt.start_time) / get_backoff(attempt) >
+  // While batches are being stored, this one may only be waiting for its turn.
+  const Duration queue_time =
+      kBuildTimeoutFactor * filters_.get_model().get_storage_time(state.contact_time);
+  return (progress_time - attempt.start_time - queue_time) / get_backoff(attempt) >
          (peer->role == Role::kStorage ? config_.hedge_timeout : config_.latency_limit);
 }
 

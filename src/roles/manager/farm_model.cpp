@@ -13,7 +13,10 @@ constexpr double kRateWindowMs = 250;
 constexpr double kTailFactor = 3;
 // Of the latency limit. A selection that leaves no time still gets blocks.
 constexpr double kMinBudgetShare = 0.04;
-// A transfer justifies blocks of at most this multiple of its own size.
+// Likewise. A longer round trip to the filters is a queue at the manager.
+constexpr double kMaxRoundTripShare = 0.1;
+// A transfer justifies blocks of this multiple of its own size, or more if their time fits the
+// budget even when it grows in proportion.
 constexpr double kMaxExtrapolation = 3;
 // With fewer transfers, all of a filter's own may have met contention, so the farm's count.
 constexpr uint64_t kMinOwnTransfers = 3;
@@ -22,6 +25,9 @@ constexpr uint64_t kBlocksPerProbe = 128;
 constexpr double kCreditMargin = 2;
 // The farm may always have this many requests outstanding, also before any measurement.
 constexpr int64_t kMinFarmRequests = 8192;
+// The queue at a saturated readout, as a share of the latency limit.
+constexpr double kReadoutQueueShare = 0.5;
+constexpr int64_t kMinQueuedBlocks = 4;
 // The shares of one core that the manager spends on the two messages of each block, and on all
 // further reports.
 constexpr double kBlockMessageLoad = 0.25;
@@ -36,6 +42,7 @@ FarmModel::FarmModel(Duration latency_limit)
     : limit_seconds_(to_seconds(latency_limit)),
       event_rate_(kRateWindowMs),
       peak_event_interval_(kCostDoublingTime / 10),
+      readout_window_(kSampleWindow),
       unqueued_report_seconds_(kSampleWindow),
       storage_seconds_(kSampleWindow),
       commit_seconds_(kSampleWindow),
@@ -76,6 +83,25 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
   if (report_age) unqueued_report_seconds_.add_sample(to_seconds(*report_age) - queue_seconds);
 }
 
+// The events that were ahead of a build are scaled to the number that would give the target queue.
+void FarmModel::update_readout_window(const BuildTimes& times, int64_t unbuilt_count) {
+  const double seconds = to_seconds(times.total);
+  const double own_seconds =
+      get_transfer_cost(mean_costs_).get_seconds(static_cast<double>(times.byte_count));
+  const double gain = (own_seconds + kReadoutQueueShare * limit_seconds_) / std::max(seconds, 1e-6);
+  readout_window_.add_sample(static_cast<double>(unbuilt_count) * std::min(gain, kCreditMargin));
+}
+
+void FarmModel::add_storage_time(Duration time, Time now) {
+  storage_seconds_.add_sample(to_seconds(time));
+  storage_sample_time_ = now;
+}
+
+Duration FarmModel::get_storage_time(Time now) const {
+  const bool is_recent = to_seconds(now - storage_sample_time_) < limit_seconds_;
+  return is_recent ? from_seconds(storage_seconds_.get_value()) : 0ns;
+}
+
 double FarmModel::subtract_common_queue(const BuildTimes& times) const {
   const double seconds = to_seconds(times.transfer);
   const TransferCost farm_cost = get_transfer_cost(mean_costs_);
@@ -97,11 +123,18 @@ void FarmModel::add_round_trip(Duration time) {
 }
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
-void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count) {
+// Events that wait longer than the limit for the manager or for the log gain nothing from early
+// reports.
+void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count,
+                                 Duration backlog_age) {
   message_seconds_ = to_seconds(message_cost);
+  const double backlog_seconds =
+      saturation_ == BusyCause::kManagerCpu ? to_seconds(backlog_age) : 0;
   const double seconds =
-      std::max(static_cast<double>(busy_filter_count) * message_seconds_ / kExtraReportLoad,
-               round_trip_seconds_.get_value());
+      std::max({static_cast<double>(busy_filter_count) * message_seconds_ / kExtraReportLoad,
+                round_trip_seconds_.get_value(),
+                backlog_seconds + commit_seconds_.get_value() - limit_seconds_,
+                is_manager_link_saturated() ? limit_seconds_ : 0});
   report_interval_ = std::max(from_seconds(std::min(seconds, limit_seconds_)), kMinReportInterval);
 }
 
@@ -120,14 +153,17 @@ TransferCost FarmModel::get_transfer_cost(const CostModel& costs) const {
              : mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
 }
 
-// Larger blocks shorten the queue of requests, so the time in that queue adds to the budget.
+// Larger blocks shorten the queues of requests and of reports, so the time in those queues adds to
+// the budget.
 Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double tail_seconds =
       costs.get_selection_mean() + kTailFactor * costs.get_selection_deviation();
   const double spare_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
+  const double report_queue_seconds =
+      std::max(round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
   return from_seconds(std::max(spare_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor * request_queue_seconds_.get_value());
+                      kTailFactor * (request_queue_seconds_.get_value() + report_queue_seconds));
 }
 
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
@@ -150,12 +186,14 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // next filter wait longer for its own, and so frees more. An event beyond all slots waits for
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
+  const double max_growth =
+      std::max(kMaxExtrapolation, to_seconds(budget) / kTailFactor /
+                                      std::max(cost.get_seconds(cost.measured_bytes), 1e-6));
+  const double max_bytes =
+      std::max(max_growth * cost.measured_bytes,
+               kMaxExtrapolation * get_transfer_cost(mean_costs_).measured_bytes);
   const double size = std::min(
-      {1 + to_seconds(budget) / transfer_seconds,
-       std::max(kMaxExtrapolation *
-                    std::max(cost.measured_bytes, get_transfer_cost(mean_costs_).measured_bytes) /
-                    bytes,
-                2.0),
+      {1 + to_seconds(budget) / transfer_seconds, std::max(max_bytes / bytes, 2.0),
        fit_block(std::max({free_slot_count, slot_count / 2.0, 1.0}), deviation / slot_count),
        fit_block(slot_count,
                  std::max(costs.get_selection_mean() - deviation - slot_seconds, 0.0))});
@@ -189,10 +227,16 @@ bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const 
 // The limit on blocks is a slow start: the first ones are too small to be efficient.
 bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
                                  size_t source_count) const {
+  if ((saturation_ == BusyCause::kReadoutCpu || saturation_ == BusyCause::kReadoutLink) &&
+      block_count >= kMinQueuedBlocks &&
+      static_cast<double>(event_count) >= readout_window_.get_value()) {
+    return false;
+  }
   const int64_t min_block_count =
       1 + kMinFarmRequests / std::max<int64_t>(static_cast<int64_t>(source_count), 1);
-  const double window_seconds = limit_seconds_ / 2 + std::max(unqueued_report_seconds_.get_value(),
-                                                              to_seconds(report_interval_));
+  const double window_seconds =
+      kReadoutQueueShare * limit_seconds_ +
+      std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
   return block_count < min_block_count ||
          (block_count < min_block_count + build_count_ &&
           static_cast<double>(event_count) * peak_event_interval_.get_value() < window_seconds);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/recent_median.h"
+#include "format/busy_cause.h"
 #include "roles/manager/cost_model.h"
 
 namespace talvik {
@@ -18,14 +19,19 @@ class FarmModel {
   /// `costs` are the filter's. The report arrived `report_age` after the assignment, if known.
   void add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
                  std::optional<Duration> report_age, Time now);
+  /// The farm had `unbuilt_count` unbuilt events just after the assignment of this build.
+  void update_readout_window(const BuildTimes& times, int64_t unbuilt_count);
+  void set_saturation(BusyCause::Reason saturation) { saturation_ = saturation; }
+  bool is_manager_link_saturated() const { return saturation_ == BusyCause::kManagerLink; }
   void add_selections(const SelectionTimes& times) { mean_costs_.add_selections(times); }
-  void add_storage_time(Duration time) { storage_seconds_.add_sample(to_seconds(time)); }
+  void add_storage_time(Duration time, Time now);
   /// `seconds` passed between the arrival of reports and their commit.
   void add_commit_time(double seconds, Time now);
   /// Of an assignment and a report, with their queues, and without the filter's work.
   void add_round_trip(Duration time);
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
-  void set_message_cost(Duration message_cost, int64_t busy_filter_count);
+  /// The next unassigned event has waited for `backlog_age`.
+  void set_message_cost(Duration message_cost, int64_t busy_filter_count, Duration backlog_age);
 
   /// Returns the transfer time without the queue that single events are meeting too, so that a
   /// saturated readout makes no filter look slow.
@@ -34,6 +40,8 @@ class FarmModel {
   /// Of all filters together.
   const CostModel& get_mean_costs() const { return mean_costs_; }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
+  /// The usual time to store a batch, or 0 if none was stored shortly before `now`.
+  Duration get_storage_time(Time now) const;
   /// The least time between two reports of a filter, apart from one for each block.
   Duration get_report_interval() const { return report_interval_; }
   /// How long after its assignment a block may hold back a verdict.
@@ -70,10 +78,13 @@ class FarmModel {
   std::array<double, 2> probe_seconds_{};  // Of the last two single events.
   uint64_t block_count_ = 0;
   int64_t build_count_ = 0;
+  BusyCause::Reason saturation_ = BusyCause::kUnknown;
+  MovingAverage readout_window_;  // The unbuilt events that a saturated readout allows.
   RecentMedian request_queue_seconds_;
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
 
   MovingAverage storage_seconds_;
+  Time storage_sample_time_;
   MovingAverage commit_seconds_;
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.

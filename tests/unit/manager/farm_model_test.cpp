@@ -94,13 +94,13 @@ TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
   set_event_rate(100'000);
-  model.set_message_cost(1us, 1500);
+  model.set_message_cost(1us, 1500, 0ns);
   EXPECT_LT(compute_block_size(0), kSlotCount);
   EXPECT_LT(model.get_report_interval(), 20ms);
-  model.set_message_cost(12us, 1500);
+  model.set_message_cost(12us, 1500, 0ns);
   EXPECT_EQ(compute_block_size(0), kSlotCount);
   EXPECT_GT(model.get_report_interval(), 150ms);
-  model.set_message_cost(100us, 1500);
+  model.set_message_cost(100us, 1500, 0ns);
   EXPECT_GT(compute_block_size(0), 20);
 }
 
