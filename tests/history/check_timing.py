@@ -96,7 +96,8 @@ def get_allowed_start_time(history, run, commit_time, delay):
         return 0
     claim_times = [get_commit_deadline(history, claim["sequence"]) - commit_time
                    for claim in run.reservations[:1]]
-    fault_ends = list_fault_ends(nodes, {fault["action"] for fault in history.faults}, SLACK_S)
+    actions = {fault["action"] for fault in history.faults} - {"replace_disk"}  # That has no end.
+    fault_ends = list_fault_ends(nodes, actions, SLACK_S)
     return min(max([0, *claim_times, *fault_ends]), MAX_START_TIME_S)
 
 
