@@ -196,6 +196,14 @@ TEST_P(Regression, UndrainOnlyFilterAfterFailover) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
+TEST_P(Regression, CommitOutcomesBetweenQueuedCommands) {
+  start_cluster({"manager.commit_interval=50ms"});
+  for (int index = 0; index < 250; ++index) cluster->submit_command({Command::kUndrain, kFilter0});
+  wait_for_events(20);
+  EXPECT_TRUE(cluster->has_pending_commands());
+  finish_test();
+}
+
 TEST_P(Regression, DrainBacklogOfLongEventsDuringLastingFault) {
   start_cluster({"cluster.filters=1", "selection.slots=1", "trigger.rate=2kHz"},
                 {.max_selection_time = 40ms, .long_fraction = 0.01});

@@ -229,7 +229,7 @@ Time ActiveManager::advance(Time now) {
         {deadline, get_update_time(),
          scheduler_.assign_blocks(progress_.available_below, progress_.mean_event_bytes, now)});
   }
-  if (replica_.is_writable() && replica_.is_entry_due(now) &&
+  if (replica_.is_writable() && (replica_.is_entry_due(now) || commands_.has_pending_command()) &&
       now >= entry_check_time_ + kProgressInterval) {
     write_entry(now);
   }

@@ -35,6 +35,7 @@ void CommandQueue::submit(const Command& command, Callback callback) {
 
 bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records,
                                    Time now) {
+  if (std::exchange(yields_next_entry_, false)) return false;
   for (; !deferred_.empty(); deferred_.pop_back()) pending_.push_front(std::move(deferred_.back()));
   while (!pending_.empty()) {
     const Command& command = pending_.front().command;
@@ -68,7 +69,7 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
     }
     std::ranges::move(std::get<Records>(translation), std::back_inserter(records));
     if (command.kind == Command::kStart) records.emplace_back(create_run_checkpoint(ledger_));
-    is_first_in_flight_ = true;
+    is_first_in_flight_ = yields_next_entry_ = true;
     return true;
   }
   const auto get_kind = [](const Pending& pending) { return pending.command.kind; };

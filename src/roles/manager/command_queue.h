@@ -23,9 +23,12 @@ class CommandQueue {
 
   void submit(const Command& command, Callback callback);
   /// Adds the records of the next valid command, which must be the only ones in their entry that
-  /// decide events or change masks or the run state. Returns false if there is no command.
+  /// decide events or change masks or the run state. Returns false if there is no command, and once
+  /// after each that it has added, so that a queue of commands does not hold up outcomes.
   bool collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
   const UnmaskHandshake& get_unmask_handshake() const { return unmask_; }
+  /// True if a command waits for nothing but the log. It need not wait for `commit_interval`.
+  bool has_pending_command() const { return !pending_.empty(); }
   /// Confirms the command of the last collect_records call, if there was one.
   void handle_commit();
   /// Answers every command with CommandResult::kNotActive.
@@ -55,6 +58,7 @@ class CommandQueue {
   UnmaskHandshake unmask_{ledger_};
   std::deque<Pending> pending_;
   std::vector<Pending> deferred_;  // They wait for other nodes, and later commands pass them.
+  bool yields_next_entry_ = false;
   bool is_first_in_flight_ = false;
 };
 
