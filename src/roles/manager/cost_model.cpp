@@ -32,6 +32,8 @@ void CostModel::add_selections(const SelectionTimes& times) {
   if (times.event_count == 0) return;
   const double count = times.event_count;
   selection_seconds_.add_sample(std::max(to_seconds(times.busy) / count, 1e-9), count);
+  selection_count_ += times.event_count;
+  selection_margin_ = 1 + kFirstVerdictMargin / static_cast<double>(selection_count_);
   capped_seconds_.add_sample(times.capped_sum / count, count);
   capped_square_seconds_.add_sample(times.capped_square_sum / count, count);
 }

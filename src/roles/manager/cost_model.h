@@ -27,7 +27,8 @@ class CostModel {
   void add_selections(const SelectionTimes& times);
 
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }
-  double get_selection_mean() const { return selection_seconds_.get_value(); }
+  /// It errs upwards while there are few verdicts, because the first ones are the fastest.
+  double get_selection_mean() const { return selection_seconds_.get_value() * selection_margin_; }
   /// The standard deviation, of times that are capped at the latency limit.
   double get_selection_deviation() const;
   /// The time by which one more event delays the next: in the slots, or on the link.
@@ -41,9 +42,12 @@ class CostModel {
 
  private:
   static constexpr double kEventWindow = 512;
+  static constexpr double kFirstVerdictMargin = 4;
   static constexpr double kBuildWindow = 16;
 
   MovingAverage selection_seconds_{kEventWindow, to_seconds(kDefaultLatencyLimit) / 2};
+  uint64_t selection_count_ = 0;
+  double selection_margin_ = 1;
   MovingAverage capped_seconds_{kEventWindow};
   MovingAverage capped_square_seconds_{kEventWindow};
   MovingAverage build_seconds_{kBuildWindow};
