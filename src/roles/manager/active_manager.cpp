@@ -247,7 +247,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   // After a late check, the silence of the other nodes may be this process's own delay.
   if (interval > 3 * kCheckInterval) listening_time_ = now;
   if (const auto round_trip = receive_delay_.update_delay(interval - kCheckInterval, now)) {
-    scheduler_.get_filters().get_model().add_round_trip(*round_trip);
+    scheduler_.get_filters().get_model().add_round_trip(*round_trip, now);
   }
   // No other filter would do better with a node that the manager cannot hear either.
   const auto is_responsive = [&](NodeId node) {

@@ -118,8 +118,9 @@ void FarmModel::add_commit_time(double seconds, Time now) {
       now);
 }
 
-void FarmModel::add_round_trip(Duration time) {
+void FarmModel::add_round_trip(Duration time, Time now) {
   round_trip_seconds_.add_sample(std::min(to_seconds(time), limit_seconds_));
+  lasting_round_trip_seconds_.add_sample(round_trip_seconds_.get_value(), now);
 }
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
@@ -161,7 +162,7 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double spare_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
   const double report_queue_seconds =
-      std::max(round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
+      std::max(lasting_round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
   return from_seconds(std::max(spare_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
                       kTailFactor * (request_queue_seconds_.get_value() + report_queue_seconds));
 }

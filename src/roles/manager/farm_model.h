@@ -28,7 +28,7 @@ class FarmModel {
   /// `seconds` passed between the arrival of reports and their commit.
   void add_commit_time(double seconds, Time now);
   /// Of an assignment and a report, with their queues, and without the filter's work.
-  void add_round_trip(Duration time);
+  void add_round_trip(Duration time, Time now);
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
   /// The next unassigned event has waited for `backlog_age`.
   void set_message_cost(Duration message_cost, int64_t busy_filter_count, Duration backlog_age);
@@ -88,6 +88,7 @@ class FarmModel {
   MovingAverage commit_seconds_;
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
+  RecentMinimum lasting_round_trip_seconds_{100ms};  // It ignores the burst at the start of a run.
   double message_seconds_ = 0;
   Duration report_interval_;
 };
