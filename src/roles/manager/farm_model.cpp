@@ -28,6 +28,8 @@ constexpr int64_t kMinFarmRequests = 8192;
 // The queue at a saturated readout, as a share of the latency limit.
 constexpr double kReadoutQueueShare = 0.5;
 constexpr int64_t kMinQueuedBlocks = 4;
+// Without a saturated readout, slow builds may be due to the filters, and more of them may help.
+constexpr double kUnexplainedQueueShare = 2;
 // The shares of one core that the manager spends on the two messages of each block, and on all
 // further reports.
 constexpr double kBlockMessageLoad = 0.25;
@@ -188,7 +190,7 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
   const double max_growth =
-      std::max(kMaxExtrapolation, to_seconds(budget) / kTailFactor /
+      std::max(kMaxExtrapolation, std::min(to_seconds(budget), limit_seconds_) / kTailFactor /
                                       std::max(cost.get_seconds(cost.measured_bytes), 1e-6));
   const double max_bytes =
       std::max(max_growth * cost.measured_bytes,
@@ -224,7 +226,7 @@ bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const 
              kCreditMargin * idle_seconds;
 }
 
-// By Little's law, the window leaves a queue of about half the latency limit at saturated readouts.
+// By Little's law, a window in events bounds the time for which builds queue.
 // The limit on blocks is a slow start: the first ones are too small to be efficient.
 bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
                                  size_t source_count) const {
@@ -236,7 +238,7 @@ bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
   const int64_t min_block_count =
       1 + kMinFarmRequests / std::max<int64_t>(static_cast<int64_t>(source_count), 1);
   const double window_seconds =
-      kReadoutQueueShare * limit_seconds_ +
+      kUnexplainedQueueShare * limit_seconds_ +
       std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
   return block_count < min_block_count ||
          (block_count < min_block_count + build_count_ &&
