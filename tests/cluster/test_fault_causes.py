@@ -18,6 +18,7 @@ SWITCHED = {"selection.plugin": BINARY.parents[1] / "lib/talvik/tests/libswitche
             "selection.accept_fraction": None}
 SLOW_SELECTION = {"selection.slots": 1, "selection.extra_time": "10ms",
                   "selection.extra_time_mode": "sleep"}
+FAULT_SECONDS = 2
 # A loaded test machine really does stall healthy processes for a moment.
 MAX_HEALTHY_SHARE = 0.15
 LOAD_ALARMS = ("busy", "readout_lag")
@@ -35,7 +36,7 @@ class Row:
     emulator_options: Sequence | None = None  # If set, the trigger and the sources are hardware.
 
 
-def create_faults(action, *targets, length="2s", **keys):
+def create_faults(action, *targets, length=f"{FAULT_SECONDS}s", **keys):
     return [create_fault(action, target, at="2s", length=length, **keys) for target in targets]
 
 
@@ -101,6 +102,7 @@ ROWS = {
                           emulator_options=[]),
     "restarted_trigger": Row("trigger", "trigger:0", create_faults("restart", "trigger"),
                              alarm="trigger_unreachable"),
+    "isolated_trigger": Row(None, "trigger:0", create_faults("partition", "trigger")),
     "full_trigger_disk": Row("trigger_disk", "trigger:0", create_faults("full_disk", "trigger"),
                              alarm="trigger_disk_unwritable"),
     "paused_only_manager": Row("manager", "leader", create_faults("pause", "manager", length="4s")),
@@ -111,8 +113,11 @@ ROWS = {
                                  create_faults("pause", "manager:leader", length="8s"), REPLICATED),
     "isolated_active_manager": Row(
         None, "leader", create_faults("partition", "manager:leader", length="5s"), REPLICATED),
-    "control_power_loss": Row("manager", r"(manager|etcd):\d",
+    "restarted_managers": Row("manager", r"(manager|etcd):\d",
                               create_faults("restart", "manager", "etcd"), REPLICATED),
+    "control_power_loss": Row("trigger", r"(trigger|manager|etcd):\d",
+                              create_faults("restart", "trigger", "manager", "etcd"), REPLICATED,
+                              emulator_options=[]),
     "etcd_without_majority": Row("etcd", "etcd:[12]", create_faults("pause", "etcd:1-2"),
                                  {"cluster.etcd_members": 3}),
     "paused_readout": Row("readout", "readout:2", create_faults("pause", "readout:2")),
@@ -138,6 +143,8 @@ ROWS = {
     "too_few_slots": Row("slots", settings=SLOW_SELECTION, inject=overload_and_pause),
     "hanging_selection": Row("selection", "filter:[01]", settings=SWITCHED, inject=hang_selection),
     "paused_filter": Row(None, "filter:1", create_faults("pause", "filter:1")),
+    "filter_cut_from_readout": Row(None, "filter:1",
+                                   create_faults("partition", "filter:1", peers=["readout:2"])),
     "drained_filters": Row("filter", inject=drain_all_filters, alarm="no_filter"),
     "overloaded_storage": Row("storage", inject=overload_and_pause, settings={
         "storage.max_write_rate": "500kB/s", "selection.accept_fraction": 1}),
@@ -155,9 +162,11 @@ def list_healthy_nodes(text, culprits):
 
 def check_dead_time(row, culprits, report):
     causes = report["dead_time_by_cause"]
-    total = sum(causes.values())
+    total = max(sum(causes.values()), 0 if row.reason else FAULT_SECONDS)
     assert sum(seconds for cause, seconds in causes.items()
                if list_healthy_nodes(cause, culprits)) < MAX_HEALTHY_SHARE * total, causes
+    if not row.reason:
+        return
     assert sum(seconds for cause, seconds in causes.items()
                if re.fullmatch(culprits or row.reason, cause)) > total / 2, causes
     assert report["dead_time_by_reason"].get(row.reason, 0) > total / 2
@@ -218,5 +227,4 @@ def test_fault_is_charged_to_its_cause(cluster, request, name):
     if culprits == "leader":
         culprits = report["faults"][0]["nodes"][0]
     check_alarms(row, culprits, alarms + [entry for entry in log if entry["kind"] == "alarm"])
-    if row.reason:
-        check_dead_time(row, culprits, report)
+    check_dead_time(row, culprits, report)

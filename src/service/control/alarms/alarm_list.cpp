@@ -10,9 +10,8 @@ constexpr double kCriticalFaultFraction = 0.25;
 // These alarms rest on what the manager has not heard, so it must have listened for some time.
 constexpr auto kSilenceCodes = std::to_array<std::string_view>(
     {"stall", "etcd_member_absent", "manager_unreachable", "trigger_unreachable",
-     "readout_unreachable", "readout_lag", "masked_readout_down", "no_filter", "filter_unreachable",
+     "readout_unreachable", "readout_lag", "masked_readout_down", "filter_unreachable",
      "storage_unreachable"});
-constexpr Duration kMinListeningTime = kReportTimeout / 2;
 
 }  // namespace
 
@@ -42,7 +41,7 @@ std::vector<Finding> find_alarms(const ClusterStatus& status, const RecentActivi
   check_filters(alarms);
   check_storage_nodes(alarms);
   check_transfer(alarms);
-  if (status.listening_time < kMinListeningTime) {
+  if (!alarms.has_listened()) {
     std::erase_if(alarms.findings, [](const Finding& alarm) {
       return std::ranges::count(kSilenceCodes, alarm.code) > 0;
     });

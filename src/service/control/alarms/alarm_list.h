@@ -18,6 +18,8 @@ struct AlarmList {
   /// Adds one alarm for all of `indices`, if any, so that the list stays short in a large cluster.
   void add_group(Severity severity, std::string_view code, Role role, const IndexList& indices,
                  std::string_view condition, const std::string& advice);
+  /// False until the manager has listened long enough to call a node silent.
+  bool has_listened() const { return status.listening_time >= kReportTimeout / 2; }
   /// For a failure that stops data taking: critical during a run, and otherwise a warning.
   Severity get_outage_severity() const;
   /// For `count` faulty events among the recently decided ones. kOk means too few for an alarm.

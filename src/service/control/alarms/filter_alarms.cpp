@@ -10,7 +10,8 @@ constexpr size_t kMaxListedPaths = 4;
 
 void check_presence(AlarmList& alarms) {
   const std::vector<FilterReport>& filters = alarms.status.filters;
-  if (std::ranges::none_of(filters, is_available)) {
+  if (std::ranges::none_of(filters, is_available) &&
+      (alarms.has_listened() || find_nodes(filters, "unreachable").empty())) {
     alarms.findings.push_back({alarms.get_outage_severity(), "no_filter", std::nullopt,
                                fmt::format("No filter takes events: {} drained, {} not reporting",
                                            find_nodes(filters, "draining").size(),
