@@ -109,8 +109,17 @@ TEST_F(FarmModelTest, limit_the_builds_of_the_farm_by_its_rate) {
   add_selections({1ms});
   set_event_rate(10'000);
   build_blocks(0, 10ms, 0ms);
-  EXPECT_TRUE(model.has_build_credit(100, 1000, 400));
-  EXPECT_FALSE(model.has_build_credit(100, 3000, 400));
+  EXPECT_TRUE(model.has_build_credit(100, 4500, 400));
+  EXPECT_FALSE(model.has_build_credit(100, 5500, 400));
+}
+
+TEST_F(FarmModelTest, limit_the_queue_at_a_readout_only_while_it_is_saturated) {
+  model.update_readout_window({1s, 1s, kEventBytes}, 8000);
+  EXPECT_TRUE(model.has_build_credit(10, 8000, 4));
+  model.set_saturation(BusyCause::kReadoutLink);
+  EXPECT_TRUE(model.has_build_credit(10, 900, 4));
+  EXPECT_FALSE(model.has_build_credit(10, 1100, 4));
+  EXPECT_TRUE(model.has_build_credit(1, 8000, 4));
 }
 
 TEST(HedgeBudgetTest, refill_by_outcomes_and_slowly_by_time) {
