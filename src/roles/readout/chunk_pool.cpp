@@ -44,17 +44,17 @@ ChunkPool::ChunkPool(MutableByteView memory, size_t max_fragment_size)
 
 size_t ChunkPool::get_free_slot_count() const {
   size_t count = free_chunk_slot_count_;
-  for (const Chunk* chunk : lent_chunks_) count += count_slots(chunk->used_size);
+  for (const Chunk* chunk : assigned_chunks_) count += count_slots(chunk->used_size);
   return count;
 }
 
-std::span<const talvik_buffer> ChunkPool::lend_buffers(size_t count) {
-  for (; lent_chunks_.size() < count && !free_chunks_.empty(); free_chunks_.pop_back()) {
-    lent_chunks_.push_back(free_chunks_.back());
+std::span<const talvik_buffer> ChunkPool::assign_buffers(size_t count) {
+  for (; assigned_chunks_.size() < count && !free_chunks_.empty(); free_chunks_.pop_back()) {
+    assigned_chunks_.push_back(free_chunks_.back());
     free_chunk_slot_count_ -= count_slots(free_chunks_.back()->used_size);
   }
   buffers_.clear();
-  for (const Chunk* chunk : lent_chunks_) {
+  for (const Chunk* chunk : assigned_chunks_) {
     buffers_.push_back({chunk->data + chunk->used_size, chunk_size_ - chunk->used_size});
     TALVIK_ASSERT(buffers_.back().size >= max_fragment_size_, "used_size={} chunk_size={}",
                   chunk->used_size, chunk_size_);
@@ -62,21 +62,21 @@ std::span<const talvik_buffer> ChunkPool::lend_buffers(size_t count) {
   return buffers_;
 }
 
-bool ChunkPool::take_back(ByteView bytes) {
-  const auto match = std::ranges::find_if(lent_chunks_, [&](const Chunk* chunk) {
+bool ChunkPool::reclaim_bytes(ByteView bytes) {
+  const auto match = std::ranges::find_if(assigned_chunks_, [&](const Chunk* chunk) {
     return contains({chunk->data + chunk->used_size, chunk_size_ - chunk->used_size}, bytes);
   });
-  if (match == lent_chunks_.end() || reinterpret_cast<uintptr_t>(bytes.data()) % 8 != 0) {
+  if (match == assigned_chunks_.end() || reinterpret_cast<uintptr_t>(bytes.data()) % 8 != 0) {
     return false;
   }
   Chunk& chunk = **match;
-  while (lent_chunks_.front() != &chunk) close_first_lent_chunk();
+  while (assigned_chunks_.front() != &chunk) close_first_assigned_chunk();
   chunk.used_size = static_cast<size_t>(bytes.data() - chunk.data) + bytes.size();
   return true;
 }
 
 void ChunkPool::keep_fragment(EventNumber event, ByteView fragment) {
-  Chunk& chunk = *lent_chunks_.front();
+  Chunk& chunk = *assigned_chunks_.front();
   chunk.events.push_back(event);
   chunk.held_size += fragment.size();
   held_bytes_ += fragment.size();
@@ -99,11 +99,12 @@ void ChunkPool::remove_fragment(ByteView fragment) {
 }
 
 void ChunkPool::compact_chunks(FragmentIndex& index, bool needs_slot) {
-  if (!lent_chunks_.empty() && chunk_size_ - lent_chunks_.front()->used_size < max_fragment_size_) {
-    close_first_lent_chunk();
+  if (!assigned_chunks_.empty() &&
+      chunk_size_ - assigned_chunks_.front()->used_size < max_fragment_size_) {
+    close_first_assigned_chunk();
   }
   while (gap_bytes_ > get_capacity_bytes() / kMaxGapDivisor ||
-         (needs_slot && lent_chunks_.empty() && free_chunks_.empty())) {
+         (needs_slot && assigned_chunks_.empty() && free_chunks_.empty())) {
     Chunk& emptiest = *std::ranges::min_element(
         chunks_, {}, [](const Chunk& chunk) { return chunk.is_full ? chunk.held_size : SIZE_MAX; });
     if (count_slots(emptiest.held_size) == 0) return;
@@ -133,9 +134,9 @@ ChunkPool::Chunk& ChunkPool::find_chunk(ByteView fragment) {
   return chunks_[offset / chunk_size_];
 }
 
-void ChunkPool::close_first_lent_chunk() {
-  Chunk& chunk = *lent_chunks_.front();
-  lent_chunks_.erase(lent_chunks_.begin());
+void ChunkPool::close_first_assigned_chunk() {
+  Chunk& chunk = *assigned_chunks_.front();
+  assigned_chunks_.erase(assigned_chunks_.begin());
   chunk.is_full = true;
   gap_bytes_ += chunk.used_size - chunk.held_size;
   if (chunk.held_size == 0) free_chunk(chunk);

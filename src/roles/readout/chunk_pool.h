@@ -26,17 +26,17 @@ class ChunkPool {
 
   /// Returns up to `count` buffers for talvik_fragment_batch, and none if the pool is full. The
   /// span is valid until the next call.
-  std::span<const talvik_buffer> lend_buffers(size_t count);
+  std::span<const talvik_buffer> assign_buffers(size_t count);
   /// Takes back the lent memory up to the end of `bytes`. Returns false, and changes nothing, if
   /// they are not an aligned part of a lent buffer.
-  [[nodiscard]] bool take_back(ByteView bytes);
+  [[nodiscard]] bool reclaim_bytes(ByteView bytes);
   /// Keeps `fragment`, which was the last to be taken back, until remove_fragment.
   void keep_fragment(EventNumber event, ByteView fragment);
   void remove_fragment(ByteView fragment);
 
   /// Moves fragments, and updates `index`, until the gaps between them are at most a quarter of the
   /// memory. With `needs_slot`, also until a slot is free or no move can free one. Call it between
-  /// take_back and the next lend_buffers.
+  /// reclaim_bytes and the next assign_buffers.
   void compact_chunks(FragmentIndex& index, bool needs_slot);
   /// Moves the fragment of `event` to the heap, and updates `index`. Returns false if the heap
   /// already holds as much as the pool may use.
@@ -57,7 +57,7 @@ class ChunkPool {
   size_t count_slots(size_t used_size) const {
     return (chunk_size_ - used_size) / max_fragment_size_;
   }
-  void close_first_lent_chunk();
+  void close_first_assigned_chunk();
   void free_chunk(Chunk& chunk);
   void compact_chunk(Chunk& chunk, FragmentIndex& index);
 
@@ -65,7 +65,7 @@ class ChunkPool {
   size_t chunk_size_;
   std::vector<Chunk> chunks_;
   std::vector<Chunk*> free_chunks_;
-  std::vector<Chunk*> lent_chunks_;
+  std::vector<Chunk*> assigned_chunks_;
   std::vector<talvik_buffer> buffers_;
   size_t free_chunk_slot_count_ = 0;
   std::map<const uint8_t*, Bytes> spilled_fragments_;

@@ -41,7 +41,7 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
       timeouts_(settings.source_timeout, settings.gap_timeout, first_event),
       mean_size_(kMeanSizeWindow),
       resolved_below_(first_event),
-      room_below_(first_event),
+      capacity_end_(first_event),
       accepted_below_(first_event),
       credit_limit_(first_event),
       first_stamp_event_(first_event) {
@@ -161,7 +161,7 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
     if (is_full_ || result.has_more_input) return result;
     blocked_time_.reset();
-    const std::span<const talvik_buffer> buffers = pool_.lend_buffers(properties_.buffer_count);
+    const std::span<const talvik_buffer> buffers = pool_.assign_buffers(properties_.buffer_count);
     const talvik_fragment_batch batch{.struct_size = sizeof batch,
                                       .buffer_count = static_cast<uint32_t>(buffers.size()),
                                       .buffers = buffers.data(),
@@ -229,10 +229,10 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
 // Returns an empty view if the fragment's address or header is invalid.
 MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
   auto* start = reinterpret_cast<uint8_t*>(header);
-  if (!pool_.take_back({start, sizeof *header})) return {};
+  if (!pool_.reclaim_bytes({start, sizeof *header})) return {};
   if (header->payload_size > settings_.max_payload_size) return {};
   const MutableByteView fragment(start, get_fragment_size(header->payload_size));
-  if (!pool_.take_back(fragment.subspan(sizeof *header))) return {};
+  if (!pool_.reclaim_bytes(fragment.subspan(sizeof *header))) return {};
   if (is_closed_ || header->run != run_) return {};
   if (header->source != settings_.source || header->flags != 0) return {};
   return fragment;
@@ -414,7 +414,7 @@ void FragmentBuffer::resolve_below(EventNumber event) {
 }
 
 void FragmentBuffer::update_limits() {
-  pool_.compact_chunks(index_, resolved_below_ < room_below_);
+  pool_.compact_chunks(index_, resolved_below_ < capacity_end_);
   is_full_ = pool_.get_free_slot_count() == 0;
   const uint64_t slot_count =
       count_events(pool_.get_spilled_slot_count(), pool_.get_free_slot_count());
@@ -423,7 +423,7 @@ void FragmentBuffer::update_limits() {
         std::min(event_count, count_events(index_.get_count(), settings_.max_held_events));
     limit = std::max(limit, resolved_below_ + early_count_ + event_count);
   };
-  raise_limit(room_below_, slot_count);
+  raise_limit(capacity_end_, slot_count);
   raise_limit(accepted_below_, slot_count);
   if (properties_.has_flow_control && mean_size_.has_samples()) {
     const auto free_bytes = static_cast<double>(slot_count * pool_.get_max_fragment_size());

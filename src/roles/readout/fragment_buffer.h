@@ -55,7 +55,7 @@ class FragmentBuffer {
   /// if there is none.
   EventNumber get_gap_end() const { return gap_end_; }
   /// There is room for each lower event, whatever its size. It never decreases.
-  EventNumber get_room_below() const { return room_below_; }
+  EventNumber get_capacity_end() const { return capacity_end_; }
   /// The lower events may be triggered: their fragments survive even if the readout is paused now.
   /// It never decreases.
   EventNumber get_credit_limit() const { return credit_limit_; }
@@ -137,7 +137,7 @@ class FragmentBuffer {
 
   EventNumber resolved_below_;
   size_t early_count_ = 0;  // Of the held fragments from `resolved_below_` on.
-  EventNumber room_below_;
+  EventNumber capacity_end_;
   EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
   EventNumber credit_limit_;
   EventNumber requested_end_ = 0;

@@ -277,7 +277,7 @@ Time Readout::send_credit_if_due(Time now) {
 }
 
 Time Readout::send_status_if_due(Time now) {
-  const EventNumber room_below = controller_.is_started() ? buffer_->get_room_below() : 0;
+  const EventNumber room_below = controller_.is_started() ? buffer_->get_capacity_end() : 0;
   const Time heartbeat_time =
       is_needed_by_run() || is_taking_data() ? status_time_ + kMaxHeartbeatInterval : kNever;
   const Time growth_time = create_pacer().get_status_time(

@@ -180,7 +180,7 @@ TEST(FragmentBufferTest, grant_credit_by_mean_size_and_stop_timeouts_while_full)
   fixture.source.add_fragments(0, 10, 0);
   fixture.read_fragments();
   const EventNumber limit = fixture.buffer.get_credit_limit();
-  ASSERT_GT(limit, 3 * fixture.buffer.get_room_below());
+  ASSERT_GT(limit, 3 * fixture.buffer.get_capacity_end());
   fixture.source.add_fragments(10, limit, kMaxPayload);
   fixture.buffer.mark_requested(limit, fixture.now);
   for (EventNumber event = 10; event < limit; fixture.release_events({event})) {
@@ -234,7 +234,7 @@ TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_proc
 
 TEST(FragmentBufferTest, grant_credit_for_requested_triggers_beyond_the_room) {
   BufferFixture fixture({});
-  const EventNumber requested_end = fixture.buffer.get_room_below() + 3;
+  const EventNumber requested_end = fixture.buffer.get_capacity_end() + 3;
   fixture.buffer.mark_requested(requested_end, fixture.now);
   for (EventNumber event = 0; event < requested_end; ++event) {
     ASSERT_GT(fixture.buffer.get_credit_limit(), event);
@@ -387,16 +387,16 @@ TEST(FragmentBufferTest, report_silent_source_until_it_delivers_in_time) {
 TEST(ChunkPoolTest, keep_buffers_lent_and_refuse_other_addresses) {
   Bytes memory(128 * kMaxFragment);
   ChunkPool pool(memory, kMaxFragment);
-  const std::span<const talvik_buffer> lent = pool.lend_buffers(3);
+  const std::span<const talvik_buffer> lent = pool.assign_buffers(3);
   const std::vector<talvik_buffer> buffers(lent.begin(), lent.end());
   const auto* second = static_cast<const uint8_t*>(buffers.at(1).data);
-  EXPECT_FALSE(pool.take_back({second + 4, 32}));
-  EXPECT_FALSE(pool.take_back({second + buffers[1].size - 8, 32}));
-  EXPECT_FALSE(pool.take_back(ByteView(memory).last(32)));
-  ASSERT_TRUE(pool.take_back({second + 64, 32}));
-  EXPECT_FALSE(pool.take_back({second, 32}));
-  EXPECT_EQ(pool.lend_buffers(3)[0].data, second + 96);
-  EXPECT_EQ(pool.lend_buffers(3)[1].data, buffers.at(2).data);
+  EXPECT_FALSE(pool.reclaim_bytes({second + 4, 32}));
+  EXPECT_FALSE(pool.reclaim_bytes({second + buffers[1].size - 8, 32}));
+  EXPECT_FALSE(pool.reclaim_bytes(ByteView(memory).last(32)));
+  ASSERT_TRUE(pool.reclaim_bytes({second + 64, 32}));
+  EXPECT_FALSE(pool.reclaim_bytes({second, 32}));
+  EXPECT_EQ(pool.assign_buffers(3)[0].data, second + 96);
+  EXPECT_EQ(pool.assign_buffers(3)[1].data, buffers.at(2).data);
 }
 
 }  // namespace
