@@ -24,6 +24,8 @@ so the builder puts the live time first: hardware fires until its credit ends. E
 go to the earliest block that they can belong to. Totals are exact; their split over the blocks of an
 outage is this estimate.
 
+The counters are checked before they count: see [hardware-input.md](hardware-input.md).
+
 A resync has two ledger records, the request and the final count. A trigger node that restarts between
 them holds the hardware again. One that restarts after them repeats the reset, which the hardware
 ignores if it has done that one.

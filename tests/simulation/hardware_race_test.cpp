@@ -47,6 +47,21 @@ TEST_P(HardwareRace, DiscardReadingWithFlippedBit) {
   EXPECT_EQ(get_hardware_run().vetoed_count, 0);
 }
 
+TEST_P(HardwareRace, CountNothingForSmallErrorsThatLastAtLowRate) {
+  start_hardware({"trigger.rate=20Hz"});
+  get_faults().on_counters = [](talvik_trigger_counters& counters, int&) {
+    ++counters.vetoed_count;
+  };
+  simulator.run_for(10ms);
+  get_faults().on_counters = [](talvik_trigger_counters& counters, int&) {
+    counters.next_event += 4;
+  };
+  wait_for_device_error("trigger counter is invalid");
+  stop_run();
+  get_faults() = {};
+  EXPECT_EQ(finish_test().decided_below, get_hardware_run().get_next_event());
+}
+
 TEST_P(HardwareRace, HoldTriggerAndCountRecordsWhileCounterBitIsStuck) {
   start_hardware();
   const auto stick_bit = [&] {

@@ -14,6 +14,7 @@ constexpr size_t kConfirmationReadingCount = 5;
 // Likewise, an impossible value counts as a fault of the counter and not of the reading.
 constexpr Duration kFaultTime = 200ms;
 constexpr size_t kFaultReadingCount = 8;
+constexpr Duration kNextRecordTimeout = 500ms;
 // After STOP nothing need change, so an equal reading counts as a new one after this time.
 constexpr Duration kRepetitionTime = 250ms;
 constexpr Duration kClockTolerance = 200ms;
@@ -88,6 +89,7 @@ std::optional<Reading> ReadingChecker::take_reading(Time now) {
     const CounterDefect defect = find_defect(0);
     const bool is_confirmed = has_lasted(kConfirmationTime, kConfirmationReadingCount);
     if (!defect) {
+      if (awaits_next_record()) break;
       return is_confirmed || !needs_confirmation() ? std::optional(accept_reading(now))
                                                    : std::nullopt;
     }
@@ -207,6 +209,16 @@ bool ReadingChecker::needs_confirmation() const {
           counters.dead_time_ns == accepted_.dead_time_ns);
 }
 
+// Without an outage, events that lack their records may be a jump of the counter. The next record
+// tells which, and at a low rate it comes later than kConfirmationTime.
+bool ReadingChecker::awaits_next_record() const {
+  const talvik_trigger_counters counters = correct_counters(pending_.front().counters);
+  return had_last_record_ && counters.next_event > accepted_.next_event &&
+         Duration(counters.time_ns - accepted_.time_ns) < kFaultTime &&
+         records_.count_records(counters.next_event - 1, UINT64_MAX) == 0 &&
+         !has_lasted(kNextRecordTimeout, 0);
+}
+
 // Removes `defect` from the first pending reading and all later ones.
 void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
   const talvik_trigger_counters counters = correct_counters(pending_.front().counters);
@@ -283,6 +295,9 @@ Reading ReadingChecker::accept_reading(Time now) {
   // The limit of an acknowledged transition has replaced that of the earlier process.
   is_limit_known_ |= reading.mode != 0;
   has_accepted_reading_ = true;
+  if (counters.next_event > accepted_.next_event) {
+    had_last_record_ = records_.count_records(counters.next_event - 1, counters.next_event) > 0;
+  }
   accepted_ = counters;
   pending_.pop_front();
   return reading;

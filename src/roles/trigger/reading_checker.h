@@ -58,6 +58,7 @@ class ReadingChecker {
   CounterDefect find_count_defect(const talvik_trigger_counters& counters, EventNumber limit) const;
   bool has_lasted(Duration duration, size_t reading_count) const;
   bool needs_confirmation() const;
+  bool awaits_next_record() const;
   void correct_defect(const CounterDefect& defect, Time now);
   void count_as_dead(const talvik_trigger_counters& counters, Duration max_time);
   Reading accept_reading(Time now);
@@ -73,6 +74,7 @@ class ReadingChecker {
   talvik_trigger_counters offsets_{};  // Added to each reading, modulo the size of the field.
 
   bool is_limit_known_;
+  bool had_last_record_ = false;    // The last accepted event had a record.
   bool is_count_disputed_ = false;  // A record contradicts the counter, so only records confirm it.
   std::string count_fault_;         // While it is set, the records give the count.
   std::string overrun_fault_;
