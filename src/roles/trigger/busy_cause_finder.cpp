@@ -14,15 +14,16 @@ constexpr Duration kCreditTimeout = 2s;
 
 }  // namespace
 
-void BusyCauseFinder::begin_run(bool is_restart, Time now) {
-  call_time_ = outage_end_time_ = now;
+void BusyCauseFinder::begin_run(bool is_late, Time now) {
+  call_time_ = now;
+  if (!is_late) return;
   outage_cause_ = kTriggerId;
-  awaits_readouts_ = is_restart;
+  outage_end_time_ = now;
+  awaits_readouts_ = true;
 }
 
 BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
-  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout)
-    begin_run(awaits_readouts_, now);
+  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout) begin_run(true, now);
   // After a stall of this process, all other evidence is out of date.
   if (outage_cause_ == kTriggerId && now - outage_end_time_ < kStallTimeout) return kTriggerId;
   if (const std::optional<BusyCause> cause = find_outage(evidence, now)) {

@@ -18,8 +18,9 @@ class BusyCauseFinder {
     Duration sync_time{};         ///< For which the record has waited for the disk.
   };
 
-  /// Call it when this process begins to drive the run. `is_restart` means that another one did.
-  void begin_run(bool is_restart, Time now);
+  /// Call it when this process begins to drive the run. `is_late` means that the run has waited for
+  /// it.
+  void begin_run(bool is_late, Time now);
   void handle_credit(Time now) { credit_time_ = now; }
   /// Call it on each poll of the device.
   BusyCause find_cause(const Evidence& evidence, Time now);

@@ -135,7 +135,7 @@ class HardwareDriver final : public DeviceDriver {
       BusyCause cause = conditions.busy_cause;
       const bool is_held =
           conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
-      if (!is_held && !was_enabled) cause = kTriggerId;
+      if (!is_held && !was_enabled && was_paused_) cause = kTriggerId;  // The resume came late.
       if (!is_held && (!hold_reason_.empty() || (has_room && cause != kTriggerId)))
         cause = BusyCause::kHardware;
       checker_.add_reading({counters, now, get_sequence(), mode_, cause, highest_limit_});

@@ -184,7 +184,7 @@ void Trigger::create_driver(Time now) {
                     ? create_software_driver(settings_, device_, std::move(origin), now)
                     : create_hardware_driver(settings_, device_, std::move(origin),
                                              run_.previous_incarnation == 0, now);
-  run_.cause_finder.begin_run(run_.previous_incarnation != 0, now);
+  run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns, now);
   poll_time_ = now;
 }
 
