@@ -13,7 +13,6 @@
 #include <cstring>
 #include <deque>
 #include <filesystem>
-#include <fstream>
 #include <nlohmann/json.hpp>
 #include <random>
 #include <string>
@@ -22,6 +21,8 @@
 #include <thread>
 #include <utility>
 #include <vector>
+
+#include "hardware_link.h"
 
 namespace {
 
@@ -178,41 +179,39 @@ class Source {
   std::deque<talvik_trigger> pending_;
 };
 
-// A Source that takes its triggers from the log of trigger_hardware.py. It misses those that fire
+// A Source that takes its triggers from trigger_hardware.py. It misses those that fire
 // before the readout has started or joined the run.
 class FrontEnd {
  public:
   FrontEnd(const talvik_source_context& context, const nlohmann::json& parameters)
       : source_(context.source, context, parameters),
-        log_(parameters.at("record_directory").get<std::string>() + "/hardware.triggers") {
-    if (!log_) throw std::runtime_error("record_directory has no file hardware.triggers");
-  }
+        link_(parameters, history::HardwareLink::Channel::kTriggers) {}
 
   int apply_transition(const talvik_transition& transition) {
-    if (std::exchange(run_, transition.run) != transition.run) {
-      position_ = log_.seekg(0, std::ios::end).tellg() / kRecordSize * kRecordSize;
-    }
+    if (std::exchange(run_, transition.run) != transition.run) receive_triggers();
     return TALVIK_OK;
   }
 
   size_t read_fragments(const talvik_fragment_batch& batch) {
-    log_.seekg(position_);
-    for (Record record{}; log_.read(reinterpret_cast<char*>(&record), kRecordSize);
-         position_ += kRecordSize) {
+    for (const Record& record : receive_triggers()) {
       const talvik_trigger trigger{record.event, record.trigger_time_ns, record.run};
       if (record.run == run_) source_.add_triggers(&trigger, 1);
     }
-    log_.clear();
     return talvik::fill_batch(batch,
                               [this](auto* header) { return source_.read_fragment(header); });
   }
 
  private:
-  static constexpr std::streamoff kRecordSize = sizeof(Record);
+  std::vector<Record> receive_triggers() {
+    std::string& input = link_.receive_bytes();
+    std::vector<Record> records(input.size() / sizeof(Record));
+    input.erase(
+        0, input.copy(reinterpret_cast<char*>(records.data()), records.size() * sizeof(Record)));
+    return records;
+  }
 
   Source source_;
-  std::ifstream log_;
-  std::streamoff position_ = 0;
+  history::HardwareLink link_;
   uint32_t run_ = 0;
 };
 
@@ -239,6 +238,7 @@ class Selection {
         hang_modulus_(parameters.value("hang_modulus", 0U)),
         slow_modulus_(parameters.value("slow_modulus", 0U)),
         sleep_time_(parameters.value("sleep_us", 0U)),
+        sleep_spread_us_(parameters.value("sleep_spread_us", 0U)),
         file_(parameters, "selection") {
     file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0,
                          accept_modulus_, 0, 0, read_unix_time_ns()});
@@ -257,7 +257,8 @@ class Selection {
     const uint8_t result = compute_result(digest);
     file_.append_record({Kind::kVerdict, result, damaged_source, event.run, event.event,
                          event.trigger_time_ns, digest, read_unix_time_ns()});
-    std::this_thread::sleep_for(sleep_time_);
+    std::this_thread::sleep_for(
+        sleep_time_ + std::chrono::microseconds(mix_bits(digest + 6) % (sleep_spread_us_ + 1)));
     if (is_multiple(mix_bits(digest + 4), slow_modulus_)) {
       std::this_thread::sleep_for(std::chrono::milliseconds(mix_bits(digest + 5) % 1000));
     }
@@ -282,6 +283,7 @@ class Selection {
   uint32_t hang_modulus_;
   uint32_t slow_modulus_;
   std::chrono::microseconds sleep_time_;
+  uint32_t sleep_spread_us_;
   RecordFile file_;
 };
 

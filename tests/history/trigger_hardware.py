@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Trigger hardware as talvik/trigger.h describes it, for the nodes of one host.
+"""Trigger hardware as talvik/trigger.h describes it.
 
 It appends each trigger to hardware.triggers, which the front ends of recording_plugins.cpp follow,
-and each run's final counters to hardware.runs.
+and each run's counters to hardware.runs: the final ones, and those at each block boundary. With
+--port it also serves the plug-ins of other hosts; see hardware_link.h.
 """
 
 import argparse
@@ -40,6 +41,11 @@ class Hardware:
         self.run_id = self.run = None
         self.origin = self.time = self.offer_time = 0
         self.next_event = self.vetoed = self.dead_time = 0
+        self.block_time = 0
+        self.boundaries = []
+
+    def get_counters(self):
+        return {name: getattr(self, name) for name in ("time", "next_event", "vetoed", "dead_time")}
 
     def draw_interval(self):
         return 25 + round(random.expovariate(self.rate) * 1e9)
@@ -48,12 +54,18 @@ class Hardware:
         return self.mode == RESUME and self.next_event < self.credit_limit
 
     def advance_time(self, run_time):
-        self.dead_time += 0 if self.can_fire() else run_time - self.time
-        self.time = run_time
+        while self.time < run_time:
+            boundary = (self.time // self.block_time + 1) * self.block_time
+            end_time = min(run_time, boundary)
+            self.dead_time += 0 if self.can_fire() else end_time - self.time
+            self.time = end_time
+            if end_time == boundary:
+                self.boundaries.append(self.get_counters())
 
     def fire_due_triggers(self):
+        """Returns their records."""
         if self.mode == STOP:
-            return
+            return b""
         now = time.monotonic_ns() - self.origin
         rows = []
         while self.offer_time < now:
@@ -67,7 +79,9 @@ class Hardware:
                 self.vetoed += 1
             self.offer_time += self.draw_interval()
         self.advance_time(now)
-        self.trigger_log.write(b"".join(rows))
+        data = b"".join(rows)
+        self.trigger_log.write(data)
+        return data
 
     def start_run(self, write):
         self.run_id, self.run, self.mode = write.run_id, write.run, RESUME
@@ -76,6 +90,7 @@ class Hardware:
         self.origin = time.monotonic_ns() - self.time
         self.offer_time = self.time + self.draw_interval()
         self.records.clear()
+        self.block_time, self.boundaries = write.block_time, []
 
     def apply_write(self, write):
         if write.token < self.token:
@@ -88,8 +103,8 @@ class Hardware:
         if write.kind in (PAUSE, HOLD, RESUME, STOP) and self.mode != STOP:
             self.mode = write.kind
             if self.mode == STOP:
-                print(json.dumps({name: getattr(self, name) for name in
-                                  ("run", "time", "vetoed", "dead_time")}), file=self.run_log)
+                print(json.dumps({"run": self.run, "boundaries": self.boundaries,
+                                  **self.get_counters()}), file=self.run_log)
         self.credit_limit = write.credit_limit
         while self.records and self.records[0][0] < write.acknowledged_end:
             self.records.popleft()
@@ -104,30 +119,74 @@ class Hardware:
             len(self.records), *(value for record in self.records for value in record))
 
 
+class Connection:
+    """Buffers both directions, so that a paused peer neither blocks the hardware nor loses data."""
+
+    def __init__(self, listener):
+        self.socket = listener.accept()[0]
+        self.socket.setblocking(False)
+        if self.socket.family == socket.AF_INET:
+            self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.input, self.output = bytearray(), bytearray()
+        self.is_open = True
+
+    def fileno(self):
+        return self.socket.fileno()
+
+    def receive_bytes(self):
+        data = b""
+        with contextlib.suppress(OSError):
+            data = self.socket.recv(WRITE.size - len(self.input))
+        self.input += data
+        self.is_open = bool(data)
+
+    def send_bytes(self, data):
+        self.output += data
+        if self.output:
+            with contextlib.suppress(OSError):  # receive_bytes finds a closed connection.
+                del self.output[:self.socket.send(self.output)]
+
+
+def serve_plugins(hardware, register_listeners, trigger_listeners):
+    writers, front_ends = [], []
+    while True:
+        readable = select.select([*register_listeners, *trigger_listeners, *writers, *front_ends],
+                                 [], [], 0.003)[0]
+        for item in readable:
+            if isinstance(item, Connection):
+                item.receive_bytes()
+            else:
+                (writers if item in register_listeners else front_ends).append(Connection(item))
+        triggers = hardware.fire_due_triggers()
+        for connection in front_ends:
+            connection.send_bytes(triggers)
+        for connection in writers:
+            reply = b""
+            if len(connection.input) == WRITE.size:
+                reply = hardware.answer_write(connection.input)
+                connection.input.clear()
+            connection.send_bytes(reply)
+        for connections in (writers, front_ends):
+            connections[:] = [connection for connection in connections if connection.is_open]
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", type=Path, required=True, help="the record_directory")
     parser.add_argument("--rate", type=float, required=True, help="offered triggers per second")
+    parser.add_argument("--address", default="127.0.0.1", help="on which --port listens")
+    parser.add_argument("--port", type=int, help="for the trigger; front ends use the next one")
     arguments = parser.parse_args()
     arguments.records.mkdir(exist_ok=True)
     hardware = Hardware(arguments.records, arguments.rate)
     os.chdir(arguments.records)
-    listener = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
-    listener.bind("hardware.socket")
-    listener.listen()
+    register_listeners = [socket.create_server("hardware.socket", family=socket.AF_UNIX)]
+    trigger_listeners = []
+    if arguments.port:
+        register_listeners.append(socket.create_server((arguments.address, arguments.port)))
+        trigger_listeners.append(socket.create_server((arguments.address, arguments.port + 1)))
     print("ready", flush=True)
-    sockets = [listener]
-    while True:
-        readable = select.select(sockets, [], [], 0.003)[0]
-        hardware.fire_due_triggers()
-        for connection in readable:
-            with contextlib.suppress(ConnectionError, BlockingIOError):
-                if connection is listener:
-                    sockets.append(listener.accept()[0])
-                elif data := connection.recv(WRITE.size):
-                    connection.send(hardware.answer_write(data), socket.MSG_DONTWAIT)
-                else:
-                    sockets.remove(connection)
+    serve_plugins(hardware, register_listeners, trigger_listeners)
 
 
 if __name__ == "__main__":

@@ -1,21 +1,19 @@
 // The trigger plug-in of trigger_hardware.py, which mirrors Write and Reply.
-#include <fcntl.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <talvik/trigger.h>
-#include <unistd.h>
 
 #include <cstdio>
 #include <cstring>
 #include <deque>
 #include <nlohmann/json.hpp>
 #include <optional>
-#include <system_error>
+#include <random>
+
+#include "hardware_link.h"
 
 namespace {
 
 constexpr int64_t kWriteIntervalNs = 2'000'000;
-constexpr size_t kMaxRecordCount = 8192;
+constexpr int64_t kMaxCorruptionTimeNs = 3'000'000;
 
 struct Write {
   uint64_t fencing_token, sequence, kind, run_id, run, credit_limit, acknowledged_end;
@@ -31,29 +29,14 @@ struct Reply {
   };
   uint64_t sequence;
   int64_t result, time_ns, clock_ns, dead_time_ns;
-  uint64_t next_event, vetoed_count, record_count;
-  std::array<Record, kMaxRecordCount> records;
+  uint64_t next_event, vetoed_count, record_count;  // The records follow.
 };
 
 class Trigger {
  public:
-  // A socket's path is limited to 107 bytes, so the directory is named by its descriptor.
-  explicit Trigger(const std::string& record_directory) {
-    const int directory = open(record_directory.c_str(), O_PATH | O_CLOEXEC);
-    sockaddr_un address{.sun_family = AF_UNIX};
-    std::snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d/hardware.socket",
-                  directory);
-    const bool is_connected =
-        connect(socket_, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0;
-    const int error = errno;
-    close(directory);
-    if (is_connected) return;
-    close(socket_);
-    throw std::system_error(error, std::generic_category(), record_directory + "/hardware.socket");
-  }
-  Trigger(const Trigger&) = delete;
-  Trigger& operator=(const Trigger&) = delete;
-  ~Trigger() { close(socket_); }
+  explicit Trigger(const nlohmann::json& parameters)
+      : link_(parameters, history::HardwareLink::Channel::kRegisters),
+        corrupt_modulus_(parameters.value("corrupt_modulus", 0U)) {}
 
   int apply_transition(const talvik_trigger_transition& transition, int64_t now_ns) {
     if (transition.sequence != write_.sequence || write_.kind == 0) {
@@ -81,9 +64,10 @@ class Trigger {
     exchange_messages(now_ns);
   }
 
-  int read_counters(talvik_trigger_counters* counters) const {
+  int read_counters(talvik_trigger_counters* counters, int64_t now_ns) {
     if (!counters_) return result_ == TALVIK_NO_RUN ? result_ : TALVIK_PENDING;
     *counters = *counters_;
+    corrupt_reading(counters, now_ns);
     return TALVIK_OK;
   }
 
@@ -95,21 +79,40 @@ class Trigger {
   }
 
  private:
-  void exchange_messages(int64_t now_ns) {
-    while (recv(socket_, &reply_, sizeof reply_, MSG_DONTWAIT) > 0) {
-      if (reply_.sequence == write_.sequence) handle_reply();
+  // One call in `corrupt_modulus` flips a bit, which stays flipped for up to kMaxCorruptionTimeNs.
+  void corrupt_reading(talvik_trigger_counters* counters, int64_t now_ns) {
+    if (corrupt_modulus_ != 0 && generator_() % corrupt_modulus_ == 0) {
+      corrupt_bit_ = std::uniform_int_distribution<size_t>(8 * sizeof counters->struct_size,
+                                                           8 * sizeof *counters - 1)(generator_);
+      corruption_end_ns_ =
+          now_ns + std::uniform_int_distribution<int64_t>(1, kMaxCorruptionTimeNs)(generator_);
     }
-    if (now_ns < next_write_ns_) return;
-    next_write_ns_ = now_ns + kWriteIntervalNs;
-    send(socket_, &write_, sizeof write_, MSG_DONTWAIT | MSG_NOSIGNAL);  // The next one repeats it.
+    if (now_ns < corruption_end_ns_)
+      reinterpret_cast<uint8_t*>(counters)[corrupt_bit_ / 8] ^= 1U << (corrupt_bit_ % 8);
   }
 
-  void handle_reply() {
+  void exchange_messages(int64_t now_ns) {
+    if (std::string& input = link_.receive_bytes(); input.size() >= sizeof reply_) {
+      std::memcpy(&reply_, input.data(), sizeof reply_);
+      if (input.size() < sizeof reply_ + reply_.record_count * sizeof(Reply::Record)) return;
+      if (reply_.sequence == write_.sequence) handle_reply(input.data() + sizeof reply_);
+      input.clear();
+      is_reply_pending_ = false;
+    }
+    if (is_reply_pending_ || now_ns < next_write_ns_) return;
+    next_write_ns_ = now_ns + kWriteIntervalNs;
+    is_reply_pending_ = true;
+    link_.send_bytes(&write_, sizeof write_);
+  }
+
+  void handle_reply(const char* records) {
     result_ = static_cast<int>(reply_.result);
     if (result_ != TALVIK_OK) return;
     for (size_t index = 0; index < reply_.record_count; ++index) {
-      const auto [event, time_ns] = reply_.records.at(index);
-      if (event >= write_.acknowledged_end) records_.push_back({event, time_ns});
+      Reply::Record record{};
+      std::memcpy(&record, records + index * sizeof record, sizeof record);
+      if (record.event >= write_.acknowledged_end)
+        records_.push_back({record.event, record.time_ns});
     }
     write_.acknowledged_end = std::max(write_.acknowledged_end, reply_.next_event);
     const int64_t block = reply_.time_ns / write_.luminosity_block_ns;
@@ -123,7 +126,12 @@ class Trigger {
                  reply_.clock_ns};
   }
 
-  int socket_ = socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+  history::HardwareLink link_;
+  uint32_t corrupt_modulus_;
+  std::mt19937_64 generator_{std::random_device{}()};
+  size_t corrupt_bit_ = 0;
+  int64_t corruption_end_ns_ = 0;
+  bool is_reply_pending_ = false;
   Write write_{};
   Reply reply_{};
   int64_t next_write_ns_ = 0;
@@ -136,7 +144,7 @@ Trigger& get_trigger(void* instance) { return *static_cast<Trigger*>(instance); 
 
 void* create_trigger(const talvik_trigger_context* context, char* error, size_t error_capacity) {
   try {
-    return new Trigger(nlohmann::json::parse(context->parameters).at("record_directory"));
+    return new Trigger(nlohmann::json::parse(context->parameters));
   } catch (const std::exception& exception) {
     std::snprintf(error, error_capacity, "%s", exception.what());
     return nullptr;
@@ -158,8 +166,8 @@ const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2() {
       [](void* instance, uint64_t limit, int64_t now_ns) {
         get_trigger(instance).set_credit_limit(limit, now_ns);
       },
-      [](void* instance, talvik_trigger_counters* counters, int64_t) {
-        return get_trigger(instance).read_counters(counters);
+      [](void* instance, talvik_trigger_counters* counters, int64_t now_ns) {
+        return get_trigger(instance).read_counters(counters, now_ns);
       },
       [](void* instance, talvik_trigger_record* records, size_t capacity) {
         return get_trigger(instance).read_records(records, capacity);
