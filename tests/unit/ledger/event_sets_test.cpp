@@ -1,7 +1,7 @@
 #include <set>
 
 #include "base/random.h"
-#include "ledger/ledger_state.h"
+#include "ledger/entry_validation.h"
 #include "support/check_property.h"
 
 namespace talvik {
@@ -94,10 +94,12 @@ TEST(EventSetsTest, release_the_events_behind_slow_ones_and_no_undecided_event) 
   }
 }
 
-TEST(EventSetsDeathTest, stop_at_a_second_outcome_of_an_event) {
+TEST(EventSetsTest, refuse_a_second_outcome_of_an_event) {
   LedgerState state;
-  state.apply_entry({.records = {RunStart{.run = 1}, BlockOutcome{1, 4, 2}}}, {});
-  EXPECT_DEATH(state.apply_entry({.records = {BlockOutcome{1, 5, 1}}}, {}), "second outcome");
+  state.apply_entry(
+      {.records = {RunStart{.run = 1}, TriggerReservation{1, 1, 9, 9}, BlockOutcome{1, 4, 2}}}, {});
+  const Bytes entry = encode(LedgerEntry{.records = {BlockOutcome{1, 5, 1}}});
+  EXPECT_TRUE(find_entry_defect(state, entry).starts_with("second outcome"));
 }
 
 }  // namespace
