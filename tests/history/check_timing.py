@@ -2,7 +2,7 @@
 
 import math
 
-from check_losses import KILLING_ACTIONS, SLACK_S, list_fault_intervals
+from check_losses import KILLING_ACTIONS, SILENCING_ACTIONS, SLACK_S, list_fault_intervals
 from fault_schedule import parse_quantity
 from history_model import STATE_PAUSED
 
