@@ -79,3 +79,37 @@ def test_hand_over_only_copies_of_a_retired_node_after_a_restart(cluster):
     cluster.audit()
     assert {" ".join(sorted(row["storage_nodes"].split()))
             for row in cluster.read_outcomes()} == {"", "2 3"}
+
+
+def test_lose_a_disk_during_a_retirement(cluster):
+    settings = {"cluster.storage_nodes": 2, "storage.segment_max_age": "500ms",
+                "storage.timeout": "2s", "storage.repair_rate": "1kB/s", "restart.policy": "never"}
+    cluster.up(settings)
+    take_run(cluster)
+    reload = ["reload", cluster.scenario_path, "--data", cluster.data_directory]
+    settings["cluster.storage_nodes"] = 4
+    cluster.write_scenario(settings)
+    cluster.call(*reload)
+
+    def start_retirement(index):
+        settings["cluster.retired"] = f"storage:0-{index}"
+        cluster.write_scenario(settings)
+        assert "still holds copies" in cluster.call(*reload, "--timeout", "1s", check=False).stderr
+        cluster.wait_for_status(lambda status: not status["storage_nodes"][index]["up"])
+
+    start_retirement(0)
+    cluster.signal_node("storage:1", signal.SIGKILL)
+    wait_until(lambda: not cluster.find_node("storage:1"))
+    shutil.rmtree(cluster.data_directory / "storage-1")
+    start_retirement(1)
+    cluster.call("down", "--data", cluster.data_directory, "--timeout", "1s", check=False)
+
+    cluster.up(settings)
+    wait_until(lambda: find_alarm(cluster.wait_for_status(bool), "single_copy"), timeout=60)
+    start_retirement(1)
+    cluster.call("down", "--data", cluster.data_directory, "--timeout", "1s", check=False)
+    cluster.up({**settings, "storage.repair_rate": None})
+    cluster.call(*reload)
+    cluster.down()
+    shutil.rmtree(cluster.data_directory / "storage-0")
+    cluster.audit()
