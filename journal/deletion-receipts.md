@@ -44,8 +44,11 @@ current, as other queries do: a full disk archives nothing until the prune has f
 and no longer the transfer, lowers `end_event` to the start of a batch that spans two blocks, so an API
 client cannot get that wrong either. `force` waives the receipt, never the bounds.
 
-**Retirement verifies the records again, not the stream files.** It deletes only the ledger and the
-trigger record. Reading 36 TB a second time would protect nothing, and sites move pruned blocks to tape.
+**Retirement audits the records again, and opens every stream file.** My first version checked only the
+records, since nothing else is deleted. But it then reported success for a run whose events had gone.
+Reading 36 TB again at each destination would take one job longer than the run. So it compares each file's
+index with its manifest, and reads the events only if the file is newer than that. This misses damage that
+leaves the time unchanged. Sites that move pruned blocks to tape give `--allow-removed-files`.
 
 **A result expires.** A block may be verified long before the block in front of it. It is verified again
 if the size, time or device of a file has changed, or after 10 s plus the longest job. A fixed limit
@@ -66,7 +69,9 @@ Always closing would be simpler, but makes a network client flush every 256 kB.
 | Trigger records of retired runs | The record is committed | `record_remover_test.cpp` |
 
 The review found that `copy --prune` had two of the transfer's faults: it ignored the result of `close`,
-and two clusters could both find its directory empty.
+and two clusters could both find its directory empty. `--allow-lost-events` could replace a file that still held the
+lost events, so it now keeps that file. The test of old data found that a run which ledger
+version 2 had pruned could never be retired, nor any run after it: that checkpoint does not list it.
 
 ## Retired nodes with the only copies
 

@@ -29,3 +29,16 @@ The budget therefore assumes that the largest domain is the one left over.
 
 Each node keeps an eighth of its capacity as slack, at most 256 events. The budget is recomputed every
 50 ms, so an error in the mean size matters only for the last events before the limit.
+
+## Cost
+
+The price is dead time in a healthy run if the disks are very small. Three nodes, 500 Hz, events of 40 kB
+of which 1% are kept, the generator with its 100 ms of lookahead, and a pruning transfer. One run of 8 s
+each, on a machine with a load average of 60:
+
+| Space for two copies, in seconds of all events | 0.23 | 0.38 | 0.6 | 1.05 | 2.1 |
+|---|--:|--:|--:|--:|--:|
+| Dead time charged to storage | 23% | 0.5% | 0 | 0 | 0 |
+
+The manual therefore asks for one second. In `test_storage_space.py`, a dead readout brings four times the
+disks' size in one block. Without the limit that run stays stuck; with it, the test ends in 11 s.

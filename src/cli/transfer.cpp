@@ -147,6 +147,10 @@ SubcommandAction define_transfer(CLI::App& parser) {
       .add_flag("--new-destination", options.is_new_destination,
                 "Accept destinations that were replaced or emptied since the cluster used them")
       ->excludes("--follow");
+  parser
+      .add_flag("--allow-removed-files", options.allow_removed_files,
+                "Also retire runs whose stream files have left the destinations")
+      ->needs("--retire");
   add_lost_trigger_option(parser, options.allow_lost_trigger_record);
   return [arguments] { return run_transfer(*arguments); };
 }

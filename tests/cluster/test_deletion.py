@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import os
 import resource
 import shutil
 import signal
@@ -142,6 +143,22 @@ def test_replace_records_that_are_damaged_before_the_retirement(cluster, start_t
     cluster.control("start")
     wait_until(lambda: read_summary(cluster)["retired"])
     cluster.call("audit", tmp_path / "tier-0", "--run", 1)
+
+
+def test_retire_a_run_with_a_damaged_or_removed_stream_file_only_with_the_option(cluster, tmp_path):
+    cluster.up()
+    for _ in range(2):
+        take_run(cluster, 200)
+    arguments = [tmp_path / "tier-0", *PRUNE]
+    call_transfer(cluster, *arguments)
+    path = next(tmp_path.glob("tier-0/run-000001/**/*000000-untagged.tvx"))
+    for damage_file in (flip_byte, os.unlink):
+        damage_file(path)
+        result = call_transfer(cluster, *arguments, "--retire", check=False)
+        assert result.returncode == 1 and path.name in result.stderr
+        assert not read_summary(cluster)["retired"]
+    call_transfer(cluster, *arguments, "--retire", "--allow-removed-files")
+    assert read_summary(cluster)["retired"]
 
 
 def test_prune_nothing_if_close_reports_an_error(cluster, tmp_path):

@@ -1,14 +1,11 @@
 #include "offline/transfer/block_transfer.h"
 
 #include <list>
-#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "base/paths.h"
-#include "offline/audit/report.h"
 #include "offline/reader/event_reader.h"
 #include "offline/transfer/durable_destination.h"
-#include "offline/transfer/run_copy.h"
 #include "offline/transfer/stream_writer.h"
 
 namespace talvik {
@@ -78,7 +75,14 @@ class BlockWriter {
       return std::make_shared<const StreamFile>(path, /*bypass_cache=*/true);
     });
     target.directory.check_claim();
-    for (const FileStamp& file : copy.files) target.partial.publish_path(file.path);
+    for (const FileStamp& file : copy.files) {
+      // An earlier file, even a damaged one, may hold the last copy of an event that is now lost.
+      if (copy.verified.lost_count > 0 && fs::exists(file.path)) {
+        fs::rename(file.path,
+                   fmt::format("{}.replaced-{:016x}", file.path.string(), draw_system_random()));
+      }
+      target.partial.publish_path(file.path);
+    }
     const fs::path manifest_path = target.directory.get_manifest_path(manifest_.luminosity_block);
     target.partial.publish_text(manifest_path, format_block_manifest(manifest_));
     copy.files.push_back(evict_file(manifest_path));
@@ -195,60 +199,6 @@ std::optional<VerifiedCopy> verify_existing_block(const RunDirectory& directory,
   }
 }
 
-/// Returns the files of `records`. Throws std::runtime_error unless they are those of the stopped
-/// run `start`, and pass the audit.
-std::vector<FileStamp> audit_records(const fs::path& records, const RunStart& start,
-                                     const TransferOptions& options) {
-  const auto throw_failure = [&](std::string_view error) {
-    throw std::runtime_error(
-        fmt::format("the records of run={} fail the audit: {}", start.run, error));
-  };
-  std::vector<FileStamp> files = evict_files(records);
-  DataSource source = open_local_source(records);
-  source.holds_events = false;
-  if (source.only_run != start.run) throw_failure("the file only-run does not name it");
-  const RunIndex header = Ledger(source).read_run_header(start.run);
-  if (encode(header.start) != encode(start) || header.state != RunState::kStopped) {
-    throw_failure("they are of another cluster, or end before the run does");
-  }
-  const nlohmann::json errors =
-      create_report(source, {.rejected_sample_size = 0,
-                             .allow_lost_trigger_record = options.allow_lost_trigger_record})
-          .at("audit")
-          .at("errors");
-  if (!errors.empty()) throw_failure(errors[0].get<std::string>());
-  return files;
-}
-
-std::vector<FileStamp> repair_records(const Dataset& source, const Ledger& ledger,
-                                      const RunStart& start, const fs::path& records,
-                                      const PartialDirectory& partial,
-                                      const TransferOptions& options) {
-  // Records that another process publishes from now on are good, and must stay.
-  const bool existed = fs::exists(records);
-  try {
-    if (existed) return audit_records(records, start, options);
-  } catch (const std::runtime_error& error) {
-    options.print_progress(fmt::format("replacing {}: {}", records.string(), error.what()));
-  }
-  copy_run_records(source, ledger, start.run, partial.get_path(records));
-  std::vector<FileStamp> files = audit_records(partial.get_path(records), start, options);
-  for (FileStamp& file : files) {
-    file.path = records / file.path.lexically_relative(partial.get_path(records));
-  }
-  if (existed) fs::remove_all(records);
-  partial.publish_path(records);
-  return files;
-}
-
-/// Symbolic links can put a file outside the file system of its destination.
-void check_durable_files(const std::vector<FileStamp>& files, const TransferOptions& options) {
-  if (!options.prune) return;
-  for (const FileStamp& file : files) {
-    check_durable_destination(file.path, options.cluster_directories);
-  }
-}
-
 void check_two_devices(const std::vector<VerifiedCopy>& copies) {
   for (size_t index = 0; index < copies.front().files.size(); ++index) {
     const FileStamp& first = copies.front().files[index];
@@ -297,21 +247,13 @@ JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
   return result;
 }
 
-JobResult transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run,
-                           uint32_t block_count, const std::vector<ClaimedDirectory>& directories,
-                           const TransferOptions& options) {
-  const RunStart start = ledger.read_run_header(run).start;
-  JobResult result;
-  for (const ClaimedDirectory& directory : directories) {
-    directory.check_claim();
-    const PartialDirectory partial(directory, kPartialRecordsName);
-    std::ranges::move(
-        repair_records(source, ledger, start, directory.get_records_path(), partial, options),
-        std::back_inserter(result.files));
-    partial.publish_text(directory.get_completion_path(), format_completion(block_count));
+void check_durable_files(const std::vector<FileStamp>& files, const TransferOptions& options) {
+  if (!options.prune) return;
+  std::set<fs::path> paths;
+  for (const FileStamp& file : files) {
+    paths.insert(fs::is_symlink(file.path) ? file.path : file.path.parent_path());
   }
-  check_durable_files(result.files, options);
-  return result;
+  for (const fs::path& path : paths) check_durable_destination(path, options.cluster_directories);
 }
 
 }  // namespace talvik

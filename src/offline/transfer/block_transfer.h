@@ -20,10 +20,8 @@ JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
                          const std::vector<ClaimedDirectory>& directories,
                          const TransferOptions& options);
 
-/// Likewise for the ledger files and the trigger record of the stopped `run`, which it audits. Then
-/// marks the directories as complete.
-JobResult transfer_records(const Dataset& source, const Ledger& ledger, RunNumber run,
-                           uint32_t block_count, const std::vector<ClaimedDirectory>& directories,
-                           const TransferOptions& options);
+/// If `options` prunes, throws InputError if a symbolic link puts one of `files` where
+/// `check_durable_destination` allows no destination.
+void check_durable_files(const std::vector<FileStamp>& files, const TransferOptions& options);
 
 }  // namespace talvik

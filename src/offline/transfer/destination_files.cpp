@@ -66,7 +66,7 @@ bool FileStamp::is_current() const {
 
 FileStamp evict_file(const fs::path& path) {
   const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  check_system_call(file && fsync(file.get()) == 0, "fsync " + path.string());
+  check_system_call(file && fsync(file.get()) == 0, (file ? "fsync " : "open ") + path.string());
   posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
   return read_stamp(file, path).value_or(FileStamp{path});
 }

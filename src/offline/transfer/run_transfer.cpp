@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "offline/transfer/records_transfer.h"
+
 namespace talvik {
 namespace {
 

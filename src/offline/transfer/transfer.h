@@ -29,6 +29,7 @@ struct TransferOptions {
   bool retire = false;
   /// Accepts destinations that lack the identity or the runs that the ledger records for them.
   bool is_new_destination = false;
+  bool allow_removed_files = false;  ///< `retire` then checks only the records.
   bool allow_lost_events = false;
   bool allow_lost_trigger_record = false;                  ///< See ReportOptions.
   std::vector<std::filesystem::path> cluster_directories;  ///< See check_durable_destination.

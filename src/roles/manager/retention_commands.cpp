@@ -48,8 +48,11 @@ Translation translate_deletion(const Command& command, const LedgerState& ledger
   if (run > ledger.last_retired_run + 1) {
     return fmt::format("run {} is not retired", ledger.last_retired_run + 1);
   }
-  if (!is_pruned(ledger, run)) return "it is not pruned";
-  return Records{RunRetirement{run}};
+  if (is_pruned(ledger, run)) return Records{RunRetirement{run}};
+  // A checkpoint before version 3 does not list the pruned runs.
+  const RecordedBlocks& recorded = command.recorded_blocks;
+  if (!command.receipt || recorded.pruned_count < recorded.block_count) return "it is not pruned";
+  return Records{RunPrune{run}, RunRetirement{run}};
 }
 
 /// Returns why `receipt` does not justify `command`, or an empty string.

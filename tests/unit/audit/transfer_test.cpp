@@ -233,6 +233,20 @@ TEST_F(TransferTest, prune_no_batch_that_a_failed_block_needs) {
   EXPECT_THROW(read_contents(destination_), std::runtime_error);
 }
 
+TEST_F(TransferTest, keep_earlier_files_of_a_block_whose_events_are_now_lost) {
+  ASSERT_TRUE(transfer_run());
+  const std::vector<Bytes> expected = read_contents(get_file(1, "physics"));
+  fs::remove(run_directory_.get_manifest_path(1));
+  for (RecordedBatch& batch : run_.batches) batch.nodes.clear();
+  run_.write_files(directory_);
+  options_.allow_lost_events = true;
+  EXPECT_TRUE(transfer_and_prune());
+  const fs::path stream_directory = get_file(1, "physics").parent_path();
+  const std::string kept_name = list_names(stream_directory).at(2);
+  ASSERT_THAT(kept_name, HasSubstr("block-000001-physics.tvx.replaced-"));
+  EXPECT_EQ(read_contents(stream_directory / kept_name), expected);
+}
+
 TEST_F(TransferTest, write_again_what_changes_between_its_verification_and_the_deletion) {
   std::map<std::string, fs::path> removals = {
       {"run=1 luminosity_block=1 is written", get_file(1, "physics")},
