@@ -16,6 +16,8 @@ constexpr uint8_t kMaxLossCount = 4;
 constexpr Duration kRetryInterval = 10ms;
 // A response may exceed its expected size by this part, and then needs no second request.
 constexpr uint32_t kSizeMarginDivisor = 4;
+// From this round trip on, TCP's slow start and acknowledgements cost more than copying does.
+constexpr Duration kMinDatagramRoundTrip = 250us;
 // A longer build leaves too little of the latency limit for the selection and the commit.
 constexpr double kLateBuildShare = 0.4;
 constexpr Duration kLogInterval = 1s;
@@ -337,15 +339,22 @@ size_t FragmentPuller::estimate_fragment_bytes(const Attempt& attempt, SourceId 
   return std::clamp(bytes, sizeof(FragmentHeader), kMaxPayloadSize);
 }
 
+// Of a datagram response outside the window. Together, those of one attempt are about a window.
+uint32_t FragmentPuller::get_max_awaited_bytes() const {
+  return std::clamp(std::max(max_datagram_response_, window_.get_size() / kMaxAwaitedCount),
+                    kMaxDatagramPayloadSize, kMaxPayloadSize);
+}
+
 // Datagrams cost less for a small response, their losses show at once and are repaired in two round
 // trips, and they need no round trips for TCP's slow start. The connection costs less for a large
 // response, which it does not copy.
 bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited,
                                      Time now) {
+  const bool suits_path = window_.get_round_trip() >= kMinDatagramRoundTrip ||
+                          window_.has_recent_loss(now) || sample_bytes_ > 0;
   const bool prefers_datagram =
       pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
-      (!is_awaited &&
-       (window_.has_recent_loss(now) || window_.has_long_path() || sample_bytes_ > 0));
+      (suits_path && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));
   return prefers_datagram && max_datagram_response_ > 0 && !pull.needs_connection &&
          !pull.needs_copy && transport_.check_datagram_path({Role::kReadout, pull.source}, now);
 }
@@ -368,7 +377,7 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
   const bool is_datagram = choose_datagram(pull, expected_bytes, is_awaited, now);
   PayloadRanges ranges;
   if (is_datagram) {
-    if (is_awaited) max_bytes = std::max(max_datagram_response_, kMaxDatagramPayloadSize);
+    if (is_awaited) max_bytes = get_max_awaited_bytes();
     ranges = is_begun ? get_first_ranges(pull.response.missing_ranges, max_bytes)
                       : PayloadRanges{{0, max_bytes}};
     expected_bytes = is_begun ? count_bytes(ranges) : std::min<size_t>(expected_bytes, max_bytes);

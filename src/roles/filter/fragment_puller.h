@@ -65,6 +65,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   bool request_other_sources(const std::shared_ptr<Attempt>& attempt, Time now);
   bool send_request(const std::shared_ptr<Attempt>& attempt, SourcePull& pull, bool is_awaited,
                     Time now);
+  uint32_t get_max_awaited_bytes() const;
   bool choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited, Time now);
   size_t estimate_fragment_bytes(const Attempt& attempt, SourceId source) const;
   void record_build(Attempt& attempt, Time now);

@@ -25,6 +25,7 @@ class PathEstimator {
 
   /// The shortest recent time from a request to its first byte; 0 until the first response.
   Duration get_round_trip() const { return round_trip_; }
+  Duration get_unloaded_time() const { return unloaded_time_; }
   uint64_t count_bytes_since(const Mark& mark) const {
     return received_bytes_ - mark.received_bytes;
   }

@@ -32,17 +32,16 @@ PullWindow::PullWindow(std::optional<size_t> fixed_size)
 
 uint32_t PullWindow::get_max_response_bytes(size_t source_count, Time now) const {
   if (has_recent_loss(now)) source_count = kResponsesPerLargeWindow;
-  const size_t bytes = std::max(size_ / std::min(source_count, kResponsesPerLargeWindow),
-                                std::min(size_ / kResponsesPerSmallWindow, kMinSize));
+  const size_t bytes = std::max(
+      size_ / std::min(source_count, kResponsesPerLargeWindow),
+      std::min(size_ / kResponsesPerSmallWindow, has_recent_loss(now) ? kMinSize : kInitialSize));
   return static_cast<uint32_t>(std::min<size_t>(bytes, INT32_MAX));
 }
-
-bool PullWindow::has_long_path() const { return get_round_trip() >= kMinPacedRoundTrip; }
 
 std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time now) {
   const bool was_paced = std::exchange(is_paced_, pacing_time_ > now);
   if ((held_bytes_ > 0 && held_bytes_ + bytes > size_) || is_paced_) return std::nullopt;
-  if (!is_fixed_ && has_long_path()) {
+  if (!is_fixed_ && get_round_trip() >= kMinPacedRoundTrip) {
     const auto get_send_time = [&](size_t size) {
       return from_seconds(to_seconds(get_round_trip()) * static_cast<double>(size) /
                           static_cast<double>(size_));
@@ -76,7 +75,8 @@ void PullWindow::handle_response(const Share& share, size_t bytes, Time first_by
   path_.add_response(share.mark, first_byte_time, now);
   const bool is_holding = now < congestion_time_ + kHoldTime;
   if (is_fixed_ || !share.is_held || path_.count_bytes_since(share.mark) <= share.window_size / 2 ||
-      now - share.mark.send_time > get_round_trip() + std::max(get_round_trip(), kMaxQueueDelay) ||
+      now - share.mark.send_time >
+          std::max(get_round_trip() + kMaxQueueDelay, 2 * path_.get_unloaded_time()) ||
       (is_holding && (path_.has_queue() || share.mark.send_time < congestion_time_))) {
     return;
   }

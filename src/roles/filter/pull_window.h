@@ -15,8 +15,8 @@ namespace talvik {
 /// responses never shrink it.
 ///
 /// A response enlarges the window if more than half a window arrived while it was outstanding, and
-/// it queued for at most 5 ms or one round trip. It adds its own size. Within 5 s of congestion it
-/// adds a twentieth of that, and within 1 s only while the path has no queue.
+/// it queued for at most 5 ms or the time of an unloaded request. It adds its own size. Within 5 s
+/// of congestion it adds a twentieth of that, and within 1 s only while the path has no queue.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
@@ -35,8 +35,6 @@ class PullWindow {
   /// The largest response to ask for. The window is spread over many sources, because the link of
   /// one may be much slower than the filter's. After a loss, responses are short bursts anyway.
   uint32_t get_max_response_bytes(size_t source_count, Time now) const;
-  /// True if the round trip is long enough for pacing.
-  bool has_long_path() const;
   /// True if there was a loss of any kind in the last few seconds.
   bool has_recent_loss(Time now) const { return now < loss_expiry_; }
 

@@ -13,7 +13,7 @@ class PeakRate {
   void add_sample(uint64_t size_bytes, Duration time, Time now) {
     if (size_bytes == 0 || time <= 0ns) return;
     rates_[sample_count_++ % rates_.size()] = static_cast<double>(size_bytes) / to_seconds(time);
-    expiry_ = now + kLifetime;
+    expiry_ = now + std::min(kLifetimeFactor * time, kMaxLifetime);
   }
 
   /// Returns 0 without a recent sample, so that a node that filters avoid is tried again.
@@ -23,7 +23,9 @@ class PeakRate {
   }
 
  private:
-  static constexpr Duration kLifetime = 30s;
+  // A sample lasts this multiple of its own time, so a slower node is tried less often.
+  static constexpr int kLifetimeFactor = 32;
+  static constexpr Duration kMaxLifetime = 30s;
 
   std::array<double, 4> rates_{};  // Bytes per second.
   size_t sample_count_ = 0;
