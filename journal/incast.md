@@ -3,7 +3,9 @@
 ## Problem
 400 readouts answer one filter through a 1 Gb/s port with a 128 kB queue. Unshaped, `incast.toml` built 0.0034 GB/s of the 0.5 GB/s that its four links carry. A window cures that, but the port needs under 150 kB, a 2 ms round trip needs 300 kB, and a saturated loopback host is fastest with megabytes.
 
-## The present window: losses of datagrams
+## The second window: losses of datagrams
+[random-loss.md](random-loss.md) continues this design, and replaces its timers and its sampling.
+
 The first design, below, inferred losses from TCP's counters. It needed a credibility score against jitter, a second one against random loss, and a fixed window for one host; it took 6 s to open after a cold start. Its last commit is 7e21239, and c07e7ad is the last with the relay through standby managers. cbf6d5c has its raw results and plots.
 
 With datagrams ([transport-variants.md](transport-variants.md)) a loss can be known. A timeout alone does not prove one, because a busy readout answers a hundred times later than an idle one. So a late request causes a probe, whose echo follows the response on the same path. That also ended a stall: the old filter closed a connection after 1.5 s, so that a readout that was 1.7 s late never delivered anything. Large responses still use TCP, and four datagram requests in each window sample the queue for them.
