@@ -364,7 +364,7 @@ void RequestTracker::probe_source(SourceId source, Time now) {
     if (!entry.is_late) continue;  // One probe serves all the late requests.
     ++entry.request.pull.trace.probe_count;
     entry.deadline = now + std::max(std::min(now - entry.send_time, max_interval),
-                                    latency_.get_timeout() + kTimerResolution);
+                                    latency_.get_timeout(source) + kTimerResolution);
   }
 }
 

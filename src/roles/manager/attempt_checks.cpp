@@ -106,6 +106,8 @@ bool Scheduler::is_build_stalled(uint16_t filter, const Attempt& attempt,
     if (!is_responsive(*peer)) return false;
     extra_time = std::min(extra_time, kMaxBlockedExtraTime);
   }
+  // A second attempt would only join the same queue.
+  if (filters_.get_model().is_readout_saturated()) extra_time += kMaxBlockedExtraTime;
   return age > get_backoff(attempt) * config_.hedge_timeout + extra_time;
 }
 

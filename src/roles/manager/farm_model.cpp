@@ -230,8 +230,7 @@ bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const 
 // The limit on blocks is a slow start: the first ones are too small to be efficient.
 bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
                                  size_t source_count) const {
-  if ((saturation_ == BusyCause::kReadoutCpu || saturation_ == BusyCause::kReadoutLink) &&
-      block_count >= kMinQueuedBlocks &&
+  if (is_readout_saturated() && block_count >= kMinQueuedBlocks &&
       static_cast<double>(event_count) >= readout_window_.get_value()) {
     return false;
   }

@@ -22,6 +22,9 @@ class FarmModel {
   /// The farm had `unbuilt_count` unbuilt events just after the assignment of this build.
   void update_readout_window(const BuildTimes& times, int64_t unbuilt_count);
   void set_saturation(BusyCause::Reason saturation) { saturation_ = saturation; }
+  bool is_readout_saturated() const {
+    return saturation_ == BusyCause::kReadoutCpu || saturation_ == BusyCause::kReadoutLink;
+  }
   bool is_manager_link_saturated() const { return saturation_ == BusyCause::kManagerLink; }
   void add_selections(const SelectionTimes& times) { mean_costs_.add_selections(times); }
   void add_storage_time(Duration time, Time now);

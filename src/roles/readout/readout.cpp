@@ -6,6 +6,8 @@ namespace talvik {
 namespace {
 
 // For a source without a descriptor.
+// A source that gets its triggers from the readout can wait, so it must not starve the requests.
+constexpr EventNumber kMaxTriggersPerCall = 256;
 constexpr Duration kPollInterval = 2ms;
 // A source with a descriptor is polled while a read returns several fragments, provided that it can
 // hold those of one interval.
@@ -64,6 +66,7 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 
 Time Readout::advance(Time now) {
   const Time transition_time = controller_.advance(now);
+  firing_limit_ = triggers_.get_first_event() + kMaxTriggersPerCall;
   fire_triggers(now);
   if (now >= std::min(read_time_, last_read_time_ + kTimeoutCheckInterval)) read_source(now);
   server_.answer_waiting_requests();
@@ -71,7 +74,7 @@ Time Readout::advance(Time now) {
     is_status_due_ |= status_.resolved_below < status.fired_end &&
                       status.fired_end <= buffer_->get_resolved_below();
   }
-  return std::min({transition_time, send_credit_if_due(now), send_status_if_due(now),
+  return std::min({transition_time, triggers_.get_first_event() >= firing_limit_ ? now : kNever, send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever});
 }
 
@@ -214,8 +217,8 @@ void Readout::fire_triggers(Time now) {
   while (true) {
     if (buffer_->skip_to(triggers_.get_first_event())) gap_end_ = triggers_.get_first_event();
     const auto fired = triggers_.take_triggers([&](const talvik_trigger& trigger) {
-      return trigger.event < fired_end_ ||
-             now >= run_clock_.get_passing_time(Duration(trigger.time_ns));
+      return trigger.event < firing_limit_ && (trigger.event < fired_end_ ||
+             now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
     });
     if (fired.empty()) return;
     buffer_->add_triggers(fired, now);

@@ -15,7 +15,11 @@ struct Link {
   Duration delay{};
   double loss = 0;
   Duration idle_time{};  ///< When it will have sent its queue.
-  Duration busy_time{};
+  Duration busy_time{};  ///< With the time that its queue will take.
+
+  Duration get_elapsed_busy_time(Duration now) const {
+    return busy_time - std::max(idle_time - now, 0ns);
+  }
 };
 
 /// The link of a node or a rack. `outbound` leads towards the spine switch.

@@ -276,8 +276,9 @@ class FarmNetwork::Port final : public Transport {
   void read_load_counters(LoadCounters& counters) const override {
     counters.loops.push_back(process.get_loop_times());
     for (const IoThreadModel& thread : io_threads) counters.loops.push_back(thread.get_times());
-    counters.link_send_time = attachment.link.outbound.busy_time;
-    counters.link_receive_time = attachment.link.inbound.busy_time;
+    const Duration now = network_.simulator_.get_time();
+    counters.link_send_time = attachment.link.outbound.get_elapsed_busy_time(now);
+    counters.link_receive_time = attachment.link.inbound.get_elapsed_busy_time(now);
   }
 
   bool check_datagram_path(NodeId peer, Time /*now*/) override {

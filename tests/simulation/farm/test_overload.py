@@ -44,6 +44,14 @@ OVERLOADS = {
         1 / (LEDGER_BYTES_PER_EVENT * 10e-6),
         ["selection.accept_fraction=0.02", "cluster.readouts=1"],
         ["commit_ns_per_byte=10000", "commit_time=200us"]),
+    "readout_cpu": Overload(
+        0.03 / (10_000 * 0.6e-9),
+        ['node=[{target="readout:2", speed=0.03}]',
+         'fragments.group=[{sources="2", mean_size="10kB"}]'],
+        ["source_ns_per_byte=0.3", "send_ns_per_byte=0.3"]),
+    "readout_link": Overload(
+        GOODPUT * 100e6 / (2000 + FRAGMENT_HEADER_BYTES),
+        ['node=[{target="readout:2", link_rate="100Mbit"}]', "fragments.mean_size=2000B"]),
     "filter_link": Overload(
         GOODPUT * 100e6 / (2000 + FRAGMENT_HEADER_BYTES),
         ["network.filter_link_rate=100Mbit", "cluster.filters=4", "fragments.mean_size=2000B",
@@ -86,6 +94,9 @@ def test_overload_causes_no_failover_and_no_second_attempt(resource):
 def test_busy_names_the_overloaded_resource(resource):
     dead_times = simulate_overload(resource)["dead_time_by_reason"]
     assert dead_times.get(resource, 0) > 0.9 * sum(dead_times.values()), dead_times
+    causes = simulate_overload(resource)["dead_time_by_cause"]
+    node = {"manager": "manager:", "readout": "readout:2"}.get(resource.split("_")[0])
+    assert max(causes, key=causes.get).startswith(node or resource)
 
 
 def test_farm_recovers_at_half_the_capacity(resource):
