@@ -18,6 +18,10 @@ constexpr int kMaxHandshakeCheckCount = 20;
 constexpr Duration kHandshakeCheckInterval = 1s;
 constexpr Duration kLookupPollInterval = 10ms;
 constexpr Duration kRefusalRedialDelay = 1s;
+// A filter checks each readout's connection at most this often. A readout gets at most one check
+// per kKeepaliveSpacing from all filters together.
+constexpr Duration kMinKeepalivePeriod = 4s;
+constexpr Duration kKeepaliveSpacing = 80ms;
 constexpr Duration kAcceptRetryDelay = 50ms;
 // Accepted connections in their handshake are limited to this many plus one per node.
 constexpr size_t kSpareHandshakeCount = 256;
@@ -180,6 +184,7 @@ class TcpTransport::Connection final : public FrameHandler {
 
   bool handle_frame(const FrameHeader& header, ByteView body) override {
     if (!handshake_) {
+      if (header.type == MessageType::kKeepalive) return body.empty();
       if (header.type == MessageType::kDatagramOffer) return accept_datagram_offer(body);
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
@@ -480,7 +485,8 @@ Time TcpTransport::poll(Time now) {
   for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
   remove_closed_connections(now);
 
-  Time deadline = std::min({dial_due_peers(now), node_->advance(now), accept_retry_time_});
+  Time deadline =
+      std::min({dial_due_peers(now), send_keepalive(now), node_->advance(now), accept_retry_time_});
   flush_connections();
   if (datagrams_) datagrams_->flush();
   for (const auto& thread : io_threads_) thread->flush();
@@ -505,6 +511,19 @@ void TcpTransport::accept_connections(Time now) {
   if (std::has_single_bit(++accept_failure_count_)) {
     spdlog::warn("accept failed: {} (count={})", std::strerror(error), accept_failure_count_);
   }
+}
+
+// A readout's machine may restart without closing its connections, and an idle filter would stay
+// ready. TCP's own probes would close a healthy connection after a single loss.
+Time TcpTransport::send_keepalive(Time now) {
+  const size_t readout_count = count_nodes(Role::kReadout);
+  if (self_.role != Role::kFilter || readout_count == 0) return kNever;
+  if (now < keepalive_time_) return keepalive_time_;
+  send_frame({Role::kReadout, static_cast<uint16_t>(++keepalive_turn_ % readout_count)},
+             MessageType::kKeepalive, {}, {});
+  const Duration period =
+      std::max<Duration>(kMinKeepalivePeriod, kKeepaliveSpacing * count_nodes(Role::kFilter));
+  return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);
 }
 
 Time TcpTransport::dial_due_peers(Time now) {

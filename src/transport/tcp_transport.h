@@ -75,6 +75,7 @@ class TcpTransport final : public Transport {
   Time poll(Time now);
   void accept_connections(Time now);
   DialQueue& get_dial_queue(Role role) { return dial_queues_.at(static_cast<size_t>(role)); }
+  Time send_keepalive(Time now);
   Time dial_due_peers(Time now);
   void dial_peer(NodeId peer, Time now);
   Connection* add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
@@ -102,6 +103,8 @@ class TcpTransport final : public Transport {
   std::vector<DialQueue> dial_queues_;                                // By the role of the peers.
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
+  Time keepalive_time_;
+  uint64_t keepalive_turn_ = draw_system_random();
   Time accept_retry_time_ = kNever;
   uint64_t accept_failure_count_ = 0;
   std::vector<Connection*> unauthenticated_;  // Accepted and in their handshake; oldest first.

@@ -316,6 +316,29 @@ TEST_F(TcpTransportTest, connect_once_after_several_unanswered_dials) {
   wait_until([&] { return count_descriptors() == initial_count + 2; });  // Its two ends.
 }
 
+TEST_F(TcpTransportTest, close_idle_connection_to_a_readout_that_has_vanished) {
+  const FileDescriptor server = open_listener(config.nodes[kListenerId].endpoint, config.tcp);
+  start_dialer();
+  const FileDescriptor connection = accept_connection(server);
+  const Bytes hello = encode_frame(MessageType::kHello, create_greeting(kListenerId, kDialerId));
+  write_bytes(connection, hello);
+  write_bytes(connection, hello);
+  wait_until([&] { return dialer->calls.size() == 1; });
+  set_delayed_acknowledgements(connection.get(), false);  // Leaves nothing to retransmit.
+  std::array<uint8_t, kMaxHelloSize> bytes{};
+  EXPECT_GT(recv(connection.get(), bytes.data(), bytes.size(), 0), 0);
+  const PacketLoss loss(connection);
+  wait_until([&] { return dialer->calls.size() == 2; });
+}
+
+TEST_F(TcpTransportTest, hide_keepalive_from_the_node) {
+  connect_nodes();
+  dialer->transport.send_frame(kListenerId, MessageType::kKeepalive, {}, {});
+  dialer->transport.send_frame(kListenerId, kType, Bytes{1}, {});
+  wait_until([&] { return !listener->bodies.empty(); });
+  EXPECT_THAT(listener->bodies, ElementsAre(Bytes{1}));
+}
+
 TEST_F(TcpTransportTest, redial_if_partition_begins_during_the_handshake) {
   config.nodes[kTriggerId] = std::exchange(config.nodes[kListenerId], config.nodes[kDialerId]);
   const FileDescriptor server = open_listener(config.nodes[kTriggerId].endpoint, config.tcp);
