@@ -275,16 +275,8 @@ bool ActiveManager::is_isolated(Time now) const {
     return false;
   if (now > receive_delay_.get_message_time() + kIsolationTimeout) return true;
   // Readouts are busy processes, which an overloaded host can delay for longer.
-  size_t heard_count = 0;
-  size_t silent_count = 0;
-  for (SourceId source = 0; source < settings_.source_count; ++source) {
-    const PeerState<ReadoutStatus>& peer = sources_.get_peer(source);
-    if (peer.has_reported_within(kReadoutIsolationTimeout, now)) {
-      ++heard_count;
-    } else if (peer.connected) {
-      ++silent_count;
-    }
-  }
+  const auto [heard_count, silent_count] =
+      sources_.count_connected_sources(kReadoutIsolationTimeout, now);
   return silent_count > heard_count;
 }
 
@@ -297,10 +289,7 @@ size_t ActiveManager::count_heard_peers(Time now) const {
   for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     count += count_peer(storage_.get_peer(node));
   }
-  for (SourceId source = 0; source < settings_.source_count; ++source) {
-    count += count_peer(sources_.get_peer(source));
-  }
-  return count;
+  return count + sources_.count_connected_sources(kReadoutIsolationTimeout, heard_time).first;
 }
 
 // Every record is checked against the committed state only, so records that could invalidate each

@@ -65,6 +65,16 @@ bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
       get_readout_status_interval(sources_.size()) + kOverdueMargin, now);
 }
 
+std::pair<size_t, size_t> SourceMonitor::count_connected_sources(Duration timeout, Time now) const {
+  size_t heard_count = report_times_.size();
+  size_t silent_count = 0;
+  for (const SourceId id : silent_sources_) {
+    const Source& source = sources_[id];
+    if (source.connected) ++(source.has_reported_within(timeout, now) ? heard_count : silent_count);
+  }
+  return {heard_count, silent_count};
+}
+
 Duration SourceMonitor::get_contact_timeout() const {
   return get_readout_status_interval(sources_.size()) + kContactMargin;
 }

@@ -44,6 +44,9 @@ class SourceMonitor {
   void collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
 
   const PeerState<ReadoutStatus>& get_peer(SourceId source) const { return sources_[source]; }
+  /// Returns the connected readouts that have reported within `timeout`, and those that have not.
+  /// `timeout` must exceed that of `is_in_contact`.
+  std::pair<size_t, size_t> count_connected_sources(Duration timeout, Time now) const;
   /// False once a report of `source` is overdue.
   bool has_recent_status(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
