@@ -109,6 +109,7 @@ def test_top_line_names_storage_node_that_is_down(cluster, browser):
     open_console(cluster, browser)
     browser.wait_for_text("#alarms", "storage:2")
     browser.wait_for_text("#diagnosis", "storage:2")
+    browser.wait_for_text("#transfer-backlog", "B, 0:0")
     assert browser.count("#diagnosis.ok") == 0
 
 
