@@ -70,7 +70,7 @@ Explanation explain_storage(const ClusterStatus& status, BusyCause cause) {
             "Free space with `talvik transfer --prune`, or replace the disk."};
   }
   if (state != "ok") return {describe("does not respond"), "Restart it or restore its network."};
-  return {describe("cannot write the kept events fast enough"),
+  return {describe("cannot write the kept events fast enough, or lacks the space for them"),
           "Check the disks, their free space and the links. Lower the accept rate, or add storage "
           "nodes."};
 }
