@@ -99,7 +99,7 @@ std::string describe_obstacles(const ClusterStatus& status) {
       "run {} is {} with {} of {} events decided", status.run, get_run_state_name(status.state),
       count_decided_events(status), status.triggered)};
   if (!is_run_in_progress(status))
-    std::ranges::copy(status.start_obstacles, std::back_inserter(obstacles));
+    std::ranges::copy(status.unmet_start_conditions, std::back_inserter(obstacles));
   if (!status.refusal.empty()) obstacles.push_back(status.refusal);
   if (!status.refused_nodes.empty()) obstacles.push_back(status.refused_nodes.front().reason);
   if (status.commit_age > 1s) {

@@ -148,8 +148,8 @@ struct ClusterStatus {
   Duration epoch_age{};            ///< Since this manager became active.
   /// The same, or since it was last paused or cut off. Before that, no silence is a node's fault.
   Duration listening_time = Duration::max();
-  std::vector<std::string> start_obstacles;  ///< Why a start needs Command::force.
-  /// There is no obstacle, and a filter has connected to all its peers.
+  std::vector<std::string> unmet_start_conditions;  ///< Why a start needs Command::force.
+  /// The start conditions are met, and a filter has connected to all its peers.
   bool ready = false;
   /// No run is in progress, readout buffers are empty, and every connected storage node (at least
   /// two) has archived the ledger and published its batches, with two copies of each.

@@ -3,7 +3,7 @@
 
 #include "roles/manager/active_manager.h"
 #include "roles/manager/retention_commands.h"
-#include "roles/manager/start_obstacles.h"
+#include "roles/manager/start_conditions.h"
 #include "wire/filter_messages.h"
 
 namespace talvik {
@@ -65,9 +65,9 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   // By the reports, whose timeout is longer, so that a short delay does not refuse a start.
   const std::vector<uint16_t> usable = find_nodes_if(status.storage_nodes, is_writable);
   status.has_storage_pair = storage_.get_domains().spans_domains(usable);
-  status.start_obstacles = find_start_obstacles(status);
+  status.unmet_start_conditions = find_unmet_start_conditions(status);
   status.ready = std::ranges::none_of(status.filters, &FilterReport::preparing) &&
-                 status.start_obstacles.empty() &&
+                 status.unmet_start_conditions.empty() &&
                  std::ranges::any_of(status.filters, [&](const FilterReport& filter) {
                    return is_available(filter) && !filter.status.blocked_on;
                  });

@@ -49,14 +49,14 @@ Finding describe_run_state(const ClusterStatus& status) {
               fmt::format("Run {} is ending, with {} events in flight", status.run,
                           count_events_in_flight(status))};
     default:
-      return {
-          Severity::kNotice,
-          code,
-          {},
-          "No run is in progress",
-          status.start_obstacles.empty()
-              ? "The cluster is ready to start one."
-              : fmt::format("It cannot start one: {}.", fmt::join(status.start_obstacles, "; "))};
+      return {Severity::kNotice,
+              code,
+              {},
+              "No run is in progress",
+              status.unmet_start_conditions.empty()
+                  ? "The cluster is ready to start one."
+                  : fmt::format("It cannot start one: {}.",
+                                fmt::join(status.unmet_start_conditions, "; "))};
   }
 }
 

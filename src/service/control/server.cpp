@@ -40,7 +40,7 @@ NodeDetail parse_node_detail(const std::string& text) {
 /// Returns why the health of the nodes speaks against `command`, or an empty string.
 std::string find_objection(const Command& command, const ClusterStatus& status) {
   if (command.kind == Command::kStart && !is_run_in_progress(status)) {
-    return fmt::to_string(fmt::join(status.start_obstacles, "; "));
+    return fmt::to_string(fmt::join(status.unmet_start_conditions, "; "));
   }
   if (command.kind != Command::kUnmask) return {};
   IndexList sources = command.get_target_indices();

@@ -185,7 +185,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("menu", status.menu);
   visit("transfer", status.transfer);
   visit("ready", status.ready);
-  visit("start_obstacles", status.start_obstacles);
+  visit("start_obstacles", status.unmet_start_conditions);
   visit("settled", status.settled);
   visit_members(status.counters, visit);
   visit("trigger", status.trigger);

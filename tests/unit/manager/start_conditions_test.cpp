@@ -1,4 +1,4 @@
-#include "roles/manager/start_obstacles.h"
+#include "roles/manager/start_conditions.h"
 
 #include <gmock/gmock.h>
 
@@ -11,12 +11,12 @@ TEST(StartConditions, require_half_of_the_filters_in_service_to_reach_every_read
   status.filters.resize(6, {{true, 0s}});
   for (const size_t index : {0, 1, 2})
     status.filters[index].status.blocked_on = NodeId{Role::kReadout, 3};
-  EXPECT_THAT(find_start_obstacles(status), testing::IsEmpty());
+  EXPECT_THAT(find_unmet_start_conditions(status), testing::IsEmpty());
   status.filters[3].connected = false;
-  EXPECT_THAT(find_start_obstacles(status),
+  EXPECT_THAT(find_unmet_start_conditions(status),
               testing::ElementsAre(testing::StartsWith("only 2 of 6 filters")));
   status.filters[2].draining = status.filters[3].retired = true;
-  EXPECT_THAT(find_start_obstacles(status), testing::IsEmpty());
+  EXPECT_THAT(find_unmet_start_conditions(status), testing::IsEmpty());
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-#include "roles/manager/start_obstacles.h"
+#include "roles/manager/start_conditions.h"
 
 #include <fmt/core.h>
 
@@ -6,42 +6,42 @@
 
 namespace talvik {
 
-std::vector<std::string> find_start_obstacles(const ClusterStatus& status) {
-  std::vector<std::string> obstacles;
-  const auto add_obstacle = [&](Role role, const IndexList& indices, std::string_view condition) {
+std::vector<std::string> find_unmet_start_conditions(const ClusterStatus& status) {
+  std::vector<std::string> reasons;
+  const auto add_reason = [&](Role role, const IndexList& indices, std::string_view condition) {
     if (indices.empty()) return;
-    obstacles.push_back(fmt::format("{} {}", format_nodes(role, indices), condition));
+    reasons.push_back(fmt::format("{} {}", format_nodes(role, indices), condition));
   };
   if (!is_reporting(status.trigger)) {
-    add_obstacle(Role::kTrigger, {0}, "not reporting");
+    add_reason(Role::kTrigger, {0}, "not reporting");
   } else if (status.trigger.status.free_disk_bytes == 0) {
-    add_obstacle(Role::kTrigger, {0}, "has a full disk");
+    add_reason(Role::kTrigger, {0}, "has a full disk");
   } else if (!status.trigger.status.device_error.empty()) {
-    add_obstacle(Role::kTrigger, {0}, "reports: " + status.trigger.status.device_error);
+    add_reason(Role::kTrigger, {0}, "reports: " + status.trigger.status.device_error);
   }
   const IndexList silent_readouts = find_nodes_if(
       status.readouts, [](const auto& node) { return !node.masked && !is_reporting(node); });
-  add_obstacle(Role::kReadout, silent_readouts, "not reporting, and not masked");
+  add_reason(Role::kReadout, silent_readouts, "not reporting, and not masked");
   const auto ready_count = std::ranges::count_if(status.filters, is_ready);
   const auto in_service_count = std::ranges::count_if(status.filters, [](const auto& filter) {
     return !filter.retired && !filter.draining && filter.menu_error.empty();
   });
   if (!status.menu.next_run_error.empty()) {
-    obstacles.push_back(status.menu.next_run_error);
+    reasons.push_back(status.menu.next_run_error);
   } else if (std::ranges::none_of(status.filters, is_available)) {
-    obstacles.emplace_back("every filter is drained or not reporting");
+    reasons.emplace_back("every filter is drained or not reporting");
   } else if (!status.menu.is_next_run_prepared) {
-    obstacles.emplace_back("the filters are still starting the selection");
+    reasons.emplace_back("the filters are still starting the selection");
   } else if (2 * ready_count < in_service_count && silent_readouts.empty()) {
-    obstacles.push_back(
+    reasons.push_back(
         fmt::format("only {} of {} filters report and reach every readout, and a run needs half",
                     ready_count, in_service_count));
   }
   if (!status.has_storage_pair) {
-    add_obstacle(Role::kStorage, find_nodes_if(status.storage_nodes, std::not_fn(is_writable)),
-                 "not writable, which leaves fewer than two failure domains");
+    add_reason(Role::kStorage, find_nodes_if(status.storage_nodes, std::not_fn(is_writable)),
+               "not writable, which leaves fewer than two failure domains");
   }
-  return obstacles;
+  return reasons;
 }
 
 }  // namespace talvik
