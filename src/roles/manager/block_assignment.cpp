@@ -17,7 +17,8 @@ constexpr Duration kMaxBacklogBudget = 1s;
 
 Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now) {
   if (event_bytes > 0) event_bytes_ = event_bytes;
-  if (!has_begun_assigning_) add_early_outcomes(now);
+  if (!has_begun_assigning_ && clock_.get_fired_end() > ledger_.decided_below)
+    add_early_outcomes(now);
   track_available_events(available_below, now);
   const FilterPool::Load& load = filters_.get_total_load();
   for (const int64_t max_count = load.count_events() + kMaxEventsPerCall;
