@@ -12,6 +12,8 @@ namespace {
 
 // Bounds the time between two runs of the pollers, which send the heartbeats.
 constexpr int kMaxBatchSize = 64;
+// epoll_wait rounds its timeout up to a millisecond, and timers have some slack.
+constexpr Duration kWakeupTolerance = 2ms;
 
 int get_timeout_ms(Time deadline, Time now) {
   if (deadline == kNever) return -1;
@@ -85,15 +87,29 @@ void EventLoop::run_pollers() {
 LoopTimes EventLoop::get_times() const {
   const std::lock_guard lock(times_mutex_);
   LoopTimes times = times_;
+  if (busy_start_time_ != kNever) times.busy_time += get_monotonic_time() - busy_start_time_;
   timespec cpu_time{};
   if (cpu_clock_ && clock_gettime(*cpu_clock_, &cpu_time) == 0)
     times.cpu_time = std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec);
   return times;
 }
 
-void EventLoop::record_batch(Duration busy_time) {
+// A thread that wakes up long after a deadline or a task was not idle: it lacked a processor.
+void EventLoop::begin_batch(Time idle_start_time, Time now) {
+  Time due_time = deadline_;
+  if (has_tasks_) {
+    const std::lock_guard lock(task_mutex_);
+    due_time = std::min(due_time, first_task_time_);
+  }
+  const Duration lateness = now - std::clamp(due_time, idle_start_time, now);
+  batch_delay_ = std::max(lateness - coalescing_interval_ - kWakeupTolerance, 0ns);
   const std::lock_guard lock(times_mutex_);
-  times_.busy_time += busy_time;
+  busy_start_time_ = now - batch_delay_;
+}
+
+void EventLoop::end_batch(Time now) {
+  const std::lock_guard lock(times_mutex_);
+  times_.busy_time += now - std::exchange(busy_start_time_, kNever);
   times_.queue_delay += std::exchange(batch_delay_, 0ns);
   ++times_.batch_count;
 }
@@ -107,11 +123,12 @@ void EventLoop::run() {
   Time batch_time = get_monotonic_time();
   Time drain_time = batch_time;  // Of the last batch that held all ready descriptors.
   bool should_coalesce = false;
+  begin_batch(batch_time, batch_time);
   while (!stopped_) {
     run_pollers();
     if (stopped_) break;
     const Time work_end_time = get_monotonic_time();
-    record_batch(work_end_time - batch_time);
+    end_batch(work_end_time);
     if (should_coalesce)
       std::this_thread::sleep_until(std::min(deadline_, batch_time + coalescing_interval_));
     const Time wait_time = should_coalesce ? get_monotonic_time() : work_end_time;
@@ -121,10 +138,11 @@ void EventLoop::run() {
     should_coalesce =
         count > 0 && count < kMaxBatchSize && batch_time - wait_time < coalescing_interval_ / 2;
     check_system_call(count >= 0 || errno == EINTR, "epoll_wait");
+    begin_batch(work_end_time, batch_time);
     for (int index = 0; index < count; ++index) {
       // The first descriptor became ready first, at an unknown time since it was last seen empty.
       const Time handled_time = std::exchange(handled_times_[events[index].data.fd], batch_time);
-      if (index == 0) batch_delay_ = (wait_time - std::max(handled_time, drain_time)) / 2;
+      if (index == 0) batch_delay_ += (work_end_time - std::max(handled_time, drain_time)) / 2;
       if (const Handler* handler = handlers_[events[index].data.fd].get()) {
         (*handler)(events[index].events, get_monotonic_time());
       }

@@ -44,7 +44,8 @@ class EventLoop {
 
  private:
   void run_pollers();
-  void record_batch(Duration busy_time);
+  void begin_batch(Time idle_start_time, Time now);
+  void end_batch(Time now);
 
   FileDescriptor epoll_;
   FileDescriptor wakeup_;
@@ -59,6 +60,7 @@ class EventLoop {
   Duration batch_delay_{};           // The longest wait of an input of the current batch.
   mutable std::mutex times_mutex_;
   LoopTimes times_;                     // Guarded by times_mutex_.
+  Time busy_start_time_ = kNever;       // Guarded by times_mutex_. kNever while the loop waits.
   std::optional<clockid_t> cpu_clock_;  // Guarded by times_mutex_.
   std::mutex task_mutex_;
   Time first_task_time_;     // Guarded by task_mutex_.

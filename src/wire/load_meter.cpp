@@ -6,7 +6,7 @@ namespace talvik {
 namespace {
 
 double compute_share(Duration part, Duration interval) {
-  return std::min(1.0, std::chrono::duration<double>(part) / interval);
+  return std::clamp(std::chrono::duration<double>(part) / interval, 0.0, 1.0);
 }
 
 uint8_t convert_to_percent(double share) { return static_cast<uint8_t>(std::lround(share * 100)); }

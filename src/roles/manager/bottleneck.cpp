@@ -152,7 +152,7 @@ std::optional<BusyCause> BottleneckMonitor::find_outage(Time now) const {
 
 std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
   const uint16_t index = inputs_.replica.get_head().manager;
-  // A pause of the process counts as busy time if it begins inside a batch.
+  // A pause of the process counts as busy time too.
   const bool is_saturated = load_meter_.get_utilization() > kSaturation;
   if (now < stall_recovery_end_time_ && (!is_saturated || get_running_time(now) < kMaxRecoveryTime))
     return BusyCause{BusyCause::kManager, index};

@@ -32,7 +32,7 @@ class BusyCauseFinder {
   Time credit_time_;
   BusyCause outage_cause_;
   Time outage_end_time_;
-  bool awaits_readouts_ = false;  // The outage has made every readout lose its credit.
+  bool awaits_readouts_ = false;  // Since the outage, some readout has granted no credit.
 };
 
 }  // namespace talvik
