@@ -15,6 +15,8 @@ the rows of `tests/cluster/test_fault_causes.py` gave:
 | Fault | Charged at 92b5397 | Charged now |
 |---|---|---|
 | The hardware is busy for 2 s | `readout:0` 1.87 s, and three other nodes | `hardware` 2.00 s |
+| The manager is saturated | `filter:0` 1.33 s; a stall alarm on `storage:0` | `manager_cpu`, `manager:0` |
+| The trigger is cut off | `readout:2` 1.29 s | `unknown` 1.16 s, `manager:0` 0.12 s |
 | Five resyncs | `trigger:0` 0.20 s | `resync` 0.18 s |
 | Too few slots | `filter:0` 1.12 s, `filter:1` 0.47 s | `slots` 1.54 s |
 | Two equal storage nodes are overloaded | `storage:0` 1.44 s of 1.52 | `storage` 1.60 s |
@@ -50,6 +52,12 @@ Utilization is the time that an event loop does not wait for input, and not its 
 core is saturated at 50% CPU. A link's utilization comes from sysfs, and only for interfaces with hardware below
 them, because a veth pair or tunnel states a speed that does not limit it. That code has only been tested on a
 made-up sysfs directory. Without a rate, a full link shows as `build` or `readout_lag`.
+
+A real manager at 5% of its speed was not named reliably by utilization alone: up to 65% of the dead time went to
+`build` and `unknown`. Its main thread and I/O threads stood still in turn, so each showed 40 to 100%. We first
+guessed that the stalls fell inside `epoll_wait`, and counted a late wake-up as busy time. That is more accurate, but
+three of four runs still failed. The queue delay should have shown the overload, and read 2 to 13 ms, because it was
+a mean over batches, most of which are short. It is now weighted by time, and 20 ms of it count as saturation.
 
 **Cost.** The old diagnosis scanned all filters for each status that the manager built, which was after each commit
 and every 10 ms. With 400 + 1,500 peers at 100 kHz (`control_headroom`, on a loaded host), the new scan takes a

@@ -14,6 +14,7 @@ namespace {
 constexpr int kMaxBatchSize = 64;
 // epoll_wait rounds its timeout up to a millisecond, and timers have some slack.
 constexpr Duration kWakeupTolerance = 2ms;
+constexpr Duration kMaxQueueDelay = 10s;  // Keeps a long pause from overflowing the sum.
 
 int get_timeout_ms(Time deadline, Time now) {
   if (deadline == kNever) return -1;
@@ -109,9 +110,14 @@ void EventLoop::begin_batch(Time idle_start_time, Time now) {
 
 void EventLoop::end_batch(Time now) {
   const std::lock_guard lock(times_mutex_);
-  times_.busy_time += now - std::exchange(busy_start_time_, kNever);
-  times_.queue_delay += std::exchange(batch_delay_, 0ns);
-  ++times_.batch_count;
+  const Duration busy_time = now - std::exchange(busy_start_time_, kNever);
+  times_.busy_time += busy_time;
+  // Inputs that arrive during a batch wait for half of it, and a long batch delays more of them, so
+  // it counts once for each millisecond.
+  const Duration length = std::min(busy_time, kMaxQueueDelay);
+  const int64_t weight = length / 1ms + 1;
+  times_.queue_delay += weight * std::clamp(batch_delay_, length / 2, kMaxQueueDelay);
+  times_.batch_count += weight;
 }
 
 void EventLoop::run() {

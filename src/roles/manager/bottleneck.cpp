@@ -16,6 +16,8 @@ constexpr Duration kInterruptionTime = 1s;
 // No stage of a working cluster but the selection takes this long.
 constexpr double kQueueSeconds = 0.1;
 constexpr double kSaturation = 0.85;
+// Threads that take turns on too few processors delay messages, although none is always busy.
+constexpr Duration kMaxManagerQueueDelay = 20ms;
 // One node is named if its utilization, or its queue, is this many times that of every other.
 constexpr double kUtilizationOutlierFactor = 1.25;
 constexpr double kQueueOutlierFactor = 2;
@@ -134,6 +136,7 @@ BusyCause BottleneckMonitor::find_cause(Time now) {
   if (const auto cause = find_stopped_filters()) return *cause;
   if (const auto cause = find_slow_stage(now)) return *cause;
   if (saturation_) return *saturation_;
+  if (const auto cause = find_manager_limit(now)) return *cause;
   return find_missing_credit(now).value_or(BusyCause::kUnknown);
 }
 
@@ -153,7 +156,8 @@ std::optional<BusyCause> BottleneckMonitor::find_outage(Time now) const {
 std::optional<BusyCause> BottleneckMonitor::find_manager_limit(Time now) const {
   const uint16_t index = inputs_.replica.get_head().manager;
   // A pause of the process counts as busy time too.
-  const bool is_saturated = load_meter_.get_utilization() > kSaturation;
+  const bool is_saturated = load_meter_.get_utilization() > kSaturation ||
+                            load_meter_.get_queue_delay() > kMaxManagerQueueDelay;
   if (now < stall_recovery_end_time_ && (!is_saturated || get_running_time(now) < kMaxRecoveryTime))
     return BusyCause{BusyCause::kManager, index};
   if (is_saturated) return BusyCause{BusyCause::kManagerCpu, index};
@@ -273,8 +277,12 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
   const double backlog_seconds =
       to_seconds(inputs_.clock.get_event_age(inputs_.scheduler.get_next_event(), now));
   if (backlog_seconds + build_seconds > kQueueSeconds) {
-    const FilterPool::Load& load = inputs_.scheduler.get_filters().get_total_load();
-    if (2 * load.unbuilt_event_count > load.count_events()) return BusyCause::kBuild;
+    // A block also counts as unbuilt while its assignment or its report is on the way.
+    const FilterPool& pool = inputs_.scheduler.get_filters();
+    const FilterPool::Load& load = pool.get_total_load();
+    if (2 * load.unbuilt_event_count > load.count_events() &&
+        build_seconds > to_seconds(pool.get_model().get_round_trip()))
+      return BusyCause::kBuild;
     return std::nullopt;
   }
   // No event waits in a queue, so the buffers hold less than the events in normal processing.
