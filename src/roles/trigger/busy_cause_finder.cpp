@@ -9,6 +9,7 @@ namespace {
 // takes as long again to show in the manager's diagnosis.
 constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kSlowSyncTime = 100ms;
+constexpr Duration kMaxDiagnosisAge = 1s;
 // A working readout grants new credit within this time after a restart or a resync.
 constexpr Duration kCreditTimeout = 2s;
 
@@ -32,7 +33,14 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
     awaits_readouts_ |= evidence.is_resyncing;
   }
   const Duration recovery_time = now - outage_end_time_;
-  if (recovery_time < kStallTimeout) return outage_cause_;
+  if (recovery_time < kStallTimeout) {
+    // The manager may have said why its own statuses are late.
+    const BusyCause bottleneck = evidence.manager.get_status().bottleneck;
+    const bool is_explained = outage_cause_.reason == BusyCause::kManager &&
+                              bottleneck.get_node() == outage_cause_.get_node() &&
+                              now - evidence.manager.get_status_time() < kMaxDiagnosisAge;
+    return is_explained ? bottleneck : outage_cause_;
+  }
   const bool lacks_credit = evidence.credit.source && !evidence.credit.end_event;
   awaits_readouts_ &= lacks_credit && recovery_time < kCreditTimeout;
   if (awaits_readouts_) return outage_cause_;
