@@ -28,16 +28,21 @@ def get_median_occupancy(report: dict[str, Any], start: float, end: float) -> fl
     return float(statistics.median(values or [0]))
 
 
-def meets_criteria(report: dict[str, Any]) -> bool:
-    """Applies the definition of the rated rate in docs/running.md."""
+def is_held(report: dict[str, Any]) -> bool:
+    """Applies all criteria of the rated rate but those on latency."""
     early_bytes = get_median_occupancy(report, 0.1, 0.4)
     occupancy_limit = max(1.25 * early_bytes, early_bytes + 0.025e9 * report["built_gb_per_s"])
     return bool(
         report["audit"]["ok"] and report["triggered"] > 0 and report["incomplete"] == 0
         and report["dead_time_fraction"] <= 0.001
-        and max(report["latency_ms"]["p999"], report["accepted_latency_ms"]["p999"]) <= 250
         and get_median_occupancy(report, 0.7, 1) <= occupancy_limit
     )
+
+
+def meets_criteria(report: dict[str, Any]) -> bool:
+    """Applies the definition of the rated rate in docs/running.md."""
+    latency_ms = max(report["latency_ms"]["p999"], report["accepted_latency_ms"]["p999"])
+    return is_held(report) and bool(latency_ms <= 250)
 
 
 def try_fraction(arguments: argparse.Namespace, fraction: float, duration_s: int) -> bool:
