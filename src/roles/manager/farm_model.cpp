@@ -96,12 +96,12 @@ void FarmModel::update_readout_window(const BuildTimes& times, int64_t unbuilt_c
 
 void FarmModel::add_storage_time(Duration time, Time now) {
   storage_seconds_.add_sample(to_seconds(time));
-  storage_sample_time_ = now;
+  storage_queue_end_time_ =
+      std::max(storage_queue_end_time_, now + std::min(time, kCostDoublingTime));
 }
 
 Duration FarmModel::get_storage_time(Time now) const {
-  const bool is_recent = to_seconds(now - storage_sample_time_) < limit_seconds_;
-  return is_recent ? from_seconds(storage_seconds_.get_value()) : 0ns;
+  return std::max(storage_queue_end_time_ - now, 0ns);
 }
 
 double FarmModel::subtract_common_queue(const BuildTimes& times) const {
@@ -189,14 +189,16 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // next filter wait longer for its own, and so frees more. An event beyond all slots waits for
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
+  // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
+  const double transfer_budget = std::min(to_seconds(budget), limit_seconds_);
   const double max_growth =
-      std::max(kMaxExtrapolation, std::min(to_seconds(budget), limit_seconds_) / kTailFactor /
+      std::max(kMaxExtrapolation, transfer_budget / kTailFactor /
                                       std::max(cost.get_seconds(cost.measured_bytes), 1e-6));
   const double max_bytes =
       std::max(max_growth * cost.measured_bytes,
                kMaxExtrapolation * get_transfer_cost(mean_costs_).measured_bytes);
   const double size = std::min(
-      {1 + to_seconds(budget) / transfer_seconds, std::max(max_bytes / bytes, 2.0),
+      {1 + transfer_budget / transfer_seconds, std::max(max_bytes / bytes, 2.0),
        fit_block(std::max({free_slot_count, slot_count / 2.0, 1.0}), deviation / slot_count),
        fit_block(slot_count,
                  std::max(costs.get_selection_mean() - deviation - slot_seconds, 0.0))});

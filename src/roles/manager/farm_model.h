@@ -43,7 +43,7 @@ class FarmModel {
   /// Of all filters together.
   const CostModel& get_mean_costs() const { return mean_costs_; }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
-  /// The usual time to store a batch, or 0 if none was stored shortly before `now`.
+  /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;
   /// The least time between two reports of a filter, apart from one for each block.
   Duration get_report_interval() const { return report_interval_; }
@@ -87,7 +87,7 @@ class FarmModel {
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
 
   MovingAverage storage_seconds_;
-  Time storage_sample_time_;
+  Time storage_queue_end_time_;
   MovingAverage commit_seconds_;
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
