@@ -49,7 +49,7 @@ acknowledged a transition, which carries the new limit. An overrun in that windo
 
 ## False alarms
 
-Every simulator seed now fails if the trigger reports a wrong reading of healthy hardware. That found four
+Every simulator seed now fails if the trigger reports a wrong reading of healthy hardware. That found five
 wrong assumptions of mine:
 
 | Seeds | Assumption | Truth |
@@ -58,6 +58,7 @@ wrong assumptions of mine:
 | 4 of 1,000 | The hardware's block is never below the record's | The end of the run closes a block in which the hardware stays |
 | 1 of 2,000 | `TALVIK_OK` after `TALVIK_NO_RUN` shows a corrupt result | A new transition makes a plug-in return its cached counters |
 | 2 of 12,000 | The other nodes know the run clock within 200 ms | It lagged by 0.48 s after pauses. A restarted trigger's first reading now has 10 s |
+| 2 of 8,000 | The record never has more dead time than the hardware | A damaged part of the record counts as dead |
 
 The host's own time needs care too. A process can stall between reading its clock and reading the counters,
 which then seem to come from the future. So a reading is compared with the time of the *next* poll, and the

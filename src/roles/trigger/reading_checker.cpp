@@ -94,18 +94,19 @@ std::optional<Reading> ReadingChecker::take_reading(Time now) {
                                                    : std::nullopt;
     }
     is_count_disputed_ |= defect.kind == CounterDefect::kEventCount;
+    const bool is_fault_of_record =
+        defect.kind == CounterDefect::kDeadTime && is_dead_time_overestimated();
     // Any jump of a count becomes possible once enough time has passed.
     if (!find_defect(pending_.size() - 2) && !find_jump(0)) {
-      errors_.add_error(defect.description, now);
       pending_.pop_front();
     } else if (defect.kind == CounterDefect::kOverrun
                    ? is_confirmed
                    : has_lasted(kFaultTime, kFaultReadingCount)) {
-      errors_.add_error(defect.description, now);
       correct_defect(defect, now);
     } else {
       break;
     }
+    if (!is_fault_of_record) errors_.add_error(defect.description, now);
   }
   return std::nullopt;
 }
@@ -219,6 +220,13 @@ bool ReadingChecker::awaits_next_record() const {
          !has_lasted(kNextRecordTimeout, 0);
 }
 
+// An earlier process may have recorded more dead time than the hardware has counted: a clock step,
+// or a damaged part of its record.
+bool ReadingChecker::is_dead_time_overestimated() const {
+  const int64_t dead_time_ns = correct_counters(pending_.front().counters).dead_time_ns;
+  return !has_accepted_reading_ && dead_time_ns >= 0 && dead_time_ns < accepted_.dead_time_ns;
+}
+
 // Removes `defect` from the first pending reading and all later ones.
 void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
   const talvik_trigger_counters counters = correct_counters(pending_.front().counters);
@@ -247,7 +255,8 @@ void ReadingChecker::correct_defect(const CounterDefect& defect, Time now) {
       overrun_time_ = now;
       break;
     case CounterDefect::kDeadTime:
-      count_as_dead(counters, Duration::max());
+      count_as_dead(counters, is_dead_time_overestimated() ? Duration(counters.dead_time_ns)
+                                                           : Duration::max());
       break;
     case CounterDefect::kVetoCount:
       offsets_.vetoed_count += accepted_.vetoed_count - counters.vetoed_count;

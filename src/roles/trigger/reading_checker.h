@@ -59,6 +59,7 @@ class ReadingChecker {
   bool has_lasted(Duration duration, size_t reading_count) const;
   bool needs_confirmation() const;
   bool awaits_next_record() const;
+  bool is_dead_time_overestimated() const;
   void correct_defect(const CounterDefect& defect, Time now);
   void count_as_dead(const talvik_trigger_counters& counters, Duration max_time);
   Reading accept_reading(Time now);
