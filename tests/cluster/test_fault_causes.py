@@ -7,6 +7,7 @@ from collections.abc import Callable, Sequence
 
 import pytest
 
+from control_api import request_from_active_manager
 from harness import BINARY, count_decided, create_fault, wait_until
 from test_udp_detector import build_directory, detector, stop_run  # noqa: F401 (fixtures)
 
@@ -64,6 +65,17 @@ def overload_and_pause(observer):
     observer.cluster.control("pause")
 
 
+def read_load_and_pause(observer):
+    observer.wait_for_status(
+        lambda status: status["thread_busy_percent"] > 50 and status["queue_delay_s"] > 0.005
+        and status["trigger"]["queue_delay_s"] > 0)
+    metrics = request_from_active_manager(observer.cluster, "/metrics")
+    for name in ("thread_busy_ratio", "queue_delay_seconds"):
+        for node in ("manager:0", "trigger:0"):
+            assert f'talvik_{name}{{node="{node}"}}' in metrics
+    overload_and_pause(observer)
+
+
 def hang_selection(observer):
     switch = observer.cluster.directory / "hang"
     switch.touch()
@@ -106,7 +118,7 @@ ROWS = {
     "full_trigger_disk": Row("trigger_disk", "trigger:0", create_faults("full_disk", "trigger"),
                              alarm="trigger_disk_unwritable"),
     "paused_only_manager": Row("manager", "leader", create_faults("pause", "manager", length="4s")),
-    "saturated_manager": Row("manager_cpu", "manager:0", inject=overload_and_pause, settings={
+    "saturated_manager": Row("manager_cpu", "manager:0", inject=read_load_and_pause, settings={
         "trigger.rate": "20kHz", "manager.block_events": 1, "readout.buffer_size": "1MB",
         "node": [{"target": "manager", "speed": 0.05}]}),
     "paused_active_manager": Row(None, "leader",

@@ -253,7 +253,9 @@ std::optional<BusyCause> BottleneckMonitor::find_saturated_resource() const {
       {filters_.link_utilization, BusyCause::kFilterLink},
       {std::min(selecting_count / std::max(filters_.slot_count, 1.0), 1.0), BusyCause::kSlots},
   });
-  return utilization > kSaturation ? std::optional(cause) : std::nullopt;
+  if (utilization > kSaturation) return cause;
+  if (load_meter_.get_queue_delay() <= kMaxManagerQueueDelay) return std::nullopt;
+  return BusyCause{BusyCause::kManagerCpu, manager};
 }
 
 // With no resource saturated, finds the credit of the filters or the readouts that has run out.
