@@ -23,6 +23,7 @@ constexpr double kReserveFactor = 1.5;
 constexpr Duration kResidentTime = 750ms;
 /// However low the rate, a filter that has work fills its slots and builds the next blocks.
 constexpr double kResidentEventsPerSlot = 4;
+constexpr double kMaxSlotResidentSize = 32 << 20;
 /// What a block of one event needs beside its fragments. With less, it would be returned forever.
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
@@ -119,9 +120,9 @@ void read_filter(TableReader& table, Config& config) {
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     event_size += get_mean_payload_size(config, source);
   }
-  const double resident_size =
-      std::max(to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
-               kResidentEventsPerSlot * config.selection.slots * event_size);
+  const double resident_size = std::max(
+      to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
+      std::min(kResidentEventsPerSlot * config.selection.slots * event_size, kMaxSlotResidentSize));
   filter.resident_memory =
       static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
