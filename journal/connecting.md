@@ -12,10 +12,10 @@ after 250 ms, and dialed again. Once the queue was longer than 250 ms, every ans
 | SYN, SYN-ACK | 2 | 2 |
 | Four `Hello` messages; the last carries the datagram offer | 4 | 4 |
 | Path test and its answer | 2 | 2 |
-| Bare acknowledgements | About 3 | 1 |
+| Bare acknowledgements | About 4 | 1 |
 
-An uncongested restart measured 9.2 packets per connection. 22,500 connections thus need 5.8 s of such a
-machine, and needed about 7 s before. So the count was never the cause; the repetition was. A connection takes
+An uncongested restart measured 9.2 packets per connection, and 12.5 before. So 22,500 need 5.9 s of such a
+machine, and needed 8 s before. So the count was never the cause; the repetition was. A connection takes
 about 4 kB of kernel memory at each end (90 MB on that machine), and 0.8 ms of CPU time for both ends and the
 emulated router together, with a flat profile.
 
