@@ -44,6 +44,13 @@ blocks of 200, and tunnels only at the trigger and the managers. A generator wit
 | The same, in groups of 32 readouts in turn | 4,810 | 30% | 60% | 179 / 310 |
 | Rice-coded, with the generator's lookahead | 5,060 | 30% | 61% | 149 / 272 |
 
+Small buffers and overload gain too. With sources that hardware feeds, before and after:
+
+| | Messages a second with the manager | Credits a second | Dead time |
+|---|---|---|---|
+| Buffers of 400 ms | 22,500; 9,800 | 12,200; 5,300 | 6.4%; 0 |
+| 300 kHz, twice the slots' rate, and buffers of 500 ms | 15,400; 8,100 | 7,700; 5,900 | 29%; 29% |
+
 - **Pacing.** A fixed minimum interval would cause dead time wherever the credit is small, as with a source whose
   socket holds 8 ms of fragments. So only routine reports wait. One that the receiver needs goes at once, unless the
   buffer is over half full: events then wait for the filters anyway, and the overload must not add messages. The
