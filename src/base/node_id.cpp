@@ -5,8 +5,8 @@
 namespace talvik {
 namespace {
 
-constexpr std::array<std::string_view, kRoleCount> kRoleNames = {"trigger", "readout", "manager",
-                                                                 "filter",  "storage", "etcd"};
+constexpr std::array<std::string_view, kRoleCount> kRoleNames = {
+    "trigger", "readout", "manager", "filter", "storage", "etcd", "aggregator"};
 
 }  // namespace
 
@@ -34,6 +34,7 @@ bool should_dial(NodeId dialer, NodeId listener) {
     case Role::kTrigger:
       return dialer.role == Role::kReadout;
     case Role::kReadout:
+    case Role::kAggregator:
       return dialer.role == Role::kFilter;
     case Role::kStorage:
       return dialer.role == Role::kFilter ||

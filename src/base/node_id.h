@@ -8,8 +8,8 @@
 
 namespace talvik {
 
-enum class Role : uint8_t { kTrigger, kReadout, kManager, kFilter, kStorage, kEtcd };
-inline constexpr size_t kRoleCount = 6;
+enum class Role : uint8_t { kTrigger, kReadout, kManager, kFilter, kStorage, kEtcd, kAggregator };
+inline constexpr size_t kRoleCount = 7;
 
 struct NodeId {
   Role role = Role::kTrigger;
@@ -25,7 +25,8 @@ std::optional<Role> parse_role(std::string_view name);
 /// Returns a name such as "readout:17".
 std::string format_node_id(NodeId node);
 
-/// True if `dialer` opens and reopens the one connection between the two nodes.
+/// True if `dialer` opens and reopens the one connection between the two nodes. Of the
+/// aggregators, a filter dials only its own.
 bool should_dial(NodeId dialer, NodeId listener);
 
 }  // namespace talvik

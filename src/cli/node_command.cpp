@@ -17,7 +17,9 @@ struct NodeOptions {
 
 SubcommandAction define_node(CLI::App& parser) {
   auto options = std::make_shared<NodeOptions>();
-  parser.add_option("role", options->role, "trigger, readout, manager, filter, storage or etcd")
+  parser
+      .add_option("role", options->role,
+                  "trigger, readout, manager, filter, storage, etcd or aggregator")
       ->required();
   parser.add_option("--config", options->paths.config_file, "The cluster file")->required();
   parser.add_option("--id", options->index, "The index of the node within its role")->required();

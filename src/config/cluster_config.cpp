@@ -21,6 +21,7 @@ NodeSelector parse_cluster_selector(std::string_view text, const ClusterConfig& 
   const uint16_t count = selector.kind == NodeSelector::Kind::kRack
                              ? cluster.racks
                              : get_node_count(cluster, selector.role);
+  if (count == 0) throw InputError("the cluster has no such node, because cluster.aggregators=0");
   if (!selector.indices.empty() && selector.indices.back() >= count) {
     throw InputError(fmt::format("the highest index in this cluster is {}", count - 1));
   }
@@ -48,6 +49,7 @@ void read_cluster(TableReader& table, Config& config) {
   table.read_integer("storage_nodes", cluster.storage_nodes, 2, 256);
   table.read_integer("managers", cluster.managers, 1, 9);
   table.read_integer("etcd_members", cluster.etcd_members, 1, 9);
+  table.read_integer("aggregators", cluster.aggregators, 0, cluster.filters);
   table.read_integer("racks", cluster.racks, 1, 256);
   table.read_value("name", cluster.name, parse_name);
   table.read_path("data_directory", cluster.data_directory);

@@ -16,6 +16,11 @@ struct ClusterConfig {
   uint16_t storage_nodes = 2;
   uint16_t managers = 3;
   uint16_t etcd_members = 3;
+  /// Each merges the messages between the manager and a group of filters, so that the manager has
+  /// at most 500 a second per group. Off, because they add processes and up to 8 ms per round trip;
+  /// use one per 100 to 150 filters if packets limit the manager's machine
+  /// (journal/aggregators.md).
+  uint16_t aggregators = 0;
   /// Readouts and filters fill the racks in consecutive ranges; other roles go round-robin.
   uint16_t racks = 1;
   std::string name = "talvik";  ///< Nodes refuse peers of a cluster with another name.
@@ -23,6 +28,11 @@ struct ClusterConfig {
   uint16_t base_port = 21000;                                ///< The default of every host.
   std::string secret;  ///< Not a key: the contents of `security.secret_file`.
 };
+
+/// Returns the aggregator of `filter`. The filters form equal groups of consecutive indices.
+inline NodeId get_aggregator(const ClusterConfig& cluster, uint16_t filter) {
+  return {Role::kAggregator, static_cast<uint16_t>(filter * cluster.aggregators / cluster.filters)};
+}
 
 /// A non-loopback address requires all three paths.
 struct SecurityConfig {

@@ -20,6 +20,8 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role) {
       return cluster.storage_nodes;
     case Role::kEtcd:
       return cluster.etcd_members;
+    case Role::kAggregator:
+      return cluster.aggregators;
   }
   return 0;
 }

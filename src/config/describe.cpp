@@ -23,11 +23,13 @@ std::string describe_config(const Config& config) {
     text += fmt::format("{:<16} {}\n", label, value);
   };
   const double rate = get_sustained_rate(config.scenario.generator);
-  add_line("nodes",
-           fmt::format("{}: 1 trigger, {} readout, {} manager, {} filter, {} storage, {} "
-                       "etcd; {} ports",
-                       config.nodes.size(), cluster.readouts, cluster.managers, cluster.filters,
-                       cluster.storage_nodes, cluster.etcd_members, count_ports(config)));
+  const std::string aggregator_text =
+      cluster.aggregators > 0 ? fmt::format(", {} aggregator", cluster.aggregators) : "";
+  add_line("nodes", fmt::format("{}: 1 trigger, {} readout, {} manager, {} filter, {} storage, {} "
+                                "etcd{}; {} ports",
+                                config.nodes.size(), cluster.readouts, cluster.managers,
+                                cluster.filters, cluster.storage_nodes, cluster.etcd_members,
+                                aggregator_text, count_ports(config)));
   add_line("runs",
            fmt::format("{} x {}, seed {}", config.scenario.run_count,
                        format_duration(config.scenario.run_duration), config.scenario.seed));

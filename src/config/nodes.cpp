@@ -182,7 +182,7 @@ HostConfig read_host(TableReader& table, const ClusterConfig& cluster) {
 
 int get_port_count(Role role) {
   if (role == Role::kFilter) return 0;
-  if (role == Role::kReadout) return 1;
+  if (role == Role::kReadout || role == Role::kAggregator) return 1;
   return role == Role::kEtcd ? 3 : 2;
 }
 
@@ -203,7 +203,7 @@ void read_nodes(TableReader& root, Config& config) {
     HostConfig host = create_default_host(config.cluster);
     // Storage nodes are last, so that adding one changes no other node's port.
     for (const Role role : {Role::kTrigger, Role::kReadout, Role::kManager, Role::kEtcd,
-                            Role::kFilter, Role::kStorage}) {
+                            Role::kFilter, Role::kAggregator, Role::kStorage}) {
       host.nodes.push_back({.role = role});
     }
     root.inspect_table("cluster", [&](TableReader& table) { assigner.add_host(table, host); });

@@ -29,6 +29,8 @@ constexpr auto kRules = std::to_array<SharingRule>({
     {"cluster.readouts", kAllRoles},
     {"cluster.managers", kAllRoles},
     {"cluster.etcd_members", kManagers},
+    {"cluster.aggregators",
+     kManagers | get_role_bit(Role::kFilter) | get_role_bit(Role::kAggregator)},
     {"trigger.duration", 0},
     {"trigger.runs", 0},
     {"trigger.tick", 0},

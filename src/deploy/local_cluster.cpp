@@ -15,7 +15,8 @@ constexpr Duration kStopTimeout = 2s;
 constexpr Duration kSpawnRetryDelay = 2s;
 /// The roles that others depend on start first.
 constexpr std::array kStartOrder = {Role::kEtcd,    Role::kManager, Role::kStorage,
-                                    Role::kTrigger, Role::kReadout, Role::kFilter};
+                                    Role::kTrigger, Role::kReadout, Role::kAggregator,
+                                    Role::kFilter};
 
 /// Returns the last line of a node's log. If etcd or a plug-in printed something just before it,
 /// that is usually the cause, and its last line is added.

@@ -20,8 +20,9 @@ constexpr Duration kKillTimeout = 60s;
 
 /// Managers end first, so that they record no failure of the others, and dialers end before
 /// listeners, so that they do not redial.
-constexpr std::array kStopOrder = {Role::kManager, Role::kFilter,  Role::kReadout,
-                                   Role::kTrigger, Role::kStorage, Role::kEtcd};
+constexpr std::array kStopOrder = {Role::kManager, Role::kFilter,  Role::kAggregator,
+                                   Role::kReadout, Role::kTrigger, Role::kStorage,
+                                   Role::kEtcd};
 
 double get_seconds(const timeval& time) {
   return to_seconds(std::chrono::seconds(time.tv_sec) + std::chrono::microseconds(time.tv_usec));

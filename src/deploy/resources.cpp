@@ -20,10 +20,10 @@ constexpr uint64_t kSpareFileCount = 64;
 /// Kernel and process memory for one end of an idle connection.
 constexpr uint64_t kSocketBytes = 8'000;
 /// The memory of a process without event data, indexed by Role.
-constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {8'000'000, 5'000'000,  30'000'000,
-                                                            8'000'000, 64'000'000, 128'000'000};
+constexpr std::array<uint64_t, kRoleCount> kProcessBytes = {
+    8'000'000, 5'000'000, 30'000'000, 8'000'000, 64'000'000, 128'000'000, 8'000'000};
 /// The threads and child processes of a node, indexed by Role.
-constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32};
+constexpr std::array<uint64_t, kRoleCount> kTaskCounts = {8, 1, 16, 2, 16, 32, 1};
 /// The stack, plug-in instance and kernel memory of one selection thread.
 constexpr uint64_t kSlotBytes = 100'000;
 
@@ -46,9 +46,11 @@ uint64_t count_sockets(const Config& config, NodeId node) {
   uint64_t count = 0;
   for (size_t index = 0; index < kRoleCount; ++index) {
     const NodeId peer{static_cast<Role>(index), UINT16_MAX};
-    if (should_dial(node, peer) || should_dial(peer, node)) {
-      count += get_node_count(config.cluster, peer.role);
-    }
+    if (!should_dial(node, peer) && !should_dial(peer, node)) continue;
+    const bool is_within_group = (node.role == Role::kFilter && peer.role == Role::kAggregator) ||
+                                 (node.role == Role::kAggregator && peer.role == Role::kFilter);
+    count += get_node_count(config.cluster, peer.role) /
+             (is_within_group ? std::max<int>(config.cluster.aggregators, 1) : 1);
   }
   return count;
 }

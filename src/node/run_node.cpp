@@ -21,6 +21,8 @@
 #include "plugin/plugin_source.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/trigger/loader.h"
+#include "roles/aggregator/aggregator.h"
+#include "roles/aggregator/relay_transport.h"
 #include "roles/filter/filter.h"
 #include "roles/manager/manager.h"
 #include "roles/readout/readout.h"
@@ -100,7 +102,7 @@ class NodeProcess {
     const auto log = create_etcd_log(config_, loop_);
     ManagerSettings settings(config_);
     settings.menu = load_menu_request(config_);
-    Manager manager(std::move(settings), id_.index, transport_, *log);
+    Manager manager(std::move(settings), id_.index, create_relay_if_enabled(), *log);
     const EtcdMonitor monitor(config_, [&](const EtcdHealth& health) {
       loop_.post([&manager, health](Time) { manager.set_etcd_health(health); });
     });
@@ -112,7 +114,7 @@ class NodeProcess {
 
   void run_filter() {
     const auto selection = create_selection_pool(make_pool_settings(config_, id_.index), loop_);
-    Filter filter(config_, draw_system_random(), transport_, *selection);
+    Filter filter(config_, draw_system_random(), create_relay_if_enabled(), *selection);
     loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);
   }
@@ -127,7 +129,23 @@ class NodeProcess {
     run_loop(collector);
   }
 
+  void run_aggregator() {
+    Aggregator aggregator(config_.cluster.managers, transport_);
+    loop_.set_coalescing_interval(kControlCoalescingInterval);
+    run_loop(aggregator);
+  }
+
  private:
+  /// Returns the transport of a manager or filter.
+  Transport& create_relay_if_enabled() {
+    if (config_.cluster.aggregators == 0) return transport_;
+    RelaySettings settings{config_.cluster.aggregators, config_.manager.hedge_timeout,
+                           config_.cluster.filters};
+    if (id_.role == Role::kFilter)
+      settings.own_aggregator = get_aggregator(config_.cluster, id_.index).index;
+    return relay_.emplace(settings, draw_system_random(), transport_);
+  }
+
   void handle_signal(Time now) {
     signalfd_siginfo signal{};
     if (read(signals_.get(), &signal, sizeof signal) != sizeof signal) return;
@@ -154,7 +172,8 @@ class NodeProcess {
       Node& node, const std::function<void()>& add_pollers = [] {}) {
     role_ = &node;
     spdlog::info("started");
-    transport_.attach(node);
+    if (relay_) relay_->attach(node);
+    transport_.attach(relay_ ? *relay_ : node);
     add_pollers();
     loop_.run();
   }
@@ -165,6 +184,7 @@ class NodeProcess {
   const NodeConfig& node_;
   EventLoop loop_;
   TcpTransport transport_;
+  std::optional<RelayTransport> relay_;
   FileDescriptor signals_;
   Node* role_ = nullptr;
   ControlServer* control_server_ = nullptr;
@@ -215,6 +235,7 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrap
   if (id.role == Role::kManager) process.run_manager();
   if (id.role == Role::kFilter) process.run_filter();
   if (id.role == Role::kStorage) process.run_storage();
+  if (id.role == Role::kAggregator) process.run_aggregator();
   return 0;
 }
 

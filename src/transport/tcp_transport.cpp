@@ -32,6 +32,8 @@ constexpr size_t kResponseHeadSize = 256;
 constexpr size_t kMaxQueuedSize = 64 << 20;
 constexpr size_t kMaxQueuedBatchSize = 2 * kMaxPayloadSize;
 
+bool carries_reports(Role peer) { return peer == Role::kFilter || peer == Role::kAggregator; }
+
 }  // namespace
 
 /// One socket, from its creation through the handshake to its removal.
@@ -83,7 +85,7 @@ class TcpTransport::Connection final : public FrameHandler {
     }
     owner_.flush_connections();
     if (!handshake_ && !closing_ && !owner_.io_threads_.empty() &&
-        (peer_.role == Role::kFilter || peer_.role == Role::kReadout)) {
+        (carries_reports(peer_.role) || peer_.role == Role::kReadout)) {
       move_to_thread(owner_.get_io_thread(peer_));
     }
   }
@@ -201,7 +203,7 @@ class TcpTransport::Connection final : public FrameHandler {
   // A read or write, which may count for Transport::get_message_cost.
   void run_operation(const auto& operation) {
     const bool is_measured =
-        !handshake_ && owner_.self_.role == Role::kManager && peer_.role == Role::kFilter;
+        !handshake_ && owner_.self_.role == Role::kManager && carries_reports(peer_.role);
     is_measured ? owner_.operation_timer_.run_operation(operation) : operation();
   }
 
@@ -342,7 +344,8 @@ void TcpTransport::set_members(const Config& members) {
   if (self_.role == Role::kFilter) retired_nodes_ = members.retired_nodes;
   const Time now = get_monotonic_time();
   for (const auto& [id, node] : members.nodes) {
-    if (find_peer(id) == nullptr && should_dial(self_, id))
+    if (find_peer(id) == nullptr && should_dial(self_, id) &&
+        (id.role != Role::kAggregator || id == get_aggregator(config_.cluster, self_.index)))
       get_dial_queue(id.role).add_peer(id.index, now);
     add_peer(id);
   }
@@ -528,7 +531,8 @@ Time TcpTransport::send_keepalive(Time now) {
 
 Time TcpTransport::dial_due_peers(Time now) {
   Time deadline = kNever;
-  for (const Role role : {Role::kManager, Role::kTrigger, Role::kStorage, Role::kReadout}) {
+  for (const Role role :
+       {Role::kManager, Role::kTrigger, Role::kStorage, Role::kAggregator, Role::kReadout}) {
     DialQueue& queue = get_dial_queue(role);
     while (const auto index = queue.take_due_peer(now)) dial_peer({role, *index}, now);
     deadline = std::min(deadline, queue.get_deadline());

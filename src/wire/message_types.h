@@ -37,6 +37,8 @@ enum class MessageType : uint16_t {
   kCensusRequest,
   kCensusResult,
   kWitnessRequest,
+  kRelayOffer = 60,
+  kRelayBatch,
   kSampleRequest = 70,
   kEventSample,
   kPullProbe = 80,

@@ -29,6 +29,8 @@ template <class T>
 json format_by_role(const std::array<T, kRoleCount>& values) {
   json object;
   for (size_t role = 0; role < kRoleCount; ++role) {
+    // Only this role is optional.
+    if (static_cast<Role>(role) == Role::kAggregator && values[role] == 0) continue;
     object[std::string(get_role_name(static_cast<Role>(role)))] = values[role];
   }
   return object;

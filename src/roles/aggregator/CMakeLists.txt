@@ -1,0 +1,1 @@
+talvik_add_library(aggregator talvik_wire)
