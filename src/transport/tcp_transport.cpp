@@ -186,7 +186,7 @@ class TcpTransport::Connection final : public FrameHandler {
 
   bool handle_frame(const FrameHeader& header, ByteView body) override {
     if (!handshake_) {
-      if (header.type == MessageType::kKeepalive) return body.empty();
+      if (header.type == MessageType::kKeepalive) return decode<Keepalive>(body).has_value();
       if (header.type == MessageType::kDatagramOffer) return accept_datagram_offer(body);
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
@@ -523,7 +523,7 @@ Time TcpTransport::send_keepalive(Time now) {
   if (self_.role != Role::kFilter || readout_count == 0) return kNever;
   if (now < keepalive_time_) return keepalive_time_;
   send_frame({Role::kReadout, static_cast<uint16_t>(++keepalive_turn_ % readout_count)},
-             MessageType::kKeepalive, {}, {});
+             MessageType::kKeepalive, encode(Keepalive{}), {});
   const Duration period =
       std::max<Duration>(kMinKeepalivePeriod, kKeepaliveSpacing * count_nodes(Role::kFilter));
   return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);

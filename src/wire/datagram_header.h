@@ -34,6 +34,11 @@ struct DatagramOffer {
   TALVIK_FIELDS(token)
 };
 
+/// Filter to readout, on their connection. It has no answer but TCP's acknowledgement.
+struct Keepalive {
+  TALVIK_FIELDS()
+};
+
 /// A datagram of a filter, which the readout returns with a payload of more than one datagram.
 struct PathTest {
   uint16_t max_datagram_size = 0;      ///< That the sender's route carries.
