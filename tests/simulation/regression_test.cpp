@@ -1,7 +1,6 @@
 // Directed tests of the bugs that random seeds have found (journal/simulator.md).
 #include "simulation/race_fixture.h"
 #include "wire/filter_messages.h"
-#include "wire/pull_messages.h"
 
 namespace talvik::simulation {
 namespace {
@@ -38,31 +37,6 @@ TEST_P(Regression, BuildLargestEventsInSmallestAcceptedMemory) {
     }
   }
   start_cluster(overrides, workload);
-  EXPECT_EQ(finish_test().incomplete_count, 0);
-}
-
-TEST_P(Regression, FinishYoungerBlockWhileOlderOneWaitsForMemory) {
-  start_cluster({"filter.memory=20kB", "manager.block_events=2", "readout.buffer_size=400kB",
-                 "manager.hedge_timeout=5s", "pull.window=1000B"},
-                {.max_payload_size = 2048, .large_fraction = 1});
-  // Each filter is pulling a block that fills its memory. The survivor gets the other's blocks.
-  cluster->get_network().should_delay = [](const Message& message) {
-    return message.type == FragmentResponse::kType;
-  };
-  std::map<EventNumber, NodeId> holders;
-  cluster->on_send = [&](const Message& message) {
-    if (const auto request = message.decode_as<FragmentRequest>()) {
-      holders[request->events.first] = message.sender;
-    }
-  };
-  simulator.run_for(100ms);
-  ASSERT_FALSE(holders.empty());
-  const NodeId oldest_holder = holders.begin()->second;
-  cluster->stop_node(oldest_holder, StopMode::kKill);
-  simulator.run_for(50ms);
-  cluster->get_network().should_delay = nullptr;
-  wait_for_events(100);
-  cluster->start_node(oldest_holder);
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 

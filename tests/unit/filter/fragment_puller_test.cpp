@@ -212,6 +212,16 @@ TEST(FragmentPullerTest, leave_fragments_in_readouts_while_straggler_is_awaited)
   EXPECT_EQ(model.get_puller().count_waiting_attempts(), 0);
 }
 
+TEST(FragmentPullerTest, finish_younger_block_while_older_one_waits_for_its_memory) {
+  PullModel model({.payload_size = 45'000});
+  ASSERT_GT(2 * model.get_block_bytes(), model.get_memory().get_capacity());
+  model.assign_block();
+  model.run_for(5ms);
+  model.assign_oldest_block();
+  model.run_for(1s);
+  EXPECT_EQ(model.built_count, 2);
+}
+
 TEST(FragmentPullerTest, wait_at_one_readout_while_all_fragments_are_pending) {
   PullModel model({.queue_bytes = 128e3});
   model.run_for(100ms, 1);

@@ -149,9 +149,10 @@ void PullModel::run_step(Time end_time) {
     deliveries_.extract(deliveries_.begin()).mapped()();
   }
   deadline_ = puller_.advance(now_);
-  built_count += std::erase_if(attempts_, [](const std::shared_ptr<Attempt>& attempt) {
+  built_count += std::erase_if(attempts_, [this](const std::shared_ptr<Attempt>& attempt) {
     EXPECT_FALSE(attempt->failure);
     if (!attempt->builder->is_complete()) return attempt->failure.has_value();
+    deadline_ = now_;  // Another block may wait for the memory.
     SelectionJob job;
     EXPECT_TRUE(attempt->builder->finish(job).missing.empty());
     return true;

@@ -71,6 +71,11 @@ class PullModel {
   size_t get_block_bytes() const;
 
   void assign_block();
+  /// Assigns a block that ranks before all others, as an orphan does.
+  void assign_oldest_block() {
+    assign_block();
+    std::ranges::rotate(attempts_, attempts_.end() - 1);
+  }
   /// Keeps `block_count` blocks assigned, and returns the share of the link that built blocks used.
   double run_for(Duration duration, size_t block_count = 0);
   /// Assigns a block, and returns the time until no block is left. Fails the test after 10 s.

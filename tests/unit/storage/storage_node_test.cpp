@@ -299,18 +299,23 @@ TEST_F(StorageNodeTest, restore_batch_at_once_after_directory_sync_of_scrub_fail
   store_history();
   MemoryFileSystem& disk = cluster.get_disk(0);
   const std::string path = cluster.list_files(0, ".tve").at(0);
-  const auto index = std::get<SegmentIndex>(parse_segment(read_file(0, path)));
-  disk.corrupt_byte(path, index.entries.at(3).offset + 60);
-  bool has_failed = false;
-  disk.inject_fault = [&](std::string_view operation, const std::string& target) {
-    const bool fails = operation == "sync_directory" && path.starts_with(target) &&
-                       !std::exchange(has_failed, true);
-    return fails ? std::optional(std::errc::io_error) : std::nullopt;
-  };
-  ASSERT_TRUE(cluster.run_until([&] { return has_failed; }));
-  disk.inject_fault = nullptr;
-  cluster.run_for(500ms);
-  EXPECT_THAT(cluster.read_published(0), SizeIs(30));
+  // The first scrub coincides with the periodic inventory. Its failure moves the next one apart.
+  for (int scrub = 0; scrub < 2; ++scrub) {
+    const auto index = std::get<SegmentIndex>(parse_segment(read_file(0, path)));
+    disk.corrupt_byte(path, index.entries.at(0).offset + 60);
+    bool has_failed = false;
+    bool is_replaced = false;
+    disk.inject_fault = [&](std::string_view operation, const std::string& target) {
+      is_replaced |= operation.starts_with("rename") && target.find("rewrite") != std::string::npos;
+      const bool fails = is_replaced && operation == "sync_directory" && path.starts_with(target) &&
+                         !std::exchange(has_failed, true);
+      return fails ? std::optional(std::errc::io_error) : std::nullopt;
+    };
+    ASSERT_TRUE(cluster.run_until([&] { return has_failed; }));
+    disk.inject_fault = nullptr;
+    cluster.run_for(200ms);
+    EXPECT_THAT(cluster.read_published(0), SizeIs(30));
+  }
 }
 
 TEST_F(StorageNodeTest, never_serve_damaged_batch) {
