@@ -236,8 +236,13 @@ the checker now rejects. The old checker was not run on them.
 | A misnumbered fragment beyond a run's last event was never released, so the cluster did not settle. The simulator had checked buffers only after a further run | 110 | 7edd069 |
 | A source that dropped 109 ms of fragments was declared down as silent, and 15 earlier events whose fragments its readout held were stored as incomplete | 521, with `--hardware` | 65243ad |
 
-A start that takes under 1 s precedes the run's clock, so `wall_clock` allows that second unless the trigger
-restarted under one manager. `talvik run` now refuses to replace a disk in a directory with earlier runs, so
+A start that takes under 1 s precedes the run's clock. For a while `wall_clock` therefore allowed nearly every run
+1.25 s, and its planted defect of 10 s could not tell. It now allows 0.25 s after the trigger's claim. Only a fault
+of the trigger, a readout, a manager or etcd that overlaps the start explains more, up to 1 s. The planted defect is 0.6 s.
+Seed 2051 had failed because an outage delayed every trigger on its way to the sources, from which the check
+inferred the start. In a run with faults, the clock that the trigger reports now bounds the start too.
+
+`talvik run` now refuses to replace a disk in a directory with earlier runs, so
 `--crash` replaces disks only before the crash.
 
 ## Campaigns while the detector and the scheduler were built

@@ -117,4 +117,24 @@ queued. The test has two managers again.
 | The planted bug of a partly decided batch was not caught. The selection model delivered one verdict per callback, so every batch had one event | Verdicts that end close together share a callback, as in the real pool |
 | The probe used a filter index outside the link table. Only the sanitizer build showed it | It has a reserved index |
 | A repeated `sequence` in a new run was taken for a repeated transition | The model also compares `run_id` |
-| Events of 1.5 s in the final run left a backlog that outlasted the timeout for progress | They occur only before it |
+| Events of 1.5 s in the final run left a backlog that outlasted the timeout for progress | The timeout counts them; see below |
+
+## Tests that had stopped testing
+
+**Regression seeds.** A seed draws another scenario after any change to the generator or to a role's timing,
+so the 24 pinned seeds only repeated the random sweep. `regression_test.cpp` now builds the situation of each
+bug; those of 7, 12 and 13 are unit tests of the puller and the storage node. Bugs 1, 3 to 9 and 13 were put back by
+a one-line edit, and their tests failed. The mechanisms of 2, 10 and 11 no longer exist, so only the edit for 9 checks
+their tests. Two first versions passed with their bug: a cluster's credits rarely let an older block wait for
+memory (7), and the first scrub coincided with the periodic inventory (13).
+
+**Seed 1028063** (at 87b84de) was no bug. One slot and memory for two events decided 30 events a second
+of 500, and the check demanded the whole backlog within 8 s. Events of 1.5 s had been taken out of the final run
+for the same reason. Restarting the timeout with each decided event would have allowed 8 s for each. Instead the
+timeout is 4 s, plus 50 ms for each event and 3 s for each long one, and at least 8 s. Up to 80 short events
+it is the old check. The long events are back.
+
+**Seed 1062303** was a bug. Each command took an entry and a `commit_interval` of its own, and no outcome
+committed while commands were queued: 236 of them at 50 ms held the run for 12 s. At the default interval,
+draining a rack of 75 filters would have stalled it for 750 ms. Commands and outcomes now take turns, and a
+command does not wait for the interval. The timeout is unchanged. The directed test fails without the fix.
