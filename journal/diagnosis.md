@@ -70,7 +70,10 @@ it, and statuses are spaced to take 1% of the thread.
 
 A manager that resumed after a pause saw reports that were all as old as the pause. It queued an alarm for each role,
 and handed them to its successor for the ledger. A manager that is cut off is in the same position. Alarms that rest
-on silence now need 1.5 s of listening first, and the log 3 s.
+on silence now need 1.5 s of listening first, and the log 3 s. On two loaded cores, a manager that was cut off still
+logged `readout_unreachable` in seven of nine runs: its connections closed before it counted as isolated, which took 1 s.
+It now stops judging after 150 ms without a commit or a report. The successor also never cleared such a late alarm,
+because it read the open ones only when it took over. It now adopts them at each sample.
 
 The lag alarm that never cleared was the maximum over all filters. A filter that had waited for a hung source kept
 reporting that lag once it got no more blocks. Six variants with a paused readout process at 500 Hz did not show it;

@@ -222,7 +222,9 @@ def observe_run(cluster, row, settings):
 
 
 def read_log(cluster):
-    return json.loads(cluster.call("log", "--json", "--data", cluster.data_directory).stdout)
+    """Leaves out the time before the run, in which a node may still be starting."""
+    result = cluster.call("log", "--json", "--run", 1, "--data", cluster.data_directory)
+    return json.loads(result.stdout)
 
 
 @pytest.mark.parametrize("name", ROWS)

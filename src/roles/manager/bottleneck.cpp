@@ -11,7 +11,7 @@ constexpr Duration kAveragingTime = 300ms;
 constexpr Duration kLogStallTime = 150ms;
 constexpr Duration kSilenceTime = 500ms;
 constexpr Duration kMaxRecoveryTime = 500ms;
-// A shorter pause or isolation of the manager trips no alarm.
+// After a shorter pause or isolation of the manager, no report is old enough for an alarm.
 constexpr Duration kInterruptionTime = 1s;
 // No stage of a working cluster but the selection takes this long.
 constexpr double kQueueSeconds = 0.1;
@@ -43,7 +43,7 @@ void BottleneckMonitor::update_bottleneck(Time now) {
     outage_ = {*find_manager_limit(now), now - tick_interval, stall_recovery_end_time_};
   }
   if (now < measurement_time_ + kMeasurementInterval) return;
-  if (is_isolated(now)) listening_start_time_ = now;
+  if (is_isolated(kInterruptionTime, now)) listening_start_time_ = now;
   take_measurements(now - std::exchange(measurement_time_, now), now);
   bottleneck_ = find_cause(now);
 }
@@ -53,17 +53,19 @@ Duration BottleneckMonitor::get_running_time(Time now) const {
 }
 
 Duration BottleneckMonitor::get_listening_time(Time now) const {
+  // Stalled connections are closed before an isolation counts as an interruption.
+  if (is_isolated(kLogStallTime, now)) return 0ns;
   return std::min(get_running_time(now), now - listening_start_time_);
 }
 
 // The nodes of a manager that cannot commit may have followed another one.
-bool BottleneckMonitor::is_isolated(Time now) const {
-  if (inputs_.replica.get_write_age(now) < kInterruptionTime ||
-      inputs_.trigger.has_reported_within(kInterruptionTime, now)) {
+bool BottleneckMonitor::is_isolated(Duration min_time, Time now) const {
+  if (inputs_.replica.get_write_age(now) < min_time ||
+      inputs_.trigger.has_reported_within(min_time, now)) {
     return false;
   }
   for (uint16_t node = 0; node < inputs_.settings.get_node_count(Role::kStorage); ++node) {
-    if (inputs_.storage.get_peer(node).has_reported_within(kInterruptionTime, now)) return false;
+    if (inputs_.storage.get_peer(node).has_reported_within(min_time, now)) return false;
   }
   return true;
 }

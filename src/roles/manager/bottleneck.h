@@ -71,7 +71,7 @@ class BottleneckMonitor {
 
   void take_measurements(Duration interval, Time now);
   void measure_storage(double decay, Time now);
-  bool is_isolated(Time now) const;
+  bool is_isolated(Duration min_time, Time now) const;
   double get_stage_seconds(Stage stage) const;
   BusyCause find_cause(Time now);
   std::optional<BusyCause> find_outage(Time now) const;

@@ -45,6 +45,7 @@ void AlarmLog::update_alarms(const std::vector<Finding>& alarms, Duration unix_t
   }
   std::erase_if(open_alarms_, [&](const OpenAlarm& open) {
     if (open.absent_since_ns == 0 || get_age(open.absent_since_ns) < kClearDelay) return false;
+    cleared_alarms_[open.notice.code] = open.notice.unix_time_ns;
     add_notice({.unix_time_ns = open.absent_since_ns,
                 .kind = Notice::kCleared,
                 .code = open.notice.code,
@@ -61,6 +62,17 @@ void AlarmLog::add_notice(Notice notice) {
 void AlarmLog::confirm_notices(size_t count) {
   pending_notices_.erase(pending_notices_.begin(),
                          pending_notices_.begin() + static_cast<ptrdiff_t>(count));
+}
+
+void AlarmLog::adopt_alarms(const std::vector<Notice>& open_alarms) {
+  for (const Notice& notice : open_alarms) {
+    const auto has_code = [&](const Notice& other) { return other.code == notice.code; };
+    if (cleared_alarms_[notice.code] != notice.unix_time_ns &&
+        std::ranges::none_of(pending_notices_, has_code) &&
+        std::ranges::none_of(open_alarms_, has_code, &OpenAlarm::notice)) {
+      open_alarms_.push_back({notice});
+    }
+  }
 }
 
 void AlarmLog::resume_from(std::vector<Notice> open_alarms) {

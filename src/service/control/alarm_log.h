@@ -15,6 +15,8 @@ class AlarmLog {
   void confirm_notices(size_t count);
   /// For a new active manager: continues from the ledger's `open_alarms` and the pending notices.
   void resume_from(std::vector<Notice> open_alarms);
+  /// Takes on those of the ledger's `open_alarms` that a replaced manager has recorded since.
+  void adopt_alarms(const std::vector<Notice>& open_alarms);
   /// The notices that are not known to be committed.
   const std::vector<Notice>& get_pending_notices() const { return pending_notices_; }
 
@@ -25,6 +27,7 @@ class AlarmLog {
   };
 
   std::vector<OpenAlarm> open_alarms_;
+  std::map<std::string, int64_t> cleared_alarms_;  // By code: the time of the last one's notice.
   std::vector<Notice> pending_notices_;
 };
 

@@ -87,6 +87,7 @@ void ClusterMonitor::take_sample() {
   if (Finding diagnosis = diagnose_cluster(*status, activity, alarms); diagnosis.code == "busy") {
     alarms.push_back(std::move(diagnosis));
   }
+  log_.adopt_alarms(status->open_alarms);
   log_.update_alarms(alarms, get_unix_time());
 }
 

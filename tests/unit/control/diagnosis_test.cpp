@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "service/control/alarm_log.h"
 #include "unit/control/fake_cluster.h"
 
 namespace talvik {
@@ -80,6 +81,29 @@ TEST_F(DiagnosisTest, distrust_outdated_reports) {
   EXPECT_EQ(diagnose().severity, Severity::kCritical);
   status_.commit_age = 5s;
   EXPECT_EQ(diagnose().code, "log_unavailable");
+}
+
+TEST_F(DiagnosisTest, call_no_node_silent_before_listening) {
+  status_.trigger.age = status_.storage_nodes[0].age = status_.readouts[0].age = 8s;
+  for (FilterReport& filter : status_.filters) filter.age = 8s;
+  status_.listening_time = 0s;
+  EXPECT_THAT(get_alarm_codes(), ElementsAre());
+  status_.listening_time = 2s;
+  EXPECT_EQ(get_alarm_codes().size(), 5);
+}
+
+TEST_F(DiagnosisTest, clear_late_alarm_of_replaced_manager_once) {
+  const std::vector<Notice> open_alarms{
+      {.unix_time_ns = 1, .severity = Severity::kCritical, .code = "stall"}};
+  AlarmLog log;
+  std::vector<Notice::Kind> kinds;
+  for (Duration time = 1s; time < 20s; time += 1s) {
+    log.adopt_alarms(open_alarms);
+    log.update_alarms({}, time);
+    for (const Notice& notice : log.get_pending_notices()) kinds.push_back(notice.kind);
+    log.confirm_notices(log.get_pending_notices().size());
+  }
+  EXPECT_THAT(kinds, ElementsAre(Notice::kCleared));
 }
 
 TEST_F(DiagnosisTest, raise_stall_alarm) {
