@@ -1,6 +1,6 @@
 """Checks each run against the trigger hardware's own log."""
 
-from check_accounting import sum_dead_time
+from check_accounting import get_constant_rate, get_tolerance, sum_dead_time
 
 DEAD_TIME_TOLERANCE_NS = 1_000_000
 
@@ -18,6 +18,33 @@ def check_counters(history, run):
     if abs(inactive_time - counters["dead_time"]) > DEAD_TIME_TOLERANCE_NS:
         history.report("hardware", f"run={run.number} is dead or paused for {inactive_time} ns, "
                                    f"but the hardware for {counters['dead_time']} ns")
+    check_blocks(history, run, counters)
+
+
+def check_blocks(history, run, counters):
+    """Each block has the hardware's own totals, within the uncertainty that it declares."""
+    start = {"time": 0, "next_event": run.start["first_event"], "vetoed": 0, "dead_time": 0}
+    readings = {row["time"]: row for row in [start, *counters["boundaries"], counters]}
+    for block in run.luminosity_blocks:
+        if (block["start_time"] or block["end_time"]) <= counters["start_time"]:
+            continue  # The hardware joined the run after this boundary.
+        first, last = (readings.get(block[name]) for name in ("start_time", "end_time"))
+        if not first or not last:
+            history.report("hardware", f"the hardware lacks a boundary of block={block}")
+            continue
+        uncertainty = run.get_uncertainty(block)
+        time_error = uncertainty["uncertain_live_time"] + DEAD_TIME_TOLERANCE_NS
+        veto_error = get_constant_rate(run) * time_error / 1e9
+        history.statistics["hardware_blocks"] += 1
+        for name, value, tolerance in (
+                ("next_event", block["end_event"] - block["first_event"],
+                 uncertainty["uncertain_events"]),
+                ("dead_time", sum_dead_time([block]) + block["paused_time"], time_error),
+                ("vetoed", block["vetoed"],
+                 veto_error + get_tolerance(block["vetoed"] + veto_error))):
+            if abs(value - (last[name] - first[name])) > tolerance:
+                history.report("hardware", f"{name} of the hardware rose by "
+                               f"{last[name] - first[name]} in block={block} with {uncertainty}")
 
 
 def check_hardware(history):

@@ -10,6 +10,7 @@ from check_answers import check_answers
 from check_events import check_events
 from check_hardware import check_hardware
 from check_losses import check_losses
+from check_luminosity import check_luminosity
 from check_menus import check_menus
 from check_reports import check_report
 from check_timing import check_timing
@@ -27,6 +28,7 @@ def check_history(summaries, client_records, faults, job_count=1):
         check(history)
     check_events(history, job_count)
     check_menus(history)
+    check_luminosity(history)
     return history
 
 

@@ -27,8 +27,40 @@ def check_event_files(history, run, block, event):
         bool(outcome.kept) and history.is_pruned(outcome.block)))
 
 
+def check_receipts(history):
+    """Each prune that no client has forced commits with receipts for all blocks that it deletes."""
+    forced_runs = {record["command"]["run"] for record in history.client_records
+                   if record["type"] == "command_sent" and record["command"].get("force")}
+    receipts = history.records["deletion_receipt"]
+    for receipt in receipts:
+        run = history.runs[receipt["run"]]
+        counts = run.count_outcomes(
+            event for block in run.luminosity_blocks[receipt["first_block"]:receipt["end_block"]]
+            for event in range(block["first_event"], block["end_event"]))
+        recorded_ids = {record["id"] for record in history.records["destination"]
+                        if record["sequence"] <= receipt["sequence"]}
+        history.statistics["receipts"] += 1
+        history.expect_equal("receipts", f"(event count, destinations) of {receipt}",
+                             (receipt["event_count"], set(receipt["destinations"])),
+                             (counts["accepted"] + counts["incomplete"],
+                              recorded_ids.intersection(history.destination_ids) or None))
+    for prune in history.records["block_prune"] + history.records["run_prune"]:
+        if prune["run"] in forced_runs:
+            continue
+        blocks = history.runs[prune["run"]].luminosity_blocks[:prune.get("block_count")]
+        earlier = [receipt for receipt in receipts
+                   if receipt["run"] == prune["run"] and receipt["sequence"] <= prune["sequence"]]
+        verified = {block for receipt in earlier
+                    for block in range(receipt["first_block"], receipt["end_block"])}
+        if not (earlier and earlier[-1]["sequence"] == prune["sequence"]
+                and verified.issuperset(range(len(blocks)))
+                and prune.get("end_event", 0) <= max([0, *(row["end_event"] for row in blocks)])):
+            history.report("receipts", f"no receipt covers prune={prune}")
+
+
 def check_transfer(history):
     """The last transfer ran after every prune, so an event that was pruned early has no file."""
+    check_receipts(history)
     if history.transferred_events is None:
         for prune in history.records["block_prune"]:
             history.report("transfer", f"no transfer has requested prune={prune}")

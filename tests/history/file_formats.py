@@ -23,6 +23,10 @@ INTERVAL = {"block": "I", "start_time": "q", "end_time": "q", "first_event": "Q"
             "vetoed": "Q", "paused_time": "q",
             "dead_times": [{"role": "B", "index": "H", "duration": "q"}]}
 UNCERTAINTY = {"uncertain_live_time": "q", "uncertain_events": "Q"}
+MENU = {"library": "string", "digest": "digest", "parameters": "string", "name": "string",
+        "version": "string", "paths": [{"name": "string", "prescale": "d", "streams": ["string"]}],
+        "streams": [{"name": "string", "sources": (["H"],)}]}
+PRESCALE_CHANGE = {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}
 LEDGER_RECORDS = [
     ("outcome", {"run": "I", "first_event": "Q", "event_count": "I", "filter": "H",
                  "assignment_count": "H", "payload_bytes": "Q", "batch_id": "Q",
@@ -54,11 +58,8 @@ LEDGER_RECORDS = [
     ("resync", {"run": "I", "counter_origin": ("Q",)}),
     ("notice", {"run": "I", "unix_time_ns": "q", "kind": "B", "severity": "B", "code": "string",
                 "node": "string", "message": "string"}),
-    ("menu", {"run": "I", "is_configured": "?", "settings_hash": "Q", "library": "string",
-              "digest": "digest", "parameters": "string", "name": "string", "version": "string",
-              "paths": [{"name": "string", "prescale": "d", "streams": ["string"]}],
-              "streams": [{"name": "string", "sources": (["H"],)}]}),
-    ("prescale_change", {"run": "I", "block": "I", "prescales": [{"path": "H", "prescale": "d"}]}),
+    ("menu", {"run": "I", "is_configured": "?", "settings_hash": "Q", **MENU}),
+    ("prescale_change", PRESCALE_CHANGE),
     ("prescale_start", {"run": "I", "first_event": "Q"}),
     ("path_counts", {"run": "I", "block": "I", "packed_counts": ["B"]}),
     ("trigger_progress", {"run": "I", **INTERVAL, **UNCERTAINTY, "ends_in_pause": "?",
@@ -73,6 +74,13 @@ TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
 TRIGGER_CHUNKS = {1: TRIGGER_CHUNK, 2: TRIGGER_CHUNK_2, 3: {**TRIGGER_CHUNK_2, **UNCERTAINTY}}
 LATEST_VERSIONS = {b"TLVT": 3, b"TLVX": 2}
 LINEAGE = {"incarnations": ["Q"], "confirmed_block_count": "I"}
+SOURCE_COUNTS = [{"source": "H", "event_count": "Q"}]
+STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU,
+                 "changes": [PRESCALE_CHANGE], "change_starts": ["Q"],
+                 "block": {**INTERVAL, "accepted": "Q", "rejected": "Q", "incomplete": "Q",
+                           "missing": SOURCE_COUNTS, "packed_counts": ["B"]},
+                 "quality": ({"selection_errors": "Q", **UNCERTAINTY, "masked": SOURCE_COUNTS,
+                              "has_progress": "?"},)}
 STREAM_EVENT = {"event": "Q", "trigger_time": ("q",), "selected": "?", "selection_error": "?",
                 "paths": ["H"], "missing": ["H"], "fragment_count": "H",
                 "products": [{"name": "string", "size": "I"}]}
@@ -317,7 +325,7 @@ def read_stream_file(data):
     index_offset = int.from_bytes(trailer[0], "little")
     index = read_record(data, index_offset, b"TLVY")
     require(index, "invalid index")
-    start = Decoder(header[0]).read_value({"stream": "string", **dict(LEDGER_RECORDS)["run_start"]})
+    start = Decoder(header[0]).read_last_value(STREAM_HEADER)
     decoder = Decoder(data)
     decoder.offset = header[1] + -header[1] % 8
     for entry in Decoder(index[0]).read_last_value(STREAM_INDEX)["entries"]:
@@ -342,6 +350,16 @@ def read_transferred_block(manifest_path):
         require((len(data), compute_crc32c(data), len(events))
                 == (file["size"], file["crc32c"], file["event_count"]), f"wrong file={file}")
         yield from ({**event, "block": manifest["luminosity_block"]} for event in events)
+
+
+def read_stream_headers(manifest_path):
+    """Yields what each file in the manifest says of its luminosity block."""
+    for file in json.loads(manifest_path.read_text())["files"]:
+        record = read_record((manifest_path.parents[1] / file["path"]).read_bytes(), 0, b"TLVX")
+        header = record and Decoder(record[0]).read_last_value(STREAM_HEADER)
+        require(header and header["quality"], f"file={file} has no header with a quality")
+        yield {name: header[name]
+               for name in ("stream", "run", "paths", "changes", "block", "quality")}
 
 
 def read_logged_request_ids(path):

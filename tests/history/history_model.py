@@ -6,7 +6,7 @@ import dataclasses
 import math
 import tomllib
 
-from file_formats import unpack_rejected_ranges
+from file_formats import UNCERTAINTY, unpack_rejected_ranges
 
 LOST, CORRUPT, DOWN, MASKED, DESYNCHRONIZED = range(5)
 REASON_NAMES = ("lost", "corrupt", "down", "masked", "desynchronized")
@@ -44,6 +44,7 @@ class Run:
     # For each record with outcomes: its `payload_bytes` and its `blocks`.
     outcome_records: list = dataclasses.field(default_factory=list)
     luminosity_blocks: list = dataclasses.field(default_factory=list)
+    progress: dict = dataclasses.field(default_factory=dict)  # By block: its last TriggerProgress.
     menu: dict | None = None  # The MenuRecord.
     prescale_changes: list = dataclasses.field(default_factory=list)
     prescale_starts: list = dataclasses.field(default_factory=list)  # Their first events.
@@ -81,6 +82,9 @@ class Run:
             for row in change["prescales"]:
                 prescales[row["path"]] = row["prescale"]
         return prescales
+
+    def get_uncertainty(self, block):
+        return {name: self.progress.get(block["block"], {}).get(name, 0) for name in UNCERTAINTY}
 
     def get_latency(self, event):
         """Returns nanoseconds, or None if the ledger has no commit time."""
@@ -160,6 +164,10 @@ class History:
                 self.transferred_events = {}
                 for row in summary["transferred_events"]:
                     self.transferred_events.setdefault((row["run"], row["event"]), []).append(row)
+        self.stream_headers, self.destination_ids = (
+            [item for summary in summaries for item in summary.get(name, [])]
+            for name in ("stream_headers", "destination_ids"))
+        self.recounted_blocks = {}  # By run and luminosity block.
         self.incarnations = collections.defaultdict(list)  # By source, oldest first.
         for incarnation in sorted(incarnations, key=lambda item: item["start_unix_ns"]):
             self.add_incarnation(incarnation)
@@ -199,6 +207,8 @@ class History:
             run.prescale_changes.append(record)
         elif kind == "prescale_start" and run:
             run.prescale_starts.append(record["first_event"])
+        elif kind == "trigger_progress" and run:
+            run.progress[record["block"]] = record
         elif kind == "relocation":
             self.add_relocation(record)
         elif kind == "trigger_restart" and run and record["is_record_lost"]:

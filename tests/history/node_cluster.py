@@ -1,10 +1,14 @@
 """Runs each node with `talvik node`, so that a test controls its process and its disk."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
+
+from fault_schedule import format_value
 
 # A process that lost its parent would otherwise keep its ports and its disk.
 SUPERVISED_COMMAND = ["setpriv", "--pdeathsig", "KILL"]
@@ -21,6 +25,11 @@ def list_nodes(cluster_table):
     counts = {"etcd": 3, "manager": 3, "trigger": 1, "storage": cluster_table["storage_nodes"],
               "readout": cluster_table["readouts"], "filter": cluster_table["filters"]}
     return [f"{role}:{index}" for role, count in counts.items() for index in range(count)]
+
+
+def is_sighup_fatal(pid):
+    masks = re.findall(r"Sig(?:Blk|Cgt):\s(\w+)", Path(f"/proc/{pid}/status").read_text())
+    return not any(int(mask, 16) >> signal.SIGHUP - 1 & 1 for mask in masks)
 
 
 class NodeCluster:
@@ -87,6 +96,18 @@ class NodeCluster:
             pid = self.processes[node].pid
             os.killpg(pid, signal.SIGSTOP)
             os.waitid(os.P_PID, pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+
+    def set_retired_nodes(self, nodes):
+        """Changes the cluster file, and makes each process reload it."""
+        new_path = self.config_path.with_suffix(".new")
+        new_path.write_text(re.sub(r"\[cluster]\n(retired = .*\n)?",
+                                   f"[cluster]\nretired = {format_value(nodes)}\n",
+                                   self.config_path.read_text()))
+        new_path.replace(self.config_path)
+        for process in self.processes.values():
+            while process.poll() is None and is_sighup_fatal(process.pid):  # It is still starting.
+                time.sleep(0.01)
+            process.send_signal(signal.SIGHUP)
 
     def copy_disk(self, node):
         """Adds the disk of `node`, which must be killed or paused, to `disk_copies`."""

@@ -18,12 +18,14 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from check_history import check_history, format_result, read_client_records
+from check_luminosity import check_good_blocks
 from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario, format_scenario, parse_quantity
 from node_cluster import SUPERVISED_COMMAND, NodeCluster, create_host_table, list_nodes
 from schedule_profiles import PROFILES, apply_profile
 from step_runner import StepRunner, audit_cluster
 from summarize_host import add_destination, summarize_host, summarize_storage, write_summary
+from vanishing_destination import interrupt_destination
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parent
 BUILD_DIRECTORY = SOURCE_DIRECTORY.parents[1] / "build"
@@ -79,6 +81,8 @@ def wait_for_nodes(launcher, directory):
 
 
 def start_transfers(stack, prefix, scenario, directory):
+    if scenario.get("transfer", {}).get("has_outages"):
+        stack.enter_context(interrupt_destination(directory / "destination", scenario["seed"]))
     for _ in range(scenario.get("transfer", {}).get("process_count", 0)):
         log = stack.enter_context((directory / "transfer.log").open("a"))
         stack.enter_context(run_script(
@@ -137,7 +141,9 @@ def record_steps(scenario, directory):
             client.terminate()
         if client.wait() != 0:
             failures.append(f"the client exited with status={client.returncode}")
-    return failures + audit_cluster(cluster)
+    failures += audit_cluster(cluster)
+    shutil.copy(config_path, directory / "data/cluster.toml")  # As the launcher does.
+    return failures
 
 
 def crash_cluster(scenario, directory, crash_time):
@@ -196,6 +202,11 @@ def read_outcome_table(directory, run_number):
                           text=True, capture_output=True).stdout.splitlines()
 
 
+def read_good_blocks(path):
+    return json.loads(subprocess.run([TALVIK, "good-blocks", path], text=True,
+                                     capture_output=True).stdout or "{}")
+
+
 def load_history(directory):
     """Returns the arguments of check_history."""
     faults = [fault for name in ("crash.json", "report.json")
@@ -242,6 +253,8 @@ def check_scenario(scenario, directory, crash_time=None, loses_log=False):
     for crash in report.get("crashes", []):
         history.report("crashes", str(crash))
     check_report(history, report)
+    for name in ("data", *["destination"] * ("transfer" in scenario)):
+        check_good_blocks(history, read_good_blocks(directory / name))
     for run in history.runs.values():
         check_outcome_table(history, run, read_outcome_table(directory, run.number))
     return history

@@ -3,7 +3,7 @@
 import random
 
 from fault_schedule import FaultDrawer, format_time, parse_quantity
-from step_schedule import apply_steps
+from step_schedule import add_retirements, apply_steps
 
 NETWORK_ACTIONS = ("partition", "throttle")
 
@@ -182,6 +182,54 @@ class ProfileDrawer(FaultDrawer):
         self.scenario["selection"]["path"] = [
             {"name": "first", "streams": ["physics", "express"]},
             {"name": "second", "streams": self.random.choice([[], ["physics"]])}]
+
+    def apply_destination_outage(self):
+        self.apply_transfer()
+        self.scenario["transfer"]["has_outages"] = True
+
+    def apply_luminosity(self):
+        """Corrupt readings and lost trigger disks, with short blocks that a transfer prunes."""
+        self.apply_transfer()
+        self.keep_faults(0.3)
+        self.scenario["hardware"] = {}
+        self.scenario["trigger"]["parameters"] = {"corrupt_modulus": self.random.choice([50, 500])}
+        self.add_incidents(self.draw_trigger_disk_loss, self.random.choice([1, 2]))
+
+    def draw_manager_isolation(self):
+        """The active manager keeps etcd and loses its peers, so it must yield to a standby."""
+        length, is_one_way = self.random.uniform(0.8, 3), self.random.random() < 0.3
+        roles = self.random.choice([["filter"], ["readout"], ["filter", "readout"]])
+        return [(0, self.create_fault("partition", "manager:leader", length, length, peers=role,
+                                      one_way=is_one_way)) for role in roles]
+
+    def draw_report_loss(self):
+        """Verdicts that wait for a report die with their filter, or meet a failover."""
+        target = self.random.choice(["filter:busiest", "filter:0-7", "manager:leader"])
+        return [(0, self.create_fault(self.random.choice(["restart", "pause"]), target,
+                                      longest=0.4))]
+
+    def apply_farm(self):
+        """A selection of 80 ms at 80% of the slots, whose reports are held and merged."""
+        self.keep_faults(0.3)
+        self.scenario["cluster"]["filters"] = 16
+        self.scenario["trigger"]["rate"] = 1280
+        self.scenario["selection"].update(slots=8, worker_start="fork")
+        self.scenario["selection"]["parameters"].update(sleep_us=30_000, sleep_spread_us=100_000)
+        self.add_incidents(self.draw_manager_isolation, self.duration / 4)
+        self.add_incidents(self.draw_report_loss, self.duration)
+
+    def apply_datagram_loss(self):
+        """Responses of many datagrams, of which some are lost and requested again."""
+        self.apply_path_stall()
+        self.scenario["network"].update(loss=self.random.choice([0.005, 0.03]), mtu=1500)
+        self.set_payload_size(6000)
+        self.scenario["trigger"]["rate"] = 200
+        self.scenario["readout"] = {"buffer_time": "3s"}
+
+    def apply_retirement(self):
+        self.scenario["cluster"]["storage_nodes"] = self.random.choice([3, 4])
+        apply_steps(self.scenario, self.random, ["etcd", "trigger"])
+        add_retirements(self.scenario, self.random)
 
     def apply_trigger_swaps(self):
         apply_steps(self.scenario, self.random, ["trigger"])

@@ -55,10 +55,7 @@ class StepRunner:
 
     def list_batch_hashes(self, node):
         """Returns None if a file of `node` is damaged, or is replaced while it is read."""
-        try:
-            summary = summarize_storage(self.cluster.get_disk(node))
-        except FileNotFoundError:
-            return None
+        summary = summarize_storage(self.cluster.get_disk(node))
         return None if summary["errors"] else sorted(row["hash"] for row in summary["batches"])
 
     def damage_files(self, node):
@@ -73,6 +70,21 @@ class StepRunner:
         for path in paths[:-1][:1]:
             path.unlink()
         self.wait_until(lambda _: self.list_batch_hashes(node) == expected, "scrubbed")
+
+    def retire_node(self, node):
+        self.cluster.set_retired_nodes([node])
+
+    def discard_retired_disk(self, node):
+        """Empties the disk as soon as docs/deployment.md allows, and brings `node` back."""
+        def is_empty(status):
+            row = status["storage_nodes"][int(node.split(":")[1])]
+            return row["retired"] and row["connected"] and row["stored_bytes"] == 0
+        self.wait_until(is_empty, f"rid of the events on {node}")
+        self.cluster.kill_node(node)
+        self.cluster.replace_disk(node, None)
+        self.wait_until_settled()
+        self.cluster.set_retired_nodes([])
+        self.cluster.start_node(node)
 
     def execute_step(self, step):
         if step["action"] == "start_run":
@@ -91,13 +103,15 @@ class StepRunner:
             for node in step["nodes"]:
                 {"kill": self.cluster.kill_node, "pause": self.cluster.pause_node,
                  "start": self.cluster.start_node, "copy_disk": self.cluster.copy_disk,
+                 "retire": self.retire_node, "discard_retired": self.discard_retired_disk,
                  "damage_files": self.damage_files}[step["action"]](node)
 
     def wait_until_settled(self):
         self.wait_until(lambda _: all(command.done() for command in self.commands), "answering")
         sequence = self.wait_until(lambda status: status["settled"], "settled")["sequence"]
         self.wait_until(lambda status: status["settled"] and all(
-            node["published_sequence"] >= sequence for node in status["storage_nodes"]),
+            node["retired"] or node["published_sequence"] >= sequence
+            for node in status["storage_nodes"]),
             f"published up to sequence={sequence}")
 
     def run_steps(self, steps):

@@ -124,3 +124,20 @@ def apply_steps(scenario, generator, roles):
         scenario["storage"]["scrub_interval"] = "500ms"
         scenario["step"].append({"action": "damage_files",
                                  "nodes": [drawer.replaced_nodes["storage"]]})
+
+
+def add_retirements(scenario, generator):
+    """A storage node retires during every second run, and then returns with an empty disk."""
+    runs = []
+    for step in scenario["step"]:
+        runs += [[]] * (step["action"] == "start_run")
+        runs[-1].append(step)
+    nodes = [f"storage:{index}" for index in range(scenario["cluster"]["storage_nodes"])]
+    for steps in runs[1::2]:
+        retired, other = generator.sample(nodes, 2)
+        outage = [{"action": action, "nodes": [other], "delay": format_time(delay)}
+                  for action, delay in (("kill", generator.uniform(0, 0.3)),
+                                        ("start", generator.choice([0.2, STORAGE_TIMEOUT_S + 1])))]
+        steps[1:1] = [{"action": "retire", "nodes": [retired]}, *outage * generator.randrange(2)]
+        steps.append({"action": "discard_retired", "nodes": [retired]})
+    scenario["step"] = [step for steps in runs for step in steps]

@@ -18,7 +18,8 @@ def collect_items(items, path, errors):
     try:
         for item in items:
             collected.append(item)
-    except (file_formats.FormatError, struct.error, IndexError, UnicodeDecodeError) as error:
+    except (file_formats.FormatError, struct.error, IndexError, UnicodeDecodeError,
+            FileNotFoundError) as error:
         errors.append(f"{path}: {error}")
     return collected
 
@@ -66,11 +67,13 @@ def summarize_host(data_directory, record_directory, with_trigger_times=False, m
 
 
 def add_destination(summary, directory):
-    """Adds the events in the destination `directory` of `talvik transfer` to `summary`."""
-    summary["transferred_events"] = [
-        event for path in sorted(directory.glob("run-*/blocks/block-*.json"))
-        for event in collect_items(file_formats.read_transferred_block(path), path,
-                                   summary["errors"])]
+    """Adds the contents of the destination `directory` of `talvik transfer` to `summary`."""
+    for name, read_items in (("transferred_events", file_formats.read_transferred_block),
+                             ("stream_headers", file_formats.read_stream_headers)):
+        summary[name] = [item for path in sorted(directory.glob("run-*/blocks/block-*.json"))
+                         for item in collect_items(read_items(path), path, summary["errors"])]
+    summary["destination_ids"] = [int(path.read_text(), 16)
+                                  for path in directory.glob(".talvik-destination")]
 
 
 def write_summary(summary, path):

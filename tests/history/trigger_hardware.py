@@ -41,7 +41,7 @@ class Hardware:
         self.run_id = self.run = None
         self.origin = self.time = self.offer_time = 0
         self.next_event = self.vetoed = self.dead_time = 0
-        self.block_time = 0
+        self.block_time = self.start_time = 0
         self.boundaries = []
 
     def get_counters(self):
@@ -90,7 +90,7 @@ class Hardware:
         self.origin = time.monotonic_ns() - self.time
         self.offer_time = self.time + self.draw_interval()
         self.records.clear()
-        self.block_time, self.boundaries = write.block_time, []
+        self.block_time, self.start_time, self.boundaries = write.block_time, write.time, []
 
     def apply_write(self, write):
         if write.token < self.token:
@@ -104,7 +104,8 @@ class Hardware:
             self.mode = write.kind
             if self.mode == STOP:
                 print(json.dumps({"run": self.run, "boundaries": self.boundaries,
-                                  **self.get_counters()}), file=self.run_log)
+                                  "start_time": self.start_time, **self.get_counters()}),
+                      file=self.run_log)
         self.credit_limit = write.credit_limit
         while self.records and self.records[0][0] < write.acknowledged_end:
             self.records.popleft()
