@@ -18,6 +18,7 @@ constexpr Duration kNextRecordTimeout = 500ms;
 // After STOP nothing need change, so an equal reading counts as a new one after this time.
 constexpr Duration kRepetitionTime = 250ms;
 constexpr Duration kClockTolerance = 200ms;
+constexpr Duration kMaxUnconfirmedClockGain = 400us;
 // A restarted trigger has only the other nodes' run clock, which lags if they were paused.
 constexpr Duration kFirstReadingClockTolerance = 10s;
 constexpr Duration kMaxClockStep = 2h;
@@ -354,6 +355,7 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
         fmt::format("clock_ns={} is ahead of the time that has passed", clock.count()), now);
     clock = time;
   }
+  clock = confirm_clock(clock);
   counters.clock_ns = std::max(clock, 0ns).count();
   expect_run_time(clock, reading.time);
   const Duration expected = *get_expected_run_time(reading.time);
@@ -361,6 +363,29 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
   const Duration drift = 4 * get_max_drift(std::chrono::abs(reading.time - expectation_time_));
   expected_run_time_ = std::clamp(clock, expected - drift, expected);
   expectation_time_ = reading.time;
+}
+
+// Returns the part of `clock`, that of the first pending reading, which is safe to use. No node
+// takes a gain of the run clock back, so one that only `time_ns` or only `clock_ns` shows must
+// last.
+Duration ReadingChecker::confirm_clock(Duration clock) {
+  const Reading& reading = pending_.front();
+  const Duration lower_value(add_wrapping(
+      std::min(reading.counters.time_ns, reading.counters.clock_ns), offsets_.time_ns));
+  const Duration agreed = std::min(clock, std::max(lower_value, 0ns));
+  if (clock <= std::max(agreed, *get_expected_run_time(reading.time)) + kMaxUnconfirmedClockGain) {
+    clock_gain_.reset();
+    return clock;
+  }
+  const Reading& latest = pending_.back();
+  const Duration latest_clock = std::max(Duration(correct_counters(latest.counters).clock_ns), 0ns);
+  const Time origin = std::max(reading.time - clock, latest.time - latest_clock);
+  if (!clock_gain_) clock_gain_ = {reading.time, origin};
+  clock_gain_->origin = std::max(clock_gain_->origin, origin);
+  if (latest.time - clock_gain_->start_time < kConfirmationTime) return agreed;
+  const Duration confirmed = reading.time - clock_gain_->origin;
+  clock_gain_.reset();
+  return std::max(agreed, confirmed);
 }
 
 }  // namespace talvik

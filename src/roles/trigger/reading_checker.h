@@ -65,6 +65,7 @@ class ReadingChecker {
   Reading accept_reading(Time now);
   void update_luminosity_block(talvik_trigger_counters& counters, Time now);
   void update_clock(Reading& reading, Time now);
+  Duration confirm_clock(Duration clock);
 
   const TriggerSettings& settings_;
   RecordQueue& records_;
@@ -84,6 +85,11 @@ class ReadingChecker {
   std::string clock_fault_;
   std::optional<Duration> expected_run_time_;  // At `expectation_time_`.
   Time expectation_time_;
+  struct ClockGain {
+    Time start_time;
+    Time origin;  // The latest start of the run that a reading since then has implied.
+  };
+  std::optional<ClockGain> clock_gain_;
   Duration skipped_time_{};
   Duration surplus_time_{};  // The part of `skipped_time_` that is not yet counted as dead.
   Duration unmeasured_time_{};

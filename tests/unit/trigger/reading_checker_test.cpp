@@ -60,7 +60,10 @@ class ReadingCheckerTest : public testing::Test {
   void poll_hardware(Duration stall = {}) {
     hardware.run_for(stall);
     records.read_records(hardware, accepted, now);
-    checker.add_reading({.counters = hardware.counters,
+    talvik_trigger_counters counters = hardware.counters;
+    counters.time_ns += time_error.count();
+    counters.clock_ns += clock_error.count();
+    checker.add_reading({.counters = counters,
                          .time = now,
                          .mode = TALVIK_TRANSITION_RESUME,
                          .highest_limit = UINT32_MAX});
@@ -94,6 +97,8 @@ class ReadingCheckerTest : public testing::Test {
   talvik_trigger_counters accepted{};
   ReadingChecker checker{settings, accepted, false, records, errors};
   uint64_t record_count = 0;
+  Duration time_error{};
+  Duration clock_error{};
   Duration clock_lead{};  // Of an accepted clock over the true one.
 };
 
@@ -115,6 +120,25 @@ TEST_F(ReadingCheckerTest, accept_every_trigger_although_process_and_link_stall)
   EXPECT_EQ(record_count, accepted.next_event);
   EXPECT_EQ(Duration(hardware.counters.time_ns - accepted.time_ns), 1ms);
   EXPECT_EQ(clock_lead, 0ns);
+}
+
+TEST_F(ReadingCheckerTest, keep_run_clock_while_one_time_value_is_wrong_in_several_readings) {
+  for (Duration* error : {&clock_error, &time_error}) {
+    for (int bit = 19; bit < 30; ++bit) {
+      *error = Duration(1 << bit);
+      run_for(10ms);
+      *error = 0ns;
+      run_for(100ms);
+      ASSERT_EQ(clock_lead, 0ns) << "bit=" << bit;
+    }
+  }
+  EXPECT_EQ(record_count, accepted.next_event);
+}
+
+TEST_F(ReadingCheckerTest, follow_clock_that_stays_ahead_of_the_counters) {
+  clock_error = 50ms;
+  run_for(25ms);
+  EXPECT_EQ(clock_lead, 50ms);
 }
 
 TEST_F(ReadingCheckerTest, count_forward_step_of_clock_as_dead_time) {
