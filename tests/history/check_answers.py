@@ -27,18 +27,18 @@ def index_progress(run):
     return rows
 
 
-def get_max_lost_vetoes(run, status):
+def get_max_lost_vetoes(history, run, status):
     """Returns the most vetoes that `status` may show if the trigger's disk is replaced after it.
 
-    Until their luminosity block commits, vetoes are durable only in the trigger record.
+    Until a TriggerProgress commits them, vetoes are durable only in the trigger record.
     """
     if status["sequence"] >= run.recovery_sequence:
         return 0
-    committed = [block for block in run.luminosity_blocks
-                 if block["sequence"] <= status["sequence"]]
-    open_time = status["run_time_s"] - (committed[-1]["end_time"] / 1e9 if committed else 0)
-    offered = get_constant_rate(run) * max(open_time, 0)
-    return sum(block["vetoed"] for block in committed) + offered + get_tolerance(offered)
+    committed = {record["block"]: record for record in history.records["trigger_progress"]
+                 if record["run"] == run.number and record["sequence"] <= status["sequence"]}
+    end_time = max((record["end_time"] for record in committed.values()), default=0) / 1e9
+    offered = get_constant_rate(run) * max(status["run_time_s"] - end_time, 0)
+    return sum(record["vetoed"] for record in committed.values()) + offered + get_tolerance(offered)
 
 
 def check_status(history, status, progress):
@@ -59,7 +59,8 @@ def check_status(history, status, progress):
                          (expected, decided_below))
     vetoed = sum(block["vetoed"] for block in run.luminosity_blocks)
     if (status["triggered"] > len(run.trigger_times)
-            or status["vetoed"] > max(vetoed, get_max_lost_vetoes(run, status))):
+            or (status["vetoed"] > vetoed
+                and status["vetoed"] > get_max_lost_vetoes(history, run, status))):
         history.report("told_counts", f"{subject} exceeds the final counts")
     if status["state"] == "stopped" or status["settled"]:
         history.expect_equal("told_counts", f"final {subject}",

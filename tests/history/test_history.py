@@ -11,6 +11,7 @@ import pytest
 
 import file_formats
 from check_history import check_history, format_result
+from check_luminosity import check_good_blocks
 from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario
 from history_model import LOST, MASKED
@@ -45,7 +46,8 @@ def test_random_faults_keep_every_promise(seed, tmp_path):
     check_fault_scenario(draw_scenario(seed, 2, 4), tmp_path)
 
 
-@pytest.mark.parametrize("profile", ["trigger_disk", "path_stall", "options"])
+@pytest.mark.parametrize("profile", ["trigger_disk", "path_stall", "options", "luminosity",
+                                     "destination_outage"])
 def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 
@@ -73,6 +75,14 @@ def test_hardware_and_transfer_keep_every_promise(hardware_run):
     ("one_outcome", "hardware_triggers", lambda rows: rows.append((1, rows[-1][1] + 1, 10**10))),
     ("hardware", "hardware_triggers", lambda rows: rows.clear()),
     ("hardware", "hardware_runs", lambda rows: rows[0].update(dead_time=10**10)),
+    ("hardware", "hardware_runs", lambda rows: rows[0]["boundaries"][3].update(dead_time=10**10)),
+    ("hardware", "hardware_runs", lambda rows: rows[0]["boundaries"][3].update(vetoed=10**5)),
+    ("hardware", "hardware_runs", lambda rows: rows[0]["boundaries"][3].update(next_event=2**40)),
+    ("block_quality", "stream_headers", lambda rows: rows[0]["block"].update(vetoed=10**5)),
+    ("block_quality", "stream_headers",
+     lambda rows: rows[0]["quality"].update(selection_errors=10**5)),
+    ("block_quality", "stream_headers",
+     lambda rows: [row["paths"][0].update(prescale=7) for row in rows]),
     ("transfer", "transferred_events", lambda rows: rows.pop(0)),
     ("transfer", "transferred_events", lambda rows: rows.append(rows[0])),
     ("stored_events", "transferred_events", lambda rows: rows[0].update(digest=0))])
@@ -260,6 +270,22 @@ class Tamperer:
     def tamper_pruned_run_with_files(self):
         self.ledger[-1]["records"].append({"type": "run_prune", "run": 1})
 
+    def tamper_prune_without_receipt(self):
+        self.tamper_pruned_run_with_files()
+
+    def tamper_receipt_of_unknown_destination(self):
+        self.ledger[-1]["records"].append({
+            "type": "deletion_receipt", "run": 1, "destinations": [7], "first_block": 0,
+            "end_block": 0, "event_count": 0})
+
+    def tamper_count_without_live_time(self):
+        for entry in self.ledger:
+            entry["records"] = [record for record in entry["records"]
+                                if record["type"] != "trigger_progress" or record["ends_block"]]
+
+    def tamper_revoked_vetoes(self):
+        self.list_records("trigger_progress")[0]["vetoed"] += 10**6
+
     def tamper_late_count(self):
         for record in self.list_reservations()[:-1]:
             record["issued_end"] = record["reserved_end"] = 0
@@ -353,6 +379,8 @@ EXPECTED_CHECKS = {
     "null_time_of_recorded_trigger": "told_outcomes", "damage_in_truncated_file": "format",
     "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
     "kept_event_also_rejected": "one_outcome", "unrequested_menu": "menus",
+    "prune_without_receipt": "receipts", "receipt_of_unknown_destination": "receipts",
+    "count_without_live_time": "durable_luminosity", "revoked_vetoes": "durable_luminosity",
     "verdict_of_other_menu": "verdicts", "counted_losing_attempt": "path_counts"}
 
 
@@ -379,6 +407,12 @@ def test_checker_rejects_tampered_report(overloaded_run, member):
     report["runs"][0][member] = {**value, "p999": 1} if member == "latency_ms" else value + 1
     check_report(history, report)
     assert "reports" in history.violations
+
+
+def test_checker_rejects_dead_blocks_as_good(overloaded_run):
+    history = check_history(*load_history(overloaded_run[0]))
+    check_good_blocks(history, {"1": [[0, 1]]})
+    assert "block_quality" in history.violations
 
 
 def test_checker_rejects_tampered_outcome_table(overloaded_run):
