@@ -15,7 +15,9 @@ Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transpo
               attempts_, counters_, combine_seeds(seed, 0)),
       writer_(settings.members, transport, combine_seeds(seed, 1)),
       sender_(manager_, settings.hedge_timeout),
-      selector_(settings, selection, memory_, writer_, sender_, sampler_) {}
+      selector_(settings, selection, memory_, writer_, sender_, sampler_) {
+  puller_.set_filter_count(settings.members.filter_count);
+}
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {
   manager_.handle_connect(peer);

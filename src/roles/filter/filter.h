@@ -22,6 +22,7 @@ class Filter final : public Node {
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
   void handle_membership(const Membership& members, Time /*now*/) override {
+    puller_.set_filter_count(members.filter_count);
     writer_.handle_membership(members);
   }
   PayloadTarget get_payload_target(const Frame& frame, Time now) override;

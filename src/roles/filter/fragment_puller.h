@@ -19,6 +19,7 @@ class FragmentPuller final : private RequestTracker::Listener {
                  Transport& transport, EventMemory& memory, const AttemptList& attempts,
                  NodeCounters& counters, uint64_t seed);
 
+  void set_filter_count(uint16_t count) { tracker_.set_filter_count(count); }
   void handle_connect(SourceId source) { tracker_.handle_connect(source); }
   void handle_disconnect(SourceId source) { tracker_.handle_disconnect(source); }
   /// Applies the committed source state: no attempt waits for a source that is down.

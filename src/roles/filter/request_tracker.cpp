@@ -11,6 +11,11 @@ namespace {
 // Of the event loop.
 constexpr Duration kTimerResolution = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
+// All filters together send one readout at most one useless probe in this time.
+constexpr Duration kFarmProbeInterval = 500us;
+// A readout serves its connections ahead of a backlog of datagrams, which grows with the farm. So a
+// datagram path counts as broken only after this many further probe intervals.
+constexpr int kBrokenPathIntervalCount = 4;
 // A channel is silent after this many unanswered probes, and this much longer than two responses
 // would take.
 constexpr uint32_t kSilenceProbeCount = 2;
@@ -52,6 +57,10 @@ RequestTracker::RequestTracker(size_t source_count, Transport& transport, PullWi
       budget_(source_count),
       links_(source_count),
       next_id_(seed / 2) {}
+
+void RequestTracker::set_filter_count(uint16_t count) {
+  min_probe_interval_ = count * kFarmProbeInterval;
+}
 
 void RequestTracker::handle_connect(SourceId source) {
   links_[source].is_connected = true;
@@ -241,8 +250,8 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     link.channels[1] = {};
     listener_.handle_reachability_change();
   }
-  const size_t request_count = link.entries.size();
-  for (size_t index = request_count; index-- > 0;) {
+  const uint64_t lost_count = counters_.lost_requests;
+  for (size_t index = link.entries.size(); index-- > 0;) {
     Entry& entry = link.entries[index];
     PullRequest& request = entry.request;
     if (entry.id > echo.id) continue;
@@ -259,7 +268,12 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     }
     listener_.handle_lost_request(remove_entry(link, index));
   }
-  if (link.entries.size() < request_count) budget_.handle_useful_probe();
+  if (counters_.lost_requests == lost_count) return;
+  budget_.handle_useful_probe();
+  if (std::exchange(link.next_probe_time, {}) <= now) return;
+  for (Entry& entry : link.entries) {
+    if (entry.is_late) set_deadline(entry, now);
+  }
 }
 
 void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
@@ -328,6 +342,8 @@ void RequestTracker::check_timeouts(Time now) {
 // Also marks the requests that have become late.
 std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now) {
   std::vector<DueSource> due_sources;
+  // Where packets are lost, so are probes, and a second one need not wait.
+  const Duration advance = window_.has_recent_loss(now) ? min_probe_interval_ : 0ns;
   for (Link& link : links_) {
     Time deadline = kNever;
     for (Entry& entry : link.entries) {
@@ -337,6 +353,7 @@ std::vector<RequestTracker::DueSource> RequestTracker::list_due_sources(Time now
         entry.deadline = std::max(entry.deadline, entry.send_time + timeout);
         if (entry.deadline <= now) mark_late(entry);
       }
+      if (entry.is_late) entry.deadline = std::max(entry.deadline, link.next_probe_time - advance);
       deadline = std::min(deadline, entry.deadline);
     }
     if (deadline <= now) due_sources.push_back({deadline, link.entries[0].request.pull.source});
@@ -353,10 +370,13 @@ void RequestTracker::probe_source(SourceId source, Time now) {
           [](const Entry& entry) { return entry.is_late && entry.request.is_datagram; }) ||
       transport_.check_datagram_path({Role::kReadout, source}, now);
   probe_channel(source, uses_datagram, now);
+  link.next_probe_time = std::max(link.next_probe_time, now) + min_probe_interval_;
   const Channel& channel = link.channels[uses_datagram ? 1 : 0];
   // On the connection, a probe reveals a readout that has restarted or closed it.
-  if (uses_datagram && channel.is_silent)
+  if (uses_datagram && channel.is_silent &&
+      now >= channel.silence_time + kBrokenPathIntervalCount * min_probe_interval_) {
     transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
+  }
   const Duration max_interval = channel.is_silent
                                     ? kMaxProbeInterval
                                     : std::min(kMaxProbeInterval, channel.silence_time - now);

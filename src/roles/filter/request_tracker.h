@@ -46,6 +46,8 @@ class RequestTracker {
   RequestTracker(size_t source_count, Transport& transport, PullWindow& window,
                  SourceLatency& latency, PullCounters& counters, Listener& listener, uint64_t seed);
 
+  /// The filters share what one readout may be probed.
+  void set_filter_count(uint16_t count);
   void handle_connect(SourceId source);
   void handle_disconnect(SourceId source);
   bool is_connected(SourceId source) const { return links_[source].is_connected; }
@@ -91,7 +93,8 @@ class RequestTracker {
   struct Link {
     std::vector<Entry> entries;  // Ordered by id.
     bool is_connected = false;
-    size_t part_size = 0;               // The largest payload of one datagram.
+    size_t part_size = 0;  // The largest payload of one datagram.
+    Time next_probe_time;
     Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
     std::shared_ptr<Attempt> receiver;  // Owns the payload that arrives on the connection.
@@ -129,6 +132,7 @@ class RequestTracker {
   size_t request_count_ = 0;
   std::optional<Time> stall_time_;  // Of the first request in the window since the last response.
   Time deadline_ = kNever;
+  Duration min_probe_interval_{};  // For one source, unless a probe finds a loss.
   Duration paused_time_{};
   bool is_check_deferred_ = false;
 };
