@@ -299,7 +299,8 @@ PullRequest RequestTracker::remove_entry(Link& link, size_t index) {
   window_.release_share(request.share);
   --request_count_;
   // An unanswered probe says nothing about the requests of a later time.
-  if (link.entries.empty() && !link.channels[1].is_silent) link.channels[1] = {};
+  if (link.entries.empty() && std::exchange(link.channels[1], {}).is_silent)
+    listener_.handle_reachability_change();
   return request;
 }
 

@@ -256,6 +256,19 @@ TEST(FragmentPullerTest, name_silent_source_promptly_and_recover_with_it) {
   EXPECT_EQ(model.built_count, 1);
 }
 
+TEST(FragmentPullerTest, end_silence_with_last_response_on_the_connection) {
+  PullModel model({.source_count = 1, .payload_size = 100'000, .block_events = 1});
+  model.set_filter_count(100);
+  model.get_source(0).frame_delay = 100ms;
+  model.assign_block();
+  model.settings.loss_probability = 1;
+  model.run_for(190ms);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), 0);
+  model.run_for(20ms);
+  EXPECT_EQ(model.built_count, 1);
+  EXPECT_EQ(model.get_puller().find_blocking_source(), std::nullopt);
+}
+
 TEST(FragmentPullerTest, use_connection_when_datagrams_are_blocked) {
   PullModel model({.source_count = 8});
   model.get_source(kStraggler).drops_datagrams = true;

@@ -65,6 +65,7 @@ class PullModel {
   explicit PullModel(const Settings& initial_settings);
 
   Source& get_source(SourceId source) { return *sources_[source]; }
+  void set_filter_count(uint16_t count) { puller_.set_filter_count(count); }
   const FragmentPuller& get_puller() const { return puller_; }
   const EventMemory& get_memory() const { return memory_; }
   const NodeCounters& get_counters() const { return counters_; }
