@@ -95,9 +95,10 @@ std::optional<Time> Scheduler::assign_new_block(Time now) {
   FarmModel& model = filters_.get_model();
   const Time available_time = available_times_.front().second;
   const Duration fill_timeout =
-      config_.block_events > 0 ? config_.flush_timeout
-                               : std::min(config_.flush_timeout,
-                                          model.get_block_budget(filters_.get_costs(*filter)) / 2);
+      std::min(config_.flush_timeout,
+               config_.block_events > 0
+                   ? Duration::max()
+                   : model.get_fill_timeout(filters_.get_costs(*filter), ledger_.source_count));
   const Duration fill_time = std::min(now - available_time, fill_timeout);
   const Duration backlog_time = std::min(now - available_time - fill_time, kMaxBacklogBudget);
   const EventNumber full_end = next_event_ + get_block_size(*filter, backlog_time - fill_time, now);

@@ -30,6 +30,10 @@ constexpr double kReadoutQueueShare = 0.5;
 constexpr int64_t kMinQueuedBlocks = 4;
 // Without a saturated readout, slow builds may be due to the filters, and more of them may help.
 constexpr double kUnexplainedQueueShare = 2;
+// Below this many requests a second in the whole farm, a fuller block saves nothing that is worth a
+// wait. The manager's part of a block counts as several requests.
+constexpr double kNegligibleRequestRate = 12'000;
+constexpr double kRequestsPerAssignment = 16;
 // The shares of one core that the manager spends on the two messages of each block, and on all
 // further reports.
 constexpr double kBlockMessageLoad = 0.25;
@@ -167,6 +171,12 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
       std::max(lasting_round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
   return from_seconds(std::max(spare_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
                       kTailFactor * (request_queue_seconds_.get_value() + report_queue_seconds));
+}
+
+Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
+  const double request_count = static_cast<double>(source_count) + kRequestsPerAssignment;
+  return std::min(get_block_budget(costs) / 2,
+                  from_seconds(request_count / kNegligibleRequestRate));
 }
 
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,

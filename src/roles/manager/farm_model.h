@@ -52,6 +52,8 @@ class FarmModel {
 
   /// The latency that an event may lose because it travels in a block.
   Duration get_block_budget(const CostModel& costs) const;
+  /// The longest wait for a block to fill.
+  Duration get_fill_timeout(const CostModel& costs, size_t source_count) const;
   /// The largest block whose transfer and wait for slots add at most `budget` to the latency of a
   /// single event; or the smallest that the manager can afford, if that is larger.
   double get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
