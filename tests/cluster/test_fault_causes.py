@@ -223,8 +223,8 @@ def observe_run(cluster, row, settings):
 
 def read_log(cluster):
     """Leaves out the time before the run, in which a node may still be starting."""
-    result = cluster.call("log", "--json", "--run", 1, "--data", cluster.data_directory)
-    return json.loads(result.stdout)
+    log = json.loads(cluster.call("log", "--json", "--data", cluster.data_directory).stdout)
+    return log[[entry["kind"] for entry in log].index("command"):]
 
 
 @pytest.mark.parametrize("name", ROWS)
