@@ -215,3 +215,25 @@ talvik_plant_race_bug(resync_frees_fragments roles/readout/fragment_buffer.cpp
 talvik_plant_race_bug(early_reset roles/manager/resync.cpp
   "if (awaited < *origin &&" "if (false &&"
   ResetNoFrontEndBeforeItHasDelivered "counter reset|unjustified loss")
+
+# Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
+function(talvik_plant_relay_bug name original replacement race expected)
+  talvik_add_planted_executable(${name} talvik_relay_test_objects
+    roles/aggregator/relay_transport.cpp "${original}" "${replacement}")
+  add_test(NAME planted_${name} COMMAND talvik_simulate_${name} --gtest_filter=*.${race}/*)
+  set_tests_properties(planted_${name} PROPERTIES
+    FIXTURES_REQUIRED planted_bugs PASS_REGULAR_EXPRESSION "(${expected}):")
+endfunction()
+
+# A sender leaves an aggregator only when its connection to it closes.
+talvik_plant_relay_bug(relay_no_timeout
+  "if (now < timer.time) return" "if (now < timer.time || timer.sent_count > 0) return"
+  BypassPausedOrOneSidedAggregator "late message")
+# A receiver delivers a frame of the old path after its repetition on the new one.
+talvik_plant_relay_bug(relay_duplicate
+  "frame.sequence != channel.received_count" "frame.sequence > channel.received_count"
+  BypassPausedOrOneSidedAggregator "wrong order")
+# A receiver delivers a frame of an earlier connection.
+talvik_plant_relay_bug(relay_no_session_check
+  " || channel->session != frame.session" ""
+  DropFramesOfClosedConnection "stale message")
