@@ -68,7 +68,8 @@ Two samples were not enough. The history check flips one bit of a counter for up
 `clock_ns` in two successive readings put the run clock 134 ms ahead, within the 200 ms tolerance. Every node
 keeps the highest sample, so the run ended 130 ms early. Confirming each such reading for 20 ms would delay
 its triggers. Instead the reading passes and only its clock waits: a gain of over 0.4 ms that `time_ns` and
-`clock_ns` do not both show must last for 20 ms.
+`clock_ns` do not both show must last for 20 ms and five readings. Time alone did not suffice: on a starved
+host, one wrong reading and one stalled one span 20 ms.
 
 On one loaded host, the emulator offered 140 kHz for 25 s to two synthetic readouts. The trigger node was
 paused 20 times and the emulator 21 to 24 times, for 100 to 250 ms each. Four such runs had 3.5 million

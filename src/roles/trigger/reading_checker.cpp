@@ -377,12 +377,15 @@ Duration ReadingChecker::confirm_clock(Duration clock) {
     clock_gain_.reset();
     return clock;
   }
-  const Reading& latest = pending_.back();
-  const Duration latest_clock = std::max(Duration(correct_counters(latest.counters).clock_ns), 0ns);
-  const Time origin = std::max(reading.time - clock, latest.time - latest_clock);
-  if (!clock_gain_) clock_gain_ = {reading.time, origin};
-  clock_gain_->origin = std::max(clock_gain_->origin, origin);
-  if (latest.time - clock_gain_->start_time < kConfirmationTime) return agreed;
+  if (!clock_gain_) clock_gain_ = ClockGain{reading.time, reading.time - clock};
+  for (const Reading& sample : pending_) {
+    const Duration sample_clock(correct_counters(sample.counters).clock_ns);
+    clock_gain_->origin = std::max(clock_gain_->origin, sample.time - std::max(sample_clock, 0ns));
+  }
+  if (clock_gain_->reading_count++ + pending_.size() < kConfirmationReadingCount ||
+      pending_.back().time - clock_gain_->start_time < kConfirmationTime) {
+    return agreed;
+  }
   const Duration confirmed = reading.time - clock_gain_->origin;
   clock_gain_.reset();
   return std::max(agreed, confirmed);

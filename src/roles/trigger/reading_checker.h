@@ -87,7 +87,8 @@ class ReadingChecker {
   Time expectation_time_;
   struct ClockGain {
     Time start_time;
-    Time origin;  // The latest start of the run that a reading since then has implied.
+    Time origin;               // The latest start of the run that a reading since then has implied.
+    size_t reading_count = 0;  // Of those that were accepted.
   };
   std::optional<ClockGain> clock_gain_;
   Duration skipped_time_{};

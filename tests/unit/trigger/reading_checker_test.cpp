@@ -135,6 +135,17 @@ TEST_F(ReadingCheckerTest, keep_run_clock_while_one_time_value_is_wrong_in_sever
   EXPECT_EQ(record_count, accepted.next_event);
 }
 
+TEST_F(ReadingCheckerTest, keep_run_clock_if_a_stall_seems_to_confirm_a_wrong_value) {
+  pass_time(1ms);
+  clock_error = 33ms;
+  poll_hardware();
+  clock_error = 0ns;
+  pass_time(25ms);
+  poll_hardware(30ms);
+  run_for(100ms);
+  EXPECT_EQ(clock_lead, 0ns);
+}
+
 TEST_F(ReadingCheckerTest, follow_clock_that_stays_ahead_of_the_counters) {
   clock_error = 50ms;
   run_for(25ms);
