@@ -89,7 +89,7 @@ def get_allowed_start_time(history, run, commit_time, delay):
     successors = {f"manager:{entry['manager']}" for entry in entries
                   if entry["epoch"] > entries[0]["epoch"]}
     nodes = {node for fault in history.faults for node in fault["nodes"]
-             if not node.startswith(("filter", "storage"))}
+             if not node.startswith(("filter", "aggregator", "storage"))}
     time_witnesses = successors and successors | {node for node in nodes if node.startswith("etcd")}
     if (list_fault_ends(["trigger:0"], KILLING_ACTIONS, 0)
             and not list_fault_ends(time_witnesses, SILENCING_ACTIONS, SLACK_S)):

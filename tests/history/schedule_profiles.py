@@ -218,6 +218,17 @@ class ProfileDrawer(FaultDrawer):
         self.add_incidents(self.draw_manager_isolation, self.duration / 4)
         self.add_incidents(self.draw_report_loss, self.duration)
 
+    def draw_aggregator_fault(self):
+        action = self.random.choice(["restart", "pause", "partition"])
+        keys = {"peers": self.random.choice(["filter", "manager"])} if action == "partition" else {}
+        return [(0, self.create_fault(action, f"aggregator:{self.random.randrange(2)}",
+                                      longest=0.6, **keys))]
+
+    def apply_aggregators(self):
+        self.apply_farm()
+        self.scenario["cluster"]["aggregators"] = 2
+        self.add_incidents(self.draw_aggregator_fault, self.duration)
+
     def apply_datagram_loss(self):
         """Responses of many datagrams, of which some are lost and requested again."""
         self.apply_path_stall()
