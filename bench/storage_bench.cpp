@@ -56,7 +56,7 @@ std::vector<Duration> run_node(const Workload& workload, uint16_t index) {
   };
   loop.add_poller([&](Time now) {
     if (now >= workload.end_time) loop.stop();
-    while (arrival_time <= now && writer.is_writable() && pool.has_room(workload.batch_bytes)) {
+    while (arrival_time <= now && writer.is_writable() && pool.has_capacity(workload.batch_bytes)) {
       if (workload.node_bytes_per_second == 0) arrival_time = now;
       add_batch();
       arrival_time += from_seconds(random.draw_exponential(to_seconds(

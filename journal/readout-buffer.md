@@ -48,7 +48,7 @@ Credit for the maximum size leaves most of a buffer unused. A source with flow c
 the mean, and is held back if that was too much. Two deadlocks follow.
 
 1. A block can wait for fragments that have no room until that same block is released. The readout
-   therefore reports `room_below`, the credit that it would give by maximum size, and the manager
+   therefore reports `capacity_end`, the credit that it would give by maximum size, and the manager
    assigns nothing beyond it. That one number replaced the reports of progress and the `prompt` state
    (last in 9ba509c): a late source is now just a slow answer.
 2. Later fragments can take the room of a missing one. The first fix timed out all gaps of a full

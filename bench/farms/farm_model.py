@@ -228,8 +228,8 @@ def fits_one_host(farm: Farm) -> bool:
             and rate * len(farm.list_fragment_sizes()) <= 500e3)
 
 
-def is_ideal_queue_timely(farm: Farm, rate: float, gaps: list[float],
-                          selection_times: list[float]) -> bool:
+def is_ideal_queue_within_limit(farm: Farm, rate: float, gaps: list[float],
+                                selection_times: list[float]) -> bool:
     """Simulates one FIFO queue for all slots. An event takes the slot that has been free longest.
 
     `gaps` are the times between triggers at a rate of 1 Hz.
@@ -258,11 +258,11 @@ def compute_ceiling(farm: Farm) -> float:
         algorithm_time + min(farm.selection_time * generator.lognormvariate(-sigma**2 / 2, sigma),
                              farm.max_selection_time) for _ in gaps]
     low, high = 0.0, find_bottleneck(farm)[1]
-    if is_ideal_queue_timely(farm, high, gaps, selection_times):
+    if is_ideal_queue_within_limit(farm, high, gaps, selection_times):
         return high
     while high - low > IDEAL_QUEUE_PRECISION * high:
         middle = (low + high) / 2
-        if is_ideal_queue_timely(farm, middle, gaps, selection_times):
+        if is_ideal_queue_within_limit(farm, middle, gaps, selection_times):
             low = middle
         else:
             high = middle

@@ -182,7 +182,7 @@ Duration ClusterDriver::get_stall_timeout() const {
 
 std::string ClusterDriver::describe_wait() const {
   if (!snapshot_) return "no manager has answered yet";
-  return snapshot_->status ? describe_obstacles(*snapshot_->status) : snapshot_->failure;
+  return snapshot_->status ? describe_wait_reasons(*snapshot_->status) : snapshot_->failure;
 }
 
 bool ClusterDriver::is_settled(const ClusterStatus& status) {

@@ -25,7 +25,7 @@ class ClusterDriver {
   /// stop is requested, unless the cluster is already taking data.
   void start_nodes(const std::set<NodeId>& absent_nodes = {});
   /// Returns once every started node reports, any interrupted run is closed, and the cluster is
-  /// ready; or once it needs an operator or makes no more progress. It then prints the obstacles.
+  /// ready; or once it needs an operator or makes no more progress. It then prints the reasons.
   void wait_for_cluster();
   /// Stops a run that is still open after wait_for_cluster, as one of trigger hardware is, and
   /// waits for the cluster again. Throws std::runtime_error if that run cannot drain.

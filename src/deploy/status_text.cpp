@@ -18,12 +18,12 @@ void append_nodes(std::vector<NodeId>& nodes, Role role, const std::vector<Repor
   }
 }
 
-void append_storage_obstacles(std::vector<std::string>& obstacles, const ClusterStatus& status) {
+void append_storage_reasons(std::vector<std::string>& reasons, const ClusterStatus& status) {
   for (size_t index = 0; index < status.storage_nodes.size(); ++index) {
     if (!status.storage_nodes[index].connected) continue;
     const StorageStatus& storage = status.storage_nodes[index].status;
     const auto append = [&](bool applies, const std::string& text) {
-      if (applies) obstacles.push_back(fmt::format("storage:{} {}", index, text));
+      if (applies) reasons.push_back(fmt::format("storage:{} {}", index, text));
     };
     append(!storage.writable, "is not writable");
     append(storage.missing_batch_count > 0,
@@ -94,40 +94,40 @@ std::string format_progress(const ClusterStatus& status, const ClusterStatus& pr
   return line;
 }
 
-std::string describe_obstacles(const ClusterStatus& status) {
-  std::vector<std::string> obstacles = {fmt::format(
-      "run {} is {} with {} of {} events decided", status.run, get_run_state_name(status.state),
-      count_decided_events(status), status.triggered)};
+std::string describe_wait_reasons(const ClusterStatus& status) {
+  std::vector<std::string> reasons = {fmt::format("run {} is {} with {} of {} events decided",
+                                                  status.run, get_run_state_name(status.state),
+                                                  count_decided_events(status), status.triggered)};
   if (!is_run_in_progress(status))
-    std::ranges::copy(status.unmet_start_conditions, std::back_inserter(obstacles));
-  if (!status.refusal.empty()) obstacles.push_back(status.refusal);
-  if (!status.refused_nodes.empty()) obstacles.push_back(status.refused_nodes.front().reason);
+    std::ranges::copy(status.unmet_start_conditions, std::back_inserter(reasons));
+  if (!status.refusal.empty()) reasons.push_back(status.refusal);
+  if (!status.refused_nodes.empty()) reasons.push_back(status.refused_nodes.front().reason);
   if (status.commit_age > 1s) {
-    obstacles.push_back(fmt::format("the outcome log has accepted no write for {:.1f} s",
-                                    to_seconds(status.commit_age)));
+    reasons.push_back(fmt::format("the outcome log has accepted no write for {:.1f} s",
+                                  to_seconds(status.commit_age)));
   }
   if (const auto nodes = find_silent_nodes(status); !nodes.empty()) {
-    obstacles.push_back("no report from " + format_node_list(nodes));
+    reasons.push_back("no report from " + format_node_list(nodes));
   }
   if (const auto nodes = find_blocked_filters(status); !nodes.empty()) {
     const auto cause = status.filters[nodes.front().index].status.blocked_on;
-    obstacles.push_back(fmt::format("{} blocked, the first on {}", format_node_list(nodes),
-                                    format_node_id(cause.value_or(NodeId{}))));
+    reasons.push_back(fmt::format("{} blocked, the first on {}", format_node_list(nodes),
+                                  format_node_id(cause.value_or(NodeId{}))));
   }
   if (is_run_in_progress(status) && are_all_filters_drained(status)) {
-    obstacles.emplace_back(
+    reasons.emplace_back(
         "every filter is drained; while `talvik up` runs, use `talvik ctl undrain`");
   } else if (count_decided_events(status) < status.triggered) {
-    obstacles.push_back(fmt::format("event {} waits for {}", status.decided_below,
-                                    format_busy_cause(status.bottleneck)));
+    reasons.push_back(fmt::format("event {} waits for {}", status.decided_below,
+                                  format_busy_cause(status.bottleneck)));
   }
   std::vector<NodeId> occupied;
   append_nodes(occupied, Role::kReadout, status.readouts, [](const ReadoutReport& report) {
     return report.connected && report.status.held_bytes > 0;
   });
-  if (!occupied.empty()) obstacles.push_back("fragments are held by " + format_node_list(occupied));
-  append_storage_obstacles(obstacles, status);
-  return fmt::format("{}", fmt::join(obstacles, "; "));
+  if (!occupied.empty()) reasons.push_back("fragments are held by " + format_node_list(occupied));
+  append_storage_reasons(reasons, status);
+  return fmt::format("{}", fmt::join(reasons, "; "));
 }
 
 }  // namespace talvik

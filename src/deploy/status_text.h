@@ -19,6 +19,6 @@ std::string format_node_list(const std::vector<NodeId>& nodes);
 std::string format_progress(const ClusterStatus& status, const ClusterStatus& previous);
 
 /// Names everything in `status` that keeps the cluster from being ready or settled.
-std::string describe_obstacles(const ClusterStatus& status);
+std::string describe_wait_reasons(const ClusterStatus& status);
 
 }  // namespace talvik

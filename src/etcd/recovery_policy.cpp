@@ -87,16 +87,17 @@ std::optional<std::string> find_stop_reason(const ClusterView& view, size_t self
   if (!is_stalled(view)) return std::nullopt;
   size_t voter_count = 0;
   bool seeded = false;
-  std::optional<size_t> departed;
+  std::optional<size_t> absent_member;
   for (size_t member = 0; member < view.size(); ++member) {
     if (is_running(view[member], plan)) {
       voter_count += view[member]->voter ? 1 : 0;
       seeded |= view[member]->seeded;
     } else if (!can_adopt(view, member, plan)) {
-      departed = member;
+      absent_member = member;
     }
   }
-  if (!seeded && departed) return fmt::format("etcd:{} left during the formation", *departed);
+  if (!seeded && absent_member)
+    return fmt::format("etcd:{} left during the formation", *absent_member);
   if (seeded && 2 * voter_count <= view.size()) {
     return fmt::format("only {} of {} members are running voters", voter_count, view.size());
   }

@@ -83,18 +83,6 @@ std::optional<SegmentIndex> parse_segment_index(const SegmentHeader& header, Byt
   return SegmentIndex{header, std::move(*entries)};
 }
 
-std::variant<SegmentIndex, std::string> parse_segment(ByteView file) {
-  const std::optional<SegmentHeader> header = parse_segment_header(file);
-  if (!header) return "the segment header is damaged or has an unsupported version";
-  if (header->index_offset > file.size()) {
-    return fmt::format("index_offset={} exceeds file_size={}", header->index_offset, file.size());
-  }
-  std::optional<SegmentIndex> index =
-      parse_segment_index(*header, file.subspan(header->index_offset));
-  if (!index) return fmt::format("the index at offset={} is damaged", header->index_offset);
-  return std::move(*index);
-}
-
 std::variant<BatchView, std::string> parse_segment_batch(ByteView input, RunNumber run,
                                                          const SegmentEntry& entry) {
   auto result = parse_batch(input);

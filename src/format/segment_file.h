@@ -70,9 +70,6 @@ Bytes encode_segment_index(const std::vector<SegmentEntry>& entries);
 /// disjoint, and lie between the header and the index.
 [[nodiscard]] std::optional<SegmentIndex> parse_segment_index(const SegmentHeader& header,
                                                               ByteView input);
-/// Parses the header and index of a whole `file`, such as a mapping, and touches no batch.
-/// Returns the index or a description of the defect.
-[[nodiscard]] std::variant<SegmentIndex, std::string> parse_segment(ByteView file);
 /// Like parse_batch, and also compares the batch with `run` and `entry`. `input` is the file from
 /// `entry.offset` on.
 [[nodiscard]] std::variant<BatchView, std::string> parse_segment_batch(ByteView input,

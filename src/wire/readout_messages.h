@@ -39,7 +39,7 @@ struct ReadoutStatus {
   NodeCounters counters;
   /// It has room for each lower event, whatever its size. A request for a higher one might wait
   /// for a release that only the completion of that request allows.
-  EventNumber room_below = 0;
+  EventNumber capacity_end = 0;
   /// The source has delivered nothing for `manager.source_timeout`, although triggers fired.
   bool is_source_silent = false;
   SourceHealth health;
@@ -47,7 +47,7 @@ struct ReadoutStatus {
   std::string plugin_version;
   std::optional<Duration> run_time;  ///< For a manager that has no run clock.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, room_below, is_source_silent, health, plugin_name, plugin_version,
+                counters, capacity_end, is_source_silent, health, plugin_name, plugin_version,
                 run_time)
 };
 

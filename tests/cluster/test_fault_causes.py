@@ -29,7 +29,7 @@ HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share t
 @dataclasses.dataclass
 class Row:
     reason: str | None  # Of most dead time; None if the fault need not cause any.
-    culprits: str = ""  # A pattern for the nodes that may be named; "leader" is the active manager.
+    expected_nodes: str = ""  # A pattern for the nodes that may be named; "leader" is the active manager.
     faults: Sequence[dict] = ()
     settings: dict = dataclasses.field(default_factory=dict)
     alarm: str | None = None  # A code that must appear.
@@ -168,28 +168,28 @@ ROWS = {
 }
 
 
-def list_healthy_nodes(text, culprits):
-    return [node for node in re.findall(r"[a-z]+:\d+", text) if not re.fullmatch(culprits, node)]
+def list_healthy_nodes(text, expected_nodes):
+    return [node for node in re.findall(r"[a-z]+:\d+", text) if not re.fullmatch(expected_nodes, node)]
 
 
-def check_dead_time(row, culprits, report):
+def check_dead_time(row, expected_nodes, report):
     causes = report["dead_time_by_cause"]
     total = max(sum(causes.values()), 0 if row.reason else FAULT_SECONDS)
     assert sum(seconds for cause, seconds in causes.items()
-               if list_healthy_nodes(cause, culprits)) < MAX_HEALTHY_SHARE * total, causes
+               if list_healthy_nodes(cause, expected_nodes)) < MAX_HEALTHY_SHARE * total, causes
     if not row.reason:
         return
     assert sum(seconds for cause, seconds in causes.items()
-               if re.fullmatch(culprits or row.reason, cause)) > total / 2, causes
+               if re.fullmatch(expected_nodes or row.reason, cause)) > total / 2, causes
     assert report["dead_time_by_reason"].get(row.reason, 0) > total / 2
 
 
-def check_alarms(row, culprits, alarms):
+def check_alarms(row, expected_nodes, alarms):
     if row.reason == "hardware":
-        culprits = "trigger:0"  # It reports the faults of its hardware.
+        expected_nodes = "trigger:0"  # It reports the faults of its hardware.
     for alarm in alarms:
         if alarm["code"] not in LOAD_ALARMS + HOST_ALARMS:
-            assert not list_healthy_nodes(alarm["node"] or "", culprits), alarm
+            assert not list_healthy_nodes(alarm["node"] or "", expected_nodes), alarm
         assert alarm["code"] != "no_filter" or row.alarm == "no_filter"
     assert row.alarm in [None] + [alarm["code"] for alarm in alarms]
 
@@ -237,8 +237,8 @@ def test_fault_is_charged_to_its_cause(cluster, request, name):
     report, alarms = observe_run(cluster, row, settings)
     print(report["dead_time_by_cause"], report.get("dead_time_by_reason"))
     log = read_log(cluster)
-    culprits = row.culprits
-    if culprits == "leader":
-        culprits = report["faults"][0]["nodes"][0]
-    check_alarms(row, culprits, alarms + [entry for entry in log if entry["kind"] == "alarm"])
-    check_dead_time(row, culprits, report)
+    expected_nodes = row.expected_nodes
+    if expected_nodes == "leader":
+        expected_nodes = report["faults"][0]["nodes"][0]
+    check_alarms(row, expected_nodes, alarms + [entry for entry in log if entry["kind"] == "alarm"])
+    check_dead_time(row, expected_nodes, report)

@@ -10,10 +10,13 @@
 #include "service/control/command_json.h"
 #include "simulation/progress.h"
 #include "transport/handshake.h"
+#include "wire/datagram_header.h"
 #include "wire/filter_messages.h"
 #include "wire/frame_header.h"
 #include "wire/manager_messages.h"
+#include "wire/packed_times.h"
 #include "wire/pull_messages.h"
+#include "wire/relay_messages.h"
 #include "wire/storage_messages.h"
 
 namespace talvik::fuzz {
@@ -53,6 +56,11 @@ void take_run(Cluster& cluster) {
   cluster.start_node(kTriggerId);
   wait_for_events(cluster, 10);
   execute_command(cluster, {Command::kMask, {Role::kReadout, 1}});
+  execute_command(cluster, {.kind = Command::kAddDestination, .destination = {1, {"/a"}, {1, 9}}});
+  execute_command(cluster, {.kind = Command::kRecordTransfer, .run = 1});
+  execute_command(cluster, {.kind = Command::kPruneBlocks,
+                            .run = 1,
+                            .receipt = DeletionReceipt{.run = 1, .destinations = {1}}});
   cluster.stop_node({Role::kStorage, 1}, StopMode::kEmptyDisk);
   simulator.run_for(300ms);
   cluster.start_node({Role::kStorage, 1});
@@ -88,6 +96,33 @@ void check_coverage(bool is_covered, std::string_view name) {
   if (!is_covered) throw std::runtime_error(fmt::format("the corpus has no {}", name));
 }
 
+template <class Body>
+void append_step(Bytes& input, NodeId peer, const Body& body, bool is_datagram = false) {
+  Step step{0, peer, Body::kType, encode(body)};
+  if (is_datagram) step.datagram_margins.emplace();
+  Encoder(input).write(step);
+}
+
+// Returns `history` and then, in place of `message`, related ones that the simulated run lacks.
+Bytes append_rare_messages(Bytes history, const Message& message) {
+  const NodeId peer = message.sender;
+  if (std::optional<FragmentRequest> request = message.decode_as<FragmentRequest>()) {
+    request->ranges = {{0, 8}, {16, 40}};
+    append_step(history, peer, *request, true);
+  } else if (message.type == FragmentResponse::kType && message.payload.size() > 8) {
+    const Bytes part(message.payload.begin() + 8, message.payload.end());
+    Encoder(history).write(Step{0, peer, message.type, message.body, part, {{8, 0}}});
+  } else if (message.receiver.role == Role::kManager) {
+    const NodeId other{Role::kManager, static_cast<uint16_t>(1 - message.receiver.index)};
+    append_step(history, other, CensusRequest{10ms});
+    append_step(history, {Role::kFilter, 0}, Witness{});
+    append_step(history, other, CensusResult{5});
+  } else if (peer.role == Role::kManager) {
+    append_step(history, peer, WitnessRequest{});
+  }
+  return history;
+}
+
 // Adds the history of a node whenever it has doubled or gained a type of message.
 void add_messages(const SimulatedRun& run, Corpus& corpus) {
   struct History {
@@ -108,24 +143,53 @@ void add_messages(const SimulatedRun& run, Corpus& corpus) {
     if (history.types.insert(message.type).second ||
         std::bit_width(history.input.size()) > std::bit_width(previous_size)) {
       corpus.emplace("node", history.input);
+      const Bytes variant =
+          append_rare_messages({history.input.data(), &history.input[previous_size]}, message);
+      if (variant.size() > previous_size) corpus.emplace("node", variant);
     }
     if (message.type != BatchWrite::kType || stream.size() > 1000) continue;
     append_frame(stream, message.type, message.body, message.payload);
     corpus.emplace("event_file", message.payload);
   }
+  check_coverage(std::ranges::any_of(histories,
+                                     [](const auto& entry) {
+                                       return entry.second.types.contains(MessageType::kReportEnd);
+                                     }),
+                 "ReportEnd");
   corpus.emplace("wire", stream);
+  corpus.emplace("wire", encode(pack_times(std::vector<Duration>{25ns, 9us, 10us, 80us})));
+  Encoder datagram(corpus.emplace("wire", Bytes())->second);
+  datagram.write_bytes(
+      view_object(DatagramHeader{.body_size = 2, .payload_offset = 1, .total_payload_size = 9}));
+  datagram.write_bytes(view_text("123456"));
+}
+
+void add_relay_messages(Corpus& corpus) {
+  constexpr NodeId kFilter{Role::kFilter, 0};
+  constexpr NodeId kManager{Role::kManager, 0};
+  constexpr NodeId kAggregator{Role::kAggregator, 0};
+  for (const NodeId receiver : {kFilter, kManager, kAggregator}) {
+    Bytes input = encode(receiver);
+    append_step(input, kFilter, RelayOffer{1});
+    for (const NodeId peer : {kAggregator, kFilter, kManager}) {
+      append_step(input, peer, Witness{});
+      for (const auto kind :
+           {RelayFrame::kProbe, RelayFrame::kEcho, RelayFrame::kData, RelayFrame::kAcknowledgement})
+        append_step(input, peer,
+                    RelayBatch{{{0, 1, kind, 1, 0, Witness::kType, encode(Witness{})}}});
+    }
+    corpus.emplace("relay", input);
+  }
 }
 
 // A filter once divided by the source count of the second status.
 void add_lost_source_count(Corpus& corpus) {
   Bytes input = encode(NodeId{Role::kFilter, 0});
-  const auto add_step = [&]<class Body>(const Body& body) {
-    Encoder(input).write(Step{0, {Role::kManager, 0}, Body::kType, encode(body)});
-  };
-  add_step(ManagerStatus{.epoch = 1, .run = 1, .source_count = 2});
-  add_step(Assignment{.epoch = 1, .run = 1, .events = {0, 1}});
+  constexpr NodeId kManager{Role::kManager, 0};
+  append_step(input, kManager, ManagerStatus{.epoch = 1, .run = 1, .source_count = 2});
+  append_step(input, kManager, Assignment{.epoch = 1, .run = 1, .events = {0, 1}});
   Encoder(input).write(Step{5, {Role::kReadout, 0}});
-  add_step(ManagerStatus{.epoch = 1, .run = 1});
+  append_step(input, kManager, ManagerStatus{.epoch = 1, .run = 1});
   corpus.emplace("node", input);
 }
 
@@ -139,19 +203,25 @@ bool contains_record(ByteView ledger_file) {
          });
 }
 
+template <class... Records>
+bool contains_records(ByteView ledger_file) {
+  return (contains_record<Records>(ledger_file) && ...);
+}
+
 void add_files(const SimulatedRun& run, Corpus& corpus) {
   const std::map<std::string, std::string> targets = {
       {".tve", "event_file"}, {".tvl", "ledger"}, {".tvt", "trigger_record"}};
-  bool has_trigger_records = false;
+  bool has_rare_records = false;
   for (uint8_t index = 0; const NodeFile& file : run.files) {
     Encoder(corpus.emplace("dataset", Bytes{index++})->second).write_bytes(file.contents);
     const auto target = targets.find(std::filesystem::path(file.path).extension());
     if (target != targets.end()) corpus.emplace(target->second, file.contents);
     if (file.path.ends_with("/lineage")) corpus.emplace("lineage", file.contents);
-    has_trigger_records |= contains_record<TriggerReservation>(file.contents) &&
-                           contains_record<TriggerRestart>(file.contents);
+    has_rare_records |=
+        contains_records<TriggerReservation, TriggerRestart, TriggerProgress, DestinationRecord,
+                         DeletionReceipt, TransferProgress>(file.contents);
   }
-  check_coverage(has_trigger_records, "TriggerReservation or TriggerRestart");
+  check_coverage(has_rare_records, "ledger file with all records of the trigger and of a transfer");
 }
 
 void add_checkpoints(Bytes checkpoint, Corpus& corpus) {
@@ -188,6 +258,8 @@ void add_texts(Corpus& corpus) {
     Command command{.kind = spec.kind, .run = 1, .argument = "1", .target_name = "0-1"};
     if (spec.kind == Command::kMask) command.from_event = 100;
     if (spec.kind == Command::kRecordNotices) command.notices = {{.code = "stall"}};
+    if (spec.kind == Command::kAddDestination) command.destination = {1, {"/a"}, {1, 9}};
+    if (command.is_deletion()) command.receipt = {1, "id", {1, 2}, 0, 3, 40, 500};
     const std::string text = encode_command(command);
     corpus.emplace("command", Bytes(text.begin(), text.end()));
   }
@@ -213,6 +285,7 @@ Corpus create_corpus() {
   Corpus corpus = create_etcd_corpus();
   corpus.merge(create_transfer_corpus());
   add_messages(run, corpus);
+  add_relay_messages(corpus);
   add_lost_source_count(corpus);
   add_files(run, corpus);
   add_checkpoints(run.checkpoint, corpus);

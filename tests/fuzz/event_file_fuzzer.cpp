@@ -3,6 +3,7 @@
 
 #include "fuzz/fuzz_input.h"
 #include "roles/storage/segment_io.h"
+#include "support/segment_parser.h"
 
 namespace talvik::fuzz {
 namespace {

@@ -9,7 +9,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size);
 
 namespace talvik::fuzz {
 
-/// An input of the node target is a NodeId, then any number of these.
+/// An input of the node or relay target is a NodeId, then any number of these.
 struct Step {
   uint8_t delay_ms = 0;
   NodeId peer;

@@ -1,8 +1,9 @@
-// A menu file, a list of prescales, a selection's products, path counts, and a selection library.
+// A menu file, a list of prescales, a selection's products, version and library, and path counts.
 #include "config/load.h"
 #include "config/menu_file.h"
 #include "fuzz/fuzz_input.h"
 #include "ledger/menu_request.h"
+#include "ledger/selection_version.h"
 #include "plugin/selection/origin_expansion.h"
 
 namespace talvik::fuzz {
@@ -29,6 +30,7 @@ void parse_input(ByteView input) {
     for (const ProductView& product : *products) append_product(encoded, product);
     check_invariant(encoded.size() == input.size());
   }
+  check_invariant(text.starts_with(format_selection_version(parse_selection_version(text))));
   std::vector<PathCount> counts;
   add_path_counts(counts, input);
   check_invariant(counts.size() <= kMaxPathCount);

@@ -1,9 +1,10 @@
-// A stream file, a run summary or a block's manifest.
+// A stream file, a run summary, or one of the text files of a destination.
 #include <fstream>
 
 #include "fuzz/fuzz_input.h"
 #include "ledger/run_summary_file.h"
-#include "offline/reader/run_directory.h"
+#include "offline/reader/block_quality.h"
+#include "offline/transfer/destination.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -14,6 +15,7 @@ void read_stream_file(const fs::path& path) {
   const RunReader run(path, 1);
   run.read_menus();
   run.read_luminosity_blocks();
+  find_good_blocks(run, {});
   const std::unique_ptr<EventReader> reader = run.open_events();
   while (const std::optional<StoredEvent> event = reader->read_event()) {
     check_invariant(event->fragments.size() == run.get_info().source_count);
@@ -29,6 +31,7 @@ void read_stream_file(const fs::path& path) {
 void parse_input(ByteView input) {
   const std::optional<RunIndex> summary = parse_run_summary(input, 1);
   check_invariant(!summary || summary->start.run == 1);
+  if (summary) find_good_blocks(*summary, {});
   const RunDirectory directory(fs::temp_directory_path() /
                                fmt::format("talvik-fuzz-{}", draw_system_random()));
   const fs::path path = directory.get_manifest_path(0);
@@ -36,6 +39,12 @@ void parse_input(ByteView input) {
   std::ofstream(path, std::ios::binary) << std::string(input.begin(), input.end());
   ignore_runtime_error([&] { directory.read_manifest(0); });
   ignore_runtime_error([&] { read_stream_file(path); });
+  for (const fs::path& link : {directory.get_identity_path(), directory.get_completion_path(),
+                               directory.get_path() / ".talvik-destination"})
+    fs::create_hard_link(path, link);
+  ignore_runtime_error([&] { directory.read_identity(); });
+  ignore_runtime_error([&] { directory.read_block_count(); });
+  ignore_runtime_error([&] { Destination{directory.get_path(), 1}.check_identity(); });
   fs::remove_all(directory.get_path());
 }
 

@@ -1,5 +1,5 @@
 // The bytes that a listening node receives on one connection: the handshake, then any frames.
-// The same bytes are also taken as one datagram.
+// The same bytes are also taken as one datagram, and as the trigger times of an announcement.
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 
@@ -8,6 +8,7 @@
 #include "transport/frame_reader.h"
 #include "transport/handshake.h"
 #include "wire/datagram_header.h"
+#include "wire/packed_times.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -75,6 +76,13 @@ void receive_datagram(ByteView input) {
   std::ranges::copy(datagram->payload, payload.begin() + datagram->header.payload_offset);
 }
 
+void unpack_trigger_times(ByteView input) {
+  const std::optional<PackedTimes> packed = decode<PackedTimes>(input);
+  const std::optional<std::vector<Duration>> times = packed ? unpack_times(*packed) : std::nullopt;
+  if (!times) return;
+  check_invariant(times->size() == packed->count && unpack_times(pack_times(*times)) == times);
+}
+
 }  // namespace
 }  // namespace talvik::fuzz
 
@@ -82,5 +90,6 @@ int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   spdlog::set_level(spdlog::level::off);
   talvik::fuzz::receive_stream({data, size});
   talvik::fuzz::receive_datagram({data, size});
+  talvik::fuzz::unpack_trigger_times({data, size});
   return 0;
 }

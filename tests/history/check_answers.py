@@ -115,9 +115,9 @@ def check_final_answer(history, run, answer):
         history.report("told_outcomes", f"{subject} has none of holders={pairs}")
     time = run.trigger_times.get(event, -1) / 1e9
     latest_time = max(time, run.latest_trigger_times.get(event, 0) / 1e9)
-    told_time = body.get("trigger_time_s", time)
-    if not (may_lack_trigger_time(history, run, answer) if told_time is None
-            else time - 1e-6 <= told_time <= latest_time + 1e-6):
+    response_time = body.get("trigger_time_s", time)
+    if not (may_lack_trigger_time(history, run, answer) if response_time is None
+            else time - 1e-6 <= response_time <= latest_time + 1e-6):
         history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
     commit_time = outcome.block["commit_time"]
     if body.get("commit_time_s") is not None and (

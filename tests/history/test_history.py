@@ -341,13 +341,13 @@ class Tamperer:
     def tamper_unrecorded_mask(self):
         self.add_missing_source(MASKED)
 
-    def tamper_told_count(self):
+    def tamper_reported_count(self):
         status = next(row["body"] for row in reversed(self.client_records)
                       if row["type"] == "status" and row["body"]["run"])
         status["accepted"] += 1
         status["rejected"] -= 1
 
-    def tamper_told_outcome(self):
+    def tamper_reported_outcome(self):
         self.add_event_answer("rejected")
 
     def tamper_revoked_outcome(self):
@@ -424,7 +424,7 @@ def test_checker_rejects_tampered_outcome_table(overloaded_run):
 
 
 @pytest.mark.parametrize("is_before_claim", [False, True])
-def test_replaced_trigger_disk_excuses_no_impossible_veto_count(overloaded_run, is_before_claim):
+def test_reject_impossible_veto_count_after_trigger_disk_loss(overloaded_run, is_before_claim):
     summaries, client_records, faults = load_history(overloaded_run[0])
     tamperer = Tamperer(summaries[0], client_records, faults)
     if is_before_claim:

@@ -119,7 +119,7 @@ TEST_P(OverloadRace, HedgeDeadFilterDuringLastingBacklog) {
   finish_test();
 }
 
-TEST_P(OverloadRace, ResignToStandbyThatHearsTheFilters) {
+TEST_P(OverloadRace, ResignToStandbyThatReachesTheFilters) {
   start_cluster({"cluster.managers=2", "cluster.filters=7", "cluster.readouts=2"});
   const NodeId leader = cluster->get_leader();
   const uint64_t epoch = get_epoch();
@@ -131,7 +131,7 @@ TEST_P(OverloadRace, ResignToStandbyThatHearsTheFilters) {
   finish_test();
 }
 
-TEST_P(OverloadRace, StayActiveIfNoStandbyHearsTheFilters) {
+TEST_P(OverloadRace, StayActiveIfNoStandbyReachesTheFilters) {
   start_cluster({"cluster.managers=2", "cluster.filters=7", "cluster.readouts=2"});
   const uint64_t epoch = get_epoch();
   for (const uint16_t manager : {0, 1}) block_filters({Role::kManager, manager});

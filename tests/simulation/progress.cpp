@@ -144,7 +144,7 @@ void start_run(Cluster& cluster) {
   execute_command(cluster, {Command::kStart});
 }
 
-void check_progress(Cluster& cluster, bool with_lasting_fault) {
+void check_progress(Cluster& cluster, bool with_persistent_fault) {
   wait_until(cluster, "the pending commands are answered",
              [&] { return !cluster.has_pending_commands(); });
   restore_all_nodes(cluster);
@@ -156,7 +156,7 @@ void check_progress(Cluster& cluster, bool with_lasting_fault) {
   cluster.get_workload().last_faulty_run = cluster.get_checker().get_events().get_run();
   start_run(cluster);
   wait_for_events(cluster, kFinalRunEventCount);
-  if (with_lasting_fault) check_fault_tolerance(cluster);
+  if (with_persistent_fault) check_fault_tolerance(cluster);
   stop_run(cluster);
   check_final_state(cluster);
 }

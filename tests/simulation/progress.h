@@ -17,8 +17,8 @@ void execute_command(Cluster& cluster, const Command& command);
 /// Waits until the cluster is ready, and starts a run that lasts until it is stopped.
 void start_run(Cluster& cluster);
 /// Stops the run, takes a short further one with every source and filter, and then compares the
-/// counts, buffers, credits and disks with the ledger. With `with_lasting_fault`, the further run
-/// must also continue during a fault of begin_tolerated_fault.
-void check_progress(Cluster& cluster, bool with_lasting_fault = false);
+/// counts, buffers, credits and disks with the ledger. With `with_persistent_fault`, the further
+/// run must also continue during a fault of begin_tolerated_fault.
+void check_progress(Cluster& cluster, bool with_persistent_fault = false);
 
 }  // namespace talvik::simulation

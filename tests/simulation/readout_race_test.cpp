@@ -46,7 +46,7 @@ TEST_P(ReadoutRace, KeepMovedFragmentOfSlowEventIntact) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
-TEST_P(ReadoutRace, LoseNoEventToWildEventNumber) {
+TEST_P(ReadoutRace, LoseNoEventToOutOfRangeEventNumber) {
   start_cluster({}, {}, HardwareSettings{});
   stall_source(1, 500ms);
   inject_fragment(1, get_next_event() + (1 << 24));

@@ -1,7 +1,7 @@
 #include "simulation/storage_checker.h"
 
-#include "format/segment_file.h"
 #include "ledger/ledger_file.h"
+#include "support/segment_parser.h"
 
 namespace talvik::simulation {
 namespace {

@@ -278,15 +278,15 @@ void RunTransfer::report_progress() {
 void RunTransfer::prune_blocks() {
   DeletionReceipt receipt = create_receipt();
   BlockPrune prune{run_, pruned_count_};
-  std::string obstacle;
+  std::string stop_reason;
   for (; jobs_.contains(prune.block_count); ++prune.block_count) {
     Job& job = jobs_.at(prune.block_count);
     discard_stale_result(job);
-    if (job.retry_time == kNever) obstacle = "its transfer failed";
+    if (job.retry_time == kNever) stop_reason = "its transfer failed";
     if (!job.result) break;
     const auto& [event_count, size_bytes, reduced_count, lost_count] = job.result->verified;
     if (reduced_count > 0 && !options_.drop_raw_data) {
-      obstacle = fmt::format(
+      stop_reason = fmt::format(
           "{} of its events are whole in no stream; --drop-raw-data allows their deletion",
           reduced_count);
       break;
@@ -303,7 +303,7 @@ void RunTransfer::prune_blocks() {
     options_.print_progress(
         fmt::format("run={} is pruned below luminosity_block={}", run_, pruned_count_));
   }
-  if (!obstacle.empty()) stop_pruning(obstacle);
+  if (!stop_reason.empty()) stop_pruning(stop_reason);
 }
 
 void RunTransfer::stop_pruning(const std::string& reason) {

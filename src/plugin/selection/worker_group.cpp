@@ -56,7 +56,7 @@ SelectionState WorkerGroup::get_state() const {
 uint32_t WorkerGroup::get_slot_count() const {
   if (!has_filled_slots_) return 0;
   // A fork takes milliseconds, so its slot counts unless the last start has failed.
-  return settings_.slots - vacant_slots_.size() * settings_.worker_threads -
+  return settings_.slots - unassigned_slots_.size() * settings_.worker_threads -
          (error_.empty() ? 0 : pending_forks_.size());
 }
 
@@ -67,7 +67,7 @@ uint64_t WorkerGroup::get_memory_size() const {
 }
 
 bool WorkerGroup::needs_checks() const {
-  return !scheduler_->is_idle() || scheduler_->is_corrupt() || !vacant_slots_.empty() ||
+  return !scheduler_->is_idle() || scheduler_->is_corrupt() || !unassigned_slots_.empty() ||
          !pending_forks_.empty() || processes_.size() < get_target_process_count() ||
          !std::ranges::all_of(processes_, &Process::is_ready);
 }
@@ -160,26 +160,26 @@ void WorkerGroup::start_processes() {
 
 void WorkerGroup::fill_slots() {
   for (Process& process : processes_) {
-    if (vacant_slots_.empty()) break;
+    if (unassigned_slots_.empty()) break;
     if (!process.is_ready || process.slots.count > 0) continue;
     if (start_method_ == WorkerStart::kSpawn) {
-      process.slots = {vacant_slots_.back(), static_cast<SlotIndex>(settings_.worker_threads)};
-      vacant_slots_.pop_back();
+      process.slots = {unassigned_slots_.back(), static_cast<SlotIndex>(settings_.worker_threads)};
+      unassigned_slots_.pop_back();
       if (!process.send_message({WorkerMessage::kRunSlots, process.slots.first}))
         process.kill_process();
     } else {
       fork_workers(process);
     }
   }
-  has_filled_slots_ |= vacant_slots_.empty() && pending_forks_.empty();
+  has_filled_slots_ |= unassigned_slots_.empty() && pending_forks_.empty();
 }
 
 void WorkerGroup::fork_workers(const Process& parent) {
-  for (; !vacant_slots_.empty() && remaining_fork_count_ > 0 && retry_delay_ == 0ns &&
-         parent.send_message({WorkerMessage::kForkSlots, vacant_slots_.back(), 1});
+  for (; !unassigned_slots_.empty() && remaining_fork_count_ > 0 && retry_delay_ == 0ns &&
+         parent.send_message({WorkerMessage::kForkSlots, unassigned_slots_.back(), 1});
        --remaining_fork_count_) {
-    pending_forks_.try_emplace(vacant_slots_.back());
-    vacant_slots_.pop_back();
+    pending_forks_.try_emplace(unassigned_slots_.back());
+    unassigned_slots_.pop_back();
   }
 }
 
@@ -197,14 +197,14 @@ void WorkerGroup::handle_messages(Process& process, bool has_exited) {
 
 void WorkerGroup::handle_slot_message(const WorkerMessage& message) {
   const SlotIndex slot = message.first_slot;
-  if (slot >= settings_.slots || std::ranges::count(vacant_slots_, slot) > 0) return;
+  if (slot >= settings_.slots || std::ranges::count(unassigned_slots_, slot) > 0) return;
   const auto fork = pending_forks_.find(slot);
   if (message.kind == WorkerMessage::kSlotEnded) {
     const WorkerExit exit = describe_wait_status(static_cast<int>(message.value));
     const auto ended = pending_forks_.extract(slot);
     if (!ended || (ended.mapped().error.empty() && exit.is_external))
       return handle_lost_worker({slot, 1}, exit);
-    vacant_slots_.push_back(slot);
+    unassigned_slots_.push_back(slot);
     handle_start_failure(!ended.mapped().error.empty()
                              ? ended.mapped().error
                              : "a selection worker ended with " + exit.description +
@@ -213,7 +213,7 @@ void WorkerGroup::handle_slot_message(const WorkerMessage& message) {
     fork->second.error = message.error.data();
   } else {
     pending_forks_.erase(slot);
-    if (!vacant_slots_.empty()) return;
+    if (!unassigned_slots_.empty()) return;
     error_.clear();
     retry_interval_ = {};
   }
@@ -253,7 +253,8 @@ void WorkerGroup::handle_start_report(Process& process) {
   start_method_ = WorkerStart::kFork;
   const auto slot_count = static_cast<SlotIndex>(settings_.slots);
   if (!process.send_message({WorkerMessage::kForkSlots, 0, slot_count})) process.kill_process();
-  for (const SlotIndex slot : std::exchange(vacant_slots_, {})) pending_forks_.try_emplace(slot);
+  for (const SlotIndex slot : std::exchange(unassigned_slots_, {}))
+    pending_forks_.try_emplace(slot);
 }
 
 void WorkerGroup::handle_exit(Process& process) {
@@ -279,12 +280,13 @@ void WorkerGroup::handle_exit(Process& process) {
 void WorkerGroup::handle_lost_worker(SlotRange slots, const WorkerExit& exit) {
   spdlog::warn("replacing the selection worker of slot={} after {}", slots.first, exit.description);
   ++environment_.lost_worker_count;
-  vacant_slots_.push_back(slots.first);
+  unassigned_slots_.push_back(slots.first);
   const auto spare_count = std::ranges::count_if(processes_, [](const Process& process) {
     return process.is_ready && process.slots.count == 0;
   });
   scheduler_->recover_tasks(
-      slots, exit, start_method_ == WorkerStart::kFork || spare_count > std::ssize(vacant_slots_));
+      slots, exit,
+      start_method_ == WorkerStart::kFork || spare_count > std::ssize(unassigned_slots_));
 }
 
 void WorkerGroup::handle_start_failure(std::string error) {
@@ -305,9 +307,9 @@ void WorkerGroup::reset_slots() {
   scheduler_.emplace(settings_.slots, settings_.timeout, environment_.results);
   has_filled_slots_ = false;
   pending_forks_.clear();
-  vacant_slots_.clear();
+  unassigned_slots_.clear();
   for (uint32_t slot = 0; slot < settings_.slots; slot += settings_.worker_threads)
-    vacant_slots_.push_back(slot);
+    unassigned_slots_.push_back(slot);
 }
 
 }  // namespace talvik

@@ -91,7 +91,7 @@ class WorkerGroup {
   WorkerStart start_method_;  // kAuto until the first process is ready.
   SelectionDescription description_;
   uint64_t description_id_ = 0;
-  std::vector<SlotIndex> vacant_slots_;  // The first slot of each missing worker.
+  std::vector<SlotIndex> unassigned_slots_;  // The first slot of each missing worker.
   std::map<SlotIndex, PendingFork> pending_forks_;
   size_t remaining_fork_count_;  // Until the next check. It bounds a crash loop.
   bool has_filled_slots_ = false;

@@ -152,7 +152,7 @@ void BatchReplicator::update_usable_nodes() {
 }
 
 void BatchReplicator::update_batch(Batch& batch, Time now) {
-  NodeList copies = find_timely_copies(batch, now);
+  NodeList copies = find_unexpired_copies(batch, now);
   const auto is_useless = [&](uint16_t node) {
     return copies.size() >= kCopyCount || count_in_domain(node, copies) > 0;
   };
@@ -184,7 +184,8 @@ void BatchReplicator::update_batch(Batch& batch, Time now) {
 }
 
 // Returns one node of each domain that has synced the batch, or is expected to do so in time.
-BatchReplicator::NodeList BatchReplicator::find_timely_copies(const Batch& batch, Time now) const {
+BatchReplicator::NodeList BatchReplicator::find_unexpired_copies(const Batch& batch,
+                                                                 Time now) const {
   Duration timeout =
       std::max(kMinWriteTimeout, from_seconds(kTimeoutFactor * write_seconds_.get_value())) +
       kTimeoutPerByte * static_cast<int64_t>(batch.size_bytes);
@@ -193,10 +194,10 @@ BatchReplicator::NodeList BatchReplicator::find_timely_copies(const Batch& batch
   for (const Write& write : batch.writes) {
     if (write.state != Write::kSent && write.state != Write::kSynced) continue;
     if (++sent_count > kCopyCount) timeout = std::min<Duration>(2 * timeout, 1h);
-    const bool is_timely =
+    const bool is_within_timeout =
         write.state == Write::kSynced ||
         (now - write.time < timeout && std::ranges::binary_search(usable_nodes_, write.node));
-    if (is_timely && count_in_domain(write.node, copies) == 0) copies.push_back(write.node);
+    if (is_within_timeout && count_in_domain(write.node, copies) == 0) copies.push_back(write.node);
   }
   return copies;
 }

@@ -72,7 +72,7 @@ class BatchReplicator {
   void handle_result(uint16_t node, const BatchWriteResult& result, Time now);
   void update_usable_nodes();
   void update_batch(Batch& batch, Time now);
-  NodeList find_timely_copies(const Batch& batch, Time now) const;
+  NodeList find_unexpired_copies(const Batch& batch, Time now) const;
   NodeList list_candidates(const Batch& batch);
   void request_credits(Batch& batch, NodeList candidates, size_t copy_count, Time now);
   void send_batch(Batch& batch, uint16_t node, Time now);

@@ -67,7 +67,7 @@ EventRange BlockBuilder::get_unresolved_events(SourceId source, EventRange event
 
 uint8_t* BlockBuilder::allocate_response(size_t size) {
   const auto recycled =
-      std::ranges::find_if(recycled_responses_, [&](auto room) { return room.size() >= size; });
+      std::ranges::find_if(recycled_responses_, [&](auto buffer) { return buffer.size() >= size; });
   if (recycled != recycled_responses_.end()) {
     uint8_t* buffer = recycled->data();
     recycled_responses_.erase(recycled);

@@ -190,7 +190,7 @@ Time FragmentPuller::advance(Time now) {
   const Duration pause = tracker_.get_paused_time() - traced_pause_;
   traced_pause_ += pause;
   Time retry_time = kNever;
-  bool has_room = true;
+  bool has_capacity = true;
   bool has_memory = true;
   waiting_count_ = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
@@ -202,7 +202,7 @@ Time FragmentPuller::advance(Time now) {
     if (!attempt->is_building()) continue;
     attempt->phase_time += attempt->pull.trace.get_elapsed_time(BuildWait::kSlowSource, now);
     if (attempt->builder->is_complete()) request_minority_sources(*attempt);
-    if (!request_awaited_sources(attempt, now) && has_room) {
+    if (!request_awaited_sources(attempt, now) && has_capacity) {
       if (attempt->phase == Attempt::kProbing) {
         // A younger block must not take the memory, but one that has it must finish to release it.
         has_memory = has_memory && reserve_memory(*attempt);
@@ -211,7 +211,7 @@ Time FragmentPuller::advance(Time now) {
           attempt->phase_time = now;
         }
       }
-      if (attempt->phase == Attempt::kPulling) has_room = request_other_sources(attempt, now);
+      if (attempt->phase == Attempt::kPulling) has_capacity = request_other_sources(attempt, now);
     }
     attempt->pull.trace.start_wait(find_wait(*attempt, has_memory), pause, now);
     if (attempt->builder->is_complete()) record_build(*attempt, now);
@@ -220,7 +220,7 @@ Time FragmentPuller::advance(Time now) {
     retry_time = std::min(retry_time, std::max(attempt->pull.retry_time, now));
   }
   return std::min(
-      {retry_time, tracker_.get_deadline(), has_room ? kNever : window_.get_pacing_time(now)});
+      {retry_time, tracker_.get_deadline(), has_capacity ? kNever : window_.get_pacing_time(now)});
 }
 
 void FragmentPuller::record_build(Attempt& attempt, Time now) {
@@ -350,11 +350,11 @@ uint32_t FragmentPuller::get_max_awaited_bytes() const {
 // response, which it does not copy.
 bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited,
                                      Time now) {
-  const bool suits_path = window_.get_round_trip() >= kMinDatagramRoundTrip ||
-                          window_.has_recent_loss(now) || sample_bytes_ > 0;
+  const bool is_path_eligible = window_.get_round_trip() >= kMinDatagramRoundTrip ||
+                                window_.has_recent_loss(now) || sample_bytes_ > 0;
   const bool prefers_datagram =
       pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
-      (suits_path && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));
+      (is_path_eligible && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));
   return prefers_datagram && max_datagram_response_ > 0 && !pull.needs_connection &&
          !pull.needs_copy && transport_.check_datagram_path({Role::kReadout, pull.source}, now);
 }

@@ -32,9 +32,9 @@ void EntrySizeLimit::add_commit(size_t byte_count, Duration duration) {
     return;
   }
   const double excess = to_seconds(duration - fixed_time_) / target_seconds_;
-  const double timely_bytes = std::clamp(bytes / std::max(excess, 0.25), kMinBytes, kMaxBytes);
+  const double target_bytes = std::clamp(bytes / std::max(excess, 0.25), kMinBytes, kMaxBytes);
   if (excess > kTolerance) entries_until_probe_ = 0;
-  if (excess > kTolerance || timely_bytes > max_bytes_) max_bytes_ = timely_bytes;
+  if (excess > kTolerance || target_bytes > max_bytes_) max_bytes_ = target_bytes;
 }
 
 }  // namespace talvik

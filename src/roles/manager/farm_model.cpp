@@ -126,7 +126,7 @@ void FarmModel::add_commit_time(double seconds, Time now) {
 
 void FarmModel::add_round_trip(Duration time, Time now) {
   round_trip_seconds_.add_sample(std::min(to_seconds(time), limit_seconds_));
-  lasting_round_trip_seconds_.add_sample(round_trip_seconds_.get_value(), now);
+  sustained_round_trip_seconds_.add_sample(round_trip_seconds_.get_value(), now);
 }
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
@@ -165,11 +165,11 @@ TransferCost FarmModel::get_transfer_cost(const CostModel& costs) const {
 Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double tail_seconds =
       costs.get_selection_mean() + kTailFactor * costs.get_selection_deviation();
-  const double spare_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
+  const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
-  const double report_queue_seconds =
-      std::max(lasting_round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
-  return from_seconds(std::max(spare_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
+  const double report_queue_seconds = std::max(
+      sustained_round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
+  return from_seconds(std::max(slack_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
                       kTailFactor * (request_queue_seconds_.get_value() + report_queue_seconds));
 }
 
@@ -192,8 +192,8 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // `delay`.
   const auto fit_block = [&](double start_count, double delay) {
     const double wait_budget = std::max(to_seconds(budget) - delay, 0.0);
-    const double spare_seconds = wait_budget - (start_count - 1) * transfer_seconds;
-    return start_count + std::max(spare_seconds, 0.0) / (transfer_seconds + slot_seconds);
+    const double slack_seconds = wait_budget - (start_count - 1) * transfer_seconds;
+    return start_count + std::max(slack_seconds, 0.0) / (transfer_seconds + slot_seconds);
   };
   // Free slots are never fewer than half, because a block that is too large for them makes the
   // next filter wait longer for its own, and so frees more. An event beyond all slots waits for

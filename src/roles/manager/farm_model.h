@@ -93,7 +93,8 @@ class FarmModel {
   MovingAverage commit_seconds_;
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
-  RecentMinimum lasting_round_trip_seconds_{100ms};  // It ignores the burst at the start of a run.
+  RecentMinimum sustained_round_trip_seconds_{
+      100ms};  // It ignores the burst at the start of a run.
   double message_seconds_ = 0;
   Duration report_interval_;
 };

@@ -164,12 +164,12 @@ void FilterPool::update_rankings() {
     Ranking& ranking = rankings_[index];
     if (ranking.rank) ranks_[ranking.group].erase(*ranking.rank);
     usable_slot_count_ -= ranking.usable_slot_count;
-    heard_filter_count_ -= ranking.is_heard ? 1 : 0;
+    responsive_filter_count_ -= ranking.is_responsive ? 1 : 0;
     ranking = {.group = filter.load.block_count > 0 ? kBusy
                         : filter.costs              ? kIdle
                                                     : kUnused,
-               .is_heard = filter.connected && !filter.is_silent};
-    heard_filter_count_ += ranking.is_heard ? 1 : 0;
+               .is_responsive = filter.connected && !filter.is_silent};
+    responsive_filter_count_ += ranking.is_responsive ? 1 : 0;
     if (!filter.connected || filter.exclusions.any()) continue;
     usable_slot_count_ += ranking.usable_slot_count = filter.status.slot_count;
     if (!has_credit(index)) continue;

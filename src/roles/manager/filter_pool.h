@@ -63,7 +63,7 @@ class FilterPool {
   const Load& get_total_load() const { return total_load_; }
   int64_t get_busy_filter_count() const { return busy_filter_count_; }
   /// The filters that are connected and not silent.
-  size_t get_heard_filter_count() const { return heard_filter_count_; }
+  size_t get_heard_filter_count() const { return responsive_filter_count_; }
   /// Of the filters that are connected and not excluded.
   int64_t get_usable_slot_count() const { return usable_slot_count_; }
   /// Brings those two counts up to date.
@@ -99,7 +99,7 @@ class FilterPool {
   struct Ranking {
     std::optional<Rank> rank;
     Group group = kUnused;
-    bool is_heard = false;
+    bool is_responsive = false;
     bool is_modified = false;  // The other members are out of date.
     uint32_t usable_slot_count = 0;
   };
@@ -116,7 +116,7 @@ class FilterPool {
   Load total_load_;
   int64_t busy_filter_count_ = 0;
   int64_t usable_slot_count_ = 0;
-  size_t heard_filter_count_ = 0;
+  size_t responsive_filter_count_ = 0;
   std::array<std::set<Rank>, kGroupCount> ranks_;
   std::vector<Ranking> rankings_;  // By filter.
   std::vector<uint16_t> modified_filters_;

@@ -21,7 +21,7 @@ constexpr Duration kMaxIdleStep = 35ms;
 // Added for each rank among the standbys, so that they rarely compete.
 constexpr Duration kRankDelay = 25ms;
 // Added for a manager that has just resigned or that few nodes can reach.
-constexpr Duration kUnfitDelay = 500ms;
+constexpr Duration kLowPriorityDelay = 500ms;
 // After this time, a cold start needs only half of the storage nodes as witnesses.
 constexpr Duration kWitnessTimeout = 3s;
 constexpr Duration kRecentEpochTime = 4s;
@@ -44,7 +44,7 @@ void LogReplica::handle_witness(NodeId peer, LedgerPosition position, Time now) 
 // needless takeover, because the claim is a compare-and-swap like any other write.
 void LogReplica::handle_manager_disconnect(uint16_t manager, Time now) {
   if (manager == head_.manager)
-    suspicion_end_ = now + get_time_factor() * settings_.failover_timeout;
+    presumed_exit_end_time_ = now + get_time_factor() * settings_.failover_timeout;
 }
 
 Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
@@ -54,10 +54,10 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
 
   const uint16_t manager_count = settings_.manager_count;
   const int rank = (manager_ + manager_count - 1 - head_.manager % manager_count) % manager_count;
-  const bool is_unfit = !is_well_connected || (head_.resigned && head_.manager == manager_);
-  const bool is_vacant = head_.resigned || now < suspicion_end_;
-  const Duration timeout = (is_vacant ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
-                           (is_unfit ? kUnfitDelay : 0ns);
+  const bool has_low_priority = !is_well_connected || (head_.resigned && head_.manager == manager_);
+  const bool is_leaderless = head_.resigned || now < presumed_exit_end_time_;
+  const Duration timeout = (is_leaderless ? 0ns : get_failover_timeout(now)) + rank * kRankDelay +
+                           (has_low_priority ? kLowPriorityDelay : 0ns);
   if (is_current_ && idle_time_ >= timeout && new_witnesses_.empty() &&
       (has_seen_writer_ || has_storage_witnesses(now))) {
     prepare_write(LedgerEntry{});
@@ -65,7 +65,7 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
     return kNever;
   }
   const bool is_behind = read_time_ && *read_time_ >= operation_time_ && !is_current_;
-  const Time poll_time = operation_time_ + (is_vacant ? 1 : get_time_factor()) * kPollInterval;
+  const Time poll_time = operation_time_ + (is_leaderless ? 1 : get_time_factor()) * kPollInterval;
   if (now < poll_time && !is_behind) return poll_time;
 
   has_operation_ = true;
@@ -107,7 +107,7 @@ Duration LogReplica::get_write_age(Time now) const {
 void LogReplica::set_head(const LogHead& head, Time now) {
   if (head.epoch != head_.epoch) {
     epoch_times_.push_back(now);
-    suspicion_end_ = {};
+    presumed_exit_end_time_ = {};
   }
   if (epoch_times_.size() > kMaxRecentEpochs) epoch_times_.pop_front();
   head_ = head;
@@ -136,7 +136,7 @@ bool LogReplica::apply_snapshot(LogSnapshot& snapshot, Time now) {
     }
   }
   needs_checkpoint_ = false;
-  const bool is_recent = is_current_ && read_time_ && now - *read_time_ < kUnfitDelay;
+  const bool is_recent = is_current_ && read_time_ && now - *read_time_ < kLowPriorityDelay;
   for (Bytes& encoded : snapshot.entries) {
     const std::optional<LedgerEntry> entry = tail_.add_entry(std::move(encoded));
     if (!entry) {

@@ -91,7 +91,7 @@ class LogReplica {
   bool needs_checkpoint_ = true;
   Duration idle_time_{};          // Observed time without a change of the head.
   bool has_seen_writer_ = false;  // Otherwise this is a cold start, which needs witnesses.
-  Time suspicion_end_;            // Until then, the manager of `head_` is presumed to have exited.
+  Time presumed_exit_end_time_;   // Until then, the manager of `head_` is presumed to have exited.
   std::optional<Time> start_time_;
   std::deque<Time> epoch_times_;  // When the last few epochs were first seen.
 

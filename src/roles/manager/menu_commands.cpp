@@ -38,7 +38,7 @@ bool MenuController::prepare_command(const Command& command) {
     const SelectionMonitor::Summary& farm = candidate_.farm;
     if (!candidate_.describe_failure().empty()) return true;
     return !is_stale_ && farm.preparing_count == 0 && !is_awaiting_menu(candidate_) &&
-           has_heard_filters();
+           has_filter_reports();
   }
   if (command.kind == Command::kPrescale && ledger_.is_run_open())
     return next_luminosity_block_.has_value();
@@ -47,7 +47,7 @@ bool MenuController::prepare_command(const Command& command) {
          !is_awaiting_menu(next_run_);
 }
 
-bool MenuController::has_heard_filters() const {
+bool MenuController::has_filter_reports() const {
   return monitor_.count_filters() == filters_.get_size() ||
          update_time_ >= start_time_ + kReportTimeout;
 }

@@ -64,7 +64,7 @@ class MenuController {
   void update_exclusion(uint16_t filter);
 
   // In menu_commands.cpp.
-  bool has_heard_filters() const;
+  bool has_filter_reports() const;
   bool is_awaiting_menu(const Preparation& preparation) const;
   MenuOrigin get_next_origin() const;
 

@@ -12,7 +12,7 @@ Duration measure_fragment_lag(const SourceMonitor& sources, SourceId source, con
                               Time now) {
   const ReadoutStatus& status = sources.get_peer(source).status;
   const EventNumber resolved_below = sources.estimate_resolved_below(source, now);
-  return resolved_below < status.room_below ? clock.get_event_age(resolved_below, now) : 0ns;
+  return resolved_below < status.capacity_end ? clock.get_event_age(resolved_below, now) : 0ns;
 }
 
 ReadoutSurvey survey_readouts(const SourceMonitor& sources, const LedgerState& ledger,
@@ -35,8 +35,8 @@ ReadoutSurvey survey_readouts(const SourceMonitor& sources, const LedgerState& l
     }
     survey.lag_seconds.add_value(source,
                                  to_seconds(measure_fragment_lag(sources, source, clock, now)));
-    survey.buffer_share_per_event.add_value(source,
-                                            1 / std::max(count_undecided(status.room_below), 1.0));
+    survey.buffer_share_per_event.add_value(
+        source, 1 / std::max(count_undecided(status.capacity_end), 1.0));
   }
   survey.max_credit_utilization =
       count_undecided(clock.get_fired_end()) * survey.buffer_share_per_event.get_value();

@@ -15,7 +15,7 @@ constexpr size_t kMaxRoutineGapCount = 32;
 void ReleaseSender::handle_status(SourceId source, const ReadoutStatus& status) {
   const uint64_t held_count = status.held_bytes / std::max(status.mean_fragment_bytes, 1U);
   const uint64_t free_count =
-      status.room_below - std::min(status.room_below, status.resolved_below);
+      status.capacity_end - std::min(status.capacity_end, status.resolved_below);
   Readout& readout = readouts_[source];
   readout.release_step = std::max((held_count + free_count) / kReleaseStepDivisor, free_count / 2);
   readout.needs_all_gaps = held_count > 2 * free_count;

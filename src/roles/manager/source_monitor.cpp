@@ -114,7 +114,7 @@ void SourceMonitor::update_assignable_limit(SourceId source) {
   const bool is_reachable = status.run == ledger_.run && report_times_.contains(source) &&
                             !std::ranges::binary_search(progress_inputs_.silent_sources, source);
   assignable_limits_.assign(
-      source, std::max(get_resolved_below(source), is_reachable ? status.room_below : 0));
+      source, std::max(get_resolved_below(source), is_reachable ? status.capacity_end : 0));
 }
 
 std::string SourceMonitor::describe_plugins() const {
@@ -154,7 +154,7 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
   Progress progress{.available_below = UINT64_MAX, .mean_event_bytes = mean_event_bytes_};
   if (!assignable_limits_.empty()) {
     std::tie(progress.available_below, progress.slowest_source) = *assignable_limits_.begin();
-    progress.max_room_below = assignable_limits_.rbegin()->first;
+    progress.max_capacity_end = assignable_limits_.rbegin()->first;
   }
   progress.available_below =
       std::min({progress.available_below, fired_end_, ledger_.find_mask_boundary(next_event)});
@@ -241,7 +241,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
 
   const bool has_caught_up =
       !ledger_.is_run_open() || (source.status.run == ledger_.run && !is_silent &&
-                                 source.status.room_below > ledger_.get_decided_end());
+                                 source.status.capacity_end > ledger_.get_decided_end());
   if (reaches_trigger && has_caught_up && source.has_reported_within(get_contact_timeout(), now)) {
     source.reachable_time = std::max(source.reachable_time, *source.status_time);
     return make_change(SourceChange::kUp, ledger_.get_decided_end());

@@ -19,7 +19,7 @@ class SourceMonitor {
   struct Progress {
     EventNumber available_below = 0;  ///< They have fired, and every required source has room.
     SourceId slowest_source = 0;
-    EventNumber max_room_below = 0;  ///< Of the required source with the most room.
+    EventNumber max_capacity_end = 0;  ///< Of the required source with the most room.
     uint64_t mean_event_bytes = 0;
   };
 

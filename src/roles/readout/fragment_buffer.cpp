@@ -157,7 +157,7 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   ReadResult result;
   std::array<FragmentHeader*, kBatchSize> fragments{};
   for (size_t count = 1; count > 0;) {
-    if (is_full_) make_room_for_request(now);
+    if (is_full_) free_memory_for_request(now);
     result.has_more_input = !is_full_ && result.fragment_count >= kMaxFragmentsPerRead;
     if (is_full_ || result.has_more_input) return result;
     blocked_time_.reset();
@@ -220,8 +220,8 @@ size_t FragmentBuffer::store_batch(std::span<FragmentHeader* const> fragments) {
     is_source_silent_ = false;
     // A gap before the latest fragment is no sign of silence.
     const EventNumber latest_event = std::max(timeouts_.get_overtaken_end(), recent_events_.back());
-    timeouts_.mark_delivery(count_owed_fragments(std::max(index_.get_end_event(), latest_event + 1),
-                                                 timeouts_.get_triggered_end()));
+    timeouts_.mark_delivery(count_expected_fragments(
+        std::max(index_.get_end_event(), latest_event + 1), timeouts_.get_triggered_end()));
   }
   return discarded_count;
 }
@@ -303,7 +303,7 @@ void FragmentBuffer::remove_fragments(EventInterval events) {
 }
 
 // An expected gap must not make a required source count as silent.
-uint64_t FragmentBuffer::count_owed_fragments(EventNumber first, EventNumber end) const {
+uint64_t FragmentBuffer::count_expected_fragments(EventNumber first, EventNumber end) const {
   return count_events(is_excluded_ ? first : std::max(first, expected_gap_end_), end);
 }
 
@@ -312,7 +312,7 @@ void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
   timeouts_.advance_clock(!is_full_, now);
   if (end_event > credit_limit_) expect_gaps(now);
   if (now < expected_gap_time_) expected_gap_end_ = std::max(expected_gap_end_, end_event);
-  timeouts_.mark_triggered(end_event, count_owed_fragments(first, end_event));
+  timeouts_.mark_triggered(end_event, count_expected_fragments(first, end_event));
 }
 
 // A fragment whose stamp is unknown may be wild or stale. It shows a gap before it only if its
@@ -352,7 +352,7 @@ bool FragmentBuffer::is_stamp_awaited() const {
 
 // A request can wait for a fragment that has no room: later or wild ones have taken it, or the
 // block was assigned while the source was down. The next release may depend on that request.
-void FragmentBuffer::make_room_for_request(Time now) {
+void FragmentBuffer::free_memory_for_request(Time now) {
   if (requested_end_ <= resolved_below_ && !is_stamp_awaited()) return blocked_time_.reset();
   const EventNumber lowest = count_events(kMaxBlockEvents, resolved_below_);
   for (EventNumber event = index_.get_end_event(); is_full_ && event-- > lowest;) {

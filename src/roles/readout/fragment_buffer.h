@@ -112,13 +112,13 @@ class FragmentBuffer {
   ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
   void record_delivery(EventNumber event, bool is_verified);
   void remove_fragments(EventInterval events);
-  uint64_t count_owed_fragments(EventNumber first, EventNumber end) const;
+  uint64_t count_expected_fragments(EventNumber first, EventNumber end) const;
   void start_timeouts(EventNumber end_event, Time now);
   void find_overtaken_events();
   void resolve_final_events();
   bool has_stamp_expired(EventNumber event) const;
   bool is_stamp_awaited() const;
-  void make_room_for_request(Time now);
+  void free_memory_for_request(Time now);
   void expire_below(EventNumber event);
   void resolve_below(EventNumber event);
   void update_limits();

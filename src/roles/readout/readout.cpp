@@ -74,7 +74,8 @@ Time Readout::advance(Time now) {
     is_status_due_ |= status_.resolved_below < status.fired_end &&
                       status.fired_end <= buffer_->get_resolved_below();
   }
-  return std::min({transition_time, triggers_.get_first_event() >= firing_limit_ ? now : kNever, send_credit_if_due(now), send_status_if_due(now),
+  return std::min({transition_time, triggers_.get_first_event() >= firing_limit_ ? now : kNever,
+                   send_credit_if_due(now), send_status_if_due(now),
                    controller_.is_started() ? read_time_ : kNever});
 }
 
@@ -217,8 +218,9 @@ void Readout::fire_triggers(Time now) {
   while (true) {
     if (buffer_->skip_to(triggers_.get_first_event())) gap_end_ = triggers_.get_first_event();
     const auto fired = triggers_.take_triggers([&](const talvik_trigger& trigger) {
-      return trigger.event < firing_limit_ && (trigger.event < fired_end_ ||
-             now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
+      return trigger.event < firing_limit_ &&
+             (trigger.event < fired_end_ ||
+              now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
     });
     if (fired.empty()) return;
     buffer_->add_triggers(fired, now);
@@ -280,11 +282,11 @@ Time Readout::send_credit_if_due(Time now) {
 }
 
 Time Readout::send_status_if_due(Time now) {
-  const EventNumber room_below = controller_.is_started() ? buffer_->get_capacity_end() : 0;
+  const EventNumber capacity_end = controller_.is_started() ? buffer_->get_capacity_end() : 0;
   const Time heartbeat_time =
       is_needed_by_run() || is_taking_data() ? status_time_ + kMaxHeartbeatInterval : kNever;
   const Time growth_time = create_pacer().get_status_time(
-      {room_below, status_.room_below, status_time_}, buffer_->get_resolved_below(),
+      {capacity_end, status_.capacity_end, status_time_}, buffer_->get_resolved_below(),
       std::max(fired_end_, server_.get_requested_end(run_)));
   const Time due_time = std::min({heartbeat_time, answer_time_, growth_time});
   if (!is_status_due_ && now < due_time && status_.health == controller_.get_health() &&
@@ -300,7 +302,7 @@ Time Readout::send_status_if_due(Time now) {
   counters_.load = load_meter_.get_load();
   status_.run = buffer_->get_run();
   status_.resolved_below = buffer_->get_resolved_below();
-  status_.room_below = room_below;
+  status_.capacity_end = capacity_end;
   status_.gap_end = gap_end_;
   status_.run_time = run_clock_.get_run_time(now);
   status_.mean_fragment_bytes = buffer_->get_mean_fragment_bytes();

@@ -24,11 +24,11 @@ Time ReportPacer::get_credit_time(const Limit& credit, EventNumber triggered_end
   return credit.send_time + kRoutineCreditSpacing * source_count_;
 }
 
-Time ReportPacer::get_status_time(const Limit& room, EventNumber resolved_below,
+Time ReportPacer::get_status_time(const Limit& capacity, EventNumber resolved_below,
                                   EventNumber requested_end) const {
-  if (has_grown(room, requested_end, 2)) return get_urgent_time(room);
-  if (!has_grown(room, resolved_below, 3)) return kNever;
-  return room.send_time + add_margin(kReadoutStatusSpacing * source_count_);
+  if (has_grown(capacity, requested_end, 2)) return get_urgent_time(capacity);
+  if (!has_grown(capacity, resolved_below, 3)) return kNever;
+  return capacity.send_time + add_margin(kReadoutStatusSpacing * source_count_);
 }
 
 Time ReportPacer::get_answer_time(Time last_status_time, Time now) const {

@@ -4,9 +4,9 @@
 
 namespace talvik {
 
-/// Decides when a readout reports that its room has grown. All readouts report to the same two
+/// Decides when a readout reports that its capacity has grown. All readouts report to the same two
 /// nodes, so a report waits in proportion to their number, unless the trigger or the manager would
-/// soon run out of the room that it knows of (journal/readout-reports.md).
+/// soon run out of the capacity that it knows of (journal/readout-reports.md).
 class ReportPacer {
  public:
   /// A limit on event numbers, and what its receiver knows of it.
@@ -23,7 +23,7 @@ class ReportPacer {
   /// These two return kNever if the growth needs no report. The trigger has used the credit below
   /// `triggered_end`, and filters have requested no event from `requested_end` on.
   Time get_credit_time(const Limit& credit, EventNumber triggered_end) const;
-  Time get_status_time(const Limit& room, EventNumber resolved_below,
+  Time get_status_time(const Limit& capacity, EventNumber resolved_below,
                        EventNumber requested_end) const;
   /// Returns when to answer a ManagerStatus that arrives at `now`.
   Time get_answer_time(Time last_status_time, Time now) const;

@@ -42,12 +42,12 @@ BufferPool::BufferPool(uint64_t limit_bytes, uint64_t resident_bytes)
   }
 }
 
-bool BufferPool::has_room(size_t size) const {
+bool BufferPool::has_capacity(size_t size) const {
   return state_->used_bytes == 0 || state_->used_bytes + get_capacity(size) <= state_->limit_bytes;
 }
 
 std::shared_ptr<BufferPool::Buffer> BufferPool::acquire_buffer(size_t size) {
-  if (!has_room(size)) return nullptr;
+  if (!has_capacity(size)) return nullptr;
   State& state = *state_;
   size_t capacity = get_capacity(size);
   uint8_t* data = nullptr;

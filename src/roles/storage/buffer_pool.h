@@ -26,7 +26,7 @@ class BufferPool {
   /// Returns nullptr if the limit would be exceeded. A buffer larger than the limit is granted
   /// when no other is in use. The buffer may outlive the pool.
   std::shared_ptr<Buffer> acquire_buffer(size_t size);
-  bool has_room(size_t size) const;
+  bool has_capacity(size_t size) const;
 
  private:
   using Allocation = std::unique_ptr<uint8_t, decltype(&std::free)>;

@@ -105,7 +105,7 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
         wake_time = std::min(wake_time, credit->time + delay);
         break;
       }
-      if (!has_room(*credit)) {
+      if (!has_capacity(*credit)) {
         const Credit* oldest = find_first(grants_, Credit::kGranted);
         if (oldest != nullptr) wake_time = std::min(wake_time, oldest->time + kCreditLifetime);
         break;
@@ -129,7 +129,7 @@ CreditIssuer::Credit* CreditIssuer::find_first(std::deque<Key>& queue, Credit::S
 }
 
 // Each limit may be exceeded by one batch, so a batch of any size gets its turn.
-bool CreditIssuer::has_room(const Credit& credit) const {
+bool CreditIssuer::has_capacity(const Credit& credit) const {
   const auto [accepted_bytes, hedge_bytes, incomplete_bytes] = granted_bytes_;
   if (credit.kind == WriteCreditRequest::kIncomplete) {
     return incomplete_bytes < std::max(incomplete_limit_bytes_, credit.size_bytes + 1);

@@ -57,7 +57,7 @@ class CreditIssuer {
   Credit* find_first(std::deque<Key>& queue, Credit::State state);
   Duration predict_time(uint64_t size_bytes, Time now) const;
   Duration get_grant_delay(const Credit& credit, Time now) const;
-  bool has_room(const Credit& credit) const;
+  bool has_capacity(const Credit& credit) const;
   uint64_t get_limit_bytes() const;
   bool has_backlog() const;
   void set_state(Credit& credit, Credit::State state);

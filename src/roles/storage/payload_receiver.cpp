@@ -7,7 +7,7 @@ namespace talvik::storage {
 PayloadTarget PayloadReceiver::get_target(const Frame& frame, Time now) {
   auto reception = receptions_.find(frame.peer);
   if (reception == receptions_.end()) {
-    if (!waiters_.empty() || !pool_.has_room(frame.payload_size)) {
+    if (!waiters_.empty() || !pool_.has_capacity(frame.payload_size)) {
       if (std::ranges::count(waiters_, frame.peer, &Waiter::peer) == 0) {
         waiters_.push_back({frame.peer, frame.payload_size});
       }
@@ -36,7 +36,7 @@ void PayloadReceiver::handle_disconnect(NodeId peer) {
 }
 
 Time PayloadReceiver::advance(Time now) {
-  for (; !waiters_.empty() && pool_.has_room(waiters_.front().size); waiters_.pop_front()) {
+  for (; !waiters_.empty() && pool_.has_capacity(waiters_.front().size); waiters_.pop_front()) {
     receptions_[waiters_.front().peer] = {pool_.acquire_buffer(waiters_.front().size)};
     transport_.resume_receive(waiters_.front().peer);
   }

@@ -78,7 +78,7 @@ class RunArchiver::Summarizer {
     if (first_file <= next_file_) return;
     *this = {};
     next_file_ = first_file;
-    knows_state_ = false;
+    has_complete_state_ = false;
   }
 
   SummaryStep read_next_file(FileSystem& disk) {
@@ -91,10 +91,10 @@ class RunArchiver::Summarizer {
       if (!entry) return {SummaryStep::kUnavailable};
       builder_.add_entry(*entry, advance_position(entry->previous, encoded));
       for (const LedgerRecord& record : entry->records) {
-        knows_state_ |= std::holds_alternative<RunCheckpoint>(record);
+        has_complete_state_ |= std::holds_alternative<RunCheckpoint>(record);
       }
       const std::vector<RunIndex>& runs = builder_.get_index().runs;
-      if (knows_state_ && !runs.empty()) complete_runs_.insert(runs.back().start.run);
+      if (has_complete_state_ && !runs.empty()) complete_runs_.insert(runs.back().start.run);
     }
     if (read_entry_count_ == kLedgerFileEntries) {
       ++next_file_;
@@ -106,8 +106,8 @@ class RunArchiver::Summarizer {
   LedgerIndexBuilder builder_;
   uint64_t next_file_ = 0;
   size_t read_entry_count_ = 0;        // Of `next_file_`.
-  bool knows_state_ = true;            // `builder_` has seen the first entry, or a RunCheckpoint.
-  std::set<RunNumber> complete_runs_;  // Those that started while `knows_state_` was set.
+  bool has_complete_state_ = true;     // `builder_` has seen the first entry, or a RunCheckpoint.
+  std::set<RunNumber> complete_runs_;  // Those that started while `has_complete_state_` was set.
 };
 
 RunArchiver::RunArchiver(Context& context, DiskQueue& maintenance_queue)

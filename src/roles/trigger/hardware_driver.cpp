@@ -128,7 +128,7 @@ class HardwareDriver final : public DeviceDriver {
     const int result = read_counters(counters, now);
     if (result == TALVIK_OK) {
       // Hardware that is busy while the buffers are less than half full is so by itself.
-      const bool has_room =
+      const bool has_capacity =
           credit_ >
               get_next_event() - std::min(get_next_event(), conditions.status.decided_below) &&
           conditions.credit_limit > counters.next_event;
@@ -136,7 +136,7 @@ class HardwareDriver final : public DeviceDriver {
       const bool is_held =
           conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
       if (!is_held && !was_enabled && was_paused_) cause = kTriggerId;  // The resume came late.
-      if (!is_held && (!hold_reason_.empty() || (has_room && cause != kTriggerId)))
+      if (!is_held && (!hold_reason_.empty() || (has_capacity && cause != kTriggerId)))
         cause = BusyCause::kHardware;
       checker_.add_reading({counters, now, get_sequence(), mode_, cause, highest_limit_});
     }

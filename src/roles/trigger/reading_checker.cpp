@@ -187,10 +187,10 @@ CounterDefect ReadingChecker::find_count_defect(const talvik_trigger_counters& c
                         counters.time_ns)};
   }
   const uint64_t excess = end - std::min(end, std::max(first, limit));
-  const bool is_credible = std::min(excess, end - first - records_.count_records(first, end)) <=
-                           settings_.buffer_event_count + kMaxUnrecordedExcess;
-  if (is_credible && (excess == 0 || !is_limit_known_)) return {};
-  return {is_credible ? CounterDefect::kOverrun : CounterDefect::kEventCount,
+  const bool is_count_valid = std::min(excess, end - first - records_.count_records(first, end)) <=
+                              settings_.buffer_event_count + kMaxUnrecordedExcess;
+  if (is_count_valid && (excess == 0 || !is_limit_known_)) return {};
+  return {is_count_valid ? CounterDefect::kOverrun : CounterDefect::kEventCount,
           fmt::format("next_event={} exceeds credit_limit={}", end, limit)};
 }
 

@@ -9,7 +9,7 @@ namespace talvik {
 namespace {
 
 // Dead time is reported up to a second after it has passed.
-constexpr Duration kFreshReportAge = 500ms;
+constexpr Duration kMaxReportAge = 500ms;
 
 template <class Report>
 const Report* find_report(const std::vector<Report>& reports, BusyCause cause) {
@@ -26,7 +26,7 @@ Explanation explain_silent_readout(const ClusterStatus& status, BusyCause cause)
     return {"most readouts do not respond", "Check their power and their network."};
   const std::string name = format_busy_cause(cause);
   if (status.bottleneck != cause && status.busy_cause != cause && readout->connected &&
-      readout->age < kFreshReportAge)
+      readout->age < kMaxReportAge)
     return {name + " did not respond", "It responds again. Read its log."};
   return {name + " does not respond",
           fmt::format("Restart it or restore its network, or run {}.", format_mask_command(cause))};

@@ -38,7 +38,7 @@ NodeDetail parse_node_detail(const std::string& text) {
 }
 
 /// Returns why the health of the nodes speaks against `command`, or an empty string.
-std::string find_objection(const Command& command, const ClusterStatus& status) {
+std::string find_refusal_reason(const Command& command, const ClusterStatus& status) {
   if (command.kind == Command::kStart && !is_run_in_progress(status)) {
     return fmt::to_string(fmt::join(status.unmet_start_conditions, "; "));
   }
@@ -210,7 +210,7 @@ class ControlServer::Implementation {
     if (command.is_deletion()) {
       command.recorded_blocks = query_recorded_blocks(*members_.load(), status, command);
     }
-    if (!command.force) command.objection = find_objection(command, status);
+    if (!command.force) command.objection = find_refusal_reason(command, status);
     if (!command.objection.empty() && status.epoch_age < kReportTimeout) {
       throw HttpError(503,
                       "this manager is new, and still waits for reports: " + command.objection);

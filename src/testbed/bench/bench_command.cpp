@@ -47,7 +47,7 @@ class ProbeRunner {
   /// Returns true if one short run meets the criteria. Throws if the run or its audit fails.
   bool run_probe(double rate) {
     report_ = measure_rate(rate, options_.probe_duration);
-    return judge_run(report_, {}, probes_.back());
+    return evaluate_run(report_, {}, probes_.back());
   }
 
   /// Takes all the consecutive runs of a confirmation, and returns true if enough of them pass.
@@ -60,7 +60,7 @@ class ProbeRunner {
     size_t pass_count = 0;
     for (size_t index = 0; index < reports.size(); ++index) {
       json& probe = probes_[first_index + index];
-      if (judge_run(reports[index], reports, probe)) {
+      if (evaluate_run(reports[index], reports, probe)) {
         ++pass_count;
         report_ = reports[index];
       }
@@ -89,7 +89,7 @@ class ProbeRunner {
     return report;
   }
 
-  static bool judge_run(const json& report, const std::vector<json>& pool, json& probe) {
+  static bool evaluate_run(const json& report, const std::vector<json>& pool, json& probe) {
     probe["missed"] = find_missed_criteria(report, pool);
     fmt::print(stderr, "{}\n", format_probe(probe));
     return probe["missed"].empty();

@@ -25,7 +25,7 @@ constexpr double kMinRate = 1;
 constexpr double kMaxRate = 1e7;
 constexpr double kRaiseFactor = 4;
 constexpr double kOverloadShare = 0.9;  // Of the offered rate, decided by an overloaded probe.
-constexpr double kGuessShare = 0.9;     // Of the overload throughput.
+constexpr double kEstimateShare = 0.9;  // Of the overload throughput.
 constexpr double kFirstStep = 0.1;
 
 /// Returns the samples between two fractions of the time in which the trigger ran.
@@ -118,7 +118,7 @@ void RateSearch::record_probe(bool passed, double throughput) {
   const bool is_first_failure = step_ == 0;
   if (is_first_failure && throughput > 0 && throughput < kOverloadShare * rate) {
     step_ = kFirstStep;
-    next_rate_ = std::max(kGuessShare * throughput, passed_rate_ * (1 + precision_));
+    next_rate_ = std::max(kEstimateShare * throughput, passed_rate_ * (1 + precision_));
     return;
   }
   const double factor = 1 + std::max(step_, kFirstStep);

@@ -27,11 +27,11 @@ bool is_preload_action(FaultAction action) {
 /// Returns the nodes that any occurrence of `fault` can affect.
 std::vector<NodeId> list_possible_targets(const Config& config, const FaultConfig& fault) {
   std::vector<NodeId> nodes = select_nodes(config, fault.target);
-  const auto is_immune = [&](NodeId node) {
+  const auto is_exempt = [&](NodeId node) {
     return fault.action == FaultAction::kDelayResponses ? node.role != Role::kReadout
                                                         : node.role == Role::kEtcd;
   };
-  std::erase_if(nodes, is_immune);
+  std::erase_if(nodes, is_exempt);
   if (nodes.empty() && fault.target.kind != NodeSelector::Kind::kRack) {
     throw InputError(fmt::format(
         "fault action=\"{}\" cannot apply to target=\"{}\": {}", get_action_name(fault.action),

@@ -154,11 +154,11 @@ talvik_plant_race_bug(unmoved_fragment roles/readout/chunk_pool.cpp
 # The first fragment with an event number keeps the true one out.
 talvik_plant_race_bug(wild_fragment_wins roles/readout/fragment_buffer.cpp
   "&& store_conflicting_fragment(fragment)" "&& false"
-  LoseNoEventToWildEventNumber "unjustified loss")
+  LoseNoEventToOutOfRangeEventNumber "unjustified loss")
 # One wild fragment starts the gap timeout of the events before it.
 talvik_plant_race_bug(wild_fragment_overtakes roles/readout/fragment_buffer.cpp
   "std::ranges::min(recent_events_)" "recent_events_.back()"
-  LoseNoEventToWildEventNumber "unjustified loss")
+  LoseNoEventToOutOfRangeEventNumber "unjustified loss")
 # A readout grants credit before its source has started the run.
 talvik_plant_race_bug(early_credit roles/readout/readout.cpp
   "!has_query_ || !controller_.is_started()" "!has_query_"

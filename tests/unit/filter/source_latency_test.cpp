@@ -44,7 +44,7 @@ TEST_F(SourceLatencyTest, treat_source_as_slow_for_a_while_after_it_waited) {
   EXPECT_FALSE(latency.is_slow(3));
 }
 
-TEST_F(SourceLatencyTest, name_nobody_when_all_sources_are_slow) {
+TEST_F(SourceLatencyTest, name_no_source_when_all_sources_are_slow) {
   add_block(40ms);
   add_block(40ms);
   EXPECT_EQ(latency.find_slowest(), std::nullopt);

@@ -41,9 +41,9 @@ TEST_F(ReleaseSenderTest, serve_each_readout_once_per_interval_without_a_burst) 
   EXPECT_EQ(receivers.size(), 400);
 }
 
-TEST_F(ReleaseSenderTest, release_early_and_completely_only_where_room_is_short) {
-  sender.handle_status(3, {.mean_fragment_bytes = 1, .held_bytes = 300, .room_below = 20});
-  sender.handle_status(4, {.mean_fragment_bytes = 1, .held_bytes = 300, .room_below = 400});
+TEST_F(ReleaseSenderTest, release_early_and_completely_only_where_capacity_is_low) {
+  sender.handle_status(3, {.mean_fragment_bytes = 1, .held_bytes = 300, .capacity_end = 20});
+  sender.handle_status(4, {.mean_fragment_bytes = 1, .held_bytes = 300, .capacity_end = 400});
   EXPECT_TRUE(send_statuses(20).empty());
   const auto messages = send_statuses(100);
   ASSERT_EQ(messages.size(), 1);

@@ -34,7 +34,7 @@ TEST(SourceMonitorTest, restart_timeout_when_a_source_comes_up) {
 
   now += 2 * settings.source_timeout;
   EXPECT_THAT(commit_changes(), ElementsAre(SourceChange::kDown));
-  monitor.handle_status(0, {.run = 1, .room_below = 10}, now);
+  monitor.handle_status(0, {.run = 1, .capacity_end = 10}, now);
   EXPECT_THAT(commit_changes(), ElementsAre(SourceChange::kUp));
   // No call of update_times precedes the next entry.
   EXPECT_THAT(commit_changes(), IsEmpty());
@@ -66,7 +66,7 @@ TEST(SourceMonitorTest, match_a_scan_of_all_sources_after_any_sequence_of_report
                             {.run = action == 3 ? 0U : 1U,
                              .resolved_below = random.draw_below(500),
                              .mean_fragment_bytes = static_cast<uint32_t>(random.draw_below(99)),
-                             .room_below = random.draw_below(999)},
+                             .capacity_end = random.draw_below(999)},
                             now);
     }
     SourceMonitor::Progress expected{.available_below = 1000};
@@ -75,7 +75,7 @@ TEST(SourceMonitorTest, match_a_scan_of_all_sources_after_any_sequence_of_report
       const ReadoutStatus& status = monitor.get_peer(id).status;
       const EventNumber limit =
           std::max(monitor.get_resolved_below(id),
-                   monitor.is_in_contact(id, trigger, now) ? status.room_below : 0);
+                   monitor.is_in_contact(id, trigger, now) ? status.capacity_end : 0);
       expected.available_below = std::min(expected.available_below, limit);
       expected.mean_event_bytes += status.mean_fragment_bytes;
     }

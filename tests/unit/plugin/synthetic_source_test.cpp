@@ -37,7 +37,7 @@ class SourceDriver {
   explicit SourceDriver(const std::string& scenario, SourceId source = 0, uint8_t initial_byte = 0)
       : config_(parse_config(scenario)),
         source_(add_fragment_faults(create_plugin_source(config_, source), config_, source)),
-        room_(sizeof(FragmentHeader) + get_payload_limit(config_, source)),
+        capacity_(sizeof(FragmentHeader) + get_payload_limit(config_, source)),
         initial_byte_(initial_byte) {}
 
   void add_triggers(EventNumber first, EventNumber end, Time now = {}) {
@@ -48,12 +48,12 @@ class SourceDriver {
 
   std::vector<Bytes> read_fragments(Time now = {}) {
     std::vector<Bytes> fragments;
-    Bytes buffer(room_ + 64, initial_byte_);
+    Bytes buffer(capacity_ + 64, initial_byte_);
     auto* header = reinterpret_cast<FragmentHeader*>(buffer.data());
-    while (read_one_fragment(*source_, {.max_fragment_size = room_}, header, now)) {
+    while (read_one_fragment(*source_, {.max_fragment_size = capacity_}, header, now)) {
       fragments.push_back(copy_fragment(*header));
     }
-    EXPECT_THAT(std::span(buffer).subspan(room_), testing::Each(initial_byte_));
+    EXPECT_THAT(std::span(buffer).subspan(capacity_), testing::Each(initial_byte_));
     return fragments;
   }
 
@@ -68,7 +68,7 @@ class SourceDriver {
  private:
   Config config_;
   std::unique_ptr<FragmentSource> source_;
-  size_t room_;
+  size_t capacity_;
   uint8_t initial_byte_;
 };
 

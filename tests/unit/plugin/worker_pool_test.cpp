@@ -108,7 +108,7 @@ TEST_F(WorkerPoolTest, abandon_cancelled_events_that_have_not_started) {
 
 class SignalledWorkerTest : public WorkerPoolTest, public testing::WithParamInterface<int> {};
 
-TEST_P(SignalledWorkerTest, replace_worker_without_blaming_an_event) {
+TEST_P(SignalledWorkerTest, replace_worker_without_failing_an_event) {
   submit_job({Script::kReturn, Script::kWaitForGate, Script::kWaitForGate, Script::kReturn});
   bool signalled = false;
   wait_for_verdicts([&] {

@@ -205,7 +205,7 @@ TEST(FragmentBufferTest, count_neither_a_full_buffer_nor_a_pause_toward_the_time
   EXPECT_FALSE(fixture.buffer.is_source_silent());
 }
 
-TEST(FragmentBufferTest, read_on_when_later_fragments_take_the_room_of_a_missing_one) {
+TEST(FragmentBufferTest, continue_reading_when_later_fragments_fill_the_buffer) {
   BufferFixture fixture(kFlowControlled);
   fixture.source.add_fragments(0, 10, 0);
   fixture.read_fragments();
@@ -221,7 +221,7 @@ TEST(FragmentBufferTest, read_on_when_later_fragments_take_the_room_of_a_missing
   EXPECT_EQ(fixture.pool.get_held_bytes(), 0);
 }
 
-TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_process) {
+TEST(FragmentBufferTest, serve_a_request_beyond_the_capacity_and_credit_of_this_process) {
   BufferFixture fixture(kFlowControlled);
   fixture.buffer.expect_gaps(fixture.now);
   fixture.source.add_fragments(150, 300, kMaxPayload);
@@ -232,7 +232,7 @@ TEST(FragmentBufferTest, serve_a_request_beyond_the_room_and_credit_of_this_proc
     ASSERT_TRUE(fixture.holds_fragment(event, kMaxPayload));
 }
 
-TEST(FragmentBufferTest, grant_credit_for_requested_triggers_beyond_the_room) {
+TEST(FragmentBufferTest, grant_credit_for_requested_triggers_beyond_the_capacity) {
   BufferFixture fixture({});
   const EventNumber requested_end = fixture.buffer.get_capacity_end() + 3;
   fixture.buffer.mark_requested(requested_end, fixture.now);
@@ -246,7 +246,7 @@ TEST(FragmentBufferTest, grant_credit_for_requested_triggers_beyond_the_room) {
   EXPECT_EQ(fixture.buffer.get_credit_limit(), requested_end);
 }
 
-TEST(FragmentBufferTest, read_on_when_a_wild_fragment_takes_the_room_of_the_true_one) {
+TEST(FragmentBufferTest, continue_reading_when_a_misnumbered_fragment_fills_the_buffer) {
   BufferFixture fixture(kHardwareFed);
   fixture.source.add_fragment(127, kMaxPayload).trigger_time_ns = 1;
   fixture.source.add_fragments(0, 128, kMaxPayload);
@@ -259,7 +259,7 @@ TEST(FragmentBufferTest, read_on_when_a_wild_fragment_takes_the_room_of_the_true
   EXPECT_EQ(fixture.buffer.get_credit_limit(), 128);
 }
 
-TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_room_can_be_made) {
+TEST(FragmentBufferTest, time_out_request_for_another_stamp_if_no_memory_can_be_freed) {
   constexpr uint32_t kPayloadSize = 32 << 20;  // Two fragments exhaust the limit of the heap.
   const auto memory = SharedMemory::create_memory("test", 4 * get_fragment_size(kPayloadSize));
   QueueSource source(kHardwareFed);
@@ -348,7 +348,7 @@ TEST(FragmentBufferTest, mark_event_lost_only_after_its_timeout) {
   }
 }
 
-TEST(FragmentBufferTest, lose_no_event_to_wild_or_stale_fragments) {
+TEST(FragmentBufferTest, lose_no_event_to_out_of_range_or_stale_fragments) {
   BufferFixture fixture(kHardwareFed);
   for (const EventNumber event : {50, 51, 52, 53, 7})
     fixture.source.add_fragment(event).trigger_time_ns = 1;
@@ -384,11 +384,11 @@ TEST(FragmentBufferTest, report_silent_source_until_it_delivers_in_time) {
   EXPECT_FALSE(fixture.buffer.is_source_silent());
 }
 
-TEST(ChunkPoolTest, keep_buffers_lent_and_refuse_other_addresses) {
+TEST(ChunkPoolTest, keep_buffers_posted_and_refuse_other_addresses) {
   Bytes memory(128 * kMaxFragment);
   ChunkPool pool(memory, kMaxFragment);
-  const std::span<const talvik_buffer> lent = pool.assign_buffers(3);
-  const std::vector<talvik_buffer> buffers(lent.begin(), lent.end());
+  const std::span<const talvik_buffer> posted = pool.assign_buffers(3);
+  const std::vector<talvik_buffer> buffers(posted.begin(), posted.end());
   const auto* second = static_cast<const uint8_t*>(buffers.at(1).data);
   EXPECT_FALSE(pool.reclaim_bytes({second + 4, 32}));
   EXPECT_FALSE(pool.reclaim_bytes({second + buffers[1].size - 8, 32}));

@@ -23,7 +23,7 @@ TEST(ReportPacer, limit_reports_under_a_backlog) {
             kSendTime + get_readout_status_interval(400));
 }
 
-TEST(ReportPacer, report_room_at_once_when_the_requests_approach_its_end) {
+TEST(ReportPacer, report_capacity_at_once_when_the_requests_approach_its_end) {
   EXPECT_EQ(ReportPacer(400, false).get_status_time(kLimit, 9000, 8500), kSendTime);
 }
 

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "format/segment_file.h"
 #include "ledger/ledger_file.h"
+#include "support/segment_parser.h"
 
 namespace talvik {
 namespace {

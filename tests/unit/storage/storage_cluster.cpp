@@ -4,11 +4,11 @@
 #include <spdlog/spdlog.h>
 
 #include "config/membership.h"
-#include "format/segment_file.h"
 #include "ledger/ledger_state.h"
 #include "roles/common/failure_domains.h"
 #include "roles/storage/storage_node.h"
 #include "support/batch_builder.h"
+#include "support/segment_parser.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {

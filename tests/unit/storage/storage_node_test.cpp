@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "format/segment_file.h"
 #include "ledger/ledger_file.h"
 #include "support/batch_builder.h"
+#include "support/segment_parser.h"
 #include "unit/storage/storage_cluster.h"
 #include "wire/storage_messages.h"
 
