@@ -29,7 +29,8 @@ HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share t
 @dataclasses.dataclass
 class Row:
     reason: str | None  # Of most dead time; None if the fault need not cause any.
-    expected_nodes: str = ""  # A pattern for the nodes that may be named; "leader" is the active manager.
+    # A pattern for the nodes that may be named; "leader" is the active manager.
+    expected_nodes: str = ""
     faults: Sequence[dict] = ()
     settings: dict = dataclasses.field(default_factory=dict)
     alarm: str | None = None  # A code that must appear.
@@ -169,7 +170,8 @@ ROWS = {
 
 
 def list_healthy_nodes(text, expected_nodes):
-    return [node for node in re.findall(r"[a-z]+:\d+", text) if not re.fullmatch(expected_nodes, node)]
+    return [node for node in re.findall(r"[a-z]+:\d+", text)
+            if not re.fullmatch(expected_nodes, node)]
 
 
 def check_dead_time(row, expected_nodes, report):
