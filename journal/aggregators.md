@@ -1,0 +1,77 @@
+# Aggregators
+
+## Problem
+
+The flat design holds 100 kHz with 1,500 filters on 60 machines. The manager's machine then sends 12,400
+assignments and 1,500 statuses and receives 17,000 reports a second, each with a bare TCP acknowledgement.
+Its tunnel thread is 60 to 81% busy, against a target of 70%, and commits slow from 11 ms to between 18
+and 45 ms. The cost is per packet, and the messages are small, so merging them removes most of it.
+
+## Options
+
+Only the first was built. The others were rejected on paper.
+
+| Option | Reason |
+|---|---|
+| **A layer below the roles, with the direct connections kept** | Chosen. The roles do not change, and the fallback is the flat design, which is known to work |
+| Filters connect only to aggregators | The manager would learn of a filter's death from the aggregator, and a dead aggregator would look like 150 dead filters. A second path needs a second aggregator |
+| Heartbeats or acknowledgements per hop | They miss an aggregator that reaches only one side, unless it reports on its other side, which is vouching for it |
+| Acknowledgements only on later messages | A filter gets an assignment every 120 ms, and is hedged after 90 ms. So a bare acknowledgement follows after 11 ms. It costs the manager 33 bytes in a batch, but the filter and the aggregator a packet |
+| A buffer for frames that arrive after a gap | Dropping them needs no code. The price: when the first relayed frame overtakes the last direct one, it is 45 ms late and the filter stays direct for up to 1 s |
+| An aggregator that also schedules | A second scheduler, with state that cannot be sent again |
+
+Ordinary frames on the direct connection carry no sequence number: every earlier frame is acknowledged or
+precedes them there, so the receiver only counts them. A frame is repeated at most once, and a probe is
+sent at most once a second, so an overload cannot multiply messages.
+
+The direct connection becomes idle, and TCP's keepalive closes an idle connection after one lost probe.
+That would have reassigned a healthy filter's blocks, so filters send a `Keepalive` frame there, 330 a
+second from 1,500 filters.
+
+The manager's model takes the cost of one read or write. `RelayTransport` divides it by the mean number of
+reads and writes that one batch replaces, so the report interval and the block size follow. In the model
+of `tests/aggregator`, with 8 messages per batch, the cost falls by a factor between 6 and 9. That model
+has a fixed cost per batch; the value in a real manager was not read.
+
+## Races
+
+`tests/aggregator` runs the real protocol on simulated links, with 32 seeds. Every message must arrive
+once, in order, on its own connection, and within 60 ms.
+
+| Race | Planted bug | Found as |
+|---|---|---|
+| The aggregator pauses or reaches one side | No timeout | late message |
+| The old path delivers after the new one | No check for duplicates | wrong order |
+| It delivers after the filter has reconnected | No check of the session | stale message |
+
+## On one host
+
+`bench/measure_aggregators.py`, production_farm.toml, runs of 17 s. Other work kept the 32 cores
+overloaded, by a different amount in each run, so **the rows are no controlled comparison.** Segments are
+all TCP segments at the managers' node ports, in both directions. The last three rows had `nice` 0.
+
+| Offered | Aggregators | Segments/s | Managers' cores | Dead time | p50 | Block | Assigned twice |
+|---|---|---|---|---|---|---|---|
+| 30 kHz | 10 | 7,500 | 0.9 | 0 | 141 ms | 8 | 0 |
+| 30 kHz | 0 | 15,300 | 0.7 | 1% | 1.3 s | 28 | 1.3% |
+| 100 kHz | 10 | 17,600 | 0.6 | 65% | 6.2 s | 73 | 2.9% |
+| 100 kHz | 0 | 24,300 | 0.7 | 15% | 1.7 s | 47 | 0.2% |
+| 100 kHz | 10 | 17,300 | 0.7 | 52% | 3.8 s | 51 | 3.9% |
+| 100 kHz | 0 | 17,500 | 0.6 | 47% | 3.6 s | 51 | 3.4% |
+| 30 kHz | 0 | 17,000 | 0.4 | 42% | 2.5 s | 41 | 5.5% |
+| 30 kHz | 10 | 21,400 | 0.7 | 4% | 1.1 s | 20 | 1.7% |
+| 100 kHz | 10 | 16,500 | 0.4 | 65% | 7.7 s | 72 | 3.7% |
+
+Only the first run had enough processor time. Its segments are near the 5,000 batches a second that ten
+groups allow, and the ten aggregators took 0.9 cores together. No run shows a gain in the manager's CPU.
+
+When processes wait longer than 45 ms for a core, frames time out, echoes are late, and messages stay on
+the direct connections. Aggregators then gain nothing. Two pairs of starved runs at the same time, with 300
+filters at 20 kHz, had 7,100 and 3,300 segments a second with two aggregators, and 5,600 and 3,800
+without. The same must hold for a manager whose own backlog exceeds 45 ms: aggregators keep a manager from
+saturating, but do not rescue a saturated one. Leaving the manager's backlog out of the timeouts, as its
+hedging does, was not tried.
+
+## Decision
+
+`cluster.aggregators` is 0 by default until separate machines show the gain.
