@@ -79,3 +79,6 @@ entry, and a slow commit is followed by one small entry to measure that again.
 
 A saturated rack uplink has no node that reports it. Its sources look slow, blocks that wait for a slow source use
 no build credit, and so the backlog sits in the filters. Busy then says `build`.
+Three limits at the manager did not help: no credit for waiting blocks, only two builds once a filter's mean build
+is late, and only two once its oldest is. Each left 0.52 to 0.87 of the uplink's capacity in six runs of 4 s. With
+TCP pulls the same scheduler decides 0.85 to 0.97, so the cause is in the puller.
