@@ -31,10 +31,14 @@ PullWindow::PullWindow(std::optional<size_t> fixed_size)
     : is_fixed_(fixed_size.has_value()), size_(fixed_size.value_or(kInitialSize)) {}
 
 uint32_t PullWindow::get_max_response_bytes(size_t source_count, Time now) const {
-  if (has_recent_loss(now)) source_count = kResponsesPerLargeWindow;
-  const size_t bytes = std::max(
-      size_ / std::min(source_count, kResponsesPerLargeWindow),
-      std::min(size_ / kResponsesPerSmallWindow, has_recent_loss(now) ? kMinSize : kInitialSize));
+  const bool has_loss = has_recent_loss(now);
+  if (has_loss) source_count = kResponsesPerLargeWindow;
+  // A window that is small without a loss is new, or waits for busy readouts, which must not get
+  // more requests for that.
+  const size_t min_bytes =
+      has_loss || is_fixed_ ? std::min(size_ / kResponsesPerSmallWindow, kMinSize) : kInitialSize;
+  const size_t bytes =
+      std::max(size_ / std::min(source_count, kResponsesPerLargeWindow), min_bytes);
   return static_cast<uint32_t>(std::min<size_t>(bytes, INT32_MAX));
 }
 
