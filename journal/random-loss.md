@@ -60,6 +60,36 @@ A readout that seemed 232 ms late on separate machines probably was not. One sta
 delays the requests of two blocks, and those counted as two late responses in a row. That is an inference from the
 code; a unit test now excludes it.
 
+## Probes in a large farm
+
+I gave each filter a small budget, and exempted its oldest request. That was wrong: with 1,500 filters, each has an
+oldest request at the same slow readout. At 100 kHz on separate machines, one run of three had 5 to 22 probes for each
+request, which kept a readout down for 3 s. A filter now waits 500 us times the number of filters between two probes
+that find no loss. In the simulator, 400 filters and a readout that is 86% busy had a median latency of 0.9 to 1.6 s
+before, and 16 ms after. The price is that one of 1,500 filters needs 1.5 s to call a readout unreachable.
+
+A request of a quarter of a small window also made work for a busy readout. With 64 kB while nothing is lost, a
+saturated one served at least 6% more events (one seed, together with the limit on probes).
+
+## An overloaded uplink
+
+Half of the sources are behind the uplink, so they count as late and are asked outside the window. Filters that
+had reached that state starved those that had not. Decided Hz of a capacity of 2,776, eight seeds of 4 s; the
+scheduler changed between the two parts.
+
+| Rule | Hz |
+|---|---|
+| Every late source is a straggler | 2,231 to 2,725 |
+| The same, with datagrams for those requests | 1,510 to 1,971 |
+| A source that has lost a burst is no straggler | 2,238 to 2,529 |
+| **Later:** every late source is a straggler | 1,424 to 2,409 |
+| At most three waiting blocks under congestion | 1,912 to 2,562 |
+| No source is ever a straggler, as a bound | 2,303 to 2,519 |
+| None is after an overflow | 2,156 to 2,605 |
+
+The product has the last rule, but only while over an eighth of the sources are late, so that incast does not hide a
+real straggler: 2,318 to 2,533. The earlier puller gave 2,505 to 2,842 ([incast.md](incast.md)), so this case remains worse than it was.
+
 ## UDP or TCP
 
 400 readouts on 40 two-core machines and 1,500 filters on 36, at 6.4 kHz in blocks of 20 to 25 events, one run each:

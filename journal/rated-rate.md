@@ -309,3 +309,20 @@ Alternating 8 s runs of `reference.toml` on one 32-vCPU machine:
 
 Saturated throughput fell by 14% in the median. The cause was not profiled. Smaller blocks and responses,
 since nodes on one address lost their own policy, are a guess.
+
+### How much of it is the block size
+
+Single 5 s runs at 10.7 kHz on one machine, whose roofline read 17.0 and 17.7 GB/s beside them:
+
+| | Events per block | Readout cores | Filter cores | p99.9, ms |
+|---|--:|--:|--:|--:|
+| cbf6d5c | | 7.0 | 4.4 | 143 |
+| b5a43e6 | 53 | 11.6 | 6.6 | 245 |
+| TCP only, with a 64 MB window | 72 | 10.7 | 5.6 | 166 |
+| `manager.block_events = 128` | 118 | 10.0 | 5.4 | 188 |
+| Both, and coalescing for 12 and 2 ms | 118 | 9.5 | 4.7 | 142 |
+
+So smaller blocks and more wake-ups explain nearly all of the filters' increase, and under half of the readouts'.
+The other 2.5 cores are 0.6 us for each fragment, and their cause is still unknown. A profile on an overloaded host had
+24% of a readout's samples in context switches and wake-ups, 6% in the source, and under 3% in any other function
+of the product.

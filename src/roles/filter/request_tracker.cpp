@@ -259,7 +259,10 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
                                                     std::pair(echo.awaited_run, echo.awaited_event);
     if (!request.is_datagram && frame.datagram && !is_waiting) {
       if (!entry.echo_end_id) entry.echo_end_id = next_id_;
-      if (echo.id >= entry.echo_end_id) listener_.handle_stalled_connection();
+      if (echo.id >= entry.echo_end_id) {
+        latency_.handle_overflow();
+        listener_.handle_stalled_connection();
+      }
     }
     if (request.is_datagram && frame.datagram && !is_waiting) {
       record_loss(link, entry, now);
@@ -290,6 +293,7 @@ void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
   const bool is_burst = std::ranges::any_of(ranges, [&](PayloadRange range) {
     return std::min(range.end, entry.requested_end) > range.begin + 2 * link.part_size;
   });
+  if (is_burst) latency_.handle_overflow();
   window_.handle_loss(share, count_bytes(ranges, entry.requested_end), is_burst, now);
 }
 

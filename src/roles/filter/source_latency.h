@@ -17,6 +17,10 @@ class SourceLatency {
   /// that the request was already outstanding at the source's last sample, so one stall may delay
   /// both.
   void add_sample(SourceId source, Duration response_time, bool has_waited, bool overlaps = false);
+  /// A full queue has dropped a response.
+  void handle_overflow();
+  /// Many sources that are late soon after an overflow are not slow: they share a full link, and
+  /// requests outside the window would lengthen its queue.
   bool is_slow(SourceId source) const;
   Duration get_typical_time() const { return typical_time_; }
   /// The time that few responses exceed, apart from those of late sources.
@@ -35,6 +39,7 @@ class SourceLatency {
     Duration last_time{};
     Duration recent_time{};  // The smaller of the last two, which ignores one outlier.
     Duration path_time{};
+    bool was_late = false;     // At its last sample.
     uint8_t wait_history = 0;  // One bit for each of the last responses.
   };
 
@@ -42,6 +47,8 @@ class SourceLatency {
   bool is_late(const Source& source) const { return source.recent_time > get_late_time(); }
 
   std::vector<Source> sources_;
+  size_t late_count_ = 0;             // Of the sources with `was_late`.
+  size_t overflow_sample_count_ = 0;  // Until the last overflow expires.
   std::optional<SourceId> slowest_;
   Duration typical_time_ = 5ms;
   MovingAverage mean_seconds_;
