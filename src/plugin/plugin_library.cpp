@@ -11,18 +11,17 @@ void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::s
   if (!is_valid) throw InputError(fmt::format("plug-in {}: {}", path.string(), defect));
 }
 
-// Each entry point returns a pointer to its own type of table.
-[[gnu::no_sanitize("undefined")]] const void* find_plugin_table(const std::filesystem::path& path,
-                                                                const char* entry_name,
-                                                                uint32_t abi_version) {
+void* find_plugin_symbol(const std::filesystem::path& path, const char* name) {
   // dlopen would search the library path for a name without a slash.
   void* library = dlopen(std::filesystem::absolute(path).c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library == nullptr) {
     throw InputError(fmt::format("cannot load plug-in {}: {}", path.string(), dlerror()));
   }
-  const auto get_table = reinterpret_cast<const void* (*)()>(dlsym(library, entry_name));
-  if (get_table == nullptr) return nullptr;
-  const void* table = get_table();
+  return dlsym(library, name);
+}
+
+void check_abi_version(const void* table, const std::filesystem::path& path, const char* entry_name,
+                       uint32_t abi_version) {
   if (table == nullptr) {
     throw InputError(fmt::format("plug-in {}: {} returned NULL", path.string(), entry_name));
   }
@@ -30,7 +29,6 @@ void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::s
   check_plugin_table(version == abi_version, path,
                      fmt::format("abi_version={}, but this program requires abi_version={}",
                                  version, abi_version));
-  return table;
 }
 
 PluginInstance call_plugin_create(const char* name,

@@ -19,13 +19,14 @@ using SourceTable = std::variant<talvik_source_plugin, talvik_source_plugin_v2>;
 int64_t to_nanoseconds(Time time) { return time.time_since_epoch().count(); }
 
 SourceTable open_table(const std::filesystem::path& path) {
-  if (const void* table =
-          find_plugin_table(path, "talvik_get_source_plugin_v2", TALVIK_ABI_VERSION_2)) {
+  if (const void* table = find_plugin_table<talvik_source_plugin_v2>(
+          path, "talvik_get_source_plugin_v2", TALVIK_ABI_VERSION_2)) {
     const auto plugin = copy_sized_table<talvik_source_plugin_v2>(table, path);
     check_plugin_table(plugin.read_fragments != nullptr, path, "read_fragments must not be NULL");
     return plugin;
   }
-  const void* table = find_plugin_table(path, "talvik_get_source_plugin", TALVIK_ABI_VERSION);
+  const void* table =
+      find_plugin_table<talvik_source_plugin>(path, "talvik_get_source_plugin", TALVIK_ABI_VERSION);
   check_plugin_table(table != nullptr, path,
                      "it does not export talvik_get_source_plugin_v2 or talvik_get_source_plugin");
   const auto& plugin = *static_cast<const talvik_source_plugin*>(table);

@@ -11,11 +11,24 @@
 
 namespace talvik {
 
-/// Loads the library at `path`, which then stays loaded, and returns the result of its function
-/// `entry_name`: a table that starts with `abi_version`. Returns nullptr if it has no such
-/// function.
+/// Loads the library at `path`, which then stays loaded. Returns nullptr if it has no symbol
+/// `name`.
+void* find_plugin_symbol(const std::filesystem::path& path, const char* name);
+/// Reports a `table` that is null or does not start with `abi_version`.
+void check_abi_version(const void* table, const std::filesystem::path& path, const char* entry_name,
+                       uint32_t abi_version);
+
+/// Returns the result of the library's function `entry_name`, or nullptr if it has no such
+/// function. The table of an older plug-in may be shorter than `Table`.
+template <class Table>
 const void* find_plugin_table(const std::filesystem::path& path, const char* entry_name,
-                              uint32_t abi_version);
+                              uint32_t abi_version) {
+  const auto get_table = reinterpret_cast<const Table* (*)()>(find_plugin_symbol(path, entry_name));
+  if (get_table == nullptr) return nullptr;
+  const void* table = get_table();
+  check_abi_version(table, path, entry_name, abi_version);
+  return table;
+}
 
 /// Reports `defect` unless `is_valid`.
 void check_plugin_table(bool is_valid, const std::filesystem::path& path, std::string_view defect);

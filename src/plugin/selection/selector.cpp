@@ -62,8 +62,8 @@ PluginInstance create_instance(const talvik_selection_plugin_v2& table,
 }  // namespace
 
 SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
-  if (const void* found =
-          find_plugin_table(library_path, "talvik_get_selection_plugin_v2", TALVIK_ABI_VERSION_2)) {
+  if (const void* found = find_plugin_table<talvik_selection_plugin_v2>(
+          library_path, "talvik_get_selection_plugin_v2", TALVIK_ABI_VERSION_2)) {
     const auto plugin = copy_sized_table<talvik_selection_plugin_v2>(found, library_path);
     check_plugin_table(plugin.select != nullptr, library_path, "select must not be NULL");
     table = plugin;
@@ -74,8 +74,8 @@ SelectionPlugin::SelectionPlugin(const std::filesystem::path& library_path) {
         copy_path_names(plugin.path_names, plugin.path_count, kMaxPathCount, library_path);
     return;
   }
-  const void* found =
-      find_plugin_table(library_path, "talvik_get_selection_plugin", TALVIK_ABI_VERSION);
+  const void* found = find_plugin_table<talvik_selection_plugin>(
+      library_path, "talvik_get_selection_plugin", TALVIK_ABI_VERSION);
   check_plugin_table(
       found != nullptr, library_path,
       "it does not export talvik_get_selection_plugin_v2 or talvik_get_selection_plugin");

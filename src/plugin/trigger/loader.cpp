@@ -59,7 +59,8 @@ class PluginTrigger final : public TriggerDevice {
 };
 
 const void* open_library(const std::filesystem::path& path) {
-  const void* table = find_plugin_table(path, kEntryName, TALVIK_ABI_VERSION_2);
+  const void* table =
+      find_plugin_table<talvik_trigger_plugin_v2>(path, kEntryName, TALVIK_ABI_VERSION_2);
   check_plugin_table(table != nullptr, path, fmt::format("it does not export {}", kEntryName));
   return table;
 }
