@@ -53,13 +53,18 @@ def record_answers(cluster):
                 cluster.call(*command, cluster.data_directory, "--run", run).stdout)
 
 
-if __name__ == "__main__":
-    recorded = Cluster(Path(sys.argv[1]).resolve())
+def write_archive(run_cluster, write_answers, directory_names):
+    """Runs a cluster in sys.argv[1], and writes its `directory_names` to the file sys.argv[2]."""
+    cluster = Cluster(Path(sys.argv[1]).resolve())
     try:
-        take_runs(recorded)
+        run_cluster(cluster)
     finally:
-        recorded.close()
-    record_answers(recorded)
+        cluster.close()
+    write_answers(cluster)
     subprocess.run(["tar", "--create", "--xz", "--file", sys.argv[2], "--directory", sys.argv[1],
                     "--exclude=logs", "--exclude=*.log", "--exclude=*.tmp", "--exclude=*.sock",
-                    "data", "copy", "answers"], check=True)
+                    "--exclude=api_token", *directory_names], check=True)
+
+
+if __name__ == "__main__":
+    write_archive(take_runs, record_answers, ["data", "copy", "answers"])

@@ -4,11 +4,8 @@ Usage: record_released_transfer.py NEW_DIRECTORY ARCHIVE.tar.xz
 """
 
 import signal
-import subprocess
-import sys
-from pathlib import Path
 
-from harness import Cluster
+from record_released_data import write_archive
 
 SETTINGS = {"cluster.storage_nodes": 3, "trigger.rate": "200Hz", "fragments.mean_size": "60B",
             "selection.accept_fraction": 0.05, "selection.throw_events": [7],
@@ -49,12 +46,4 @@ def record_answers(cluster):
 
 
 if __name__ == "__main__":
-    recorded = Cluster(Path(sys.argv[1]).resolve())
-    try:
-        take_runs(recorded)
-    finally:
-        recorded.close()
-    record_answers(recorded)
-    subprocess.run(["tar", "--create", "--xz", "--file", sys.argv[2], "--directory", sys.argv[1],
-                    "--exclude=logs", "--exclude=*.log", "--exclude=*.tmp", "--exclude=*.sock",
-                    "--exclude=api_token", "data", "tier-0", "answers"], check=True)
+    write_archive(take_runs, record_answers, ["data", "tier-0", "answers"])
