@@ -31,11 +31,13 @@ class Case:
     scenario: Path = EXAMPLE_BUILD / "scenario.toml"
     send_interval_us: int = 1000
     has_resync: bool = False
+    emulator_options: tuple[object, ...] = ()
 
 
 CASES = {
     "four_sources": Case(100e3, [*FOUR_SOURCES, f"trigger.first_event={2**24 - 100_000}"],
                          has_resync=True),
+    "missed_trigger": Case(100e3, FOUR_SOURCES, emulator_options=("--miss-trigger", 2, 300_000)),
     "many_sources": Case(2000, ["cluster.filters=16", "cluster.storage_nodes=4"], 400,
                          send_interval_us=5000),
     "production_filters": Case(
@@ -73,7 +75,8 @@ def run_emulator(case: Case, log_path: Path) -> Iterator[list[str]]:
     """Yields the arguments of `talvik run` or `talvik up` that take data from the emulator."""
     command = [EXAMPLE_BUILD / "detector_emulator", "--port", 0, "--rate", case.rate_hz,
                "--sources", case.source_count, "--threads", min(case.source_count, 16),
-               "--send-interval-us", case.send_interval_us, "--log", log_path]
+               "--send-interval-us", case.send_interval_us, "--log", log_path,
+               *case.emulator_options]
     with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE) as emulator:
         try:
             assert emulator.stdout
@@ -106,7 +109,8 @@ def measure_run(case: Case, duration_s: float, directory: Path) -> dict[str, Any
                                 stdout=subprocess.PIPE).stdout
     return {**json.loads(comparison), "audit_ok": report["audit"]["ok"],
             **{key: report[key] for key in (
-                "accepted", "late", "accepted_late", "latency_ms", "cpu_seconds")}}
+                "accepted", "late", "accepted_late", "latency_ms", "cpu_seconds",
+                "incomplete", "dead_time_by_reason", "recorded_fraction")}}
 
 
 def count_sent_bytes(data: Path) -> int:

@@ -50,11 +50,20 @@ function renderHeader(status) {
   }));
 }
 
+function formatRecordedFraction(status) {
+  const causes = Object.entries(status.unrecorded_by_cause)
+    .sort(([, left], [, right]) => right - left)
+    .map(([cause, share]) => `${cause} ${formatPercent(share)}`);
+  return `${(status.recorded_fraction * 100).toFixed(3)}% of the offered triggers recorded` +
+    (causes.length > 0 ? ` · not recorded: ${causes.join(", ")}` : "");
+}
+
 function renderBalance(status) {
   for (const name of ["triggered", "accepted", "rejected", "incomplete", "in_flight"]) {
     setText(name, formatCount(status[name]));
   }
   getElement("incomplete").classList.toggle("nonzero", status.incomplete > 0);
+  setText("recorded", status.run === 0 ? "" : formatRecordedFraction(status));
   setText("run-totals", [
     ...(status.menu.name ? [`selection ${status.menu.name} ${status.menu.version}`] : []),
     `${formatCount(status.vetoed)} vetoed`,

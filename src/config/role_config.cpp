@@ -93,6 +93,7 @@ void read_manager(TableReader& table, Config& config) {
   table.read_duration("latency_limit", manager.latency_limit, 10ms, 1h);
   table.read_duration("source_timeout", manager.source_timeout, 10ms);
   table.read_duration("auto_mask_after", manager.auto_mask_after);
+  table.read_boolean("auto_resync", manager.auto_resync);
   table.read_duration("failover_timeout", manager.failover_timeout, 30ms);
   table.read_duration("commit_interval", manager.commit_interval, 0s, 1s);
   table.read_duration("hedge_timeout", manager.hedge_timeout, 1ms);

@@ -33,6 +33,7 @@ struct ManagerConfig {
   Duration latency_limit = kDefaultLatencyLimit;
   Duration source_timeout = 5s;
   std::optional<Duration> auto_mask_after;
+  bool auto_resync = true;
   Duration failover_timeout = 100ms;  ///< A standby takes over after this long without a write.
   Duration commit_interval = 10ms;    ///< The shortest time between two ledger entries.
   Duration hedge_timeout = 90ms;      ///< A filter whose report is this late is silent.

@@ -38,6 +38,7 @@ constexpr auto kRules = std::to_array<SharingRule>({
     {"fragments.", kDetector},
     {"manager.source_timeout", kManagers | get_role_bit(Role::kReadout)},
     {"manager.auto_mask_after", kManagers},
+    {"manager.auto_resync", kManagers},
     {"manager.failover_timeout", kManagers},
     {"storage.timeout", kManagers},
 });

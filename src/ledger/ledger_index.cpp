@@ -6,6 +6,7 @@
 
 #include "format/time_accounting.h"
 #include "ledger/ledger_state.h"
+#include "ledger/recorded_fraction.h"
 
 namespace talvik {
 namespace {
@@ -142,6 +143,7 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
   RunIndex* run = update_current_run(outcome.run);
   if (run == nullptr) return;
   run->counts.rejected += outcome.event_count;
+  run->masked_rejected_count += count_masked_rejections(outcome);
   for (const KeptEvent& kept : outcome.kept) {
     if (kept.index >= outcome.event_count) continue;
     const EventNumber event = outcome.first_event + kept.index;
@@ -167,6 +169,7 @@ void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
   for (const RejectedRange& range : rejected.unpack_ranges()) {
     const uint64_t event_count = range.events.end - range.events.first;
     run->counts.rejected += event_count;
+    if (!rejected.masked_sources.empty()) run->masked_rejected_count += event_count;
     run->counts.reassigned += range.assignment_count > 1 ? event_count : 0;
     unclosed_events_.push_back(range.events);
   }

@@ -75,12 +75,14 @@ struct RunIndex {
   RunMenu menus;
   /// One for each of `luminosity_blocks`; none in a run summary of version 1.
   std::vector<BlockQuality> block_qualities;
+  /// The part of `counts.rejected` that lacks a source; 0 in a run summary of version 1.
+  uint64_t masked_rejected_count = 0;
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
   BlockPrune pruned_blocks;
   bool retired = false;
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
                 luminosity_blocks, outages, moves, actions, trigger_restarts, notices, menus,
-                block_qualities)
+                block_qualities, masked_rejected_count)
 
   /// Without `block_qualities`, the result has no selection errors, because they are not known.
   BlockQuality get_block_quality(size_t index) const;

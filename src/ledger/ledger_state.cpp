@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/recorded_fraction.h"
+
 namespace talvik {
 namespace {
 
@@ -113,6 +115,7 @@ void LedgerState::apply(const BlockOutcome& outcome) {
   counts.incomplete += incomplete;
   counts.accepted += outcome.kept.size() - incomplete;
   counts.rejected += outcome.event_count - outcome.kept.size();
+  masked_rejected_count += count_masked_rejections(outcome);
   counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   counts.payload_bytes += outcome.payload_bytes;
   transfer_backlog.open_bytes +=
@@ -125,6 +128,7 @@ void LedgerState::apply(const RejectedEvents& rejected) {
   for (const RejectedRange& range : rejected.unpack_ranges()) {
     const uint64_t event_count = range.events.end - range.events.first;
     counts.rejected += event_count;
+    if (!rejected.masked_sources.empty()) masked_rejected_count += event_count;
     counts.reassigned += range.assignment_count > 1 ? event_count : 0;
     intervals.push_back(range.events);
   }
@@ -148,6 +152,7 @@ void LedgerState::apply(const RunStart& start) {
   run_duration = start.duration;
   decided_above.clear();
   counts = {};
+  masked_rejected_count = 0;
   luminosity = {.first_event = first_event, .end_event = first_event};
   pending_blocks = {.open = {run, luminosity}};
   reservation = {run, 0, first_event, first_event};

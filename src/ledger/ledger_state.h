@@ -60,11 +60,13 @@ struct LedgerState {
   TransferBacklog transfer_backlog;
   /// The sum for each run that is partly pruned. It lacks what was pruned before version 4.
   std::vector<BlockPrune> block_prunes;
+  uint64_t masked_rejected_count = 0;  ///< The part of `counts.rejected` that lacks a source.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
-                open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes)
+                open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
+                masked_rejected_count)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.

@@ -14,6 +14,7 @@ struct Notice {
     kAlarm,       ///< The alarm `code` began, became more severe, or names another node.
     kCleared,     ///< It ended.
     kLeadership,  ///< `node` became the active manager.
+    kRecovery,    ///< The manager took the step `code` of a recovery, in the same entry.
   };
   RunNumber run = 0;         ///< The current or last run when it was committed.
   int64_t unix_time_ns = 0;  ///< When a manager observed it, which may be long before the commit.

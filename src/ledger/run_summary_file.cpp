@@ -7,6 +7,13 @@
 namespace talvik {
 namespace {
 
+/// The last fields of a RunIndex, which a summary of version 1 lacks.
+struct Version2Fields {
+  std::vector<BlockQuality> block_qualities;
+  uint64_t masked_rejected_count = 0;
+  TALVIK_FIELDS(block_qualities, masked_rejected_count)
+};
+
 constexpr RecordFormat kRunSummaryFormat{0x52564c54, 2};  // "TLVR"
 
 }  // namespace
@@ -26,7 +33,7 @@ Bytes encode_run_summary(RunIndex run) {
 
 std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run) {
   std::optional<RunIndex> index =
-      decode_extended_record<RunIndex>(contents, kRunSummaryFormat, std::vector<BlockQuality>{});
+      decode_extended_record<RunIndex>(contents, kRunSummaryFormat, Version2Fields{});
   if (!contents.empty() || (index && index->start.run != run)) return std::nullopt;
   return index;
 }
@@ -34,7 +41,10 @@ std::optional<RunIndex> parse_run_summary(ByteView contents, RunNumber run) {
 bool is_summary_of(ByteView contents, const RunIndex& run) {
   std::optional<RunIndex> summary = parse_run_summary(contents, run.start.run);
   if (!summary) return false;
-  if (summary->block_qualities.empty()) summary->block_qualities = run.block_qualities;
+  if (summary->block_qualities.empty()) {
+    summary->block_qualities = run.block_qualities;
+    summary->masked_rejected_count = run.masked_rejected_count;
+  }
   return encode_run_summary(std::move(*summary)) == encode_run_summary(run);
 }
 

@@ -131,7 +131,8 @@ struct ClusterStatus {
 
   uint64_t triggered = 0;  ///< The events beyond `counts` are in flight.
   uint64_t vetoed = 0;
-  Duration run_time{};  ///< Includes `paused_time`.
+  uint64_t masked_rejected_count = 0;  ///< The part of `counts.rejected` that lacks a source.
+  Duration run_time{};                 ///< Includes `paused_time`.
   Duration paused_time{};
   std::vector<DeadTime> dead_times;
   std::optional<BusyCause> busy_cause;

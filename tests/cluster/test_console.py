@@ -171,6 +171,7 @@ def test_menu_and_prescales_can_be_set_over_https(cluster, browser):
     browser.send_command("configure")
     browser.send_command("start")
     browser.wait_for_text("#run-totals", "selection switched")
+    browser.wait_for_text("#recorded", "% of the offered triggers recorded")
     browser.find("#prescale-argument").send_keys("twentieth=2.5")
     browser.send_command("prescale")
     assert "from luminosity block" in browser.find("#command-result").text

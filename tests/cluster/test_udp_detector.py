@@ -169,6 +169,7 @@ def test_decide_every_fired_trigger_after_restarts(cluster, detector, disk):
 
 def test_recover_desynchronized_front_end_with_resync(cluster, detector):
     launcher = cluster.start_run({**detector.start("--miss-trigger", 2, 100), **LONG_RUN,
+                                  "manager.auto_resync": False,
                                   "manager.source_timeout": "10min"})  # No step may wait for it.
     status = cluster.wait_for_status(lambda status: list_alarms(status, "resync"))
     assert "readout:2" in list_alarms(status, "resync")[0]
@@ -182,6 +183,22 @@ def test_recover_desynchronized_front_end_with_resync(cluster, detector):
     assert [(int(row["event"]), row["missing_sources"]) for row in cluster.read_outcomes()
             if row["outcome"] == "incomplete"] == [
                 (event, "2") for event in range(100, reset_event)]
+
+
+def test_recover_desynchronized_front_end_without_operator(cluster, detector):
+    launcher = cluster.start_run({**detector.start("--miss-trigger", 2, 100), **LONG_RUN,
+                                  "manager.source_timeout": "10min"})  # No step may wait for it.
+    cluster.wait_for_status(lambda status: status["resyncs"] == 1 and not status["resyncing"])
+    cluster.wait_for_events(1000)
+    report = stop_run(cluster, launcher)
+    [reset_event] = detector.compare_log()["resets"]
+    assert report["incomplete"] == reset_event - 100
+    trigger_count, veto_count = detector.count_rows("trigger"), detector.count_rows("veto")
+    assert report["recorded_fraction"] == pytest.approx(
+        (trigger_count - report["incomplete"]) / (trigger_count + veto_count))
+    entries = json.loads(cluster.call("log", cluster.data_directory, "--json").stdout)
+    assert {entry["code"]: entry["node"] for entry in entries if entry["kind"] == "recovery"} == {
+        "resync_requested": "readout:2", "counters_reset": None}
 
 
 @pytest.mark.parametrize("counter", ["triggers", "vetoes"])

@@ -206,7 +206,7 @@ TEST_P(HardwareRace, ResetNoFrontEndBeforeItHasDelivered) {
 }
 
 TEST_P(HardwareRace, ResyncQuicklyAfterMissedTrigger) {
-  start_hardware({"manager.source_timeout=5s", "trigger.rate=300Hz"});
+  start_hardware({"manager.source_timeout=5s", "trigger.rate=300Hz", "manager.auto_resync=false"});
   const EventNumber first_missed = get_hardware_run().get_next_event() + 10;
   get_hardware().faulty_sources = 1 << 1;
   get_hardware().should_miss_trigger = [&](SourceId source, EventNumber event) {

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "offline/audit/report.h"
+#include "offline/query/recorded_fraction_text.h"
 
 namespace talvik {
 namespace {
@@ -61,6 +62,7 @@ std::string format_totals(const json& report) {
                                   get_count(report, "accepted"),
                                   100 * get_number(report, "accepted") / std::max(triggered, 1.0),
                                   get_count(report, "rejected"), get_count(report, "incomplete")));
+  text += format_line("Recorded", format_recorded_fraction(report));
   text += format_line("Throughput",
                       fmt::format("{:.0f} Hz, {} GB/s", duration > 0 ? triggered / duration : 0,
                                   format_known(report.at("built_gb_per_s"), 3)));

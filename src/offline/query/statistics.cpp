@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include "config/load.h"
 #include "format/time_accounting.h"
+#include "ledger/recorded_fraction.h"
 #include "offline/query/menu_summary.h"
 
 namespace talvik {
@@ -42,6 +43,22 @@ uint64_t count_unconfirmed_events(const RunIndex& run) {
     if (restart.is_record_lost) count += restart.possible_end - restart.known_end;
   }
   return count;
+}
+
+/// Returns `std::nullopt` for a run with a mask, of which only a summary of version 1 is left.
+std::optional<uint64_t> get_masked_rejected_count(const RunIndex& run) {
+  const bool is_unknown =
+      run.block_qualities.size() < run.luminosity_blocks.size() &&
+      std::ranges::count(run.outages, SourceChange::kMask, &SourceOutage::kind) > 0;
+  return is_unknown ? std::nullopt : std::optional(run.masked_rejected_count);
+}
+
+void add_recorded_fraction(const Totals& totals, std::optional<uint64_t> masked_rejected_count,
+                           json& result) {
+  const RecordedFraction fraction = compute_recorded_fraction(
+      totals.counts, masked_rejected_count.value_or(0), totals.vetoed, totals.dead_times);
+  result["recorded_fraction"] = masked_rejected_count ? json(fraction.recorded) : json();
+  result["unrecorded_by_cause"] = masked_rejected_count ? json(fraction.unrecorded) : json();
 }
 
 }  // namespace
@@ -102,6 +119,7 @@ json format_run_index(const RunIndex& run) {
     if (run.block_qualities.empty()) blocks.back()["selection_errors"] = nullptr;
   }
   json result = totals.format_json();
+  add_recorded_fraction(totals, get_masked_rejected_count(run), result);
   result["run"] = run.start.run;
   result["state"] = get_run_state_name(run.state);
   result["pruned"] = run.pruned;
@@ -137,6 +155,9 @@ json format_run_index(const RunIndex& run) {
 void Statistics::add_statistics(const Statistics& other) {
   totals.add_totals(other.totals);
   built_bytes += other.built_bytes;
+  masked_rejected_count = masked_rejected_count && other.masked_rejected_count
+                              ? std::optional(*masked_rejected_count + *other.masked_rejected_count)
+                              : std::nullopt;
   late_count += other.late_count;
   accepted_late_count += other.accepted_late_count;
   unknown_latency_count += other.unknown_latency_count;
@@ -150,6 +171,7 @@ void Statistics::add_statistics(const Statistics& other) {
 
 json Statistics::format_json() const {
   json result = totals.format_json();
+  add_recorded_fraction(totals, masked_rejected_count, result);
   result["built_gb_per_s"] =
       divide(static_cast<double>(built_bytes) / 1e9, to_seconds(totals.active_time));
   const bool is_unknown = latency.get_sample_count() == 0 && unknown_latency_count > 0;
@@ -174,6 +196,7 @@ json Statistics::format_json() const {
 RunStatistics::RunStatistics(const RunIndex& run)
     : run_(run), latency_limit_(read_recorded_latency_limit(run.start.configuration)) {
   statistics_.totals.counts = run.counts;
+  statistics_.masked_rejected_count = get_masked_rejected_count(run);
   statistics_.unconfirmed_count = count_unconfirmed_events(run);
 }
 

@@ -29,7 +29,8 @@ nlohmann::json format_run_index(const RunIndex& run);
 /// The figures of the report for one run or several.
 struct Statistics {
   Totals totals;
-  uint64_t built_bytes = 0;  ///< Committed while the trigger ran.
+  uint64_t built_bytes = 0;                           ///< Committed while the trigger ran.
+  std::optional<uint64_t> masked_rejected_count = 0;  ///< Unset if it is unknown for a run.
   uint64_t late_count = 0;
   uint64_t accepted_late_count = 0;  ///< Includes accepted events of unknown latency.
   uint64_t unknown_latency_count = 0;

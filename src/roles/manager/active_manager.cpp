@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/log.h"
 #include "roles/manager/filter_message_checks.h"
 #include "roles/manager/resync.h"
 #include "roles/manager/trigger_reservations.h"
@@ -37,6 +38,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       storage_(settings_, transport, replica.get_tail(), now),
       scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
+      resyncs_(ledger_, now),
       menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
              now),
       commands_(settings_, sources_, ledger_, menus_),
@@ -189,10 +191,15 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
       scheduler_.get_filters().add_decided_events(outcome.filter, outcome.event_count);
     });
     if (std::holds_alternative<RunStart>(record)) trigger_.status = {};
+    if (const auto* notice = std::get_if<Notice>(&record);
+        notice != nullptr && notice->kind == Notice::kRecovery) {
+      spdlog::info("{}: {}", notice->code, notice->message);
+    }
   }
   clock_.release_below(ledger_.decided_below);
   scheduler_.handle_commit(entry, now);
   quality_.handle_commit(entry);
+  if (settings_.auto_resync) resyncs_.handle_commit(entry, now);
   storage_.stream_entries();
   update_menus(now);
   commands_.handle_commit();
@@ -306,7 +313,10 @@ void ActiveManager::write_entry(Time now) {
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
-    collect_resync(ledger_, trigger_.status, sources_, records);
+    const Duration run_time = clock_.get_lower_bound(now).value_or(trigger_.status.totals.end_time);
+    collect_resync(ledger_, trigger_.status, sources_, run_time, records);
+    if (trigger_.status.run == ledger_.run && !trigger_.status.finished)
+      resyncs_.collect_request(run_time, records, now);
     storage_.collect_records(records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);

@@ -5,6 +5,7 @@
 #include "roles/manager/log_replica.h"
 #include "roles/manager/quality_monitor.h"
 #include "roles/manager/receive_delay.h"
+#include "roles/manager/resync_monitor.h"
 #include "roles/manager/run_clock.h"
 #include "roles/manager/scheduler.h"
 #include "roles/manager/source_monitor.h"
@@ -72,6 +73,7 @@ class ActiveManager {
   StorageMonitor storage_;
   Scheduler scheduler_;
   QualityMonitor quality_{scheduler_.get_filters()};
+  ResyncMonitor resyncs_;
   MenuController menus_;
   CommandQueue commands_;
   uint64_t other_run_messages_ = 0;

@@ -37,6 +37,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
                                ledger_.reservation.issued_end}) -
                      ledger_.first_event;
   status.vetoed = totals.vetoed_count;
+  status.masked_rejected_count = ledger_.masked_rejected_count;
   status.run_time = totals.end_time;
   status.paused_time = totals.paused_time;
   status.dead_times = totals.dead_times;

@@ -4,9 +4,10 @@
 
 #include <algorithm>
 #include <utility>
-#include "roles/manager/retention_commands.h"
 
 #include "config/node_selector.h"
+#include "roles/manager/resync.h"
+#include "roles/manager/retention_commands.h"
 
 namespace talvik {
 namespace {
@@ -146,9 +147,7 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
       if (ledger_.state == RunState::kDraining) return Records{};
       return change_state({RunState::kRunning, RunState::kPaused}, RunState::kDraining);
     case Command::kResync:
-      if (ledger_.state != RunState::kRunning && ledger_.state != RunState::kPaused) {
-        return change_state({}, RunState::kRunning);
-      }
+      if (!accepts_resync(ledger_.state)) return change_state({}, RunState::kRunning);
       return Records{Resync{ledger_.run}};
     case Command::kMask:
     case Command::kUnmask:

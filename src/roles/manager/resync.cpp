@@ -1,6 +1,18 @@
 #include "roles/manager/resync.h"
 
+#include <fmt/core.h>
+
 namespace talvik {
+
+Notice create_recovery_notice(const LedgerState& ledger, Duration run_time, std::string code,
+                              std::string message) {
+  return {.run = ledger.run,
+          .unix_time_ns = static_cast<int64_t>(ledger.trigger.run_id + run_time.count()),
+          .kind = Notice::kRecovery,
+          .severity = Severity::kNotice,
+          .code = std::move(code),
+          .message = std::move(message)};
+}
 
 std::optional<EventNumber> find_counter_origin(const LedgerState& ledger,
                                                const TriggerStatus& trigger) {
@@ -12,7 +24,8 @@ std::optional<EventNumber> find_counter_origin(const LedgerState& ledger,
 }
 
 void collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
-                    const SourceMonitor& sources, std::vector<LedgerRecord>& records) {
+                    const SourceMonitor& sources, Duration run_time,
+                    std::vector<LedgerRecord>& records) {
   const std::optional<EventNumber> origin = find_counter_origin(ledger, trigger);
   if (origin != ledger.reservation.issued_end) return;
   for (SourceId source = 0; source < ledger.source_count; ++source) {
@@ -23,6 +36,10 @@ void collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
     if (awaited < *origin && !is_masked && !ledger.is_down(source)) return;
   }
   records.emplace_back(Resync{ledger.run, origin});
+  records.emplace_back(create_recovery_notice(
+      ledger, run_time, "counters_reset",
+      fmt::format("resync {} resets the front ends' counters before event {}",
+                  ledger.trigger.resync_count + 1, *origin)));
 }
 
 }  // namespace talvik

@@ -75,6 +75,15 @@ void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.counts.accepted, {{"outcome", "accepted"}})
       .add_value(status.counts.rejected, {{"outcome", "rejected"}})
       .add_value(status.counts.incomplete, {{"outcome", "incomplete"}});
+  const RecordedFraction fraction = get_recorded_fraction(status);
+  metrics
+      .add_family("recorded_ratio",
+                  "Share of this run's offered triggers selected as complete events.")
+      .add_value(fraction.recorded);
+  metrics.add_family("unrecorded_ratio",
+                     "Share of this run's offered triggers not recorded, by cause.");
+  for (const auto& [cause, share] : fraction.unrecorded)
+    metrics.add_value(share, {{"cause", cause}});
   metrics.add_family("events_in_flight", "Triggered events without an outcome.")
       .add_value(count_events_in_flight(status));
   metrics.add_family("reassigned_events_total", "Events assigned more than once in this run.")

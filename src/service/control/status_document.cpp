@@ -89,9 +89,12 @@ json derive_members(const ClusterStatus& status, const RecentActivity& activity)
   const std::vector<Finding> alarms = find_alarms(status, activity);
   json excluded = list_excluded_nodes(Role::kReadout, status.readouts, "masked");
   excluded.update(list_excluded_nodes(Role::kFilter, status.filters, "draining"));
+  const RecordedFraction fraction = get_recorded_fraction(status);
   return {{"excluded_nodes", excluded},
           {"in_flight", count_events_in_flight(status)},
           {"dead_time_fraction", get_dead_time_fraction(status)},
+          {"recorded_fraction", fraction.recorded},
+          {"unrecorded_by_cause", fraction.unrecorded},
           {"recent", activity.sample ? encode_sample(*activity.sample) : json()},
           {"diagnosis", encode_finding(diagnose_cluster(status, activity, alarms))},
           {"alarms", encode_each(alarms, encode_finding)},

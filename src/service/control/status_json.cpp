@@ -169,6 +169,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);
   visit("commit_age_s", status.commit_age);
+  visit("masked_rejected", status.masked_rejected_count);
   visit("resyncs", status.resync_count);
   visit("resyncing", status.is_resyncing);
   visit("hedges", status.hedge_count);

@@ -65,4 +65,9 @@ double get_dead_time_fraction(const ClusterStatus& status) {
   return compute_dead_time_fraction(status.dead_times, status.run_time - status.paused_time);
 }
 
+RecordedFraction get_recorded_fraction(const ClusterStatus& status) {
+  return compute_recorded_fraction(status.counts, status.masked_rejected_count, status.vetoed,
+                                   status.dead_times);
+}
+
 }  // namespace talvik

@@ -1,6 +1,7 @@
 // Quantities that the API, the diagnosis and the metrics all derive from a ClusterStatus.
 #pragma once
 
+#include "ledger/recorded_fraction.h"
 #include "wire/control.h"
 
 namespace talvik {
@@ -43,5 +44,6 @@ inline uint64_t count_decided_events(const ClusterStatus& status) {
 uint64_t count_events_in_flight(const ClusterStatus& status);
 /// The dead time of the run, over its time without pauses.
 double get_dead_time_fraction(const ClusterStatus& status);
+RecordedFraction get_recorded_fraction(const ClusterStatus& status);
 
 }  // namespace talvik

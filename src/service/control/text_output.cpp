@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "offline/query/recorded_fraction_text.h"
+
 namespace talvik {
 namespace {
 
@@ -89,7 +91,8 @@ std::string format_run_rows(const json& status) {
                                           get("incomplete"), get("in_flight"))) +
          format_row("dead time", fmt::format("{:.3f}%, {} triggers vetoed",
                                              status.at("dead_time_fraction").get<double>() * 100,
-                                             get("vetoed")));
+                                             get("vetoed"))) +
+         format_row("recorded", format_recorded_fraction(status));
 }
 
 std::string format_recent_rows(const json& sample) {

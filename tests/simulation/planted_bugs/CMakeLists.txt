@@ -215,6 +215,14 @@ talvik_plant_race_bug(resync_frees_fragments roles/readout/fragment_buffer.cpp
 talvik_plant_race_bug(early_reset roles/manager/resync.cpp
   "if (awaited < *origin &&" "if (false &&"
   ResetNoFrontEndBeforeItHasDelivered "counter reset|unjustified loss")
+# Events from before a resync that commit after it count as evidence for another one.
+talvik_plant_race_bug(stale_resync_evidence roles/manager/resync_monitor.cpp
+  "ledger_.trigger.counter_origin" "ledger_.first_event"
+  IgnoreOutcomesFromBeforeReset "excess resync")
+# The manager requests a resync while another one is in progress.
+talvik_plant_race_bug(overlapping_resync roles/manager/resync_monitor.cpp
+  "ledger_.trigger.is_resync_requested" "false"
+  ResyncOnceAcrossFailover "excess resync")
 
 # Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
 function(talvik_plant_relay_bug name original replacement race expected)

@@ -67,6 +67,9 @@ TEST_F(ReportTest, count_totals_and_luminosity_blocks) {
   EXPECT_EQ(blocks[4]["triggered"], 0);
   EXPECT_EQ(blocks[4]["vetoed"], 1);
   EXPECT_THAT(format_summary(report), HasSubstr("441 offered = 400 triggered + 41 vetoed"));
+  EXPECT_DOUBLE_EQ(report["recorded_fraction"], 400.0 / 441);
+  EXPECT_THAT(format_summary(report),
+              HasSubstr("90.703% of the offered triggers; not recorded: readout 9.297%"));
   EXPECT_THAT(format_summary(report), EndsWith("clean\n"));
 }
 

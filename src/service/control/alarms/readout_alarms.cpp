@@ -73,7 +73,8 @@ void check_synchronization(AlarmList& alarms) {
       alarms.get_fault_severity(largest_count), "readout_desynchronized", Role::kReadout, indices,
       fmt::format("sending the fragment of another trigger in {:.0f}% of recent events",
                   faults.get_fraction(largest_count) * 100),
-      "Run `talvik ctl resync`.");
+      "If no automatic resync ends this, repair the source and run `talvik ctl resync`, or mask "
+      "it.");
 }
 
 void check_fragments(AlarmList& alarms) {

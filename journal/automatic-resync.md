@@ -1,0 +1,48 @@
+# Resynchronizing without an operator, and the recorded fraction
+
+## Problem
+
+A front end that misses one trigger numbers every later fragment wrongly. All events were then stored
+incomplete, without selection, until a person ran `ctl resync`. The dead time showed nothing of this loss.
+
+## When to resync
+
+| Evidence | Verdict |
+|---|---|
+| The alarm `readout_desynchronized` | It is sampled once a second, and the target is 0.3 s of events. Not built |
+| One desynchronized fragment | A single wrong stamp would stop the whole detector. Not built |
+| The readout compares stamps | It would not wait for storage, but a readout gets only the stamp of the last trigger in each manager status. Not built |
+| 8 committed desynchronized events, and no later valid fragment | Chosen. It needs no message. The price is that detection takes one event's whole latency |
+
+Only the last event of each block is examined, because a lagging counter spoils that one too. Events below
+the last reset are ignored: they can commit seconds after it.
+
+The request is the same ledger record as an operator's, so the races with a stop, a pause and a failover
+have the same solution. The rate limit is not stored. A new manager waits the minimum interval of 1 s.
+
+A fixed interval would cost a broken front end's run 5% dead time forever. Giving up after three attempts
+would need an operator after the repair. So the interval grows by 4, up to 1,024 s: 9 resyncs in the first hour.
+
+The planted bug `stale_resync_evidence` survived my first test. Valid fragments after the reset cleared the
+false evidence within the interval. Only in a pause does it cause a second resync, so the test now pauses.
+
+## Measurements
+
+`bench/measure_detector.py missed_trigger`, with four sources, on a 32-core host that other work had
+overloaded. The target is 0.2 s of dead time and 0.3 s of incomplete events at 100 kHz.
+
+| Rate, fragments | Load average | Median latency of all events | Dead time of the resync | Incomplete events |
+|---|--:|--:|--:|--:|
+| 100 kHz, 2.5 kB | 275 | 1.16 s | 0.85 s | 0.97 s |
+| 100 kHz, 200 B, three runs | 143 | 0.42 to 0.46 s | 0.35 to 0.44 s | 0.47 to 0.73 s |
+
+These runs miss the target, and the latency limit too. No run at 100 kHz has been made on an idle host.
+
+## The recorded fraction
+
+`accepted + rejected` is not the number of complete events: under a mask, the selection still rejects 99 in
+100. A run without its calorimeter would have shown 99%. The masks alone do not give that count, so the
+checkpoint and the run summary each gained one counter.
+
+The trigger counts vetoes in total, and dead time by reason. The reasons share the vetoes in proportion to
+their time, which is right on average while the offered rate is constant.

@@ -1,0 +1,94 @@
+#include "roles/manager/resync_monitor.h"
+
+#include <fmt/core.h>
+
+#include <set>
+
+#include "config/node_list.h"
+#include "roles/manager/resync.h"
+
+namespace talvik {
+namespace {
+
+// A counter that lags spoils every later event. A few wrong stamps are not worth any dead time.
+constexpr uint64_t kMinDesynchronizedCount = 8;
+// From the end of a resync to the next request. A source that is synchronized after this time has
+// recovered; for one that is not, each further resync multiplies the interval by 4.
+constexpr Duration kMinResyncInterval = 1s;
+constexpr uint32_t kMaxBackoffExponent = 5;
+
+Duration get_resync_interval(uint32_t resync_count) {
+  const uint32_t exponent = std::clamp(resync_count, 1U, kMaxBackoffExponent + 1) - 1;
+  return kMinResyncInterval * (1 << (2 * exponent));
+}
+
+}  // namespace
+
+void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
+  for (const LedgerRecord& record : entry.records) {
+    if (const auto* resync = std::get_if<Resync>(&record);
+        resync != nullptr && resync->counter_origin) {
+      reset_time_ = now;
+      for (auto& [source, suspect] : suspects_) {
+        if (suspect.desynchronized_count > 0) suspect = {.resync_count = suspect.resync_count + 1};
+      }
+    } else if (std::holds_alternative<RunStart>(record)) {
+      suspects_.clear();
+    } else if (!suspects_.empty() || std::holds_alternative<BlockOutcome>(record)) {
+      for_each_outcome(record, [&](const BlockOutcome& outcome) { add_outcome(outcome, now); });
+    }
+  }
+}
+
+// The last event of a block shows whether a source is still desynchronized. Blocks commit in any
+// order, and those before a reset may commit after it.
+void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
+  const EventNumber end_event = outcome.get_events().end;
+  const EventNumber origin = ledger_.trigger.counter_origin;
+  if (end_event <= origin) return;
+  std::set<SourceId> missing_sources;
+  for (const MissingRange& range : outcome.missing) {
+    if (range.first_index + range.count < outcome.event_count ||
+        range.reason == MissingReason::kMasked)
+      continue;
+    missing_sources.insert(range.source);
+    if (range.reason != MissingReason::kDesynchronized) continue;
+    const EventNumber first_event = std::max(end_event - range.count, origin);
+    Suspect& suspect = suspects_[range.source];
+    if (suspect.desynchronized_count == 0) suspect.first_event = first_event;
+    suspect.desynchronized_count += end_event - first_event;
+  }
+  for (auto element = suspects_.begin(); element != suspects_.end();) {
+    auto& [source, suspect] = *element;
+    const bool is_cleared = end_event > suspect.first_event && !missing_sources.contains(source);
+    if (is_cleared) suspect.desynchronized_count = 0;
+    const bool has_recovered = is_cleared && now >= reset_time_ + kMinResyncInterval;
+    element = has_recovered ? suspects_.erase(element) : std::next(element);
+  }
+}
+
+void ResyncMonitor::collect_request(Duration run_time, std::vector<LedgerRecord>& records,
+                                    Time now) const {
+  if (!accepts_resync(ledger_.state) || ledger_.trigger.is_resync_requested) return;
+  IndexList sources;
+  bool is_due = ledger_.trigger.resync_count == 0;
+  for (const auto& [source, suspect] : suspects_) {
+    if (suspect.desynchronized_count < kMinDesynchronizedCount || ledger_.is_down(source) ||
+        ledger_.is_masked(source, SourceMask::kOpen - 1)) {
+      continue;
+    }
+    sources.push_back(source);
+    is_due |= now >= reset_time_ + get_resync_interval(suspect.resync_count);
+  }
+  if (sources.empty() || !is_due) return;
+  Notice notice = create_recovery_notice(
+      ledger_, run_time, "resync_requested",
+      fmt::format("{} lost synchronization; holding the triggers for an automatic resync",
+                  format_nodes(Role::kReadout, sources)));
+  notice.severity = Severity::kWarning;
+  notice.node = format_node_id({Role::kReadout, sources.front()});
+  records.emplace_back(Resync{ledger_.run});
+  records.emplace_back(std::move(notice));
+}
+
+}  // namespace talvik
