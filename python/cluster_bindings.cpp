@@ -3,7 +3,7 @@
 #include <pybind11/stl.h>
 
 #include "config/load.h"
-#include "service/http/access_policy.h"
+#include "http/access_policy.h"
 
 namespace talvik {
 namespace {

@@ -1,7 +1,7 @@
 #include "cli/cluster_query.h"
 
 #include "deploy/data_directory.h"
-#include "service/http/client.h"
+#include "http/client.h"
 
 namespace talvik {
 namespace {

@@ -3,7 +3,7 @@
 #include <fmt/core.h>
 
 #include "deploy/status_text.h"
-#include "service/http/access_policy.h"
+#include "http/access_policy.h"
 
 namespace talvik {
 namespace {

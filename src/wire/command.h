@@ -40,9 +40,9 @@ struct Command {
   int64_t unix_time_ns = 0;
   std::string user;
   std::string comment;
-  std::string argument;   ///< See CommandSpec::argument_name.
-  bool force = false;     ///< Carry it out whatever the health of the nodes.
-  std::string objection;  ///< Set by the control server, to have a valid command refused.
+  std::string argument;        ///< See CommandSpec::argument_name.
+  bool force = false;          ///< Carry it out whatever the health of the nodes.
+  std::string refusal_reason;  ///< Set by the control server, to have a valid command refused.
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;

@@ -1,6 +1,6 @@
 // The bytes that an HTTP server receives on one connection.
 #include "fuzz/fuzz_input.h"
-#include "service/http/connection.h"
+#include "http/connection.h"
 
 // The first byte sets the size of the pieces in which the rest arrives.
 int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {

@@ -3,9 +3,9 @@
 #include <atomic>
 
 #include "base/system.h"
+#include "http/client.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
-#include "service/http/client.h"
 
 namespace talvik {
 namespace {

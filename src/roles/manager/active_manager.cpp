@@ -282,21 +282,21 @@ bool ActiveManager::is_isolated(Time now) const {
     return false;
   if (now > receive_delay_.get_message_time() + kIsolationTimeout) return true;
   // Readouts are busy processes, which an overloaded host can delay for longer.
-  const auto [heard_count, silent_count] =
+  const auto [responsive_count, silent_count] =
       sources_.count_connected_sources(kReadoutIsolationTimeout, now);
-  return silent_count > heard_count;
+  return silent_count > responsive_count;
 }
 
-size_t ActiveManager::count_heard_peers(Time now) const {
-  const Time heard_time = now - receive_delay_.get_delay();
+size_t ActiveManager::count_responsive_peers(Time now) const {
+  const Time processed_time = now - receive_delay_.get_delay();
   const auto count_peer = [&](const auto& peer) -> size_t {
-    return peer.has_reported_within(kReadoutIsolationTimeout, heard_time) ? 1 : 0;
+    return peer.has_reported_within(kReadoutIsolationTimeout, processed_time) ? 1 : 0;
   };
-  size_t count = count_peer(trigger_) + scheduler_.get_filters().get_heard_filter_count();
+  size_t count = count_peer(trigger_) + scheduler_.get_filters().get_responsive_filter_count();
   for (uint16_t node = 0; node < settings_.get_node_count(Role::kStorage); ++node) {
     count += count_peer(storage_.get_peer(node));
   }
-  return count + sources_.count_connected_sources(kReadoutIsolationTimeout, heard_time).first;
+  return count + sources_.count_connected_sources(kReadoutIsolationTimeout, processed_time).first;
 }
 
 // Every record is checked against the committed state only, so records that could invalidate each

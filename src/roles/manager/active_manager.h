@@ -33,7 +33,7 @@ class ActiveManager {
   CommandQueue& get_commands() { return commands_; }
   /// True if all nodes, or most readouts, have fallen silent, so that a standby may do better.
   bool is_isolated(Time now) const;
-  size_t count_heard_peers(Time now) const;
+  size_t count_responsive_peers(Time now) const;
   void fill_cluster_status(ClusterStatus& status, Time now) const;
   void set_limiting_etcd_member(std::optional<uint16_t> member) {
     bottleneck_.set_silent_etcd_member(member);

@@ -49,10 +49,10 @@ void Scheduler::schedule_check(uint16_t filter, Time time) {
   if (time < check_times_[filter]) check_queue_.emplace(check_times_[filter] = time, filter);
 }
 
-// The manager has handled the messages that were sent before `heard_time`. Returns the time of the
-// next check, which is in the past for a filter with a problem.
+// The manager has handled the messages that were sent before `processed_time`. Returns the time of
+// the next check, which is in the past for a filter with a problem.
 Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
-                             Time heard_time) {
+                             Time processed_time) {
   const FilterPool::Filter& filter = filters_.get_filter(index);
   if (filter.load.block_count == 0) return kNever;
   // On an overloaded host, reports are as late as builds are slow.
@@ -60,7 +60,7 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
       filter.contact_time + filter.report_interval +
       std::max(config_.hedge_timeout,
                std::min(filters_.get_farm_costs().get_build_time(), config_.latency_limit));
-  if (!filter.is_silent && heard_time > silence_time) {
+  if (!filter.is_silent && processed_time > silence_time) {
     spdlog::info("filter={} is silent with event_count={}", index, filter.load.count_events());
     filters_.mark_silent(index);
   }
@@ -83,7 +83,8 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
   attempts_.erase_ended_attempts(index);
   stalled_count_ += stalled_count;
   max_stalled_count_ = std::max(max_stalled_count_, stalled_count);
-  return has_problem ? heard_time : std::min(silence_time, heard_time + config_.hedge_timeout);
+  return has_problem ? processed_time
+                     : std::min(silence_time, processed_time + config_.hedge_timeout);
 }
 
 int Scheduler::get_backoff(const Attempt& attempt) {

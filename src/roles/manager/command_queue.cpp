@@ -48,7 +48,7 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
     }
     using enum UnmaskHandshake::State;
     const UnmaskHandshake::State handshake =
-        command.kind == Command::kUnmask && command.objection.empty()
+        command.kind == Command::kUnmask && command.refusal_reason.empty()
             ? unmask_.request_credit(command.get_target_indices(), trigger, now)
             : kConfirmed;
     if (handshake == kWaiting || !menus_.prepare_command(command)) {
@@ -121,10 +121,10 @@ CommandQueue::Translation CommandQueue::validate_and_translate(const Command& co
                        scope == RunScope::kNext ? "next" : "current", expected_run);
   }
   Translation translation = translate_command(command, triggered_end);
-  if (command.objection.empty() || std::holds_alternative<std::string>(translation)) {
+  if (command.refusal_reason.empty() || std::holds_alternative<std::string>(translation)) {
     return translation;
   }
-  return command.objection + "; --force overrides this";
+  return command.refusal_reason + "; --force overrides this";
 }
 
 CommandQueue::Translation CommandQueue::translate_command(const Command& command,

@@ -63,7 +63,7 @@ class FilterPool {
   const Load& get_total_load() const { return total_load_; }
   int64_t get_busy_filter_count() const { return busy_filter_count_; }
   /// The filters that are connected and not silent.
-  size_t get_heard_filter_count() const { return responsive_filter_count_; }
+  size_t get_responsive_filter_count() const { return responsive_filter_count_; }
   /// Of the filters that are connected and not excluded.
   int64_t get_usable_slot_count() const { return usable_slot_count_; }
   /// Brings those two counts up to date.

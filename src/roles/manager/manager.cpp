@@ -61,7 +61,7 @@ Time Manager::advance(Time now) {
       now >= isolation_check_time_) {
     isolation_check_time_ = now + kIsolationCheckInterval;
     if (active_->is_isolated(now) ||
-        census_.check_for_better_standby(active_->count_heard_peers(now), now)) {
+        census_.check_for_better_standby(active_->count_responsive_peers(now), now)) {
       spdlog::warn("resigning: most nodes are silent");
       replica_.resign(now);
     }

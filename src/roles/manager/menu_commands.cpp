@@ -43,7 +43,7 @@ bool MenuController::prepare_command(const Command& command) {
   if (command.kind == Command::kPrescale && ledger_.is_run_open())
     return next_luminosity_block_.has_value();
   const bool needs_menu = command.kind == Command::kStart || command.kind == Command::kPrescale;
-  return !needs_menu || ledger_.is_run_open() || !command.objection.empty() ||
+  return !needs_menu || ledger_.is_run_open() || !command.refusal_reason.empty() ||
          !is_awaiting_menu(next_run_);
 }
 

@@ -55,9 +55,9 @@ Time PeerCensus::advance_as_standby(Time now) {
   return answer_time_;
 }
 
-bool PeerCensus::check_for_better_standby(size_t heard_count, Time now) {
+bool PeerCensus::check_for_better_standby(size_t responsive_count, Time now) {
   const size_t standby_count = std::exchange(standby_count_, 0);
-  if (2 * heard_count >= count_peers()) {
+  if (2 * responsive_count >= count_peers()) {
     request_time_ = kNever;
     return false;
   }
@@ -71,7 +71,7 @@ bool PeerCensus::check_for_better_standby(size_t heard_count, Time now) {
       transport_.send(id, CensusRequest{kPollTime});
     }
   }
-  return standby_count > heard_count;
+  return standby_count > responsive_count;
 }
 
 }  // namespace talvik

@@ -25,8 +25,8 @@ class PeerCensus {
   /// Returns the time by which it must be called again.
   Time advance_as_standby(Time now);
 
-  /// Call it periodically on the active manager, which hears `heard_count` peers.
-  bool check_for_better_standby(size_t heard_count, Time now);
+  /// Call it periodically on the active manager, which hears `responsive_count` peers.
+  bool check_for_better_standby(size_t responsive_count, Time now);
 
  private:
   void poll_peers();

@@ -69,7 +69,7 @@ class Scheduler {
   // In attempt_checks.cpp.
   void schedule_check(uint16_t filter, Time time);
   Time check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
-                    Time heard_time);
+                    Time processed_time);
   static int get_backoff(const Attempt& attempt);
   bool is_build_stalled(uint16_t filter, const Attempt& attempt,
                         const std::function<bool(NodeId)>& is_responsive) const;

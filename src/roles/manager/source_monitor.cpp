@@ -66,13 +66,14 @@ bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
 }
 
 std::pair<size_t, size_t> SourceMonitor::count_connected_sources(Duration timeout, Time now) const {
-  size_t heard_count = report_times_.size();
+  size_t responsive_count = report_times_.size();
   size_t silent_count = 0;
   for (const SourceId id : silent_sources_) {
     const Source& source = sources_[id];
-    if (source.connected) ++(source.has_reported_within(timeout, now) ? heard_count : silent_count);
+    if (source.connected)
+      ++(source.has_reported_within(timeout, now) ? responsive_count : silent_count);
   }
-  return {heard_count, silent_count};
+  return {responsive_count, silent_count};
 }
 
 Duration SourceMonitor::get_contact_timeout() const {

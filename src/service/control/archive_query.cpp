@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
+#include "http/client.h"
+#include "http/server.h"
 #include "offline/query/recorded_blocks.h"
 #include "service/control/status_summary.h"
-#include "service/http/client.h"
-#include "service/http/server.h"
 
 namespace talvik {
 namespace {

@@ -4,7 +4,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "config/config.h"
-#include "service/http/parameters.h"
+#include "http/parameters.h"
 #include "wire/control.h"
 
 namespace talvik {

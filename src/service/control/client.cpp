@@ -4,10 +4,10 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
+#include "http/client.h"
 #include "service/control/command_json.h"
 #include "service/control/routes.h"
 #include "service/control/status_json.h"
-#include "service/http/client.h"
 
 namespace talvik {
 namespace {

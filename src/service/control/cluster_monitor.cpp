@@ -3,10 +3,10 @@
 #include <fmt/core.h>
 
 #include "base/periodic_task.h"
+#include "http/client.h"
 #include "service/control/command_json.h"
 #include "service/control/routes.h"
 #include "service/control/status_summary.h"
-#include "service/http/client.h"
 
 namespace talvik {
 namespace {

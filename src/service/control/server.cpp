@@ -7,6 +7,7 @@
 
 #include "config/menu_file.h"
 #include "config/node_list.h"
+#include "http/server.h"
 #include "plugin/selection/menu_setup.h"
 #include "service/control/archive_query.h"
 #include "service/control/cluster_monitor.h"
@@ -18,7 +19,6 @@
 #include "service/control/status_document.h"
 #include "service/control/status_summary.h"
 #include "service/data/shift_queries.h"
-#include "service/http/server.h"
 
 namespace talvik {
 namespace {
@@ -210,10 +210,10 @@ class ControlServer::Implementation {
     if (command.is_deletion()) {
       command.recorded_blocks = query_recorded_blocks(*members_.load(), status, command);
     }
-    if (!command.force) command.objection = find_refusal_reason(command, status);
-    if (!command.objection.empty() && status.epoch_age < kReportTimeout) {
-      throw HttpError(503,
-                      "this manager is new, and still waits for reports: " + command.objection);
+    if (!command.force) command.refusal_reason = find_refusal_reason(command, status);
+    if (!command.refusal_reason.empty() && status.epoch_age < kReportTimeout) {
+      throw HttpError(
+          503, "this manager is new, and still waits for reports: " + command.refusal_reason);
     }
     const std::optional<CommandResult> result = proxy_.submit_command(command);
     if (!result) throw HttpError(503, "the command is not committed yet; it may still take effect");

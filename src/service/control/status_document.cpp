@@ -4,10 +4,10 @@
 
 #include "base/version.h"
 #include "config/node_list.h"
+#include "http/access_policy.h"
 #include "service/control/diagnosis.h"
 #include "service/control/status_json.h"
 #include "service/control/status_summary.h"
-#include "service/http/access_policy.h"
 
 namespace talvik {
 namespace {

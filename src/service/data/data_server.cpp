@@ -6,6 +6,7 @@
 
 #include <sstream>
 #include "base/periodic_task.h"
+#include "http/server.h"
 #include "offline/query/queries.h"
 #include "offline/query/recorded_blocks.h"
 #include "offline/query/statistics.h"
@@ -15,7 +16,6 @@
 #include "offline/scan/parallel.h"
 #include "service/data/latency_scanner.h"
 #include "service/data/shift_queries.h"
-#include "service/http/server.h"
 
 namespace talvik {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <sys/resource.h>
 
+#include "http/server.h"
 #include "offline/query/statistics.h"
 #include "offline/scan/data_routes.h"
-#include "service/http/server.h"
 
 namespace talvik {
 namespace {

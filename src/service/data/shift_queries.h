@@ -4,8 +4,8 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "config/fragments_config.h"
+#include "http/parameters.h"
 #include "offline/reader/run_index_reader.h"
-#include "service/http/parameters.h"
 
 namespace talvik {
 

@@ -3,8 +3,8 @@
 #include <fmt/core.h>
 
 #include "fixture.h"
+#include "http/client.h"
 #include "offline/scan/data_source.h"
-#include "service/http/client.h"
 #include "support/reserved_port.h"
 
 namespace talvik {

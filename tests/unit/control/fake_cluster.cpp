@@ -1,6 +1,6 @@
 #include "unit/control/fake_cluster.h"
 
-#include "service/http/access_policy.h"
+#include "http/access_policy.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {

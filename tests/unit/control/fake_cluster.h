@@ -6,9 +6,9 @@
 #include <future>
 #include <thread>
 
+#include "http/client.h"
 #include "service/control/client.h"
 #include "service/control/server.h"
-#include "service/http/client.h"
 #include "support/reserved_port.h"
 
 namespace talvik {

@@ -2,9 +2,9 @@
 
 #include <nlohmann/json.hpp>
 
-#include "service/http/access_policy.h"
-#include "service/http/local_token.h"
-#include "service/http/server.h"
+#include "http/access_policy.h"
+#include "http/local_token.h"
+#include "http/server.h"
 #include "unit/control/fake_cluster.h"
 
 namespace talvik {

@@ -1,4 +1,4 @@
-#include "service/http/connection.h"
+#include "http/connection.h"
 
 #include <openssl/err.h>
 #include <poll.h>

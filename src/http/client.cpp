@@ -1,12 +1,12 @@
-#include "service/http/client.h"
+#include "http/client.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
-#include "service/http/access_policy.h"
-#include "service/http/local_token.h"
-#include "service/http/tls.h"
+#include "http/access_policy.h"
+#include "http/local_token.h"
+#include "http/tls.h"
 
 namespace talvik {
 namespace {

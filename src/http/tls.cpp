@@ -1,4 +1,4 @@
-#include "service/http/tls.h"
+#include "http/tls.h"
 
 #include <fmt/core.h>
 #include <openssl/err.h>

@@ -1,4 +1,4 @@
-#include "service/http/access_policy.h"
+#include "http/access_policy.h"
 
 #include <arpa/inet.h>
 #include <fmt/core.h>
@@ -7,7 +7,7 @@
 #include <openssl/sha.h>
 
 #include "base/checksum.h"
-#include "service/http/local_token.h"
+#include "http/local_token.h"
 
 namespace talvik {
 namespace {

@@ -1,4 +1,4 @@
-#include "service/http/local_token.h"
+#include "http/local_token.h"
 
 #include <fcntl.h>
 #include <fmt/core.h>

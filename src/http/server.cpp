@@ -1,10 +1,10 @@
-#include "service/http/server.h"
+#include "http/server.h"
 
 #include <fmt/core.h>
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
-#include "service/http/tls.h"
+#include "http/tls.h"
 
 namespace talvik {
 namespace {

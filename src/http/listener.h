@@ -3,7 +3,7 @@
 #include <list>
 #include <thread>
 
-#include "service/http/connection.h"
+#include "http/connection.h"
 
 namespace talvik {
 

@@ -3,8 +3,8 @@
 #include <httplib.h>
 #include <nlohmann/json_fwd.hpp>
 
-#include "service/http/access_policy.h"
-#include "service/http/listener.h"
+#include "http/access_policy.h"
+#include "http/listener.h"
 
 namespace talvik {
 

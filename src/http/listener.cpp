@@ -1,4 +1,4 @@
-#include "service/http/listener.h"
+#include "http/listener.h"
 
 #include <poll.h>
 #include <sys/eventfd.h>
