@@ -188,6 +188,9 @@ class TcpTransport::Connection final : public FrameHandler {
     if (!handshake_) {
       if (header.type == MessageType::kKeepalive) return decode<Keepalive>(body).has_value();
       if (header.type == MessageType::kDatagramOffer) return accept_datagram_offer(body);
+      // The process may have stalled before its read. With the time from before that, a run time in
+      // the message would put this node's run clock ahead. An I/O thread has read it earlier.
+      if (thread_ == nullptr) now_ = get_monotonic_time();
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
     Bytes reply;

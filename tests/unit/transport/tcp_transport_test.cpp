@@ -83,7 +83,8 @@ struct RecordingNode final : Node {
     buffer.assign(frame.payload_size, 0);
     return {action, buffer.data()};
   }
-  bool handle_message(const Frame& frame, Time /*now*/) override {
+  bool handle_message(const Frame& frame, Time now) override {
+    times.insert(times.end(), {now, get_monotonic_time()});
     bodies.emplace_back(frame.body.begin(), frame.body.end());
     payloads.push_back(std::exchange(buffer, {}));
     return frame.type == kType;
@@ -98,6 +99,7 @@ struct RecordingNode final : Node {
   std::vector<std::string> calls;
   std::vector<Bytes> bodies;
   std::vector<Bytes> payloads;
+  std::vector<Time> times;  // For each message: the given time, and then the true one.
 };
 
 class TcpTransportTest : public testing::Test, protected LoopRunner {
@@ -185,6 +187,16 @@ class TcpTransportTest : public testing::Test, protected LoopRunner {
   std::optional<RecordingNode> listener;
   std::optional<RecordingNode> dialer;
 };
+
+TEST_F(TcpTransportTest, read_the_clock_after_the_bytes_of_a_message) {
+  start_listener();
+  const FileDescriptor client = open_connection();
+  Bytes frames = encode_frame(kType, Bytes{1});
+  Encoder(frames).write_bytes(encode_frame(kType, Bytes{2}));
+  write_bytes(client, frames);
+  wait_until([&] { return listener->bodies.size() == 2; });
+  EXPECT_TRUE(std::ranges::is_sorted(listener->times));
+}
 
 TEST_F(TcpTransportTest, close_and_count_only_the_connection_with_a_malformed_frame) {
   constexpr NodeId kOtherId{Role::kFilter, 1};
