@@ -45,25 +45,25 @@ def check_status(history, status, progress):
     subject = f"status={status}"
     sequence = status["sequence"]
     counts = tuple(map(status.get, OUTCOME_NAMES))
-    history.expect_equal("told_counts", subject, status["triggered"],
+    history.expect_equal("reported_counts", subject, status["triggered"],
                          sum(counts) + status["in_flight"])
     if status["run"] == 0:
         return
     if status["run"] not in history.runs:
-        history.report("told_counts", f"the ledger lacks the run of {subject}")
+        history.report("reported_counts", f"the ledger lacks the run of {subject}")
         return
     run = history.runs[status["run"]]
     rows = progress[run.number]
     _, decided_below, expected = rows[bisect.bisect(rows, (sequence + 1,)) - 1]
-    history.expect_equal("told_counts", subject, (counts, status["decided_below"]),
+    history.expect_equal("reported_counts", subject, (counts, status["decided_below"]),
                          (expected, decided_below))
     vetoed = sum(block["vetoed"] for block in run.luminosity_blocks)
     if (status["triggered"] > len(run.trigger_times)
             or (status["vetoed"] > vetoed
                 and status["vetoed"] > get_max_lost_vetoes(history, run, status))):
-        history.report("told_counts", f"{subject} exceeds the final counts")
+        history.report("reported_counts", f"{subject} exceeds the final counts")
     if status["state"] == "stopped" or status["settled"]:
-        history.expect_equal("told_counts", f"final {subject}",
+        history.expect_equal("reported_counts", f"final {subject}",
                              (status["triggered"], status["vetoed"], status["in_flight"]),
                              (len(run.trigger_times), vetoed, 0))
 
@@ -94,7 +94,7 @@ def check_final_answer(history, run, answer):
     event, body = answer["event"], answer["body"]
     subject = f"answer={body}"
     if not run or event not in run.outcomes:
-        history.report("told_outcomes", f"the ledger lacks {subject}")
+        history.report("reported_outcomes", f"the ledger lacks {subject}")
         return
     outcome = run.outcomes[event]
     paths = outcome.kept["paths"] if outcome.kept else 0
@@ -106,24 +106,24 @@ def check_final_answer(history, run, answer):
                    for name in ("filter", "assignment_count", "sequence")}}
     actual = {**body, "missing_sources": {(row["source"], row["reason"])
                                           for row in body["missing_sources"]}}
-    history.expect_equal("told_outcomes", f"run={run.number} event={event}",
+    history.expect_equal("reported_outcomes", f"run={run.number} event={event}",
                          {name: actual[name] for name in expected}, expected)
     pairs = history.holders[get_batch_key(outcome.block)] if outcome.kept else [set()]
     if body.get("pruned"):
         pairs = [set()] if history.is_pruned(outcome.block) else []
     if set(body["storage_nodes"]) not in pairs:
-        history.report("told_outcomes", f"{subject} has none of holders={pairs}")
+        history.report("reported_outcomes", f"{subject} has none of holders={pairs}")
     time = run.trigger_times.get(event, -1) / 1e9
     latest_time = max(time, run.latest_trigger_times.get(event, 0) / 1e9)
     response_time = body.get("trigger_time_s", time)
     if not (may_lack_trigger_time(history, run, answer) if response_time is None
             else time - 1e-6 <= response_time <= latest_time + 1e-6):
-        history.report("told_outcomes", f"{subject} differs from trigger_time={time}")
+        history.report("reported_outcomes", f"{subject} differs from trigger_time={time}")
     commit_time = outcome.block["commit_time"]
     if body.get("commit_time_s") is not None and (
             commit_time is None or abs(body["commit_time_s"] - commit_time / 1e9) > 1e-6):
-        history.report("told_outcomes", f"{subject} differs from commit_time={commit_time}")
-    history.statistics["told_outcomes"] += 1
+        history.report("reported_outcomes", f"{subject} differs from commit_time={commit_time}")
+    history.statistics["reported_outcomes"] += 1
 
 
 def check_event_answers(history, answers):
@@ -135,7 +135,7 @@ def check_event_answers(history, answers):
             check_final_answer(history, run, answer)
             final_times.setdefault((answer["run"], event), answer["received"])
         elif name == "in_flight" and not (run and event in run.trigger_times):
-            history.report("told_outcomes", f"answer={answer} is for an event without a trigger")
+            history.report("reported_outcomes", f"answer={answer} is for an event without a trigger")
         elif (not answer["unconfirmed"]
               and final_times.get((answer["run"], event), answer["sent"]) < answer["sent"]):
             history.report("final_answers", f"answer={answer} follows a final outcome")
@@ -147,13 +147,13 @@ def check_summary(history, answer):
     for row in answer["body"].get("luminosity_blocks", []):
         block = blocks.get(row["luminosity_block"])
         if not block:
-            history.report("told_counts", f"the ledger lacks run={answer['run']} block={row}")
+            history.report("reported_counts", f"the ledger lacks run={answer['run']} block={row}")
             continue
         events = range(block["first_event"], block["end_event"])
         expected = {**run.count_outcomes(events), "first_event": events.start,
                     "triggered": len(events), "vetoed": block["vetoed"],
                     "offered": len(events) + block["vetoed"]}
-        history.expect_equal("told_counts", f"run={run.number} block={block['block']}",
+        history.expect_equal("reported_counts", f"run={run.number} block={block['block']}",
                              {name: row[name] for name in expected}, expected)
 
 
@@ -200,7 +200,7 @@ def check_answers(history):
     progress = {run.number: index_progress(run) for run in history.runs.values()}
     for answer in records["status"]:
         check_status(history, answer["body"], progress)
-    history.statistics["told_statuses"] += len(records["status"])
+    history.statistics["reported_statuses"] += len(records["status"])
     check_event_answers(history, records["event"])
     for answer in records["summary"]:
         check_summary(history, answer)

@@ -27,7 +27,7 @@ REGRESSIONS = sorted(SOURCE_DIRECTORY.glob("regressions/*.toml"))
 def assert_no_violation(history):
     assert not history.violations, format_result(history)
     assert history.statistics["verified_copies"] > 0
-    assert history.statistics["told_statuses"] > 0
+    assert history.statistics["reported_statuses"] > 0
 
 
 def check_fault_scenario(scenario, directory):
@@ -367,7 +367,8 @@ EXPECTED_CHECKS = {
     "repeated_copy": "two_copies", "losing_attempt": "no_extra_copy",
     "mixed_event": "stored_events", "mixed_selection_input": "selection_input",
     "verdict": "verdicts", "payload_bytes": "payload_bytes", "shed_load": "real_loss",
-    "unrecorded_mask": "real_loss", "told_count": "told_counts", "told_outcome": "told_outcomes",
+    "unrecorded_mask": "real_loss", "reported_count": "reported_counts",
+    "reported_outcome": "reported_outcomes",
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
     "ignored_mask": "masks", "invented_record_loss": "trigger_restarts",
     "late_count": "committed_count", "inexact_count": "committed_count",
@@ -376,7 +377,7 @@ EXPECTED_CHECKS = {
     "block_gap_after_lost_record": "luminosity_blocks", "unrequested_mask": "masks",
     "pruned_run_with_files": "no_extra_copy", "unrequested_prune": "commands",
     "one_prescaled_event": "verdicts", "short_run_after_separate_kills": "run_length",
-    "null_time_of_recorded_trigger": "told_outcomes", "damage_in_truncated_file": "format",
+    "null_time_of_recorded_trigger": "reported_outcomes", "damage_in_truncated_file": "format",
     "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
     "kept_event_also_rejected": "one_outcome", "unrequested_menu": "menus",
     "prune_without_receipt": "receipts", "receipt_of_unknown_destination": "receipts",
@@ -433,7 +434,7 @@ def test_reject_impossible_veto_count_after_trigger_disk_loss(overloaded_run, is
     assert not check_history(summaries, client_records, faults).violations
     next(row["body"] for row in client_records
          if row["type"] == "status" and row["body"]["state"] == "running")["vetoed"] += 1_000_000
-    assert "told_counts" in check_history(summaries, client_records, faults).violations
+    assert "reported_counts" in check_history(summaries, client_records, faults).violations
 
 
 @pytest.mark.parametrize("pattern, offset", [
