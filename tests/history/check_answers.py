@@ -135,7 +135,7 @@ def check_event_answers(history, answers):
             check_final_answer(history, run, answer)
             final_times.setdefault((answer["run"], event), answer["received"])
         elif name == "in_flight" and not (run and event in run.trigger_times):
-            history.report("reported_outcomes", f"answer={answer} is for an event without a trigger")
+            history.report("reported_outcomes", f"answer={answer} is for an untriggered event")
         elif (not answer["unconfirmed"]
               and final_times.get((answer["run"], event), answer["sent"]) < answer["sent"]):
             history.report("final_answers", f"answer={answer} follows a final outcome")
