@@ -28,15 +28,17 @@ false evidence within the interval. Only in a pause does it cause a second resyn
 
 ## Measurements
 
-`bench/measure_detector.py missed_trigger`, with four sources, on a 32-core host that other work had
-overloaded. The target is 0.2 s of dead time and 0.3 s of incomplete events at 100 kHz.
+`bench/measure_detector.py missed_trigger`, with four sources, on a 32-core host that also had other
+work. The target is 0.2 s of dead time and 0.3 s of incomplete events at 100 kHz.
 
 | Rate, fragments | Load average | Median latency of all events | Dead time of the resync | Incomplete events |
 |---|--:|--:|--:|--:|
 | 100 kHz, 2.5 kB | 275 | 1.16 s | 0.85 s | 0.97 s |
 | 100 kHz, 200 B, three runs | 143 | 0.42 to 0.46 s | 0.35 to 0.44 s | 0.47 to 0.73 s |
+| 20 kHz, 200 B, on 3 cores, three runs | 21 | 26 to 32 ms | 46 to 62 ms | 0.14 to 0.17 s |
 
-These runs miss the target, and the latency limit too. No run at 100 kHz has been made on an idle host.
+The runs at 100 kHz miss the target on an overloaded host, where most events missed the latency limit too.
+Six more on 3 cores did not hold the rate, and ended before any resync. None has been made on an idle host.
 
 ## The recorded fraction
 
