@@ -5,9 +5,9 @@
 namespace talvik {
 namespace {
 
-// For a source without a descriptor.
-// A source that gets its triggers from the readout can wait, so it must not starve the requests.
+// Fragments that no filter has requested can wait, so making them must not starve the requests.
 constexpr EventNumber kMaxTriggersPerCall = 256;
+// For a source without a descriptor.
 constexpr Duration kPollInterval = 2ms;
 // A source with a descriptor is polled while a read returns several fragments, provided that it can
 // hold those of one interval.
@@ -218,8 +218,8 @@ void Readout::fire_triggers(Time now) {
   while (true) {
     if (buffer_->skip_to(triggers_.get_first_event())) gap_end_ = triggers_.get_first_event();
     const auto fired = triggers_.take_triggers([&](const talvik_trigger& trigger) {
-      return trigger.event < firing_limit_ &&
-             (trigger.event < fired_end_ ||
+      return trigger.event < fired_end_ ||
+             (trigger.event < firing_limit_ &&
               now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
     });
     if (fired.empty()) return;

@@ -70,7 +70,7 @@ class Readout final : public Node, private FragmentStore {
   // Always set. It discards all fragments until the trigger has given a position in `run_`.
   std::optional<FragmentBuffer> buffer_;
   TriggerQueue triggers_;
-  EventNumber firing_limit_ = 0;  // Later triggers wait for the next `advance`.
+  EventNumber firing_limit_ = 0;  // Later triggers wait for a request or the next `advance`.
   EventNumber fired_end_ = 0;     // A request or a release has shown that the lower events fired.
   EventNumber gap_end_ = 0;
   Time read_time_ = kNever;  // Of the next read that no other work prompts.
