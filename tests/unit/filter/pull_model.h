@@ -75,7 +75,7 @@ class PullModel {
   /// Assigns a block that ranks before all others, as an orphan does.
   void assign_oldest_block() {
     assign_block();
-    std::ranges::rotate(attempts_, attempts_.end() - 1);
+    std::rotate(attempts_.begin(), attempts_.end() - 1, attempts_.end());
   }
   /// Keeps `block_count` blocks assigned, and returns the share of the link that built blocks used.
   double run_for(Duration duration, size_t block_count = 0);
