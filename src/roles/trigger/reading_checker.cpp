@@ -350,7 +350,8 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
     const Reading& latest = pending_[find_defect(index) ? 0 : index];
     expect_run_time(Duration(correct_counters(latest.counters).time_ns), latest.time);
   }
-  if (clock > std::max(*get_expected_run_time(reading.time), time) + get_clock_tolerance()) {
+  const Duration tolerance = clock_gain_ ? clock_gain_->tolerance : get_clock_tolerance();
+  if (clock > std::max(*get_expected_run_time(reading.time), time) + tolerance) {
     errors_.add_error(
         fmt::format("clock_ns={} is ahead of the time that has passed", clock.count()), now);
     clock = time;
@@ -377,7 +378,9 @@ Duration ReadingChecker::confirm_clock(Duration clock) {
     clock_gain_.reset();
     return clock;
   }
-  if (!clock_gain_) clock_gain_ = ClockGain{reading.time, reading.time - clock};
+  if (!clock_gain_) {
+    clock_gain_ = ClockGain{reading.time, reading.time - clock, get_clock_tolerance()};
+  }
   for (const Reading& sample : pending_) {
     const Duration sample_clock(correct_counters(sample.counters).clock_ns);
     clock_gain_->origin = std::max(clock_gain_->origin, sample.time - std::max(sample_clock, 0ns));

@@ -88,6 +88,7 @@ class ReadingChecker {
   struct ClockGain {
     Time start_time;
     Time origin;               // The latest start of the run that a reading since then has implied.
+    Duration tolerance;        // That applied at `start_time`. It holds until the confirmation.
     size_t reading_count = 0;  // Of those that were accepted.
   };
   std::optional<ClockGain> clock_gain_;

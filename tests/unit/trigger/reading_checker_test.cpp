@@ -152,6 +152,19 @@ TEST_F(ReadingCheckerTest, follow_clock_that_stays_ahead_of_the_counters) {
   EXPECT_EQ(clock_lead, 50ms);
 }
 
+TEST_F(ReadingCheckerTest, follow_clock_of_stopped_hardware_after_joining_with_lagging_run_clock) {
+  ReadingChecker joining_checker(settings, accepted, true, records, errors);
+  joining_checker.expect_run_time(0ns, now);
+  for (Duration clock = 1s; clock < 3s; clock += 1ms, now += 1ms) {
+    joining_checker.add_reading({.counters = {.clock_ns = clock.count()}, .time = now});
+    while (const std::optional<Reading> reading = joining_checker.take_reading(now)) {
+      accepted = reading->counters;
+    }
+    ASSERT_EQ(errors.get_error(now), "");
+  }
+  EXPECT_GT(Duration(accepted.clock_ns), 2990ms);
+}
+
 TEST_F(ReadingCheckerTest, count_forward_step_of_clock_as_dead_time) {
   for (const Duration step : {Duration(300ms), Duration(60s)}) {
     const double live_time_s = get_live_time_s();
