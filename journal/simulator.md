@@ -89,6 +89,40 @@ After that fix, a further 60 s of each target found nothing, and 200 simulator s
 same sanitizers. `node` runs up to 2 simulated seconds per input, so it is slow and far from saturated. Durations from
 authenticated peers are not range-checked in general.
 
+At commit 0fe0deb with ASan and UBSan, for 60 s each unless stated. The one finding, a call through a
+function pointer of the wrong type in `find_plugin_table`, is fixed. The campaign is short, and
+`dataset` is barely covered.
+
+| Fuzzer | Inputs | Fuzzer | Inputs |
+|---|---|---|---|
+| `command` | 1,116,905 | `lineage` | 359,686 |
+| `config` | 292,094 | `menu` | 19,778 |
+| `dataset` (120 s) | 691 | `node` (180 s) | 22,110 |
+| `etcd_files` | 867,729 | `supervisor` | 1,778,791 |
+| `event_file` | 123,146 | `transferred_files` | 39,714 |
+| `http` | 220,142 | `trigger_record` | 127,928 |
+| `ledger` | 201,416 | `wire` | 71,381 |
+
+That "fix" was only a `no_sanitize` attribute, and clang 14 reported the call again in the next campaign.
+`find_plugin_table` now calls each entry point through its own type.
+
+That campaign followed ledger version 4. The corpus had had no receipt, destination, census, range request
+or datagram, and no target had read a destination's identity or a relayed batch. It was built without
+optimization, which shortens the build but leaves `node` and `dataset` with few inputs. It found nothing else.
+
+| Target | At 380bc5c: seconds | Inputs | At a66d94d: seconds | Inputs |
+|---|--:|--:|--:|--:|
+| `node` | 513 | 4,578 | 195 | 705, about one replay of the corpus |
+| `ledger` | 512 | 166,243 | 101 | 20,422 |
+| `relay` | 91 | 242,999 | 101 | 388,887 |
+| `wire` | 91 | 11,324 | 101 | 16,525 |
+| `trigger_record` | 91 | 11,694 | 101 | 19,514 |
+| `transferred_files` | 91 | 10,186 | 101 | 22,609 |
+| `dataset`, with the fix | 241 | 248 | | |
+| `command` | 91 | 247,021 | | |
+| `config` | 91 | 55,892 | | |
+| `menu` | 91 | 9,047 | | |
+
 ## Outcomes by event, and trigger hardware
 
 Until 7f5f454 all simulated nodes shared one address, so the simulator had never run the scheduler that
