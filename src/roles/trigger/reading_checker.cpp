@@ -46,6 +46,7 @@ ReadingChecker::ReadingChecker(const TriggerSettings& settings,
       errors_(errors),
       accepted_(counters),
       is_limit_known_(!is_joining),
+      is_expectation_current_(!is_joining),
       block_length_(
           std::max(settings.luminosity_block, Duration(counters.luminosity_block_start_ns) /
                                                   std::max(counters.luminosity_block, 1U))) {}
@@ -350,7 +351,9 @@ void ReadingChecker::update_clock(Reading& reading, Time now) {
     const Reading& latest = pending_[find_defect(index) ? 0 : index];
     expect_run_time(Duration(correct_counters(latest.counters).time_ns), latest.time);
   }
-  const Duration tolerance = clock_gain_ ? clock_gain_->tolerance : get_clock_tolerance();
+  is_expectation_current_ |= has_accepted_reading_ && counters.time_ns > accepted_.time_ns;
+  const Duration tolerance =
+      is_expectation_current_ ? kClockTolerance : kFirstReadingClockTolerance;
   if (clock > std::max(*get_expected_run_time(reading.time), time) + tolerance) {
     errors_.add_error(
         fmt::format("clock_ns={} is ahead of the time that has passed", clock.count()), now);
@@ -378,9 +381,7 @@ Duration ReadingChecker::confirm_clock(Duration clock) {
     clock_gain_.reset();
     return clock;
   }
-  if (!clock_gain_) {
-    clock_gain_ = ClockGain{reading.time, reading.time - clock, get_clock_tolerance()};
-  }
+  if (!clock_gain_) clock_gain_ = ClockGain{reading.time, reading.time - clock};
   for (const Reading& sample : pending_) {
     const Duration sample_clock(correct_counters(sample.counters).clock_ns);
     clock_gain_->origin = std::max(clock_gain_->origin, sample.time - std::max(sample_clock, 0ns));

@@ -85,10 +85,12 @@ class ReadingChecker {
   std::string clock_fault_;
   std::optional<Duration> expected_run_time_;  // At `expectation_time_`.
   Time expectation_time_;
+  // After a join, only an advancing `time_ns` shows that `expected_run_time_` does not lag. That of
+  // stopped hardware never advances.
+  bool is_expectation_current_;
   struct ClockGain {
     Time start_time;
     Time origin;               // The latest start of the run that a reading since then has implied.
-    Duration tolerance;        // That applied at `start_time`. It holds until the confirmation.
     size_t reading_count = 0;  // Of those that were accepted.
   };
   std::optional<ClockGain> clock_gain_;

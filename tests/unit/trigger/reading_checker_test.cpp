@@ -154,15 +154,17 @@ TEST_F(ReadingCheckerTest, follow_clock_that_stays_ahead_of_the_counters) {
 
 TEST_F(ReadingCheckerTest, follow_clock_of_stopped_hardware_after_joining_with_lagging_run_clock) {
   ReadingChecker joining_checker(settings, accepted, true, records, errors);
-  joining_checker.expect_run_time(0ns, now);
-  for (Duration clock = 1s; clock < 3s; clock += 1ms, now += 1ms) {
-    joining_checker.add_reading({.counters = {.clock_ns = clock.count()}, .time = now});
+  joining_checker.expect_run_time(Duration(accepted.time_ns), now);
+  talvik_trigger_counters counters = accepted;
+  for (Duration clock = 2s; clock < 3s; clock += 1ms, now += 1ms) {
+    counters.clock_ns = clock.count();
+    joining_checker.add_reading({.counters = counters, .time = now});
     while (const std::optional<Reading> reading = joining_checker.take_reading(now)) {
-      accepted = reading->counters;
+      accepted.clock_ns = std::max(accepted.clock_ns, reading->counters.clock_ns);
     }
     ASSERT_EQ(errors.get_error(now), "");
   }
-  EXPECT_GT(Duration(accepted.clock_ns), 2990ms);
+  EXPECT_GT(Duration(accepted.clock_ns), 3s - 25ms);  // A confirmation takes 20 ms.
 }
 
 TEST_F(ReadingCheckerTest, count_forward_step_of_clock_as_dead_time) {
