@@ -96,6 +96,7 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
           front_ends[request.source].connect_peer(peer, request);
       }
     }
+    if (fault) fault->handle_empty_queue();
     if (now_ns >= flush_time_ns) {
       flush_time_ns = now_ns + kLogFlushIntervalNs;
       log.flush();

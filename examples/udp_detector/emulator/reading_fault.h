@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "protocol.h"
 
 namespace udp_detector {
@@ -19,10 +21,11 @@ class ReadingFault {
     if (status.time_ns < time_ns_) return;
     if (status.run_id != run_id_) {
       run_id_ = status.run_id;
-      first_serial_ = status.serial;
+      last_serial_.reset();
       fencing_token_ = status.fencing_token;
     }
-    if (status.fencing_token != fencing_token_ || status.serial > first_serial_ + 2) return;
+    serial_ = status.serial;
+    if (status.fencing_token != fencing_token_ || (last_serial_ && serial_ > *last_serial_)) return;
     switch (counter_) {
       case Counter::kTriggers:
         // The unit seems to have lost the records of the surplus triggers.
@@ -40,6 +43,12 @@ class ReadingFault {
     }
   }
 
+  /// Call this when no command is queued. The controller may skip all answers to queued commands,
+  /// but it reads the counters between two later commands.
+  void handle_empty_queue() {
+    if (!last_serial_) last_serial_ = serial_ + 2;
+  }
+
  private:
   Counter counter_;
   uint64_t mask_;
@@ -47,7 +56,9 @@ class ReadingFault {
   // Of the first corrupt status in the latest run.
   uint64_t run_id_ = 0;
   uint64_t fencing_token_ = 0;
-  uint64_t first_serial_ = 0;
+
+  uint64_t serial_ = 0;                  // Of the latest status.
+  std::optional<uint64_t> last_serial_;  // Of the last corrupt status.
 };
 
 }  // namespace udp_detector
