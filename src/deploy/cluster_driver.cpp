@@ -87,8 +87,11 @@ void ClusterDriver::wait_for_cluster() {
                (started_count < deployment_.nodes.size() && status.settled &&
                 std::ranges::none_of(status.filters, &FilterReport::preparing));
     const bool needs_operator = status.settled && are_all_filters_drained(status);
-    return has_all_reports(status) &&
-           (is_ready || needs_operator || get_time_without_progress() > kReadinessTimeout);
+    // An etcd member serves no client for 5 s if an election coincides with its start.
+    const bool is_etcd_starting = started_count == deployment_.nodes.size() &&
+                                  (!status.etcd.has_quorum || !status.etcd.absent_members.empty());
+    return has_all_reports(status) && ((is_ready && !is_etcd_starting) || needs_operator ||
+                                       get_time_without_progress() > kReadinessTimeout);
   });
   is_starting_ = false;
   startup_time_ = get_monotonic_time() - launch_time_;

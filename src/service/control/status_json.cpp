@@ -188,6 +188,8 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("ready", status.ready);
   visit("start_obstacles", status.unmet_start_conditions);
   visit("settled", status.settled);
+  visit("etcd_quorum", status.etcd.has_quorum);
+  visit("absent_etcd_members", status.etcd.absent_members);
   visit_members(status.counters, visit);
   visit("trigger", status.trigger);
   visit("readouts", status.readouts);
