@@ -111,10 +111,11 @@ struct HeldBlock {
 };
 
 struct BuildTimes {
-  Duration total{};         ///< From the arrival of the assignment.
-  Duration transfer{};      ///< Without the wait for memory and for slow sources.
-  uint64_t byte_count = 0;  ///< Transferred, with the fragment headers.
-  TALVIK_FIELDS(total, transfer, byte_count)
+  Duration total{};                 ///< From the arrival of the assignment.
+  Duration transfer{};              ///< Without the wait for memory and for slow sources.
+  uint64_t byte_count = 0;          ///< Transferred, with the fragment headers.
+  bool has_waited_for_cpu = false;  ///< For a notable part of the latency limit.
+  TALVIK_FIELDS(total, transfer, byte_count, has_waited_for_cpu)
   bool has_transfer() const { return byte_count > 0 && transfer > 0ns; }
 };
 
