@@ -32,6 +32,7 @@ BottleneckMonitor::BottleneckMonitor(const Inputs& inputs, Time now)
       measurement_time_(now),
       running_start_time_(now),
       listening_start_time_(now),
+      storing_start_time_(now),
       outage_{BusyCause::kManager, now, ledger_.is_run_open() ? now + kMaxRecoveryTime : now} {}
 
 void BottleneckMonitor::update_bottleneck(Time now) {
@@ -105,6 +106,10 @@ void BottleneckMonitor::take_measurements(Duration interval, Time now) {
 }
 
 void BottleneckMonitor::measure_storage(double decay, Time now) {
+  const std::optional<EventHolder> holder = inputs_.scheduler.find_oldest_holder();
+  const bool is_storing = holder && holder->stage == EventStage::kStoring;
+  if (!std::exchange(is_oldest_event_storing_, is_storing) || !is_storing)
+    storing_start_time_ = now;
   storage_nodes_.resize(inputs_.settings.get_node_count(Role::kStorage), {.sync_time = now});
   for (size_t index = 0; index < storage_nodes_.size(); ++index) {
     const PeerState<StorageStatus>& peer = inputs_.storage.get_peer(index);
@@ -123,6 +128,11 @@ void BottleneckMonitor::measure_storage(double decay, Time now) {
 // The mean time of the events that have left `stage` lately. It tends to 0 if none has.
 double BottleneckMonitor::get_stage_seconds(Stage stage) const {
   return recent_stages_[stage].seconds / std::max(recent_stages_[stage].event_count, 0.1);
+}
+
+// After an outage, the oldest event is already old when its write begins.
+double BottleneckMonitor::get_storing_seconds() const {
+  return to_seconds(measurement_time_ - storing_start_time_);
 }
 
 BusyCause BottleneckMonitor::find_cause(Time now) {
@@ -224,12 +234,10 @@ std::optional<BusyCause> BottleneckMonitor::find_slow_stage(Time now) const {
   for (const Stage stage : {Stage::kAssignment, Stage::kBuild, Stage::kSlotWait, Stage::kSelection})
     farm_seconds += get_stage_seconds(stage);
   const double commit_seconds = get_stage_seconds(Stage::kCommit);
-  double storage_seconds = get_stage_seconds(Stage::kStorage);
   // A write that does not end is in no mean.
-  if (const auto holder = inputs_.scheduler.find_oldest_holder();
-      holder && holder->stage == EventStage::kStoring) {
-    storage_seconds = std::max(storage_seconds, oldest_seconds - farm_seconds);
-  }
+  const double storage_seconds =
+      std::max(get_stage_seconds(Stage::kStorage),
+               std::min(get_storing_seconds(), oldest_seconds - farm_seconds));
   if (std::max(storage_seconds, commit_seconds) < std::max(farm_seconds, kQueueSeconds))
     return std::nullopt;
   if (storage_seconds > commit_seconds) return explain_slow_storage();
@@ -338,7 +346,7 @@ BusyCause BottleneckMonitor::find_stall_cause() const {
     return bottleneck_;
   const FilterPool::Filter& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
   if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};
-  if (holder->stage == EventStage::kStoring) return explain_slow_storage();
+  if (get_storing_seconds() > to_seconds(kMaxRecoveryTime)) return explain_slow_storage();
   if (filter.status.is_selection_stalled) return {BusyCause::kSelection, holder->filter};
   return bottleneck_;
 }

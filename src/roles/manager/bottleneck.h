@@ -73,6 +73,7 @@ class BottleneckMonitor {
   void measure_storage(double decay, Time now);
   bool is_isolated(Duration min_time, Time now) const;
   double get_stage_seconds(Stage stage) const;
+  double get_storing_seconds() const;
   BusyCause find_cause(Time now);
   std::optional<BusyCause> find_outage(Time now) const;
   std::optional<BusyCause> find_manager_limit(Time now) const;
@@ -95,6 +96,8 @@ class BottleneckMonitor {
   Time measurement_time_;
   Time running_start_time_;
   Time listening_start_time_;
+  Time storing_start_time_;  // Each measurement since then has found the oldest event storing.
+  bool is_oldest_event_storing_ = false;
 
   FilterSurveyor surveyor_;
   FilterSurvey filters_;
