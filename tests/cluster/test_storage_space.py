@@ -53,22 +53,35 @@ def test_report_the_backlog_of_a_stopped_transfer(cluster, start_transfer, tmp_p
     assert status["transfer"]["backlog_bytes"] == 0 and not find_alarm(status, "transfer_backlog")
 
 
-def test_hand_over_only_copies_of_a_retired_node_after_a_restart(cluster):
+@pytest.mark.parametrize("has_ledger", [True, False])
+def test_hand_over_only_copies_of_a_retired_node_after_a_restart(cluster, has_ledger):
+    """The new nodes can count the unavailable batches only if they have the ledger of the run."""
     settings = {"cluster.storage_nodes": 4, "storage.segment_max_age": "500ms",
                 "restart.policy": "never"}
     cluster.up({**settings, "cluster.storage_nodes": 2})
-    take_run(cluster)
+    cluster.control("start")
+    cluster.wait_for_events(1500)  # By then, etcd has trimmed the start of the ledger.
+    stop_run(cluster)
     cluster.down()
+    if has_ledger:
+        cluster.up(settings)
+        cluster.wait_for_status(lambda status: all(
+            node["published_sequence"] >= status["run_stop_sequence"]
+            for node in status["storage_nodes"]))
+        cluster.down()
     shutil.rmtree(cluster.data_directory / "storage-1")
     disk = (cluster.data_directory / "storage-0").rename(cluster.directory / "disk")
 
     settings["cluster.retired"] = "storage:0-1"
     reload = ["reload", cluster.scenario_path, "--data", cluster.data_directory]
     cluster.up(settings)
-    wait_until(lambda: find_alarm(cluster.wait_for_status(bool), "copies_unavailable"), timeout=60)
-    result = cluster.call(*reload, check=False)
-    assert result.returncode == 1 and "only on storage nodes that are down" in result.stderr
-    cluster.down()
+    alarm = "copies_unavailable" if has_ledger else "copies_unchecked"
+    wait_until(lambda: find_alarm(cluster.wait_for_status(bool), alarm), timeout=60)
+    timeout = [] if has_ledger else ["--timeout", "2s"]
+    result = cluster.call(*reload, *timeout, check=False)
+    message = "only on storage nodes that are down" if has_ledger else "not yet compared"
+    assert result.returncode == 1 and message in result.stderr
+    cluster.call("down", "--data", cluster.data_directory, *timeout, check=has_ledger)
 
     disk.rename(cluster.data_directory / "storage-0")
     cluster.up(settings)
