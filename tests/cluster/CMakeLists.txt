@@ -2,3 +2,5 @@ add_test(NAME cluster
   COMMAND /usr/bin/python3 -B -m pytest --numprocesses auto ${CMAKE_CURRENT_SOURCE_DIR})
 set_tests_properties(cluster PROPERTIES
   ENVIRONMENT "TALVIK_BINARY=$<TARGET_FILE:talvik>" TIMEOUT 1800)
+# It runs many clusters in real time, so it starts first, and fewer tests run beside it.
+set_tests_properties(cluster PROPERTIES PROCESSORS 2 COST 1000)
