@@ -135,6 +135,11 @@ double BottleneckMonitor::get_storing_seconds() const {
   return to_seconds(measurement_time_ - storing_start_time_);
 }
 
+double BottleneckMonitor::get_slot_utilization() const {
+  const double selecting_count = recent_stages_[Stage::kSelection].seconds / recent_seconds_;
+  return std::min(selecting_count / std::max(filters_.slot_count, 1.0), 1.0);
+}
+
 BusyCause BottleneckMonitor::find_cause(Time now) {
   if (const std::optional<BusyCause> cause = find_outage(now)) {
     const Time start_time = now < outage_.recovery_end_time + kMeasurementInterval
@@ -251,7 +256,6 @@ std::optional<BusyCause> BottleneckMonitor::find_saturated_resource() const {
     return std::pair(peak.get_value(),
                      BusyCause{reason, peak.find_outlier(kUtilizationOutlierFactor)});
   };
-  const double selecting_count = recent_stages_[Stage::kSelection].seconds / recent_seconds_;
   const auto [utilization, cause] = std::max<std::pair<double, BusyCause>>({
       {load_meter_.get_utilization(), {BusyCause::kManagerCpu, manager}},
       {load_meter_.get_link_utilization(), {BusyCause::kManagerLink, manager}},
@@ -261,7 +265,7 @@ std::optional<BusyCause> BottleneckMonitor::find_saturated_resource() const {
       describe_peak(BusyCause::kReadoutLink, readouts_.link_utilization),
       {filters_.thread_utilization, BusyCause::kFilterCpu},
       {filters_.link_utilization, BusyCause::kFilterLink},
-      {std::min(selecting_count / std::max(filters_.slot_count, 1.0), 1.0), BusyCause::kSlots},
+      {get_slot_utilization(), BusyCause::kSlots},
   });
   if (utilization > kSaturation) return cause;
   if (load_meter_.get_queue_delay() <= kMaxManagerQueueDelay) return std::nullopt;
@@ -281,8 +285,13 @@ std::optional<BusyCause> BottleneckMonitor::find_missing_credit(Time now) const 
   }
   if (const std::optional<NodeId> readout = find_blocking_node(Role::kReadout)) return *readout;
   if (filters_.occupied_slot_count > kSaturation * filters_.slot_count &&
-      get_stage_seconds(Stage::kSlotWait) + get_stage_seconds(Stage::kSelection) >= build_seconds)
+      get_stage_seconds(Stage::kSlotWait) + get_stage_seconds(Stage::kSelection) >= build_seconds) {
+    // A filter leaves its slots idle while the products that await storage fill its memory.
+    const bool is_storage_slow =
+        get_storing_seconds() > 0 || get_stage_seconds(Stage::kStorage) > kQueueSeconds;
+    if (is_storage_slow && 2 * get_slot_utilization() < 1) return explain_slow_storage();
     return BusyCause::kSlots;
+  }
   if (2 * filters_.memory_bound_count > filters_.usable_count) return BusyCause::kFilterMemory;
 
   const double selection_seconds = get_stage_seconds(Stage::kSelection);

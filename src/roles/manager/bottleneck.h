@@ -74,6 +74,7 @@ class BottleneckMonitor {
   bool is_isolated(Duration min_time, Time now) const;
   double get_stage_seconds(Stage stage) const;
   double get_storing_seconds() const;
+  double get_slot_utilization() const;
   BusyCause find_cause(Time now);
   std::optional<BusyCause> find_outage(Time now) const;
   std::optional<BusyCause> find_manager_limit(Time now) const;
