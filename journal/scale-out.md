@@ -353,3 +353,43 @@ machines, and 1% loss with reordering and duplication on a readout machine. It h
 incomplete event, 61 late events of 9,073, a maximum of 578 ms and a clean audit. The nodes that lost
 power did not rejoin, probably because their cluster file had not been synced. With it synced, in the
 run of the manual, all did.
+
+## Figures of 92b5397 that the manual no longer gives
+
+With a machine for each filter, 40 machines held 2.25 kHz (p50 / p99.9 of 210 / 628 ms, 0.52 of the roofline) and 120 held
+9 kHz (263 / 1,249 ms, 0.76). On 20 machines at 600 Hz, power losses of each role in turn cost 8.2 s of dead time in 55 s, and
+1,085 incomplete events. On loopback, `control_headroom` decided 1 MHz for 3 s with 3.2 cores at the manager, and `node_duty`
+gave 0.52 core for a readout and 0.25 for a filter at 4 events per block. The real farm collapsed at 25 kHz all the same, so
+those figures said little.
+
+## The whole topology, from 84 to 820 machines
+
+400 readouts and 1,500 filters. [whole-farm.md](whole-farm.md) has the changes that took 84 machines from 4.1 to 6.4 GB/s.
+250 machines then held 18 kHz at the first try. 820 machines (82d95d1) did not hold either target:
+
+| 60 s run | Built, GB/s | Dead time | p50 / p99, ms | Failovers |
+|---|--:|--:|---|--:|
+| 2.5 kB at 50 kHz, cold | 47.3 | 4.4%, all in the first 10 s | 602 / 3,189 | 4 |
+| The same after a warm-up run of 15 s | 42.2 | 14.7% | 914 / 5,095 | 6 |
+| 1 kB at 100 kHz, cold | 38.4 | 3.0%, in two episodes | 582 / 2,566 | 7 |
+| The same after a warm-up run, with 10 aggregators | 36.7 | 4.9% | 916 / 2,679 | 14 |
+
+After the first run I blamed the cold start, and expected a warm-up to remove the dead time. It did not: both warm runs were
+worse. Throughput is not the limit. The sampled readout and filter machines were 44 to 63% idle, and the first run kept
+50 kHz for its last 50 s.
+
+What the logs show:
+
+- **Failovers come in bursts, together with etcd losing its quorum.** Both episodes of dead time in the third row begin with
+  one. In the first, three managers took over within 1.2 s, and each etcd member lost its quorum in turn. Each manager shared
+  its machine with an etcd member. My reading is that a new manager addresses 800 machines at once, over paths that the
+  tunnel must first open, and so stalls etcd's traffic and its own lease. It is not proven. The next things to try are etcd on
+  machines of its own, and pacing the first status of a new manager.
+- **The network stalls.** Two filter machines probed 80 readout machines every 50 ms. They saw 1,248 gaps of at least 170 ms in
+  the first run, the longest 623 ms, and 1,694 in the second, the longest 792 ms. Most of the second run's dead time was charged
+  to single readouts. Every event needs all 400, so the farm feels each stall of each of them, and the default buffer of 2 s has little
+  left when events already take 0.6 s.
+
+On 250 machines, 400 sources of 200 B at 100 kHz had 3.1% dead time in 20 s and no failover. A sampled filter machine was 22%
+idle. The busiest thread was the tunnel's, at 68% on the manager's machine and 54% on the trigger's; their own main threads took
+36% and 29%. Blocks had 39 events, so this does not show the manager's load with blocks of 8.
