@@ -72,6 +72,26 @@ without. The same must hold for a manager whose own backlog exceeds 45 ms: aggre
 saturating, but do not rescue a saturated one. Leaving the manager's backlog out of the timeouts, as its
 hedging does, was not tried.
 
+## On 84 machines
+
+16 sources of 1 kB, 1,500 filters, and ten aggregators on filter machines. The 25 s runs (10e7b98) and the 60 s runs
+(37ac61e) had different machines. No run had dead time.
+
+| Offered | Aggregators | p99, ms | Mean commit, ms | Manager's tunnel | Its main thread |
+|---|--:|---|---|---|---|
+| 100 kHz, 25 s | 0 | 265 | 22 | 63% | 30% |
+| | 10 | 234 | 13 | 50% | 41% |
+| 100 kHz, three runs of 60 s | 0 | 410, 545, 342 | 23 to 30 | 68 to 72% | 32 to 33% |
+| | 10 | 285, 317, 285 | 14 to 15 | 59 to 61% | 37 to 42% |
+| 137 kHz, 25 s | 0 | 410 | 43 | 82% | 38% |
+| | 10 | 499 | 34 | 80% | 44% |
+
+At 100 kHz they removed 60% of the packets of the manager's machine. Its tunnel thread fell much less, because it batches
+better when it is busier. At 137 kHz they removed only 14%: a sampled aggregator's machine was 17% idle, so most traffic
+presumably went back to the direct connections. The 60 s runs of the two designs were not alternated.
+
 ## Decision
 
-`cluster.aggregators` is 0 by default until separate machines show the gain.
+`cluster.aggregators` stays 0 by default. Both designs hold 100 kHz. Aggregators shorten its tail, but were worse at
+137 kHz on busy machines, and an operator has to give each a host and a port. The manual recommends them for a large farm.
+Aggregators on machines of their own were not tried.

@@ -95,6 +95,13 @@ share. Now a filter is ranked by how its builds compare with those that others m
 golden-ratio order of their index, which spreads them over machines without knowing addresses. The slowest machine then moved
 10 MB/s and the others about 200.
 
+## A loop that only a third run showed
+
+The first three runs of 60 s (4b8b8c8) held twice. In the third, one readout machine was slow at the start, and the filters sent
+it 5 to 22 probes for each request. That kept it overloaded for 3 s, at a cost of 1.7% dead time. Each filter had kept to its own
+budget; nothing bounded their sum. The log of late builds named the readout and counted the probes, which made the cause plain. The
+interval between probes now grows with the number of filters, and the next seven runs of 60 s had no dead time.
+
 ## Yielding to a standby
 
 A standby's connection count cannot show that it hears more: a connection outlives a power loss by seconds. Half of the farm
