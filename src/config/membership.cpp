@@ -44,12 +44,9 @@ std::vector<NodeId> list_nodes(const Config& config) {
 Membership get_membership(const Config& config) {
   Membership members{.filter_count = config.cluster.filters,
                      .retired_nodes = {config.retired_nodes.begin(), config.retired_nodes.end()}};
-  std::set<std::string_view> filter_hosts;
   for (const auto& [node, settings] : config.nodes) {
     if (node.role == Role::kStorage) members.storage_domains.push_back(settings.failure_domain);
-    if (node.role == Role::kFilter) filter_hosts.insert(settings.endpoint.host);
   }
-  members.filter_host_count = filter_hosts.size();
   return members;
 }
 

@@ -111,11 +111,10 @@ struct HeldBlock {
 };
 
 struct BuildTimes {
-  Duration total{};                 ///< From the arrival of the assignment.
-  Duration transfer{};              ///< Without the wait for memory and for slow sources.
-  uint64_t byte_count = 0;          ///< Transferred, with the fragment headers.
-  bool has_waited_for_cpu = false;  ///< For a notable part of the latency limit.
-  TALVIK_FIELDS(total, transfer, byte_count, has_waited_for_cpu)
+  Duration total{};         ///< From the arrival of the assignment.
+  Duration transfer{};      ///< Without the wait for memory and for slow sources.
+  uint64_t byte_count = 0;  ///< Transferred, with the fragment headers.
+  TALVIK_FIELDS(total, transfer, byte_count)
   bool has_transfer() const { return byte_count > 0 && transfer > 0ns; }
 };
 

@@ -44,7 +44,6 @@ struct Membership {
   uint16_t filter_count = 0;
   std::vector<uint16_t> storage_domains;  ///< The failure domain of each storage node.
   std::vector<NodeId> retired_nodes;      ///< Sorted.
-  size_t filter_host_count = 1;           ///< The distinct addresses of the filters.
   bool is_retired(NodeId node) const { return std::ranges::binary_search(retired_nodes, node); }
 };
 

@@ -8,8 +8,6 @@
 namespace talvik {
 namespace {
 
-// Of the latency limit. A build that waits longer for a processor shows a contended host.
-constexpr double kMaxCpuWaitShare = 0.04;
 // A larger batch would delay the accepted events behind it.
 constexpr uint64_t kMaxBatchBytes = 2 << 20;
 // Of a batch's paths and products, before its last event. It also bounds the batch's report.
@@ -70,8 +68,7 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   get_progress(block).build = {
       now - attempt->start_time,
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
-      built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader),
-      attempt->pull.trace.get_cpu_wait() > kMaxCpuWaitShare * latency_limit_};
+      built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader)};
   sender_.handle_build_end();
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);

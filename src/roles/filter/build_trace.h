@@ -28,7 +28,6 @@ class BuildTrace {
     return wait == wait_ ? now - wait_start_.value_or(now) : 0ns;
   }
   Duration get_total_time() const;
-  Duration get_cpu_wait() const { return wait_times_[static_cast<size_t>(BuildWait::kCpu)]; }
   BuildWait find_longest_wait() const;
   /// The time of each wait, and the requests of the source that took longest, as key=value pairs.
   std::string format_details() const;

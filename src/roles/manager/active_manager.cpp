@@ -48,9 +48,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       start_time_(now),
       adoption_end_(now + settings.hedge_timeout / 2),
       check_time_(now),
-      commit_time_(now) {
-  scheduler_.get_filters().get_model().set_host_count(settings_.members.filter_host_count);
-}
+      commit_time_(now) {}
 
 void ActiveManager::handle_connect(NodeId peer, Time now) {
   if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
@@ -67,7 +65,6 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
 
 void ActiveManager::update_members(Time now) {
   scheduler_.get_filters().set_size(settings_.members.filter_count);
-  scheduler_.get_filters().get_model().set_host_count(settings_.members.filter_host_count);
   storage_.update_members(now);
 }
 

@@ -67,7 +67,6 @@ void FarmModel::add_available_events(EventNumber available_below, Time now) {
 void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
                           std::optional<Duration> report_age, Time now) {
   ++build_count_;
-  uncontended_build_count_ = times.has_waited_for_cpu ? 0 : uncontended_build_count_ + 1;
   mean_costs_.add_build(times, to_seconds(times.transfer), event_count, now);
   if (event_rate_.has_samples()) peak_event_interval_.add_sample(1 / event_rate_.get_value(), now);
   double queue_seconds = 0;
@@ -240,9 +239,7 @@ bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const 
 }
 
 // By Little's law, a window in events bounds the time for which builds queue.
-// The limit on blocks is a slow start: the first ones are too small to be efficient. It
-// restarts, from one initial limit for each host, when filters compete for processors. More builds
-// would then only add context switches and page faults.
+// The limit on blocks is a slow start: the first ones are too small to be efficient.
 bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
                                  size_t source_count) const {
   if (is_readout_saturated() && block_count >= kMinQueuedBlocks &&
@@ -254,10 +251,8 @@ bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
   const double window_seconds =
       kUnexplainedQueueShare * limit_seconds_ +
       std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
-  const int64_t max_block_count = std::min(
-      min_block_count + build_count_, host_count_ * min_block_count + uncontended_build_count_);
   return block_count < min_block_count ||
-         (block_count < max_block_count &&
+         (block_count < min_block_count + build_count_ &&
           static_cast<double>(event_count) * peak_event_interval_.get_value() < window_seconds);
 }
 

@@ -13,10 +13,6 @@ class FarmModel {
  public:
   explicit FarmModel(Duration latency_limit);
 
-  /// The filters run on `host_count` hosts.
-  void set_host_count(size_t host_count) {
-    host_count_ = std::max<int64_t>(static_cast<int64_t>(host_count), 1);
-  }
   /// Notes that the events below `available_below` can be assigned.
   void add_available_events(EventNumber available_below, Time now);
   void restart_event_rate() { rate_sample_ = {}; }
@@ -87,8 +83,6 @@ class FarmModel {
   std::array<double, 2> probe_seconds_{};  // Of the last two single events.
   uint64_t block_count_ = 0;
   int64_t build_count_ = 0;
-  int64_t uncontended_build_count_ = 0;  // Since the last one that waited for a processor.
-  int64_t host_count_ = 1;
   BusyCause::Reason saturation_ = BusyCause::kUnknown;
   MovingAverage readout_window_;  // The unbuilt events that a saturated readout allows.
   RecentMedian request_queue_seconds_;

@@ -50,12 +50,6 @@ Farm::Farm(Config config, const FarmOptions& options)
       context_{simulator_, config_, options_.costs, timeline_, machines_},
       network_(simulator_, config_, options_.costs, machines_),
       log_(simulator_, options_.costs.commit_time) {
-  std::map<const Machine*, std::string> addresses;
-  for (auto& [id, node] : config_.nodes) {
-    node.endpoint.host = format_node_id(id);
-    if (const Machine* machine = machines_.find_machine(id))
-      node.endpoint.host = addresses.try_emplace(machine, node.endpoint.host).first->second;
-  }
   network_.on_send = std::bind_front(&Farm::observe_message, this);
   if (options_.costs.trigger_hardware) {
     hardware_ =

@@ -113,20 +113,6 @@ TEST_F(FarmModelTest, limit_the_builds_of_the_farm_by_its_rate) {
   EXPECT_FALSE(model.has_build_credit(100, 5500, 400));
 }
 
-TEST_F(FarmModelTest, limit_the_builds_of_each_host_while_filters_wait_for_processors) {
-  add_selections({1ms});
-  build_blocks(0, 10ms, 0ms);
-  EXPECT_TRUE(model.has_build_credit(100, 200, 400));
-  model.add_build({100ms, 100ms, 2 * kEventBytes, true}, 2, pool.get_costs(0), {}, {});
-  EXPECT_TRUE(model.has_build_credit(10, 200, 400));
-  EXPECT_FALSE(model.has_build_credit(30, 200, 400));
-  model.set_host_count(50);
-  EXPECT_TRUE(model.has_build_credit(100, 200, 400));
-  model.set_host_count(1);
-  build_blocks(0, 10ms, 0ms);
-  EXPECT_TRUE(model.has_build_credit(100, 200, 400));
-}
-
 TEST_F(FarmModelTest, limit_the_queue_at_a_readout_only_while_it_is_saturated) {
   model.update_readout_window({1s, 1s, kEventBytes}, 8000);
   EXPECT_TRUE(model.has_build_credit(10, 8000, 4));
