@@ -1,0 +1,121 @@
+# Earlier figures on one host
+
+These were the figures of release 92b5397, on 32 vCPUs of an AMD EPYC. The rated rates are of commit 3b4684d,
+and the others of 87b84de unless stated. [docs/performance.md](../docs/performance.md) has the method and
+today's figures. The emulator, failures, clients and `cpu_bound` were not measured again for that page.
+
+## Rated rates
+
+```sh
+bench/compare_settings.py scenarios/production_filters.toml trigger.rate=1370Hz
+bench/compare_settings.py scenarios/production_tail.toml trigger.rate=22.7kHz
+bench/compare_settings.py scenarios/cpu_bound.toml trigger.rate=245Hz
+bench/compare_settings.py scenarios/production_filters.toml trigger.rate=760Hz \
+  --set "fault=[{action='delay_responses',target='readout:17',delay='50ms',at='0s'}]"
+```
+
+All three runs of each passed, without dead time.
+
+| Scenario | Rated | Of the slot ceiling | Median, ms | p99.9, ms | p99.9 of accepted events, ms |
+|---|--:|--:|---|---|---|
+| `production_filters`: 400 readouts, 1 MB events, 15 × 8 slots of 80 ms | **1,370 Hz** | **0.90** | 104, 103, 104 | 215, 214, 215 | 223, 218, 227 |
+| `production_tail`: 8 × 192 slots of 60 ms; 1 event in 2,000 takes seconds | 22.7 kHz | 0.90 | 96, 96, 95 | 200, 194, 197 | 209, 194, 228 |
+| `cpu_bound`: 3 × 8 slots of 80 ms | 245 Hz | 0.81 | 91, 91, 93 | 205, 217, 212 | 191, 189, 208 |
+| `production_filters` with one readout 50 ms late | 760 Hz | 0.50 | 143, 143, 143 | 232, 231, 231 | 233, 233, 235 |
+
+At 1,370 Hz the readouts used 9.3 cores, the filters 3.6, etcd 0.9, the managers 0.4, the trigger 0.4
+and storage 0.1. Blocks had 4 events on average, and the cluster held 6 GB.
+On a slower machine of the same size, one run of 30f7260 at that rate had a p99.9 of 242 ms, and 282 ms for
+accepted events, so 0.90 leaves little margin.
+
+## The whole farm
+
+`production_farm.toml` has 1,500 filters and four readouts. **One host does not hold its 100 kHz:** every
+event is decided, but a quarter of them late. These are single 15 s runs, so neither rate is rated.
+
+```sh
+bench/compare_settings.py scenarios/production_farm.toml --set trigger.duration=15s \
+  trigger.rate=60kHz trigger.rate=100kHz
+```
+
+| Offered | Of the slot ceiling | Dead time | Median, ms | p99.9, ms | p99.9 of accepted events, ms |
+|--:|--:|--:|--:|--:|--:|
+| 60 kHz | 0.39 | 0 | 85 | 167 | 169 |
+| 100 kHz | 0.66 | 0 | 124 | 1,170 | 1,168 |
+
+## Half load and overload
+
+```sh
+bench/measure_failures.py --set trigger.duration=10s --rate 760Hz scenarios/production_filters.toml
+bench/measure_failures.py --set trigger.duration=10s --rate 12.6kHz scenarios/production_tail.toml
+bench/compare_settings.py scenarios/production_filters.toml --set trigger.duration=20s trigger.rate=1900Hz
+```
+
+At half the slot ceiling, the median latency beyond an event's own selection time is 21 ms in
+`production_filters` and 27 ms in `production_tail`. Offered 1,900 Hz, `production_filters` builds
+1,470 events a second, 0.97 of its ceiling, with 12% dead time and a median latency of 2.1 s. Each is one run.
+
+## With the detector emulator
+
+The [emulator](../docs/connect-your-detector.md) sends triggers and fragments over UDP from the same host.
+Links are not throttled in these runs.
+
+```sh
+bench/measure_detector.py production_filters --duration 60 --rate 1305 1305 1305
+bench/measure_detector.py many_sources --duration 10 --rate 3000 4000
+```
+
+| Case | Offered | Median, ms | p99.9, ms | Late events |
+|---|--:|---|---|---|
+| `production_filters`, three runs of 30f7260 with one seed | 1,305 Hz, rated | 113, 107, 104 | 253, 216, 213 | 88, 0 and 0 of 78,000; 1 of 2,361 accepted |
+| `many_sources`: 400 small sources, one run | 3 kHz | 71 | 145 | 0 |
+| The same | 4 kHz | 1,072 | 1,601 | 98% |
+
+No run had dead time, and the outcomes and stored bytes matched the emulator's own log.
+
+## Failures
+
+```sh
+bench/measure_failures.py --scenario scenarios/production_filters.toml --rate 1096Hz farm
+bench/measure_failures.py --scenario scenarios/production_tail.toml --rate 18.2kHz farm
+bench/measure_workers.py failures --only fork
+```
+
+The first two commands each take one run at 0.8 of the rated rate. No fault caused dead time. The table
+counts the events that were later than 250 ms although their own selection took at most 170 ms.
+
+| Fault | `production_filters` | `production_tail` |
+|---|--:|--:|
+| None | 0 | 0 |
+| The busiest filter is killed | 0 | 5 |
+| It is paused for 1 s | 2 | 87 |
+| It cannot reach 32 readouts for 2 s | 4 | 113 |
+| A storage node is killed | 0 | 0 |
+| A storage node's syncs take 800 ms, for 2 s | 0 | 0 |
+
+In the third, a selection that takes 60 s to start crashes about once a second. Its 63 crashes in one run of
+30,121 events caused no dead time, and made no other event late.
+
+## Transfer and subscription
+
+```sh
+bench/measure_clients.py scenarios/production_filters.toml --set trigger.rate=1900Hz --set trigger.duration=20s
+```
+
+`talvik transfer --follow` and one subscriber at 10 events a second cost no measurable throughput. In three
+saturated pairs of f297126, the cluster built 1.503, 1.504 and 1.497 GB/s alone, and 1.507, 1.504 and
+1.498 GB/s with them. Links are not throttled, and the slots limit the rate, not the host's cores.
+
+## A selection that takes no time
+
+`reference.toml` has 400 readouts and 1 MB events, and is limited by moving bytes. These are three 8 s runs
+of f297126 at each rate, so neither is rated.
+
+```sh
+bench/compare_settings.py scenarios/reference.toml --set trigger.duration=8s trigger.rate=12kHz trigger.rate=30kHz
+```
+
+| Offered | Built, GB/s | Dead time | p99.9, ms |
+|--:|---|---|---|
+| 12 kHz | 11.9, 11.8, 11.8 | 0 | 179, 159, 182 |
+| 30 kHz | 13.4, 13.1, 13.9 | 37%, 38%, 34% | 3,475, 3,383, 3,660 |
