@@ -16,7 +16,8 @@ using testing::IsEmpty;
 using testing::SizeIs;
 
 struct ReadoutFixture {
-  explicit ReadoutFixture(const SourceProperties& properties) : source(properties) {}
+  explicit ReadoutFixture(const SourceProperties& properties, size_t fragment_capacity = 128)
+      : memory(fragment_capacity * kMaxFragment), source(properties) {}
 
   static Config create_config() {
     Config config;
@@ -64,7 +65,7 @@ struct ReadoutFixture {
   Time wake_time = now;
   Config config = create_config();
   RecordingTransport transport;
-  Bytes memory = Bytes(128 * kMaxFragment);
+  Bytes memory;
   QueueSource source;
   Readout readout{ReadoutSettings(config, 0), transport, source, memory};
 };
@@ -156,6 +157,16 @@ TEST(ReadoutTest, pass_announced_triggers_to_the_source_only_when_they_fire) {
   EXPECT_THAT(fixture.source.triggered_events, ElementsAre(0, 1, 2, 3, 6, 7));
   fixture.send_state(RunState::kRunning);
   EXPECT_EQ(fixture.transport.take_messages<ReadoutStatus>().back().gap_end, 6);
+}
+
+TEST(ReadoutTest, limit_only_unrequested_triggers_in_one_call) {
+  ReadoutFixture fixture({}, 8192);
+  fixture.send_query();
+  fixture.announce_triggers(0, 4000);
+  fixture.now += 5s;
+  fixture.request_fragments({1992, 8});
+  EXPECT_GE(fixture.source.triggered_events.size(), 2000);
+  EXPECT_LT(fixture.source.triggered_events.size(), 3000);
 }
 
 TEST(ReadoutTest, answer_request_for_another_stamp_although_the_buffer_is_full) {
