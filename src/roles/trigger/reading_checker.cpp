@@ -21,6 +21,8 @@ constexpr Duration kClockTolerance = 200ms;
 constexpr Duration kMaxUnconfirmedClockGain = 400us;
 // A restarted trigger has only the other nodes' run clock, which lags if they were paused.
 constexpr Duration kFirstReadingClockTolerance = 10s;
+// A wrong value that adds less dead time than lies between a few readings is accepted.
+constexpr Duration kMaxDeadTimeSurplus = 5ms;
 constexpr Duration kMaxClockStep = 2h;
 constexpr Duration kOverrunHoldTime = 1s;
 // Of events that lie beyond the limit and the readouts' buffers, and have no record.
@@ -140,6 +142,10 @@ talvik_trigger_counters ReadingChecker::correct_counters(const talvik_trigger_co
   counters.clock_ns = std::max(add_wrapping(raw.clock_ns, offsets_.time_ns), counters.time_ns);
   counters.vetoed_count += offsets_.vetoed_count;
   counters.dead_time_ns = add_wrapping(raw.dead_time_ns, offsets_.dead_time_ns);
+  // The next true dead time absorbs such a surplus.
+  if (counters.dead_time_ns >= accepted_.dead_time_ns - kMaxDeadTimeSurplus.count()) {
+    counters.dead_time_ns = std::max(counters.dead_time_ns, accepted_.dead_time_ns);
+  }
   if (!count_fault_.empty()) {
     counters.next_event = records_.find_recorded_end(accepted_.next_event, counters.time_ns);
   }

@@ -167,6 +167,15 @@ TEST_F(ReadingCheckerTest, follow_clock_of_stopped_hardware_after_joining_with_l
   EXPECT_GT(Duration(accepted.clock_ns), 3s - 25ms);  // A confirmation takes 20 ms.
 }
 
+TEST_F(ReadingCheckerTest, keep_live_time_after_accepting_flipped_low_bit_of_dead_time) {
+  const int64_t dead_time_ns = accepted.dead_time_ns;
+  hardware.counters.dead_time_ns += 32;
+  run_for(3ms);
+  hardware.counters.dead_time_ns -= 32;
+  run_for(1s);
+  EXPECT_EQ(accepted.dead_time_ns, dead_time_ns + 32);
+}
+
 TEST_F(ReadingCheckerTest, count_forward_step_of_clock_as_dead_time) {
   for (const Duration step : {Duration(300ms), Duration(60s)}) {
     const double live_time_s = get_live_time_s();
