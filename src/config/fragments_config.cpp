@@ -81,12 +81,9 @@ std::string parse_group_name(std::string_view text, const std::vector<FragmentGr
   return std::string(text);
 }
 
-const FragmentGroup* find_group(const FragmentsConfig& fragments, SourceId source) {
-  for (size_t index = fragments.groups.size(); index-- > 0;) {
-    const FragmentGroup& group = fragments.groups[index];
-    if (std::ranges::binary_search(group.sources, source)) return &group;
-  }
-  return nullptr;
+void read_failure_policy(TableReader& table, FailurePolicy& policy) {
+  table.read_boolean("required", policy.required);
+  table.read_integer("max_masked", policy.max_masked, 1, kMaxReadouts);
 }
 
 void read_group(TableReader& table, Config& config) {
@@ -99,6 +96,8 @@ void read_group(TableReader& table, Config& config) {
   if (table.contains("parameters")) table.read_json("parameters", group.parameters);
   read_sources(table, config.cluster, group.sources);
   read_sizes(table, group.sizes);
+  group.failure_policy = config.fragments.failure_policy;
+  read_failure_policy(table, group.failure_policy);
   config.fragments.groups.push_back(std::move(group));
 }
 
@@ -122,6 +121,14 @@ void read_override(TableReader& table, Config& config) {
 }
 
 }  // namespace
+
+const FragmentGroup* find_group(const FragmentsConfig& fragments, SourceId source) {
+  for (size_t index = fragments.groups.size(); index-- > 0;) {
+    const FragmentGroup& group = fragments.groups[index];
+    if (std::ranges::binary_search(group.sources, source)) return &group;
+  }
+  return nullptr;
+}
 
 SourcePluginConfig get_source_plugin(const FragmentsConfig& fragments, SourceId source) {
   const FragmentGroup* group = find_group(fragments, source);
@@ -185,6 +192,7 @@ void read_fragments(TableReader& table, Config& config) {
   table.read_path("plugin", fragments.plugin);
   table.read_json("parameters", fragments.parameters);
   read_sizes(table, fragments.sizes);
+  read_failure_policy(table, fragments.failure_policy);
   table.read_number("event_sigma", config.scenario.fragments.event_sigma, 0, kMaxSigma);
   table.read_tables("group", [&](TableReader& entry) { read_group(entry, config); });
   table.read_tables(

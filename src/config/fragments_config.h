@@ -17,6 +17,14 @@ struct FragmentSizes {
   std::optional<uint64_t> max_size;  ///< The size cap. See NodeConfig::max_payload_size.
 };
 
+/// What happens when a source fails during a run.
+struct FailurePolicy {
+  /// Physics needs the source, so its failure holds the trigger. Otherwise it is masked.
+  bool required = true;
+  /// With this many sources of the group masked, a further failure holds the trigger.
+  uint16_t max_masked = 1;
+};
+
 /// [[fragments.group]]. Absent keys have the values of [fragments].
 struct FragmentGroup {
   IndexList sources;
@@ -24,12 +32,14 @@ struct FragmentGroup {
   std::string name;               ///< Empty, or unique. `mask` accepts it.
   std::filesystem::path plugin;   ///< Empty means the synthetic source.
   std::string parameters = "{}";  ///< A JSON object.
+  FailurePolicy failure_policy;
 };
 
 struct FragmentsConfig {
   std::filesystem::path plugin;   ///< Empty means the synthetic source.
   std::string parameters = "{}";  ///< [fragments.parameters] as a JSON object.
   FragmentSizes sizes;            ///< Its keys are directly in [fragments].
+  FailurePolicy failure_policy;   ///< Likewise. The sources outside all groups count as one group.
   std::vector<FragmentGroup> groups;
 };
 
@@ -40,6 +50,8 @@ struct SourcePluginConfig {
   std::string group_name;
 };
 
+/// Returns the last group that contains `source`, or nullptr.
+const FragmentGroup* find_group(const FragmentsConfig& fragments, SourceId source);
 /// Returns the plug-in of the last group that contains `source`, or else that of `fragments`.
 SourcePluginConfig get_source_plugin(const FragmentsConfig& fragments, SourceId source);
 /// Returns the sources that `text` selects: "readout:5", "readout:0-7,12", or the name of a group.
