@@ -20,9 +20,21 @@ synthetic fragments and excuses injected losses from that text, also for runs of
 parser must keep reading scenario keys in any case. A many-host test also starts `talvik node` on a file
 with a synthetic workload.
 
-One parser therefore reads both kinds of file, and puts the stand-in's keys into `Config::scenario`. The
-structure test limits who may read that member, and keeps `Config` out of the roles. `talvik up` refuses
-faults in a file with hosts, so that a forgotten table cannot drop a real detector's fragments.
+At first one parser therefore read both kinds of file. Its readers of `[trigger]`, `[fragments]`,
+`[selection]` and `[[node]]` mixed both kinds of key, and the sizing of real buffers read the generator's
+steps and the built-in selection's accept fraction. Now there are two parsers over one document:
+
+- The cluster parser (`config/sections.h`) knows no scenario key, and sizes memory from `Config::load`.
+- The scenario parser (`config/scenario/`) reserves its keys by path, reads them in passes of its own,
+  and adds the workload's effect to `Config::load`. `talvik check` lists the ones that a file sets.
+
+Checking for unknown keys once, after both parsers, would need no list of paths. It was rejected because a
+misspelled `cluster.readouts` would then be reported as a source index out of range.
+
+Refusing the workload's keys in a file with `[[host]]` tables was rejected too: that is how a new farm is
+commissioned before it has a detector, and the earlier manual shows it. `talvik up` refuses only faults and
+emulated links there, so that a forgotten table cannot drop a real detector's fragments. The structure
+test limits who may read `Config::scenario`, and keeps `Config` out of the roles.
 
 Moving the testbed out of the launcher first broke `speed` under `talvik up`, which had been thought to
 apply only to `talvik run`. The command now hands the testbed's environment to the supervisor.

@@ -80,4 +80,12 @@ void read_security(TableReader& table, Config& config) {
   table.read_path("tls_directory", security.tls_directory);
 }
 
+void read_restart(TableReader& table, Config& config) {
+  RestartConfig& restart = config.restart;
+  table.read_enum("policy", restart.policy, {"never", "on_failure"});
+  table.read_integer("budget", restart.budget);
+  table.read_duration("window", restart.window, 1ms);
+  table.read_duration("delay", restart.delay);
+}
+
 }  // namespace talvik

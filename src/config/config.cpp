@@ -47,7 +47,7 @@ double get_mean_byte_rate(const Config& config) {
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     event_size += get_mean_payload_size(config, source) + sizeof(FragmentHeader);
   }
-  return get_sustained_rate(config.scenario.generator) * event_size;
+  return config.load.rate * event_size;
 }
 
 uint64_t get_max_event_size(const Config& config) {

@@ -9,12 +9,21 @@
 #include "config/fragments_config.h"
 #include "config/network_config.h"
 #include "config/role_config.h"
-#include "config/scenario.h"
+#include "config/scenario/scenario.h"
 #include "config/selection_config.h"
 #include "config/storage_config.h"
 #include "config/trigger_config.h"
 
 namespace talvik {
+
+/// What buffers are sized for, beside [fragments]. A scenario's workload changes it.
+struct ExpectedLoad {
+  double rate = 1000;  ///< The sustained trigger rate in Hz.
+  double kept_fraction = 0.01;
+  double event_sigma = 0;  ///< Of a lognormal size factor that all sources share.
+  double mean_size_factor = 1;
+  std::vector<double> max_size_factors;  ///< By source; 1 if absent.
+};
 
 /// Every member but `scenario` is what an operator decides, or follows from that.
 struct Config {
@@ -31,6 +40,7 @@ struct Config {
   TcpConfig tcp;
   PullConfig pull;
   RestartConfig restart;
+  ExpectedLoad load;
   Scenario scenario;
   std::vector<HostConfig> hosts;       ///< Empty means that all nodes are on 127.0.0.1.
   std::map<NodeId, NodeConfig> nodes;  ///< Every process of the cluster.

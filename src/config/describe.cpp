@@ -22,7 +22,7 @@ std::string describe_config(const Config& config) {
   const auto add_line = [&](std::string_view label, const std::string& value) {
     text += fmt::format("{:<16} {}\n", label, value);
   };
-  const double rate = get_sustained_rate(config.scenario.generator);
+  const double rate = config.load.rate;
   const std::string aggregator_text =
       cluster.aggregators > 0 ? fmt::format(", {} aggregator", cluster.aggregators) : "";
   add_line("nodes", fmt::format("{}: 1 trigger, {} readout, {} manager, {} filter, {} storage, {} "
@@ -30,9 +30,6 @@ std::string describe_config(const Config& config) {
                                 config.nodes.size(), cluster.readouts, cluster.managers,
                                 cluster.filters, cluster.storage_nodes, cluster.etcd_members,
                                 aggregator_text, count_ports(config)));
-  add_line("runs",
-           fmt::format("{} x {}, seed {}", config.scenario.run_count,
-                       format_duration(config.scenario.run_duration), config.scenario.seed));
   add_line("offered load",
            fmt::format("{}, {:.3g} GB/s", format_rate(rate), rate * event_size / 1e9));
   add_line("event size", fmt::format("mean {}, maximum {}", format_size(std::llround(event_size)),
@@ -53,6 +50,12 @@ std::string describe_config(const Config& config) {
   }
   if (config.selection.plugin.empty()) stand_ins.emplace_back("the built-in selection");
   add_line("stand-ins", stand_ins.empty() ? "none" : fmt::to_string(fmt::join(stand_ins, ", ")));
+  const std::set<std::string>& keys = config.scenario.keys;
+  add_line("scenario keys", keys.empty() ? "none" : fmt::to_string(fmt::join(keys, ", ")));
+  if (keys.empty()) return text;
+  add_line("runs",
+           fmt::format("{} x {}, seed {}", config.scenario.run_count,
+                       format_duration(config.scenario.run_duration), config.scenario.seed));
   add_line("faults", fmt::format("{} in run 1", expand_faults(config, 1).size()));
   return text;
 }

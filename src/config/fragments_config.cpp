@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint64_t kMaxPayloadSize = 64 << 20;
 constexpr size_t kMaxGroupNameSize = 32;
-constexpr double kMaxSigma = 3;
-constexpr double kMaxMultiplier = 1000;
 /// The normal quantile that one draw in 10^6 exceeds.
 constexpr double kTailQuantile = 4.75;
 /// Each trigger credit reserves a fragment of maximum size, so a default cap far above the mean
@@ -29,21 +27,6 @@ double get_tail_factor(const FragmentSizes& sizes, double event_sigma) {
   return std::min(factor, kMaxTailFactor);
 }
 
-/// The largest product of the multipliers above 1 that apply to `source` at the same time.
-double get_max_override_multiplier(const SyntheticFragmentsConfig& fragments, SourceId source) {
-  double max_product = 1;
-  for (const FragmentOverride& latest : fragments.overrides) {
-    double product = 1;
-    for (const FragmentOverride& entry : fragments.overrides) {
-      if (latest.at < entry.at || (entry.length && latest.at >= entry.at + *entry.length)) continue;
-      if (!entry.sources.empty() && !std::ranges::binary_search(entry.sources, source)) continue;
-      product *= std::max(entry.size_multiplier, 1.0);
-    }
-    max_product = std::max(max_product, product);
-  }
-  return max_product;
-}
-
 void read_sizes(TableReader& table, FragmentSizes& sizes) {
   table.read_size("mean_size", sizes.mean_size, 0, kMaxPayloadSize);
   read_distribution(table, "distribution", sizes.distribution);
@@ -54,14 +37,6 @@ void read_sizes(TableReader& table, FragmentSizes& sizes) {
     table.fail("max_size",
                fmt::format("{}B is below mean_size = {}B", *sizes.max_size, sizes.mean_size));
   }
-}
-
-void read_sources(TableReader& table, const ClusterConfig& cluster, IndexList& sources) {
-  table.read_value("sources", sources, [&](std::string_view text) {
-    IndexList indices = parse_index_list(text);
-    if (indices.back() < cluster.readouts) return indices;
-    throw InputError(fmt::format("must be below cluster.readouts = {}", cluster.readouts));
-  });
 }
 
 std::string parse_group_name(std::string_view text, const std::vector<FragmentGroup>& groups) {
@@ -99,25 +74,6 @@ void read_group(TableReader& table, Config& config) {
   group.failure_policy = config.fragments.failure_policy;
   read_failure_policy(table, group.failure_policy);
   config.fragments.groups.push_back(std::move(group));
-}
-
-void read_class(TableReader& table, std::vector<EventClass>& classes) {
-  EventClass& entry = classes.emplace_back();
-  table.require_keys({"fraction"});
-  table.read_text("name", entry.name);
-  table.read_fraction("fraction", entry.fraction);
-  table.read_number("size_multiplier", entry.size_multiplier, 0, kMaxMultiplier);
-  table.read_fraction("accept_fraction", entry.accept_fraction);
-  check_fraction_sum(table, classes);
-}
-
-void read_override(TableReader& table, Config& config) {
-  FragmentOverride& entry = config.scenario.fragments.overrides.emplace_back();
-  table.require_keys({"size_multiplier"});
-  table.read_duration("at", entry.at);
-  table.read_duration("for", entry.length, 1ns);
-  read_sources(table, config.cluster, entry.sources);
-  table.read_number("size_multiplier", entry.size_multiplier, 0, kMaxMultiplier);
 }
 
 }  // namespace
@@ -159,28 +115,27 @@ const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId
 }
 
 double get_mean_payload_size(const Config& config, SourceId source) {
-  const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
-  double multiplier = 1;
-  for (const EventClass& entry : fragments.classes) {
-    multiplier += entry.fraction * (entry.size_multiplier - 1);
-  }
   const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
-  return static_cast<double>(sizes.mean_size) * std::max(multiplier, 0.0) *
+  return static_cast<double>(sizes.mean_size) * config.load.mean_size_factor *
          (1 - sizes.empty_fraction);
 }
 
 uint32_t get_max_payload_size(const Config& config, SourceId source) {
-  const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
   const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
   if (sizes.max_size) return *sizes.max_size;
-  double class_multiplier = 1;
-  for (const EventClass& entry : fragments.classes) {
-    class_multiplier = std::max(class_multiplier, entry.size_multiplier);
-  }
-  const double size = static_cast<double>(sizes.mean_size) * class_multiplier *
-                      get_tail_factor(sizes, fragments.event_sigma) *
-                      get_max_override_multiplier(fragments, source);
+  const ExpectedLoad& load = config.load;
+  const double size = static_cast<double>(sizes.mean_size) *
+                      (source < load.max_size_factors.size() ? load.max_size_factors[source] : 1) *
+                      get_tail_factor(sizes, load.event_sigma);
   return round_up(static_cast<size_t>(std::min<double>(std::ceil(size), kMaxPayloadSize)), 8);
+}
+
+void read_sources(TableReader& table, const ClusterConfig& cluster, IndexList& sources) {
+  table.read_value("sources", sources, [&](std::string_view text) {
+    IndexList indices = parse_index_list(text);
+    if (indices.back() < cluster.readouts) return indices;
+    throw InputError(fmt::format("must be below cluster.readouts = {}", cluster.readouts));
+  });
 }
 
 void read_distribution(TableReader& table, std::string_view key, Distribution& target) {
@@ -193,11 +148,7 @@ void read_fragments(TableReader& table, Config& config) {
   table.read_json("parameters", fragments.parameters);
   read_sizes(table, fragments.sizes);
   read_failure_policy(table, fragments.failure_policy);
-  table.read_number("event_sigma", config.scenario.fragments.event_sigma, 0, kMaxSigma);
   table.read_tables("group", [&](TableReader& entry) { read_group(entry, config); });
-  table.read_tables(
-      "class", [&](TableReader& entry) { read_class(entry, config.scenario.fragments.classes); });
-  table.read_tables("override", [&](TableReader& entry) { read_override(entry, config); });
 }
 
 }  // namespace talvik

@@ -5,7 +5,7 @@
 #include <cstring>
 #include <fstream>
 
-#include "config/sections.h"
+#include "config/scenario/reader.h"
 
 namespace talvik {
 namespace {
@@ -16,27 +16,11 @@ constexpr size_t kMinSecretSize = 16;
 constexpr uint64_t kMaxEventSize = 1'000'000'000;
 
 void read_root(TableReader& root, Config& config) {
-  const auto bind_config = [&](void (*reader)(TableReader&, Config&)) {
-    return [&config, reader](TableReader& table) { reader(table, config); };
-  };
-  root.read_integer("seed", config.scenario.seed);
-  root.read_table("cluster", bind_config(read_cluster));
-  root.read_table("security", bind_config(read_security));
-  root.read_table("fragments", bind_config(read_fragments));
-  config.scenario.network.enabled = root.contains("network");
-  root.read_table("network", bind_config(read_network));
-  read_nodes(root, config);
-  root.read_table("trigger", bind_config(read_trigger));
-  root.read_table("selection", bind_config(read_selection));
-  root.read_table("readout", bind_config(read_readout));
-  root.read_table("manager", bind_config(read_manager));
-  root.read_table("filter", bind_config(read_filter));
-  root.read_table("tcp", bind_config(read_tcp));
-  root.read_table("pull", bind_config(read_pull));
-  root.read_table("storage", bind_config(read_storage));
-  root.read_table("etcd", bind_config(read_etcd));
-  root.read_table("restart", bind_config(read_restart));
-  root.read_tables("fault", bind_config(read_fault));
+  root.reserve_keys(kScenarioKeys);
+  read_experiment(root, config);
+  read_workload(root, config);
+  const NodeTargets node_targets = read_deployment(root, config);
+  read_testbed(root, node_targets, config);
 }
 
 /// Returns an empty string if `path` is empty.
@@ -59,6 +43,7 @@ Config read_config(std::string_view text, const std::string& name,
       text, name, overrides, unknown_keys, [&](TableReader& root) { read_root(root, config); });
   config.text = std::move(document.text);
   config.resolved_keys = std::move(document.resolved_keys);
+  config.scenario.keys = std::move(document.reserved_keys);
   return config;
 }
 

@@ -1,19 +1,19 @@
 #include "config/menu_file.h"
 
-#include "config/sections.h"
+#include "config/scenario/reader.h"
 
 namespace talvik {
 
 Config parse_menu_file(const Config& cluster, std::string_view text, const std::string& name) {
   Config config = cluster;
   config.selection = {};
-  config.scenario.selection = {};
   const auto read_menu = [&](TableReader& table) {
     for (const char* key : {"slots", "timeout", "create_timeout", "worker_start", "worker_threads",
                             "spare_workers", "unchecked_libraries"}) {
       if (table.contains(key)) table.fail(key, "belongs in the cluster file, not in a menu");
     }
     read_selection(table, config);
+    read_builtin_selection(table, config);
   };
   const auto read_root = [&](TableReader& root) {
     root.require_keys({"selection"});

@@ -1,4 +1,4 @@
-// Resolves each node's rack, link, address, ports and directory.
+// Resolves each node's rack, address, ports and directory.
 #include <arpa/inet.h>
 #include <fmt/core.h>
 
@@ -10,22 +10,6 @@
 namespace talvik {
 namespace {
 
-/// A [[node]] table: settings of the nodes in `target`.
-struct NodeOverride {
-  NodeSelector target;
-  std::optional<double> speed;
-  std::optional<uint16_t> rack;
-  std::optional<double> link_rate;  ///< Bits per second.
-  std::optional<uint64_t> buffer_size;
-};
-
-double get_link_rate(const NetworkConfig& network, Role role) {
-  if (role == Role::kReadout) return network.readout_link_rate;
-  if (role == Role::kFilter) return network.filter_link_rate;
-  if (role == Role::kStorage) return network.storage_link_rate;
-  return network.link_rate;
-}
-
 void create_nodes(Config& config) {
   const uint16_t rack_count = config.cluster.racks;
   for (size_t role_index = 0; role_index < kRoleCount; ++role_index) {
@@ -35,7 +19,6 @@ void create_nodes(Config& config) {
     for (uint16_t index = 0; index < count; ++index) {
       NodeConfig& settings = config.nodes[{role, index}];
       settings.rack = fills_racks ? index * rack_count / count : index % rack_count;
-      config.scenario.nodes[{role, index}].link_rate = get_link_rate(config.scenario.network, role);
       if (role != Role::kReadout) continue;
       settings.max_payload_size = get_max_payload_size(config, index);
     }
@@ -77,30 +60,27 @@ void assign_failure_domains(const TableReader& root, const DomainNames& names, C
                         *active_domains.begin()));
 }
 
-/// Returns the target of the table.
-NodeSelector read_node_override(TableReader& table, Config& config) {
-  NodeOverride entry;
+/// Returns the nodes that the table's `target` selected before the table changed their racks.
+std::vector<NodeId> read_node_table(TableReader& table, Config& config, DomainNames& domains) {
+  NodeSelector target;
+  std::optional<uint16_t> rack;
+  std::optional<uint64_t> buffer_size;
   table.require_keys({"target"});
-  table.read_value("target", entry.target,
+  table.read_value("target", target,
                    [&](auto text) { return parse_static_selector(text, config.cluster); });
-  table.read_number("speed", entry.speed, 0.001, 1000);
-  table.read_integer("rack", entry.rack, 0, config.cluster.racks - 1);
-  table.read_bit_rate("link_rate", entry.link_rate);
-  table.read_size("buffer_size", entry.buffer_size, 1);
-  if (entry.link_rate && !config.scenario.network.enabled)
-    table.fail("link_rate", "requires [network]");
-  for (const NodeId node : select_nodes(config, entry.target)) {
+  table.read_integer("rack", rack, 0, config.cluster.racks - 1);
+  table.read_size("buffer_size", buffer_size, 1);
+  std::vector<NodeId> nodes = select_nodes(config, target);
+  for (const NodeId node : nodes) {
     NodeConfig& settings = config.nodes.at(node);
-    EmulatedNode& emulated = config.scenario.nodes.at(node);
-    emulated.speed = entry.speed.value_or(emulated.speed);
-    settings.rack = entry.rack.value_or(settings.rack);
-    emulated.link_rate = entry.link_rate.value_or(emulated.link_rate);
-    if (!entry.buffer_size) continue;
+    settings.rack = rack.value_or(settings.rack);
+    if (!buffer_size) continue;
     if (node.role != Role::kReadout) table.fail("buffer_size", "applies only to readouts");
-    check_buffer_size(table, *entry.buffer_size, settings);
-    settings.buffer_size = *entry.buffer_size;
+    check_buffer_size(table, *buffer_size, settings);
+    settings.buffer_size = *buffer_size;
   }
-  return entry.target;
+  read_failure_domain(table, config, {&target, 1}, domains);
+  return nodes;
 }
 
 void check_credentials(const TableReader& table, const std::string& address,
@@ -186,13 +166,13 @@ int get_port_count(Role role) {
   return role == Role::kEtcd ? 3 : 2;
 }
 
-void read_nodes(TableReader& root, Config& config) {
+NodeTargets read_nodes(TableReader& root, Config& config) {
   create_nodes(config);
   DomainNames node_domains;
   DomainNames host_domains;
+  NodeTargets targets;
   root.read_tables("node", [&](TableReader& table) {
-    const NodeSelector target = read_node_override(table, config);
-    read_failure_domain(table, config, {&target, 1}, node_domains);
+    targets.push_back(read_node_table(table, config, node_domains));
   });
   HostAssigner assigner(config);
   root.read_tables("host", [&](TableReader& table) {
@@ -214,6 +194,7 @@ void read_nodes(TableReader& root, Config& config) {
   }
   node_domains.merge(host_domains);
   assign_failure_domains(root, node_domains, config);
+  return targets;
 }
 
 }  // namespace talvik

@@ -30,8 +30,7 @@ constexpr uint64_t kMinFilterOverheadPerSource = 256;
 
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config, uint64_t min_size) {
-  const double event_count =
-      to_seconds(config.readout.buffer_time) * get_sustained_rate(config.scenario.generator);
+  const double event_count = to_seconds(config.readout.buffer_time) * config.load.rate;
   std::vector<std::pair<NodeConfig*, double>> demands;
   double total_size = 0;
   for (auto& [node, settings] : config.nodes) {

@@ -23,8 +23,8 @@ void read_storage(TableReader& table, Config& config) {
   StorageConfig& storage = config.storage;
   table.read_duration("timeout", storage.timeout, 10ms);
   table.read_size("memory", storage.memory, 4096);
-  const double write_rate = kCopyCount * config.scenario.selection.accept_fraction *
-                            get_mean_byte_rate(config) / config.cluster.storage_nodes;
+  const double write_rate = kCopyCount * config.load.kept_fraction * get_mean_byte_rate(config) /
+                            config.cluster.storage_nodes;
   storage.resident_memory =
       std::min(static_cast<uint64_t>(write_rate * to_seconds(kResidentTime)), storage.memory / 2);
   table.read_size("reserved_space", storage.reserved_space, 0, kMaxSize);

@@ -28,9 +28,10 @@ struct TableReader::State {
   toml::table& table;
   const std::string& file_name;
   UnknownKeys unknown_keys;
-  std::map<std::string, std::string>& resolved_keys;
+  Document& result;
   std::string prefix;          ///< Such as "trigger.step.".
   std::string indexed_prefix;  ///< Such as "trigger.step.0.".
+  std::span<const std::string_view> reserved_paths;
   std::vector<std::string_view> known_keys;
 
   toml::node* take_node(std::string_view key) {
@@ -41,9 +42,22 @@ struct TableReader::State {
     return {child,
             file_name,
             unknown_keys,
-            resolved_keys,
+            result,
             fmt::format("{}{}.", prefix, key),
-            fmt::format("{}{}.", indexed_prefix, key)};
+            fmt::format("{}{}.", indexed_prefix, key),
+            reserved_paths};
+  }
+  State create_element(toml::array& array, std::string_view key, size_t index) const {
+    State child = create_child(*array.get_as<toml::table>(index), key);
+    child.indexed_prefix += fmt::format("{}.", index);
+    return child;
+  }
+  void take_reserved_keys() {
+    for (const std::string_view path : reserved_paths) {
+      const size_t key_offset = path.rfind('.') + 1;
+      if (path.substr(0, key_offset) != prefix) continue;
+      if (take_node(path.substr(key_offset)) != nullptr) result.reserved_keys.emplace(path);
+    }
   }
 };
 
@@ -65,7 +79,7 @@ TableReader::Document TableReader::read_document(std::string_view text, const st
   }
   for (const std::string& assignment : overrides) apply_override(document, assignment);
   Document result;
-  visit_table({document, name, unknown_keys, result.resolved_keys}, visitor);
+  visit_table({document, name, unknown_keys, result}, visitor);
   std::ostringstream stream;
   stream << toml::toml_formatter(document, toml::format_flags::allow_unicode_strings) << '\n';
   result.text = stream.str();
@@ -75,6 +89,7 @@ TableReader::Document TableReader::read_document(std::string_view text, const st
 void TableReader::visit_table(State state, const Visitor& visitor) {
   TableReader reader(state);
   visitor(reader);
+  state.take_reserved_keys();
   for (auto entry = state.table.begin(); entry != state.table.end();) {
     if (std::ranges::count(state.known_keys, entry->first.str()) > 0) {
       ++entry;
@@ -110,10 +125,21 @@ void TableReader::read_tables(std::string_view key, const Visitor& visitor) {
     fail(key, fmt::format("expected [[{}{}]] tables", state_.prefix, key));
   }
   for (size_t index = 0; index < array->size(); ++index) {
-    State child = state_.create_child(*array->get_as<toml::table>(index), key);
-    child.indexed_prefix += fmt::format("{}.", index);
-    visit_table(std::move(child), visitor);
+    visit_table(state_.create_element(*array, key, index), visitor);
   }
+}
+
+void TableReader::inspect_tables(std::string_view key, const Visitor& visitor) const {
+  toml::array* array = state_.table.get_as<toml::array>(key);
+  for (size_t index = 0; array != nullptr && index < array->size(); ++index) {
+    State state = state_.create_element(*array, key, index);
+    TableReader reader(state);
+    visitor(reader);
+  }
+}
+
+void TableReader::reserve_keys(std::span<const std::string_view> paths) {
+  state_.reserved_paths = paths;
 }
 
 bool TableReader::is_recorded() const { return state_.unknown_keys == UnknownKeys::kRemove; }
@@ -140,7 +166,7 @@ void TableReader::fail(std::string_view key, std::string_view message) const {
 }
 
 void TableReader::record_value(std::string_view key, std::string value) {
-  state_.resolved_keys[state_.indexed_prefix + std::string(key)] = std::move(value);
+  state_.result.resolved_keys[state_.indexed_prefix + std::string(key)] = std::move(value);
 }
 
 void TableReader::visit_scalars(std::string_view key, bool allow_array,

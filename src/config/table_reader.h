@@ -6,6 +6,8 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
+#include <span>
 
 #include "config/units.h"
 
@@ -23,6 +25,7 @@ class TableReader {
   struct Document {
     std::string text;  ///< TOML without comments and with absolute paths.
     std::map<std::string, std::string> resolved_keys;  ///< See Config::resolved_keys.
+    std::set<std::string> reserved_keys;  ///< Those of `reserve_keys` that are present.
   };
 
   /// Parses `text`, applies `overrides` and visits the root table. See parse_config for the
@@ -33,10 +36,15 @@ class TableReader {
 
   /// Visits [key], or an empty table if it is absent.
   void read_table(std::string_view key, const Visitor& visitor);
-  /// Visits [key], which was read before, so that `visitor` can call `fail` on its keys.
-  void inspect_table(std::string_view key, const Visitor& visitor) const;
   /// Visits each [[key]].
   void read_tables(std::string_view key, const Visitor& visitor);
+  /// Leaves the keys at `paths`, such as "node.speed", to a later visitor: they are not unknown in
+  /// this table and those below it. `paths` must outlive the reader.
+  void reserve_keys(std::span<const std::string_view> paths);
+  /// These visit [key] or each [[key]] again, so that `visitor` can read reserved keys, or call
+  /// `fail`.
+  void inspect_table(std::string_view key, const Visitor& visitor) const;
+  void inspect_tables(std::string_view key, const Visitor& visitor) const;
 
   /// True for the stored text of an earlier run or launch, which newer checks must not refuse.
   bool is_recorded() const;

@@ -81,7 +81,10 @@ def test_layer_does_not_depend_on(dependents, forbidden):
 
 @pytest.mark.parametrize("pattern, allowed_paths", [
     # Only the stand-in, and what audits its runs, reads a scenario's part of the configuration.
-    (r"(\.|->)scenario\b", "(config|cli|testbed|plugin|offline)/.*"),
+    (r"(\.|->)scenario\b",
+     "(config/scenario|cli|testbed|plugin|offline)/.*|config/(load|describe).cpp"),
+    # The parser of cluster files does not call that of scenarios.
+    ("config/scenario/reader.h", "config/(scenario/.*|load.cpp|menu_file.cpp)"),
     # A role takes its own settings, which one file derives from the configuration.
     (r'\bConfig\b|"config/config.h"', r"(?!roles/).*|.*_settings\.(h|cpp)"),
 ])

@@ -3,7 +3,7 @@
 
 #include <string>
 
-#include "config/workload.h"
+#include "config/scenario/workload.h"
 #include "talvik/trigger.h"
 
 namespace talvik {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/random.h"
-#include "config/workload.h"
+#include "config/scenario/workload.h"
 
 namespace talvik {
 

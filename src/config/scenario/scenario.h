@@ -3,9 +3,10 @@
 #pragma once
 
 #include <map>
+#include <set>
 
-#include "config/fault_config.h"
-#include "config/workload.h"
+#include "config/scenario/fault_config.h"
+#include "config/scenario/workload.h"
 
 namespace talvik {
 
@@ -47,6 +48,7 @@ struct Scenario {
   NetworkConfig network;
   std::map<NodeId, EmulatedNode> nodes;
   std::vector<FaultConfig> faults;
+  std::set<std::string> keys;  ///< Those of kScenarioKeys that the file sets.
 };
 
 }  // namespace talvik

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "config/sections.h"
+#include "config/scenario/reader.h"
 
 namespace talvik {
 namespace {
@@ -151,14 +151,6 @@ void read_fault(TableReader& table, Config& config) {
                    [&](auto text) { return parse_cluster_selector(text, config.cluster); });
   read_timing(table, fault, config.scenario.run_duration);
   read_action_keys(table, fault, config.cluster);
-}
-
-void read_restart(TableReader& table, Config& config) {
-  RestartConfig& restart = config.restart;
-  table.read_enum("policy", restart.policy, {"never", "on_failure"});
-  table.read_integer("budget", restart.budget);
-  table.read_duration("window", restart.window, 1ms);
-  table.read_duration("delay", restart.delay);
 }
 
 }  // namespace talvik
