@@ -15,13 +15,9 @@ namespace {
 
 constexpr Duration kCheckInterval = 10ms;
 constexpr Duration kStatusInterval = 50ms;
-constexpr size_t kStatusIntervalsPerFilterStatus = 20;
 constexpr Duration kProgressInterval = 1ms;
-// Filters use the released events only to forget their reports, so they need few of the gaps.
-constexpr size_t kMaxFilterReleaseGaps = 16;
 // A gap this long between checks means that the manager itself was paused.
 constexpr Duration kPauseThreshold = 500ms;
-constexpr Duration kIsolationTimeout = 150ms;
 constexpr Duration kReadoutIsolationTimeout = 1s;
 constexpr Duration kMinEpochDuration = 1s;
 
@@ -46,7 +42,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
           {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
           now),
       start_time_(now),
-      adoption_end_(now + settings.hedge_timeout / 2),
+      adoption_end_(now + settings.get_announcement_time() + settings.hedge_timeout / 2),
       check_time_(now),
       commit_time_(now) {}
 
@@ -146,7 +142,8 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
 // because it would otherwise assign their events a second time.
 void ActiveManager::extend_adoption(Time now) {
   const bool is_last = ++reporting_filter_count_ == settings_.members.filter_count;
-  adoption_end_ = now + (is_last ? kProgressInterval : settings_.hedge_timeout / 4);
+  const Time announced_time = std::max(now, start_time_ + settings_.get_announcement_time());
+  adoption_end_ = is_last ? now + kProgressInterval : announced_time + settings_.hedge_timeout / 4;
 }
 
 bool ActiveManager::handle_storage_message(const Frame& frame, Time now) {
@@ -224,7 +221,8 @@ void ActiveManager::update_progress(Time now) {
 
 Time ActiveManager::advance(Time now) {
   if (now >= check_time_ + kCheckInterval) run_periodic_checks(now);
-  Time deadline = check_time_ + kCheckInterval;
+  FilterStatusSender& status_sender = scheduler_.get_status_sender();
+  Time deadline = std::min(check_time_ + kCheckInterval, status_sender.send_due_statuses(now));
   is_adopting_ = is_adopting_ && now - receive_delay_.get_delay() < adoption_end_;
   if (ledger_.is_run_open() && !is_adopting_) {
     const auto get_update_time = [&] {
@@ -278,9 +276,9 @@ void ActiveManager::update_menus(Time now) {
 }
 
 bool ActiveManager::is_isolated(Time now) const {
-  if (now < start_time_ + kMinEpochDuration || now < listening_time_ + kIsolationTimeout)
-    return false;
-  if (now > receive_delay_.get_message_time() + kIsolationTimeout) return true;
+  const Duration timeout = 3 * settings_.get_failover_timeout() / 2;
+  if (now < start_time_ + kMinEpochDuration || now < listening_time_ + timeout) return false;
+  if (now > receive_delay_.get_message_time() + timeout) return true;
   // Readouts are busy processes, which an overloaded host can delay for longer.
   const auto [responsive_count, silent_count] =
       sources_.count_connected_sources(kReadoutIsolationTimeout, now);
@@ -378,25 +376,16 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.is_held_for_resync);
   const bool has_changed = state != broadcast_state_;
   sources_.send_due_statuses(transport_, status, has_changed, now);
+  scheduler_.get_status_sender().set_status(status, has_changed, settings_.members.filter_count);
   if (!has_changed && now < broadcast_time_ + kStatusInterval) return;
   broadcast_state_ = std::move(state);
   broadcast_time_ = now;
-  status_cursor_ = (status_cursor_ + 1) % kStatusIntervalsPerFilterStatus;
 
   send_trigger_status(status, now);
-  status.released.limit_gaps(kMaxFilterReleaseGaps);
-  const Bytes body = encode(status);
-  for (const Role role : {Role::kFilter, Role::kStorage}) {
-    for (NodeId id{role}; id.index < settings_.get_node_count(role); ++id.index) {
-      if (has_changed || is_status_due(id))
-        transport_.send_frame(id, ManagerStatus::kType, body, {});
-    }
+  status.released.limit_gaps(0);
+  for (NodeId id{Role::kStorage}; id.index < settings_.get_node_count(id.role); ++id.index) {
+    transport_.send(id, status);
   }
-}
-
-bool ActiveManager::is_status_due(NodeId node) const {
-  return node.role != Role::kFilter ||
-         node.index % kStatusIntervalsPerFilterStatus == status_cursor_;
 }
 
 }  // namespace talvik

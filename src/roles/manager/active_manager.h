@@ -58,7 +58,6 @@ class ActiveManager {
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
   void send_trigger_status(ManagerStatus status, Time now);
-  bool is_status_due(NodeId node) const;
 
   // In cluster_status.cpp.
   void fill_node_reports(ClusterStatus& status, Time now) const;
@@ -95,7 +94,6 @@ class ActiveManager {
 
   Bytes broadcast_state_;  // The encoded part of the last status that filters depend on.
   Time broadcast_time_;
-  size_t status_cursor_ = 0;
   LatencyWindow latency_;
   LatencyWindow previous_latency_;
   Time latency_time_;

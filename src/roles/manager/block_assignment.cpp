@@ -158,6 +158,7 @@ EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
 }
 
 void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now) {
+  status_sender_.update_filter(filter, now);
   const FarmModel& model = filters_.get_model();
   Assignment assignment{.epoch = epoch_,
                         .run = ledger_.run,

@@ -89,7 +89,7 @@ Time LogReplica::advance_as_standby(bool is_well_connected, Time now) {
 Duration LogReplica::get_failover_timeout(Time now) const {
   const auto recent_count =
       std::ranges::count_if(epoch_times_, [&](Time time) { return now - time < kRecentEpochTime; });
-  return settings_.failover_timeout *
+  return settings_.get_failover_timeout() *
          std::max(get_time_factor(), 1 << std::max<ptrdiff_t>(recent_count - 1, 0));
 }
 

@@ -1,6 +1,7 @@
 #include "roles/manager/manager_settings.h"
 
 #include "config/membership.h"
+#include "roles/manager/filter_status_sender.h"
 
 namespace talvik {
 
@@ -24,6 +25,14 @@ uint16_t ManagerSettings::get_node_count(Role role) const {
       1, source_count, manager_count, members.filter_count, members.storage_domains.size(), 0};
   const auto index = static_cast<size_t>(role);
   return index < counts.size() ? counts[index] : 0;
+}
+
+Duration ManagerSettings::get_announcement_time() const {
+  return members.filter_count * kFilterStatusSpacing;
+}
+
+Duration ManagerSettings::get_failover_timeout() const {
+  return std::max(failover_timeout, 2 * get_announcement_time());
 }
 
 }  // namespace talvik

@@ -14,6 +14,11 @@ struct ManagerSettings : ManagerConfig {
 
   /// Counts retired nodes too, and no etcd member.
   uint16_t get_node_count(Role role) const;
+  /// The time that a new manager takes to send its status to every filter.
+  Duration get_announcement_time() const;
+  /// `failover_timeout`, or the duration of a takeover if that is longer: replacing a manager
+  /// sooner would cost more than waiting for it.
+  Duration get_failover_timeout() const;
 
   uint16_t source_count;
   uint16_t manager_count;

@@ -4,6 +4,7 @@
 
 #include "config/role_config.h"
 #include "roles/manager/attempt_tracker.h"
+#include "roles/manager/filter_status_sender.h"
 #include "roles/manager/hedge_budget.h"
 #include "roles/manager/outcome_queue.h"
 #include "roles/manager/run_clock.h"
@@ -46,6 +47,7 @@ class Scheduler {
   EventNumber get_next_event() const { return next_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
+  FilterStatusSender& get_status_sender() { return status_sender_; }
   MenuSchedule& get_menus() { return menus_; }
   FilterPool& get_filters() { return filters_; }
   const FilterPool& get_filters() const { return filters_; }
@@ -94,6 +96,7 @@ class Scheduler {
   FilterPool filters_;
   EventTable events_;
   AttemptTracker attempts_;
+  FilterStatusSender status_sender_{transport_};
   MenuSchedule menus_;
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;

@@ -69,5 +69,14 @@ TEST_F(LogReplicaTest, wait_four_times_as_long_between_runs) {
   EXPECT_EQ(claims_.size(), 1);
 }
 
+TEST_F(LogReplicaTest, wait_longer_in_a_farm_whose_takeover_is_slow) {
+  settings_.members.filter_count = 1500;
+  is_writer_alive_ = false;
+  run_for(4 * 300ms - 1ms);
+  EXPECT_TRUE(claims_.empty());
+  run_for(200ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
 }  // namespace
 }  // namespace talvik

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "wire/manager_messages.h"
+
+namespace talvik {
+
+/// The least mean time between two statuses that tell filters of a change.
+inline constexpr Duration kFilterStatusSpacing = 100us;
+
+/// Sends the manager's status to the filters: to each once a second, and after a change to all of
+/// them at a limited rate. A burst to a whole farm, with the answers, would delay the manager's
+/// writes to the outcome log beyond `manager.failover_timeout`.
+class FilterStatusSender {
+ public:
+  explicit FilterStatusSender(Transport& transport) : transport_(transport) {}
+
+  /// Replaces the status. `has_changed` means that filters depend on the difference; it must be
+  /// true in the first call. `filter_count` must not decrease.
+  void set_status(ManagerStatus status, bool has_changed, size_t filter_count);
+  /// Sends the status at once if `filter` lacks the latest change. Call it before an assignment.
+  void update_filter(uint16_t filter, Time now);
+  /// Returns the time at which the next filter is to be told of a change. The periodic statuses
+  /// wait for the next call.
+  Time send_due_statuses(Time now);
+  /// True until the latest change has been sent to every filter.
+  bool has_outdated_filters() const { return outdated_count_ > 0; }
+
+ private:
+  void send_status(uint16_t filter, Time now);
+
+  Transport& transport_;
+  ManagerStatus status_;
+  std::vector<bool> is_outdated_;  // By filter.
+  size_t outdated_count_ = 0;
+  size_t change_cursor_ = 0;  // A further change does not reset it, so no filter starves.
+  Time change_send_time_;
+  int64_t periodic_turn_ = 0;
+};
+
+}  // namespace talvik
