@@ -113,6 +113,29 @@ TEST_P(ReadoutRace, StopTimeoutWhileSourceIsHeldBack) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
+TEST_P(ReadoutRace, ResolveAnnouncedTriggersBeforeLateResync) {
+  start_cluster({"trigger.rate=1kHz", "readout.buffer_size=400kB"});
+  // The readout is declared down, so the resync does not wait for it. Then it gets its triggers and
+  // the resync at once. Their events stay undecided meanwhile.
+  cluster->get_process(kReadout1).pause();
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender.role == Role::kFilter;
+  };
+  simulator.run_for(100ms * GetParam());
+  execute_command(*cluster, {Command::kResync});
+  wait_for("the resync is committed", [&] { return get_records<Resync>().size() == 2; });
+  const EventNumber origin = get_records<Resync>().back().counter_origin.value();
+  simulator.run_for(50ms);
+  // With an odd seed, the source also holds the fragments back.
+  cluster->get_workload().are_sources_stalled = GetParam() % 2 == 1;
+  cluster->get_process(kReadout1).resume();
+  simulator.run_for(100ms);
+  cluster->get_workload().are_sources_stalled = false;
+  simulator.run_for(100ms);
+  EXPECT_EQ(cluster->get_run().events.at(origin - 1).holding_sources, 0b111);
+  finish_test();
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, ReadoutRace, testing::Range<uint64_t>(1, 5));
 
 }  // namespace

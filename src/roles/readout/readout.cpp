@@ -65,6 +65,8 @@ bool Readout::handle_message(const Frame& frame, Time now) {
 }
 
 Time Readout::advance(Time now) {
+  if (deferred_query_ && !has_unresolved_triggers())
+    apply_query(*std::exchange(deferred_query_, {}), now);
   const Time transition_time = controller_.advance(now);
   firing_limit_ = triggers_.get_first_event() + kMaxTriggersPerCall;
   fire_triggers(now);
@@ -74,9 +76,10 @@ Time Readout::advance(Time now) {
     is_status_due_ |= status_.resolved_below < status.fired_end &&
                       status.fired_end <= buffer_->get_resolved_below();
   }
-  return std::min({transition_time, triggers_.get_first_event() >= firing_limit_ ? now : kNever,
-                   send_credit_if_due(now), send_status_if_due(now),
-                   controller_.is_started() ? read_time_ : kNever});
+  const bool has_work = triggers_.get_first_event() >= firing_limit_ ||
+                        (deferred_query_ && !has_unresolved_triggers());
+  return std::min({transition_time, has_work ? now : kNever, send_credit_if_due(now),
+                   send_status_if_due(now), controller_.is_started() ? read_time_ : kNever});
 }
 
 bool Readout::is_waiting_for_source() const {
@@ -126,6 +129,7 @@ bool Readout::enter_run(RunNumber run) {
     released_ = {};
     fired_end_ = gap_end_ = 0;
     has_query_ = false;
+    deferred_query_.reset();
     create_buffer(0, 0);
   }
   if (run < run_) ++counters_.other_run_messages;
@@ -171,9 +175,25 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   controller_.request_state(is_paused, status.state == RunState::kStopped, fired_end_);
 }
 
+bool Readout::has_unresolved_triggers() const {
+  return properties_.needs_triggers && is_taking_data() && controller_.is_started() &&
+         buffer_->get_resolved_below() < triggers_.get_end_event();
+}
+
 void Readout::handle_query(const TriggerBatch& query, Time now) {
   has_query_ = is_credit_due_ = true;
   if (has_position() && query.resync_count <= controller_.get_target().resync_count) return;
+  // The manager has not waited for a readout that was down or masked. A reset of its source would
+  // destroy the fragments of the triggers that it has just received.
+  deferred_query_.reset();
+  if (has_unresolved_triggers()) {
+    deferred_query_ = query;
+  } else {
+    apply_query(query, now);
+  }
+}
+
+void Readout::apply_query(const TriggerBatch& query, Time now) {
   const EventNumber first_event = std::max(query.first_event, query.counter_origin);
   const bool is_new = !has_position();
   // A resync does not wait for a source that is down or masked, so events may have fired since.

@@ -44,7 +44,9 @@ class Readout final : public Node, private FragmentStore {
   bool enter_run(RunNumber run);
   void create_buffer(RunNumber run, EventNumber first_event);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
+  bool has_unresolved_triggers() const;
   void handle_query(const TriggerBatch& query, Time now);
+  void apply_query(const TriggerBatch& query, Time now);
   void handle_triggers(const TriggerBatch& batch, std::span<const Duration> times, Time now);
   void fire_triggers(Time now);
   void read_source(Time now);
@@ -78,6 +80,7 @@ class Readout final : public Node, private FragmentStore {
   bool is_polling_ = false;  // Input is too frequent to wake for each fragment.
 
   bool has_query_ = false;  // The trigger has asked for credit on this connection.
+  std::optional<TriggerBatch> deferred_query_;  // Its resync waits for the announced triggers.
   EventNumber granted_limit_ = 0;
   bool is_credit_due_ = false;
   Time credit_time_;
