@@ -23,6 +23,23 @@ trigger restarts meanwhile; then all of it counts. A node that stalls for less t
 still only postpones the run. I first left out the restart, and the history check found 0.31 s of a run
 unaccounted for.
 
+**The wall clock measures one outage that nothing else can.** If the trigger and all managers restarted
+between the commit of a start and the start of the clock, the new manager counted from its own start, and
+the run lost the outage (0.8 s in one history of 96; 2.02 s of 2 in `RunClockRace`). The readouts could relay
+the age of the start as they do the run clock, but a power cut takes them too. Closing the run as interrupted
+is exact, but needs an operator although no trigger has fired. The ledger has the Unix time of the start
+command, so the trigger now uses its wall clock, only if no manager saw the commit and no node has a run
+clock. The error is the skew of two wall clocks, and it changes only dead time, never live time.
+
+**A start whose age is known bounds the run clock.** A generator that died before any node had heard its clock
+closed the run as interrupted. Its clock cannot have started before the commit, so the age of the commit is a
+safe value to resume from: latencies can only be overstated, by the under 1 s of the start.
+
+**The clock of stopped hardware is confirmed before it is published.** A restarted trigger used `time_ns` until five
+readings had confirmed `clock_ns`. After a STOP, `time_ns` is frozen, so for 20 ms the trigger announced a run clock
+that was 10 s old. A new manager kept it, and the next trigger then discarded the true clock as too far ahead. Two
+earlier fixes had only widened that tolerance.
+
 **A gap in the trigger's own polling is its own fault.** After 300 ms without a reading of its device,
 it charges itself with the dead time in the gap and in the next 300 ms, in which heartbeats catch up.
 

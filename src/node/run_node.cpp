@@ -29,6 +29,7 @@
 #include "roles/storage/storage_node.h"
 #include "roles/trigger/trigger.h"
 #include "runtime/posix_disk.h"
+#include "service/control/cluster_monitor.h"
 #include "service/control/server.h"
 #include "service/data/data_server.h"
 #include "service/data/sample_collector.h"
@@ -70,8 +71,9 @@ class NodeProcess {
     const auto disk = create_disk_queue(node_.data_directory, loop_);
     const DataServer server(config_, id_);
     const auto device = load_trigger_device(config_);
-    Trigger trigger(create_trigger_settings(config_), draw_system_random(), transport_, *disk,
-                    *device);
+    const Time unix_epoch = std::chrono::steady_clock::now() - get_unix_time();
+    Trigger trigger(create_trigger_settings(config_, unix_epoch), draw_system_random(), transport_,
+                    *disk, *device);
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(trigger);
   }

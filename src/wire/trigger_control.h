@@ -37,13 +37,14 @@ struct TriggerControl {
   TriggerInterval luminosity;  ///< Their sum.
   PendingBlocks pending_blocks;
   Duration start_age{};          ///< A lower bound of the time since the run's start was committed.
+  bool has_seen_start = false;   ///< The manager saw that commit, so `start_age` omits nothing.
   std::vector<RunPause> pauses;  ///< The latest ones, in order.
   std::vector<MaskEnd> mask_ends;
   /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
   uint64_t unmask_id = 0;
   std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
-                pauses, mask_ends, unmask_id, storage_limit)
+                has_seen_start, pauses, mask_ends, unmask_id, storage_limit)
 };
 
 }  // namespace talvik

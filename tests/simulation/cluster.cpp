@@ -126,7 +126,9 @@ void Cluster::start_node(NodeId node) {
                    .create_source = [&] { return create_source(workload_, node.index, observer); },
                    .create_selection = create_pool,
                    .create_disk_queue = [&host] { return host.disk.create_queue(); },
-                   .hardware = hardware_.get()});
+                   .hardware = hardware_.get(),
+                   .unix_epoch = host.process.get_local_time() - simulator_.get_time() -
+                                 kInitialUnixTime - trigger_wall_clock_error});
   network_.handle_start(node);
 }
 
@@ -205,7 +207,8 @@ void Cluster::send_command(const Command& command) {
     simulator_.require(result.status == CommandResult::kRefused || checker_.has_request(request_id),
                        "uncommitted command: request_id={} was confirmed", request_id);
   };
-  host.process.post(0ns, [&host, command, handle_result](Time now) {
+  host.process.post(0ns, [this, &host, command = command, handle_result](Time now) mutable {
+    command.unix_time_ns = (kInitialUnixTime + simulator_.get_time()).count();
     host.control->submit_command(command, handle_result, now);
   });
 }

@@ -107,7 +107,8 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
                      trigger.event);
   // An interrupted run has no clock, so the triggers that the ledger has counted fire at once.
   const bool may_lack_clock = run.state >= RunState::kDraining && run.trigger_stop_count > 0;
-  const Duration elapsed_time = simulator_.get_time() - run.start_time;
+  const Duration elapsed_time =
+      simulator_.get_time() - (run.has_lost_start_time ? run.command_time : run.start_time);
   simulator_.require(
       Duration(trigger.time_ns) <= elapsed_time + elapsed_time / kDriftDivisor + 1ms ||
           may_lack_clock,
@@ -338,6 +339,7 @@ void EventChecker::start_run(const RunStart& start) {
   gaps_.clear();
   RunHistory& run = runs_.emplace_back();
   run.start_time = simulator_.get_time();
+  run.command_time = Duration(start.unix_time_ns) - kInitialUnixTime;
   run.first_event = run.decided_below = run.luminosity.end_event = start.first_event;
   for (std::vector<Outage>* outages : {&masks_, &down_outages_}) {
     std::erase_if(*outages, [](const Outage& outage) { return outage.end_event != UINT64_MAX; });

@@ -16,6 +16,9 @@
 
 namespace talvik::simulation {
 
+/// The wall clocks read this at the simulated time 0.
+inline constexpr Duration kInitialUnixTime = 500'000h;
+
 /// Bit i stands for source i.
 using SourceSet = uint32_t;
 
@@ -37,6 +40,8 @@ struct RunHistory {
   uint64_t vetoed_count = 0;         ///< Of the committed blocks.
   Duration inactive_time{};          ///< Their dead and paused time.
   Duration start_time{};             ///< The simulated time of the RunStart's commit.
+  Duration command_time{};           ///< The simulated time that the RunStart names.
+  bool has_lost_start_time = false;  ///< A manager that missed that commit has been active.
   uint32_t luminosity_block_count = 0;
   uint32_t resync_count = 0;
   uint32_t trigger_stop_count = 0;
@@ -75,6 +80,7 @@ class EventChecker final : public WorkloadObserver {
   void observe_credit(SourceId source, const TriggerCredit& credit) { credits_[source] = credit; }
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
+  void observe_lost_start_time(RunNumber run) { runs_.at(run).has_lost_start_time = true; }
   void observe_record_loss();
   void observe_record_damage();
 

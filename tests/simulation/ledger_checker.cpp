@@ -41,6 +41,8 @@ void LedgerChecker::check_status(uint16_t manager, const ManagerStatus& status) 
                      "uncommitted status: manager={} announces sequence={}", manager,
                      status.position.sequence);
   events_.check_release(status.run, status.released);
+  if (status.trigger && !status.trigger->has_seen_start)
+    events_.observe_lost_start_time(status.run);
 }
 
 // The faults must explain half of `source_timeout`. Heartbeats and redials account for the rest.

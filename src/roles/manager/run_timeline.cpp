@@ -8,7 +8,10 @@ constexpr size_t kMaxPauseCount = 16;
 }  // namespace
 
 void RunTimeline::handle_state(RunState state, bool is_recent, Time now) {
-  if (!start_time_) start_time_ = now;
+  if (!start_time_) {
+    start_time_ = now;
+    has_seen_start_ = is_recent;
+  }
   const bool is_paused = !pauses_.empty() && !pauses_.back().end;
   if (state != (is_paused ? RunState::kRunning : RunState::kPaused)) return;
   if (!is_recent) {
@@ -27,6 +30,7 @@ void RunTimeline::fill_control(TriggerControl& control, Time now) const {
     return time ? std::optional(now - *time) : std::nullopt;
   };
   control.start_age = get_age(start_time_).value_or(0ns);
+  control.has_seen_start = has_seen_start_;
   for (const Pause& pause : pauses_) {
     control.pauses.push_back({get_age(pause.start), get_age(pause.end)});
   }

@@ -12,7 +12,7 @@ class RunTimeline {
  public:
   /// Notes the committed `state`. `is_recent` if a change of it has only just been committed.
   void handle_state(RunState state, bool is_recent, Time now);
-  /// Sets `start_age` and `pauses`.
+  /// Sets `start_age`, `has_seen_start` and `pauses`.
   void fill_control(TriggerControl& control, Time now) const;
 
  private:
@@ -22,6 +22,7 @@ class RunTimeline {
   };
 
   std::optional<Time> start_time_;
+  bool has_seen_start_ = false;
   std::deque<Pause> pauses_;
 };
 

@@ -30,6 +30,7 @@ class DeviceDriver {
     Duration status_age;
     Duration start_time;  ///< Of a run clock that starts now. Above 0, the start is late.
     std::optional<Duration> previous_clock;  ///< The run clock as other nodes have kept it.
+    bool is_start_time_measured = false;     ///< Then no earlier run clock is above `start_time`.
   };
 
   virtual ~DeviceDriver() = default;

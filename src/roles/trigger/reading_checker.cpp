@@ -210,7 +210,13 @@ bool ReadingChecker::has_lasted(Duration duration, size_t reading_count) const {
 bool ReadingChecker::needs_confirmation() const {
   const Reading& reading = pending_.front();
   const talvik_trigger_counters counters = correct_counters(reading.counters);
+  // The `time_ns` of stopped hardware must not become the run clock while `clock_ns` is
+  // unconfirmed.
+  const bool has_stale_time =
+      !has_accepted_reading_ &&
+      Duration(counters.clock_ns) - kConfirmationTime > Duration(counters.time_ns);
   return (reading.mode != 0 && reading.mode != TALVIK_TRANSITION_RESUME) || !expected_run_time_ ||
+         has_stale_time ||
          records_.find_recorded_end(accepted_.next_event, counters.time_ns) < counters.next_event ||
          Duration(counters.time_ns) > *get_expected_run_time(reading.time) + kConfirmationTime ||
          counters.luminosity_block != accepted_.luminosity_block ||

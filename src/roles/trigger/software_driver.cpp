@@ -67,10 +67,10 @@ class SoftwareDriver final : public DeviceDriver {
     const Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
                                        get_horizon() - settings_.lookahead);
     outage_end_ = run_time;
-    outage_cause_ = conditions.previous_clock ? kTriggerId : conditions.busy_cause;
+    outage_cause_ = conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause;
     builder_.add_lost_events(conditions.control.issued_end, run_time);
     // A clock that resumed at the end of the record would understate every later commit time.
-    if (has_started && !conditions.previous_clock) {
+    if (has_started && !conditions.previous_clock && !conditions.is_start_time_measured) {
       if (!has_record_ended_) {
         spdlog::warn("run={} was interrupted: no node kept its clock", conditions.status.run);
       }

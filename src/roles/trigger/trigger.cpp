@@ -96,7 +96,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   reopen_run_if_outdated(status);
   const TriggerControl& control = get_control();
   if (control.storage_limit) run_.storage_limit = *control.storage_limit;
-  run_.start_age.add_sample(control.start_age, now);
+  run_.start_age.add_sample(control, settings_.unix_epoch, now);
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
     run_.record.release_committed(control);
@@ -214,7 +214,8 @@ void Trigger::poll_device(Time now) {
   const bool had_final_count = driver.get_final_count().has_value();
   poll_time_ = now + driver.poll_device(
                          {status, get_control(), limit, cause, now - manager_.get_status_time(),
-                          get_start_time(now), run_.previous_clock.get_run_time(now)},
+                          get_start_time(now), run_.previous_clock.get_run_time(now),
+                          run_.start_age.is_measured()},
                          now);
   if (device_.is_software() || now >= flush_time_) {
     flush_time_ = now + settings_.tick;
@@ -237,7 +238,9 @@ void Trigger::poll_device(Time now) {
 // The clock starts when every node is ready, unless the start times out or the trigger restarts in
 // it. Then it counts from the commit of the start, and the whole delay is dead time.
 Duration Trigger::get_start_time(Time now) const {
-  const Duration start_age = run_.start_age.get_run_time(now).value_or(0ns);
+  const Duration start_age = run_.previous_clock.get_run_time(now)
+                                 ? run_.start_age.get_lower_bound(now)
+                                 : run_.start_age.estimate_age(now);
   return run_.has_seen_start && start_age < kRunStartTimeout ? 0ns : start_age;
 }
 

@@ -8,6 +8,7 @@
 #include "roles/trigger/record_remover.h"
 #include "roles/trigger/recorder.h"
 #include "roles/trigger/run_totals.h"
+#include "roles/trigger/start_age.h"
 #include "roles/trigger/synced_record.h"
 #include "wire/load_meter.h"
 
@@ -35,7 +36,7 @@ class Trigger final : public Node {
     SyncedRecord record;
     TriggerControl origin;  // The state of the ledger from which this process continues the run.
     RunTotals totals;
-    RunTimeBound start_age;
+    StartAge start_age;
     RunTimeBound previous_clock;  // Of the previous process, from the managers and readouts.
     bool is_read = false;         // The record on disk has been read.
     bool has_seen_start = false;  // This process was running before the run started.

@@ -5,7 +5,7 @@
 
 namespace talvik {
 
-TriggerSettings create_trigger_settings(const Config& config) {
+TriggerSettings create_trigger_settings(const Config& config, std::optional<Time> unix_epoch) {
   uint64_t event_count = UINT32_MAX;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     const auto payload_size = static_cast<size_t>(get_mean_payload_size(config, source));
@@ -18,7 +18,8 @@ TriggerSettings create_trigger_settings(const Config& config) {
           .luminosity_block = trigger.luminosity_block,
           .tick = trigger.tick,
           .lookahead = trigger.lookahead,
-          .busy_delay = trigger.busy_delay};
+          .busy_delay = trigger.busy_delay,
+          .unix_epoch = unix_epoch};
 }
 
 }  // namespace talvik

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/types.h"
 
 namespace talvik {
@@ -15,8 +17,10 @@ struct TriggerSettings {
   Duration tick{};
   Duration lookahead{};
   Duration busy_delay{};
+  /// The time of this process's clock at which its wall clock read 0.
+  std::optional<Time> unix_epoch;
 };
 
-TriggerSettings create_trigger_settings(const Config& config);
+TriggerSettings create_trigger_settings(const Config& config, std::optional<Time> unix_epoch = {});
 
 }  // namespace talvik

@@ -1,0 +1,128 @@
+// The trigger restarts while no other node has the run clock, or the time of the run's start.
+#include "simulation/race_fixture.h"
+#include "wire/storage_messages.h"
+#include "wire/trigger_messages.h"
+
+namespace talvik::simulation {
+namespace {
+
+class RunClockRace : public Race {
+ protected:
+  /// With an odd seed, the trigger is hardware.
+  void finish_first_run(bool has_hardware = GetParam() % 2 == 1) {
+    start_cluster({"manager.source_timeout=20s"}, {},
+                  has_hardware ? std::optional(HardwareSettings{}) : std::nullopt);
+    execute_command(*cluster, {Command::kStop});
+    wait_for("the run stops", [&] { return cluster->get_run().state == RunState::kStopped; });
+  }
+
+  /// Commits a start that the trigger does not hear of. Then the nodes of `roles` are down for 2 s.
+  void lose_power_during_start(const std::vector<Role>& roles) {
+    cluster->get_network().should_delay = [](const Message& message) {
+      return message.receiver == kTriggerId;
+    };
+    execute_command(*cluster, {Command::kStart});
+    for (const NodeId node : cluster->get_nodes()) {
+      if (std::ranges::count(roles, node.role) > 0) cluster->stop_node(node, StopMode::kPowerLoss);
+    }
+    simulator.run_for(2s);
+    cluster->get_network().should_delay = nullptr;
+    for (const NodeId node : cluster->get_nodes()) cluster->start_node(node);
+    wait_for_events(50);
+  }
+
+  /// Returns the time since the commit of the start that the run clock lacks.
+  Duration get_omitted_time() {
+    return simulator.get_time() - cluster->get_run().start_time - get_run_time();
+  }
+
+  void check_run_clock() {
+    ASSERT_EQ(simulator.get_failure(), "");
+    simulator.require(abs(get_omitted_time()) < 100ms, "wrong run clock: it lacks {:.3f}s",
+                      to_seconds(get_omitted_time()));
+    finish_test();
+  }
+};
+
+TEST_P(RunClockRace, CountOutageOfControlNodesDuringStart) {
+  finish_first_run();
+  lose_power_during_start({Role::kTrigger, Role::kManager});
+  check_run_clock();
+}
+
+TEST_P(RunClockRace, CountOutageOfAllNodesDuringStart) {
+  finish_first_run();
+  lose_power_during_start(
+      {Role::kTrigger, Role::kManager, Role::kReadout, Role::kFilter, Role::kStorage});
+  check_run_clock();
+}
+
+TEST_P(RunClockRace, IgnoreWallClockWhileManagerKnowsStartTime) {
+  finish_first_run();
+  cluster->trigger_wall_clock_error = 30s;
+  lose_power_during_start({Role::kTrigger});
+  check_run_clock();
+}
+
+TEST_P(RunClockRace, IgnoreImplausibleWallClock) {
+  finish_first_run();
+  cluster->trigger_wall_clock_error = GetParam() < 2 ? 24h : -24h;
+  lose_power_during_start({Role::kTrigger, Role::kManager});
+  EXPECT_GT(get_omitted_time(), 0ns);
+  EXPECT_LT(get_omitted_time(), 2500ms);
+  finish_test();
+}
+
+TEST_P(RunClockRace, ContinueGeneratorWhoseClockNoNodeHasHeard) {
+  finish_first_run(false);
+  bool has_clock_started = false;
+  cluster->on_send = [&](const Message& message) {
+    const auto records = message.decode_as<TriggerRecords>();
+    has_clock_started |= records && records->run == 2 && records->run_time;
+    const auto status = message.decode_as<TriggerStatus>();
+    has_clock_started |= status && status->run == 2 && status->run_time;
+  };
+  cluster->get_network().should_delay = [&](const Message& message) {
+    return has_clock_started && message.sender == kTriggerId;
+  };
+  execute_command(*cluster, {Command::kStart});
+  wait_for("the run clock starts", [&] { return has_clock_started; });
+  simulator.run_for(50ms);  // The first triggers are synced.
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->get_network().break_connection(kTriggerId, node, 1ms);
+  }
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  cluster->on_send = nullptr;
+  cluster->get_network().should_delay = nullptr;
+  simulator.run_for(500ms);
+  cluster->start_node(kTriggerId);
+  wait_for_events(200);
+  check_run_clock();
+}
+
+TEST_P(RunClockRace, KeepRunClockAfterJoiningStoppedHardware) {
+  start_cluster({"storage.timeout=20s"}, {.accept_fraction = 1}, HardwareSettings{});
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == BatchWriteResult::kType;
+  };
+  simulator.run_for(100ms);
+  execute_command(*cluster, {Command::kStop});
+  simulator.run_for(2s);  // The hardware's `time_ns` stays behind its `clock_ns`.
+  cluster->on_send = [this, run_time = get_run_time()](const Message& message) {
+    const auto records = message.decode_as<TriggerRecords>();
+    simulator.require(!records || records->run_time >= run_time,
+                      "wrong run clock: it is below {:.3f}s again", to_seconds(run_time));
+  };
+  // The hardware's clock is then ahead of the one that the other nodes report.
+  for (const NodeId node : cluster->get_nodes())
+    cluster->get_network().add_delay(node, kTriggerId, 60ms);
+  restart_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(500ms);
+  EXPECT_EQ(cluster->get_run().state, RunState::kDraining);
+  finish_test();
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, RunClockRace, testing::Range<uint64_t>(0, 4));
+
+}  // namespace
+}  // namespace talvik::simulation
