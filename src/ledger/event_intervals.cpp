@@ -27,4 +27,28 @@ bool intersects(std::span<const EventInterval> intervals, EventInterval events) 
   return next != intervals.end() && next->first < events.end;
 }
 
+void ReleaseState::limit_gaps(size_t max_count) {
+  if (undecided.size() <= max_count) return;
+  std::vector<EventInterval> intervals(undecided.size());
+  for (size_t index = 0; index < intervals.size(); ++index)
+    intervals[index] = get_released_interval(index);
+  std::ranges::nth_element(intervals, intervals.begin() + static_cast<ptrdiff_t>(max_count), {},
+                           [](EventInterval events) {
+                             return std::pair(UINT64_MAX - events.count_events(), events.first);
+                           });
+  intervals.resize(max_count);
+  std::ranges::sort(intervals, {}, &EventInterval::first);
+  *this = create_release_state(undecided.front().first, intervals);
+}
+
+ReleaseState create_release_state(EventNumber decided_below,
+                                  std::span<const EventInterval> decided_above) {
+  ReleaseState released{decided_below};
+  for (const EventInterval decided : decided_above) {
+    released.undecided.push_back({released.below, decided.first});
+    released.below = decided.end;
+  }
+  return released;
+}
+
 }  // namespace talvik

@@ -10,6 +10,7 @@ struct EventInterval {
   EventNumber end = 0;  ///< Exclusive.
   TALVIK_FIELDS(first, end)
   bool operator==(const EventInterval&) const = default;
+  uint64_t count_events() const { return end - std::min(first, end); }
 };
 
 /// Adds `added`, which is sorted by first event, to the set `intervals`. Returns false if any event
@@ -23,21 +24,35 @@ bool intersects(std::span<const EventInterval> intervals, EventInterval events);
 /// states, so a lost message pins nothing. A later state may omit events that an earlier one had,
 /// although never for long.
 struct ReleaseState {
+  static constexpr size_t kMaxGapCount = 512;  ///< Of a state that the manager sends.
+
   EventNumber below = 0;
   std::vector<EventInterval> undecided;  ///< The exceptions; sorted, and all below `below`.
   TALVIK_FIELDS(below, undecided)
 
-  /// Lowers `below` until at most `max_count` exceptions are left.
-  void limit_gaps(size_t max_count) {
-    if (undecided.size() <= max_count) return;
-    below = undecided[max_count].first;
-    undecided.resize(max_count);
+  /// Omits the shortest released intervals until at most `max_count` exceptions are left. The
+  /// events that have overtaken a backlog thus stay released, however many gaps the backlog has.
+  void limit_gaps(size_t max_count);
+  /// The released events after `undecided[index]`.
+  EventInterval get_released_interval(size_t index) const {
+    return {undecided[index].end,
+            index + 1 < undecided.size() ? undecided[index + 1].first : below};
   }
 
+  /// The events below `end_event` that are not released. `end_event` is at least `below`.
+  uint64_t count_unreleased_below(EventNumber end_event) const {
+    uint64_t count = EventInterval{below, end_event}.count_events();
+    for (const EventInterval gap : undecided) count += gap.count_events();
+    return count;
+  }
   /// True if all of `events` are released.
   bool contains(EventInterval events) const {
     return events.end <= below && !intersects(undecided, events);
   }
 };
+
+/// Releases the events below `decided_below`, and the set `decided_above`.
+ReleaseState create_release_state(EventNumber decided_below,
+                                  std::span<const EventInterval> decided_above);
 
 }  // namespace talvik

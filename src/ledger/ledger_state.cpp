@@ -14,7 +14,6 @@ constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, 2
 // releases an interval of this length.
 constexpr uint64_t kMinReleasedEventCount = 32;
 constexpr size_t kMinReleaseExceptions = 16;
-constexpr size_t kMaxReleaseExceptions = 512;
 
 }  // namespace
 
@@ -62,17 +61,29 @@ EventInterval LedgerState::find_undecided(EventNumber event) const {
   return {event, next == decided_above.end() ? UINT64_MAX : next->first};
 }
 
+uint64_t LedgerState::count_undecided_below(EventNumber end_event) const {
+  uint64_t count = EventInterval{decided_below, end_event}.count_events();
+  for (const EventInterval decided : decided_above)
+    count -= EventInterval{decided.first, std::min(decided.end, end_event)}.count_events();
+  return count;
+}
+
+EventNumber LedgerState::skip_undecided_events(uint64_t count) const {
+  EventNumber event = decided_below;
+  for (const EventInterval decided : decided_above) {
+    if (count < decided.first - event) break;
+    count -= decided.first - event;
+    event = decided.end;
+  }
+  return event + std::min(count, UINT64_MAX - event);
+}
+
 ReleaseState LedgerState::get_release_state() const {
-  std::span intervals(decided_above.data(), std::min(decided_above.size(), kMaxReleaseExceptions));
-  while (intervals.size() > kMinReleaseExceptions &&
-         intervals.back().end - intervals.back().first < kMinReleasedEventCount) {
-    intervals = intervals.first(intervals.size() - 1);
-  }
-  ReleaseState released{decided_below};
-  for (const EventInterval decided : intervals) {
-    released.undecided.push_back({released.below, decided.first});
-    released.below = decided.end;
-  }
+  const size_t long_count = std::ranges::count_if(decided_above, [](EventInterval decided) {
+    return decided.count_events() >= kMinReleasedEventCount;
+  });
+  ReleaseState released = create_release_state(decided_below, decided_above);
+  released.limit_gaps(std::clamp(long_count, kMinReleaseExceptions, ReleaseState::kMaxGapCount));
   return released;
 }
 

@@ -76,7 +76,10 @@ struct LedgerState {
   EventNumber get_decided_end() const;
   /// Returns the first undecided interval that ends after `event`, clipped to start there.
   EventInterval find_undecided(EventNumber event) const;
-  /// Lists the oldest undecided intervals, as far as that releases many events for each.
+  uint64_t count_undecided_below(EventNumber end_event) const;
+  /// Returns the undecided event that has `count` undecided events below it.
+  EventNumber skip_undecided_events(uint64_t count) const;
+  /// Has the longest intervals of decided events.
   ReleaseState get_release_state() const;
   bool is_down(SourceId source) const;
   bool is_masked(SourceId source, EventNumber event) const;

@@ -152,8 +152,9 @@ struct ProgressReport {
   std::vector<RejectedEvent> rejected;
   std::vector<uint32_t> storing_indices;  ///< An OutcomeReport will cover these events.
   uint64_t menu_id = 0;
+  uint32_t incomplete_count = 0;  ///< With `build`: the events that are stored without a selection.
   TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
-                storing_indices, menu_id)
+                storing_indices, menu_id, incomplete_count)
 };
 
 /// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.

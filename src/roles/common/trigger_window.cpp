@@ -30,6 +30,26 @@ void TriggerWindow::release_below(EventNumber event) {
   while (!spans_.empty() && spans_.front().events.end <= event) spans_.pop_front();
 }
 
+void TriggerWindow::release_overtaking_events(const ReleaseState& released) {
+  EventInterval events;
+  for (size_t index = 0; index < released.undecided.size(); ++index) {
+    events = std::ranges::max(events, released.get_released_interval(index), {},
+                              &EventInterval::count_events);
+  }
+  const auto first = std::ranges::partition_point(
+      spans_, [&](const TriggerSpan& span) { return span.events.first < events.first; });
+  auto target = first;
+  auto span = first;
+  // The time of the last trigger is still needed.
+  for (; span != spans_.end() && span->events.end < std::min(events.end, events_.end); ++span) {
+    TriggerSpan summary{span->events, span->luminosity_block, span->get_time(span->events.end - 1)};
+    if (target != first && std::prev(target)->luminosity_block == summary.luminosity_block)
+      summary.events.first = (--target)->events.first;
+    *target++ = std::move(summary);
+  }
+  spans_.erase(target, span);
+}
+
 const TriggerSpan* TriggerWindow::find_span(EventNumber event) const {
   if (event < events_.first || event >= events_.end) return nullptr;
   return &*std::ranges::partition_point(

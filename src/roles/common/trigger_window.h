@@ -16,6 +16,10 @@ class TriggerWindow {
   /// are released.
   void add_span(TriggerSpan span);
   void release_below(EventNumber event);
+  /// Frees the records of the longest interval that `released` has above its first gap. Like lost
+  /// records, they keep only their luminosity block. The window's size thus follows a backlog's
+  /// size, and not its age.
+  void release_overtaking_events(const ReleaseState& released);
 
   EventInterval get_events() const { return events_; }
   /// Returns nullptr unless the window contains `event`.

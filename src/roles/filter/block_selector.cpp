@@ -69,6 +69,7 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
       now - attempt->start_time,
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
       built.payload_bytes + uint64_t{job.event_count} * job.source_count * sizeof(FragmentHeader)};
+  get_progress(block).incomplete_count = built.kept.size();
   sender_.handle_build_end();
   attempt->phase = Attempt::kSelecting;
   changed_blocks_.push_back(id);

@@ -17,8 +17,9 @@ Duration measure_fragment_lag(const SourceMonitor& sources, SourceId source, con
 
 ReadoutSurvey survey_readouts(const SourceMonitor& sources, const LedgerState& ledger,
                               const TriggerStatus& trigger, const RunClock& clock, Time now) {
+  const EventNumber decided_end = ledger.first_event + count_decided_events(ledger);
   const auto count_undecided = [&](EventNumber end) {
-    return static_cast<double>(end - std::min(end, ledger.decided_below));
+    return static_cast<double>(EventInterval{decided_end, end}.count_events());
   };
   ReadoutSurvey survey;
   for (SourceId source = 0; source < ledger.source_count; ++source) {

@@ -21,6 +21,9 @@ class RunClock {
   /// may have lost them, and put their events in another luminosity block.
   void set_record_owner(uint64_t incarnation);
   void release_below(EventNumber event) { triggers_.release_below(event); }
+  void release_overtaking_events(const ReleaseState& released) {
+    triggers_.release_overtaking_events(released);
+  }
   RunTimeline& get_timeline() { return timeline_; }
 
   /// A value that the run clock had not passed at `time`. Unset until the trigger has answered.

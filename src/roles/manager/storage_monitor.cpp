@@ -91,8 +91,7 @@ EventNumber StorageMonitor::get_storable_below(uint64_t mean_event_bytes, Time n
   const auto bytes_per_event =
       static_cast<uint64_t>(kept_fraction * static_cast<double>(mean_event_bytes));
   const uint64_t event_count = get_storable_bytes(now) / std::max<uint64_t>(bytes_per_event, 1);
-  return ledger_.decided_below +
-         std::min(std::max<uint64_t>(event_count, 1), UINT64_MAX - ledger_.decided_below);
+  return ledger_.skip_undecided_events(std::max<uint64_t>(event_count, 1));
 }
 
 StorageBudget StorageMonitor::create_budget(uint64_t mean_event_bytes) const {

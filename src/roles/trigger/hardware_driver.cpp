@@ -129,8 +129,7 @@ class HardwareDriver final : public DeviceDriver {
     if (result == TALVIK_OK) {
       // Hardware that is busy while the buffers are less than half full is so by itself.
       const bool has_capacity =
-          credit_ >
-              get_next_event() - std::min(get_next_event(), conditions.status.decided_below) &&
+          credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
           conditions.credit_limit > counters.next_event;
       BusyCause cause = conditions.busy_cause;
       const bool is_held =

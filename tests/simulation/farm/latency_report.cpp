@@ -1,6 +1,7 @@
 #include "simulation/farm/latency_report.h"
 
 #include <algorithm>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <numeric>
 
@@ -36,7 +37,40 @@ ordered_json summarize_samples(Samples& samples) {
           {"max", get_quantile(samples, 1)}};
 }
 
+/// Finds the periods in which more than kMaxPeriodLateFraction of the triggered events were late.
+class LatePeriodFinder {
+ public:
+  void add_event(Duration trigger_time, bool is_late) {
+    Step& step = steps_[trigger_time / kStep];
+    ++step.event_count;
+    step.late_count += is_late ? 1 : 0;
+  }
+
+  /// Each period is its start and its end, in seconds.
+  std::vector<std::array<double, 2>> list_periods() const {
+    std::vector<std::array<double, 2>> periods;
+    for (const auto& [index, step] : steps_) {
+      if (step.late_count <= kMaxPeriodLateFraction * step.event_count) continue;
+      const double start = to_seconds(index * kStep);
+      if (periods.empty() || periods.back()[1] < start) periods.push_back({start, start});
+      periods.back()[1] = to_seconds((index + 1) * kStep);
+    }
+    return periods;
+  }
+
+ private:
+  static constexpr Duration kStep = 100ms;
+  static constexpr double kMaxPeriodLateFraction = 0.01;
+  struct Step {
+    double event_count = 0;
+    double late_count = 0;
+  };
+
+  std::map<int64_t, Step> steps_;
+};
+
 struct LatencySamples {
+  LatePeriodFinder late_periods, late_accepted_periods;  // Without incomplete events.
   Samples all, accepted, timely_accepted, overhead, accepted_commit, first_third, last_third;
   std::array<Samples, kStageNames.size()> stages, late_stages;
   std::vector<uint64_t> late_counts;    // By second of the run.
@@ -65,6 +99,7 @@ struct LatencySamples {
     incomplete_count += event.is_incomplete ? 1 : 0;
     if (event.selection_end_time == 0ns) return;
 
+    late_periods.add_event(event.trigger_time, latency > kMaxLatency);
     overhead.push_back(to_milliseconds(latency - selection_time));
     const std::array times{origin + event.trigger_time, event.assignment_time,
                            event.build_end_time,        event.selection_start_time,
@@ -83,6 +118,7 @@ struct LatencySamples {
       }
     }
     if (!event.is_accepted) return;
+    late_accepted_periods.add_event(event.trigger_time, latency > kMaxLatency);
     accepted.push_back(all.back());
     accepted_commit.push_back(stages.back().back());
     if (selection_time <= kMaxTimelySelection) timely_accepted.push_back(all.back());
@@ -109,6 +145,8 @@ ordered_json summarize_latencies(const EventTimeline& timeline, Duration duratio
       {"late", std::reduce(samples.late_counts.begin(), samples.late_counts.end())},
       {"avoidably_late", samples.late_stages[0].size()},
       {"late_by_second", samples.late_counts},
+      {"late_periods", samples.late_periods.list_periods()},
+      {"late_accepted_periods", samples.late_accepted_periods.list_periods()},
       {"latency_ms", summarize_samples(samples.all)},
       {"accepted_latency_ms", summarize_samples(samples.accepted)},
       {"timely_accepted_latency_ms", summarize_samples(samples.timely_accepted)},

@@ -94,6 +94,27 @@ TEST(EventSetsTest, release_the_events_behind_slow_ones_and_no_undecided_event) 
   }
 }
 
+TEST(EventSetsTest, release_the_events_that_overtake_a_backlog_with_many_gaps) {
+  LedgerState state;
+  state.apply_entry({.records = {RunStart{.run = 1}}}, {});
+  for (EventNumber event = 1; event < 100'000; event += 100) {
+    state.apply_entry({.records = {BlockOutcome{1, event, 50}}}, {});
+  }
+  state.apply_entry({.records = {BlockOutcome{1, 200'000, 1000}}}, {});
+  ReleaseState released = state.get_release_state();
+  EXPECT_EQ(released.undecided.size(), ReleaseState::kMaxGapCount);
+  EXPECT_TRUE(released.contains({200'000, 201'000}));
+  released.limit_gaps(2);
+  EXPECT_EQ(released.undecided, (std::vector<EventInterval>{{0, 1}, {51, 200'000}}));
+  EXPECT_EQ(released.below, 201'000);
+  EXPECT_EQ(released.count_unreleased_below(201'007), 199'957);
+
+  EXPECT_EQ(state.count_undecided_below(120), 51);
+  EXPECT_EQ(state.skip_undecided_events(51), 151);
+  EXPECT_EQ(state.count_undecided_below(201'007), 150'007);
+  EXPECT_EQ(state.skip_undecided_events(150'007), 201'007);
+}
+
 TEST(EventSetsTest, refuse_a_second_outcome_of_an_event) {
   LedgerState state;
   state.apply_entry(
