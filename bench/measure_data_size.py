@@ -13,11 +13,10 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-POLL_INTERVAL_S = 0.02
+from local_cluster import wait_for_status
 
 
 def evict_files(directory: Path) -> None:
@@ -36,12 +35,6 @@ def time_command(label: str, command: list[str]) -> None:
         sys.exit(f"{' '.join(command)} failed with wait status {status}")
     print(f"{label}: {time.monotonic() - start:.2f}s cpu={usage.ru_utime + usage.ru_stime:.1f}s"
           f" {usage.ru_maxrss / 1e6:.2f}GB", flush=True)
-
-
-def wait_for_status(binary: str, config: Path, predicate: Callable[[dict[str, Any]], bool]) -> None:
-    command = [binary, "status", "--json", "--nodes", "--config", str(config)]
-    while not predicate(json.loads(subprocess.check_output(command))):
-        time.sleep(POLL_INTERVAL_S)
 
 
 def find_storage_process(config: Path) -> int:

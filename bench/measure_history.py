@@ -7,7 +7,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from measure_data_size import time_command, wait_for_status
+from local_cluster import wait_for_status
+from measure_data_size import time_command
 
 SCENARIO = """
 cluster = { readouts = 2, filters = 2, storage_nodes = 2 }

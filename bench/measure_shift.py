@@ -16,6 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import talvik
+from local_cluster import list_node_processes, start_cluster
 
 TALVIK = "build/bin/talvik"
 SMALL_SCENARIO = 'cluster.readouts = 4\ntrigger.rate = "1kHz"\n'
@@ -31,19 +32,16 @@ def run_talvik(*arguments: object) -> float:
 
 
 @contextlib.contextmanager
-def start_cluster(scenario: str) -> Iterator[Path]:
+def start_scenario(scenario: str) -> Iterator[Path]:
     with tempfile.TemporaryDirectory() as name:
         path, directory = Path(name, "scenario.toml"), Path(name, "data")
         path.write_text(scenario)
-        run_talvik("up", path, "--data", directory)
-        try:
+        with start_cluster(TALVIK, path, directory):
             yield directory
-        finally:
-            run_talvik("down", "--data", directory)
 
 
 def measure_queries(run_count: int) -> None:
-    with start_cluster(SMALL_SCENARIO) as directory:
+    with start_scenario(SMALL_SCENARIO) as directory:
         for run in range(1, run_count + 1):
             run_talvik("ctl", "start", "--data", directory)
             run_talvik("ctl", "stop", "--data", directory)
@@ -59,15 +57,15 @@ def measure_queries(run_count: int) -> None:
 
 def sum_cpu_seconds(directory: Path, role: str) -> float:
     tick_count = 0
-    for process in Path("/proc").glob("[0-9]*"):
+    for process in list_node_processes(directory / "cluster.toml")[role]:
         with contextlib.suppress(OSError):
-            if f"\0node\0{role}\0--config\0{directory}/" in (process / "cmdline").read_text():
-                tick_count += sum(map(int, (process / "stat").read_text().split()[13:15]))
+            fields = (process / "stat").read_text().rpartition(")")[2].split()
+            tick_count += sum(map(int, fields[11:13]))
     return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 def measure_subscriber(duration_s: float) -> None:
-    with start_cluster(LARGE_SCENARIO) as directory:
+    with start_scenario(LARGE_SCENARIO) as directory:
         run_talvik("ctl", "start", "--data", directory)
         time.sleep(duration_s)
         for has_subscriber in (False, True) * 3:

@@ -12,7 +12,8 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from measure_data_size import evict_files, time_command, wait_for_status
+from local_cluster import start_cluster, wait_for_status
+from measure_data_size import evict_files, time_command
 
 SCENARIO = """
 cluster = { readouts = 16, filters = 4, storage_nodes = 4 }
@@ -38,8 +39,7 @@ def main() -> None:
             credentials = Path(directory, "credentials")
             subprocess.check_output([binary, "credentials", credentials])
             scenario.write_text(f'{SCENARIO}security.tls_directory = "{credentials}"')
-        subprocess.check_output([binary, "up", scenario, "--data", data])
-        try:
+        with start_cluster(binary, scenario, data):
             subprocess.check_output([binary, "ctl", "start", "--duration", arguments.duration,
                                      *config])
             wait_for_status(binary, data / "cluster.toml",
@@ -52,8 +52,6 @@ def main() -> None:
             size = sum(file["size"] for path in destination.glob("*/blocks/*.json")
                        for file in json.loads(path.read_text())["files"])
             print(f"Each transfer wrote {size / 1e9:.2f} GB")
-        finally:
-            subprocess.run([binary, "down", "--data", data], capture_output=True)
 
 
 if __name__ == "__main__":
