@@ -31,13 +31,22 @@ A successor is not enough where a wrong value can repeat, so there are three lon
 
 | Wait | For | Why |
 |---|---|---|
-| 20 ms and 5 readings | Events without records, vetoes without dead time, a new block, a final count, an overrun | The emulator's corrupt reading fills up to three answers |
+| 20 ms and 5 readings | Events without records, vetoes without dead time and the reverse, `time_ns` above `clock_ns`, a new block, a final count, an overrun | The emulator's corrupt reading fills up to three answers |
 | 200 ms and 8 readings | An impossible value | After that it is the counter that is wrong, and an offset or the records replace it |
 | 500 ms, or the next record | Events that suddenly lack records | At 20 Hz no record arrives in 20 ms to contradict a jump of 4 |
 
 With the 20 ms wait switched off, every test that flips one bit of one call still passed: the successor
 alone catches those. Only `CountNothingForSmallErrorsThatLastAtLowRate` tries a small error that repeats.
 Each wait counts readings as well as time, because a process that stalls for 200 ms has confirmed nothing.
+
+**Each time needs a second value that supports it.** A flip of 1 to 17 ms that lasts for two readings passes the successor.
+The history check therefore allowed 20 ms of error in the dead time, on my belief that such a value cannot be detected.
+`KeepDeadTimeExactDespitePlausibleErrorsOfSeveralReadings` showed that it cost more, since a wrong `time_ns` also
+discarded true trigger records in all four timings. Confirming every reading would add 20 ms to every latency.
+But one wrong field cannot fake another: true dead time comes with vetoes, true live time between vetoes comes with
+triggers, and a true `time_ns` is not above `clock_ns`. Only a reading without that support now waits. The rule for
+`time_ns` and the first of the other two left an error of 17 ms in three timings, and the last rule removed it. The check allows 1 ms again.
+The price falls on low rates, where a short dead time often has no veto: the triggers around it wait 20 ms.
 
 **A clock step is followed, not subtracted.** The front ends share the clock, and a fragment must have its
 record's stamp. So the run is 60 s longer, and those 60 s are dead. A step back cannot be followed, because

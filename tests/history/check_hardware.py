@@ -3,13 +3,6 @@
 from check_accounting import get_constant_rate, get_tolerance, sum_dead_time
 
 DEAD_TIME_TOLERANCE_NS = 1_000_000
-# A wrong reading that is plausible moves the time between two readings to or from dead time.
-CORRUPTION_TOLERANCE_NS = 20_000_000
-
-
-def get_dead_time_tolerance(run):
-    has_corruption = run.configuration["trigger"]["parameters"].get("corrupt_modulus")
-    return CORRUPTION_TOLERANCE_NS if has_corruption else DEAD_TIME_TOLERANCE_NS
 
 
 def check_counters(history, run):
@@ -22,7 +15,7 @@ def check_counters(history, run):
                          (blocks[-1]["end_time"], sum(block["vetoed"] for block in blocks)),
                          (counters["time"], counters["vetoed"]))
     inactive_time = sum_dead_time(blocks) + sum(block["paused_time"] for block in blocks)
-    if abs(inactive_time - counters["dead_time"]) > get_dead_time_tolerance(run):
+    if abs(inactive_time - counters["dead_time"]) > DEAD_TIME_TOLERANCE_NS:
         history.report("hardware", f"run={run.number} is dead or paused for {inactive_time} ns, "
                                    f"but the hardware for {counters['dead_time']} ns")
     check_blocks(history, run, counters)
@@ -40,7 +33,7 @@ def check_blocks(history, run, counters):
             history.report("hardware", f"the hardware lacks a boundary of block={block}")
             continue
         uncertainty = run.get_uncertainty(block)
-        time_error = uncertainty["uncertain_live_time"] + get_dead_time_tolerance(run)
+        time_error = uncertainty["uncertain_live_time"] + DEAD_TIME_TOLERANCE_NS
         veto_error = get_constant_rate(run) * time_error / 1e9
         history.statistics["hardware_blocks"] += 1
         for name, value, tolerance in (

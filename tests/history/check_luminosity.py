@@ -63,17 +63,21 @@ def recount_block(history, run, block):
     return {**get_totals(block), **run.count_outcomes(events), **run.get_uncertainty(block),
             "missing": dict(missing), "masked": dict(masked), "selection_errors": error_count,
             "path_counts": [row for row in path_counts if row[1]],
-            "prescales": apply_changes(run.menu["paths"], run.prescale_changes, block)}
+            "prescales": apply_changes(run.menu["paths"], list_started_changes(run, block))}
 
 
-def apply_changes(paths, changes, block):
-    """Returns the prescales by path. A change starts with an event, so an empty block has none."""
-    if block["first_event"] == block["end_event"]:
-        return None
+def list_started_changes(run, block):
+    """A change starts with an event, so an empty block keeps the prescales of the last event."""
+    last_block = max((row["block"] for row in run.luminosity_blocks[:block["block"] + 1]
+                      if row["first_event"] < row["end_event"]), default=-1)
+    return [change for change in run.prescale_changes if change["block"] <= last_block]
+
+
+def apply_changes(paths, changes):
+    """Returns the prescales by path."""
     prescales = {index: path["prescale"] for index, path in enumerate(paths)}
     for change in changes:
-        if change["block"] <= block["block"]:
-            prescales.update((row["path"], row["prescale"]) for row in change["prescales"])
+        prescales.update((row["path"], row["prescale"]) for row in change["prescales"])
     return prescales
 
 
@@ -87,7 +91,7 @@ def summarize_header(header):
             **{name: {row["source"]: row["event_count"] for row in fields[name]}
                for name in ("missing", "masked")},
             "path_counts": list(unpack_path_counts(fields)),
-            "prescales": apply_changes(header["paths"], header["changes"], fields)}
+            "prescales": apply_changes(header["paths"], header["changes"])}
 
 
 def is_good_block(row):

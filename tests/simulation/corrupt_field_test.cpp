@@ -74,6 +74,32 @@ TEST_P(CorruptField, KeepCountsExactDespiteCorruptCounters) {
   }
 }
 
+// These errors are small enough to be possible, and last long enough for the next reading to agree.
+TEST_P(CorruptField, KeepDeadTimeExactDespitePlausibleErrorsOfSeveralReadings) {
+  start_hardware({"trigger.luminosity_block=10s"});
+  Duration end_time{};
+  get_faults().on_counters = [&](talvik_trigger_counters& counters, int&) {
+    if (simulator.get_time() < end_time) flip_bit(&counters, bit);
+  };
+  for (const size_t offset : {offsetof(talvik_trigger_counters, time_ns),
+                              offsetof(talvik_trigger_counters, dead_time_ns)}) {
+    for (const bool is_dead : {false, true}) {
+      get_hardware().credit_margin = is_dead ? 1'000'000 : 0;
+      for (size_t index = 0; index < 24; ++index) {
+        simulator.run_for(simulator.draw_duration(30ms, 40ms));
+        bit = offset * 8 + 19 + index % 6;  // From 0.5 to 17 ms.
+        end_time = simulator.get_time() + 5ms;
+      }
+      simulator.run_for(300ms);
+      stop_run();
+      ASSERT_EQ(simulator.get_failure(), "") << "offset=" << offset << " is_dead=" << is_dead;
+      get_hardware().credit_margin = 0;
+      start_run(*cluster);
+      wait_for_events(10);
+    }
+  }
+}
+
 TEST_P(CorruptField, KeepCountsExactDespiteCorruptFinalReading) {
   start_hardware({}, {.max_unread_fragments = 6});
   for (const Field& field : kCounterFields) {

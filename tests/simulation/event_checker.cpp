@@ -1,5 +1,6 @@
 #include "simulation/event_checker.h"
 
+#include "base/assert.h"
 #include "format/trigger_lineage.h"
 #include "plugin/trigger/schedule.h"
 
@@ -14,6 +15,23 @@ bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(so
 
 bool is_faulty(const TriggerHardware* hardware, SourceId source) {
   return hardware != nullptr && contains(hardware->faulty_sources, source);
+}
+
+const FragmentHeader& get_header(ByteView bytes) {
+  return *reinterpret_cast<const FragmentHeader*>(bytes.data());
+}
+
+// A later part of a response may begin within a fragment. Returns `part` from its first header on.
+ByteView skip_partial_fragment(SourceId source, const FragmentResponse& response, ByteView part) {
+  TALVIK_ASSERT(response.offset % alignof(FragmentHeader) == 0, "offset={}", response.offset);
+  for (; part.size() >= sizeof(FragmentHeader); part = part.subspan(alignof(FragmentHeader))) {
+    const FragmentHeader& header = get_header(part);
+    if (header.run == response.run && header.source == source &&
+        header.event - response.events.first < response.events.count) {
+      return part;
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -167,10 +185,13 @@ void EventChecker::observe_record_damage() {
 void EventChecker::check_response(SourceId source, const FragmentResponse& response,
                                   ByteView payload) {
   if (response.run == get_run() && runs_.back().state == RunState::kStopped) return;
-  if (response.offset > 0) return;  // A later part may begin within a fragment.
-  for (EventNumber event = response.events.first; payload.size() >= sizeof(FragmentHeader);
-       ++event) {
-    const auto& fragment = *reinterpret_cast<const FragmentHeader*>(payload.data());
+  EventNumber event = response.events.first;
+  if (response.offset > 0) {
+    payload = skip_partial_fragment(source, response, payload);
+    if (!payload.empty()) event = get_header(payload).event;
+  }
+  for (; payload.size() >= sizeof(FragmentHeader); ++event) {
+    const FragmentHeader& fragment = get_header(payload);
     if (payload.size() < get_fragment_size(fragment.payload_size)) return;
     payload = payload.subspan(get_fragment_size(fragment.payload_size));
     simulator_.require(fragment.flags != kFragmentReleased || is_decided(response.run, event),

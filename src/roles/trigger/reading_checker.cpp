@@ -18,7 +18,7 @@ constexpr Duration kNextRecordTimeout = 500ms;
 // After STOP nothing need change, so an equal reading counts as a new one after this time.
 constexpr Duration kRepetitionTime = 250ms;
 constexpr Duration kClockTolerance = 200ms;
-constexpr Duration kMaxUnconfirmedClockGain = 400us;
+constexpr Duration kMaxUnconfirmedGain = 400us;
 // A restarted trigger has only the other nodes' run clock, which lags if they were paused.
 constexpr Duration kFirstReadingClockTolerance = 10s;
 // A wrong value that adds less dead time than lies between a few readings is accepted.
@@ -82,8 +82,10 @@ void ReadingChecker::add_reading(const Reading& reading) {
     errors_.add_error(defect.description, reading.time);
     pending_.clear();
   } else {
+    // Until it is confirmed, `time_ns` may be too low in both readings.
+    const talvik_trigger_counters latest = correct_counters(counters);
     records_.discard_late_records(correct_counters(previous).next_event,
-                                  correct_counters(counters).time_ns, reading.time);
+                                  is_confirmed() ? latest.time_ns : latest.clock_ns, reading.time);
   }
   pending_.push_back(reading);
 }
@@ -91,11 +93,10 @@ void ReadingChecker::add_reading(const Reading& reading) {
 std::optional<Reading> ReadingChecker::take_reading(Time now) {
   while (pending_.size() >= 2) {
     const CounterDefect defect = find_defect(0);
-    const bool is_confirmed = has_lasted(kConfirmationTime, kConfirmationReadingCount);
     if (!defect) {
       if (awaits_next_record()) break;
-      return is_confirmed || !needs_confirmation() ? std::optional(accept_reading(now))
-                                                   : std::nullopt;
+      return is_confirmed() || !needs_confirmation() ? std::optional(accept_reading(now))
+                                                     : std::nullopt;
     }
     is_count_disputed_ |= defect.kind == CounterDefect::kEventCount;
     const bool is_fault_of_record =
@@ -104,7 +105,7 @@ std::optional<Reading> ReadingChecker::take_reading(Time now) {
     if (!find_defect(pending_.size() - 2) && !find_jump(0)) {
       pending_.pop_front();
     } else if (defect.kind == CounterDefect::kOverrun
-                   ? is_confirmed
+                   ? is_confirmed()
                    : has_lasted(kFaultTime, kFaultReadingCount)) {
       correct_defect(defect, now);
     } else {
@@ -206,22 +207,35 @@ bool ReadingChecker::has_lasted(Duration duration, size_t reading_count) const {
          pending_.back().time - pending_.front().time >= duration;
 }
 
+bool ReadingChecker::is_confirmed() const {
+  return has_lasted(kConfirmationTime, kConfirmationReadingCount);
+}
+
+// True if no second value of the first pending reading supports its time or its dead time.
+bool ReadingChecker::has_unsupported_time() const {
+  const talvik_trigger_counters& raw = pending_.front().counters;
+  const talvik_trigger_counters counters = correct_counters(raw);
+  if (raw.clock_ns != 0 && raw.time_ns > raw.clock_ns) return true;
+  // The `time_ns` of stopped hardware must not become the run clock.
+  if (!has_accepted_reading_ &&
+      Duration(counters.clock_ns) - kConfirmationTime > Duration(counters.time_ns)) {
+    return true;
+  }
+  const Duration dead_time(counters.dead_time_ns - accepted_.dead_time_ns);
+  if (counters.vetoed_count == accepted_.vetoed_count) return dead_time > kMaxUnconfirmedGain;
+  const Duration live_time = Duration(counters.time_ns - accepted_.time_ns) - dead_time;
+  return dead_time == 0ns ||
+         (live_time > kMaxUnconfirmedGain && counters.next_event == accepted_.next_event);
+}
+
 // False if the next reading is enough to confirm the first pending one.
 bool ReadingChecker::needs_confirmation() const {
   const Reading& reading = pending_.front();
   const talvik_trigger_counters counters = correct_counters(reading.counters);
-  // The `time_ns` of stopped hardware must not become the run clock while `clock_ns` is
-  // unconfirmed.
-  const bool has_stale_time =
-      !has_accepted_reading_ &&
-      Duration(counters.clock_ns) - kConfirmationTime > Duration(counters.time_ns);
   return (reading.mode != 0 && reading.mode != TALVIK_TRANSITION_RESUME) || !expected_run_time_ ||
-         has_stale_time ||
          records_.find_recorded_end(accepted_.next_event, counters.time_ns) < counters.next_event ||
          Duration(counters.time_ns) > *get_expected_run_time(reading.time) + kConfirmationTime ||
-         counters.luminosity_block != accepted_.luminosity_block ||
-         (counters.vetoed_count > accepted_.vetoed_count &&
-          counters.dead_time_ns == accepted_.dead_time_ns);
+         counters.luminosity_block != accepted_.luminosity_block || has_unsupported_time();
 }
 
 // Without an outage, events that lack their records may be a jump of the counter. The next record
@@ -389,7 +403,7 @@ Duration ReadingChecker::confirm_clock(Duration clock) {
   const Duration lower_value(add_wrapping(
       std::min(reading.counters.time_ns, reading.counters.clock_ns), offsets_.time_ns));
   const Duration agreed = std::min(clock, std::max(lower_value, 0ns));
-  if (clock <= std::max(agreed, *get_expected_run_time(reading.time)) + kMaxUnconfirmedClockGain) {
+  if (clock <= std::max(agreed, *get_expected_run_time(reading.time)) + kMaxUnconfirmedGain) {
     clock_gain_.reset();
     return clock;
   }

@@ -57,6 +57,8 @@ class ReadingChecker {
   CounterDefect find_jump(size_t index) const;
   CounterDefect find_count_defect(const talvik_trigger_counters& counters, EventNumber limit) const;
   bool has_lasted(Duration duration, size_t reading_count) const;
+  bool is_confirmed() const;
+  bool has_unsupported_time() const;
   bool needs_confirmation() const;
   bool awaits_next_record() const;
   bool is_dead_time_overestimated() const;

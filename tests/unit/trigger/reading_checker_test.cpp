@@ -164,7 +164,7 @@ TEST_F(ReadingCheckerTest, follow_clock_of_stopped_hardware_after_joining_with_l
     }
     ASSERT_EQ(errors.get_error(now), "");
   }
-  EXPECT_GT(Duration(accepted.clock_ns), 3s - 25ms);  // A confirmation takes 20 ms.
+  EXPECT_GT(Duration(accepted.clock_ns), 2990ms);
 }
 
 TEST_F(ReadingCheckerTest, keep_live_time_after_accepting_flipped_low_bit_of_dead_time) {
