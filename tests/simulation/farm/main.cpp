@@ -107,8 +107,11 @@ int main(int argc, char** argv) try {
   add_model_key("--sync-time", "sync_time", "The mean time of a disk sync; default: 1.5ms");
   add_duration("--trace-from", options.farm.trace_start_time, "Print messages from this run time");
   add_duration("--trace-to", options.farm.trace_end_time, "Print messages until this run time");
+  bool prints_log = false;
+  app.add_flag("--log", prints_log, "Print the nodes' logs, with late builds");
   CLI11_PARSE(app, argc, argv);
-  spdlog::set_level(spdlog::level::off);
+  spdlog::set_pattern("%v");
+  spdlog::set_level(prints_log ? spdlog::level::info : spdlog::level::off);
   options.farm.costs = talvik::simulation::load_cost_model(options.model, options.model_overrides);
   talvik::simulation::run_command(options);
 } catch (const std::exception& error) {
