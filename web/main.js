@@ -38,10 +38,15 @@ function renderFindings({ diagnosis, alarms }) {
     (alarm) => createElement("li", `finding ${alarm.severity}`, ...createFindingContent(alarm))));
 }
 
+function describeRunState(status) {
+  if (status.resyncing) return "resyncing";
+  return status.trigger_held_for?.length && status.state === "running" ? "trigger held" : status.state;
+}
+
 function renderHeader(status) {
   setText("cluster-name", status.cluster);
   setText("run-state", status.run === 0
-    ? "No run yet" : `Run ${status.run} · ${status.resyncing ? "resyncing" : status.state} · ` +
+    ? "No run yet" : `Run ${status.run} · ${describeRunState(status)} · ` +
       `${formatDuration(status.run_time_s)}`);
   setChildren("managers", status.managers.map((origin, index) => {
     const isActive = index === status.active_manager;

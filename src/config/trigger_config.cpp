@@ -11,6 +11,7 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_duration("luminosity_block", trigger.luminosity_block, 10ms);
   table.read_duration("tick", trigger.tick, 100us, 1s);
   table.read_duration("busy_delay", trigger.busy_delay);
+  table.read_duration("silence_timeout", trigger.silence_timeout, 200ms);
   table.read_duration("lookahead", trigger.lookahead, 0s, 1s);
   config.load.rate = trigger.rate;
 }

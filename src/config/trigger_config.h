@@ -16,6 +16,10 @@ struct TriggerConfig {
   Duration tick = 20ms;  ///< The interval between two chunks of the trigger record.
   /// How far ahead of their times a software trigger records, commits and announces its triggers.
   Duration lookahead = 100ms;
+  /// The trigger stops once a readout has been silent for this long. A shorter time leaves fewer
+  /// incomplete events if the readout has died, and costs more dead time if it only stalls
+  /// (journal/failed-sources.md).
+  Duration silence_timeout = 600ms;
   Duration busy_delay{};  ///< The propagation delay of credits.
 };
 

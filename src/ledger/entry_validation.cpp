@@ -105,6 +105,10 @@ class EntryValidator {
             "malformed record: source={} has a change of kind={}", change.source, int{change.kind});
   }
 
+  void check_record(const SourceFailure& failure) {
+    if (failure.response != SourceFailure::kNone) require_open_run(failure.run);
+  }
+
   void check_record(const PrescaleChange& change) {
     require_open_run(change.run);
     require(change.luminosity_block > open_block_.interval.luminosity_block,

@@ -141,6 +141,7 @@ class LedgerIndexBuilder {
   void add_record(const PathCounts& record);
   void add_record(const Notice& notice);
   void add_record(const Resync& /*resync*/) {}
+  void add_record(const SourceFailure& /*failure*/) {}
 
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.
   RunIndex* update_run(RunNumber run);

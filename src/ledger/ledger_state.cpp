@@ -15,6 +15,17 @@ constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, 2
 constexpr uint64_t kMinReleasedEventCount = 32;
 constexpr size_t kMinReleaseExceptions = 16;
 
+/// Returns the first event to which a mask or unmask command applies, or 0 for another `record`.
+EventNumber find_affected_event(const LedgerRecord& record, const std::vector<SourceMask>& masks) {
+  if (const auto* change = std::get_if<SourceChange>(&record)) return change->event;
+  const auto* failure = std::get_if<SourceFailure>(&record);
+  const auto mask = std::ranges::find_if(masks, [&](const SourceMask& other) {
+    return failure != nullptr && other.source == failure->source &&
+           other.events.end == SourceMask::kOpen;
+  });
+  return mask != masks.end() ? mask->events.first : 0;
+}
+
 }  // namespace
 
 std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
@@ -37,11 +48,8 @@ void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_posi
   for (const LedgerRecord& record : entry.records) {
     std::visit([this](const auto& alternative) { this->apply(alternative); }, record);
     // The record that carries out a command follows its OperatorAction.
-    const auto* change = std::get_if<SourceChange>(&record);
-    if (change != nullptr && &record != entry.records.data() &&
-        std::holds_alternative<OperatorAction>(*(&record - 1))) {
-      recent_requests.back().event = change->event;
-    }
+    if (&record != entry.records.data() && std::holds_alternative<OperatorAction>(*(&record - 1)))
+      recent_requests.back().event = find_affected_event(record, masks);
     const auto* prescales = std::get_if<PrescaleChange>(&record);
     if (prescales != nullptr && !recent_requests.empty())
       recent_requests.back().event = prescales->luminosity_block;
@@ -116,6 +124,11 @@ EventNumber LedgerState::find_mask_boundary(EventNumber event) const {
   return boundary;
 }
 
+SourceFailure LedgerState::get_source_failure(SourceId source) const {
+  const auto failure = std::ranges::find(source_failures, source, &SourceFailure::source);
+  return failure != source_failures.end() ? *failure : SourceFailure{run, source};
+}
+
 StorageState LedgerState::get_storage(uint16_t node) const {
   return node < storage.size() ? storage[node] : StorageState{};
 }
@@ -180,7 +193,10 @@ void LedgerState::apply(const RunStart& start) {
 
 void LedgerState::apply(const RunStateChange& change) {
   state = change.state;
-  if (state == RunState::kStopped) run_stop_sequence = position.sequence;
+  if (state != RunState::kStopped) return;
+  run_stop_sequence = position.sequence;
+  std::erase_if(source_failures,
+                [](auto failure) { return failure.response == SourceFailure::kHold; });
 }
 
 void LedgerState::apply(const TriggerReservation& next) {
@@ -197,6 +213,7 @@ void LedgerState::apply(const Resync& resync) {
   if (!resync.counter_origin) return;
   trigger.counter_origin = *resync.counter_origin;
   ++trigger.resync_count;
+  std::erase_if(source_failures, std::mem_fn(&SourceFailure::is_held_until_resync));
 }
 
 void LedgerState::apply(const LuminosityBlock& block) {
@@ -212,6 +229,7 @@ void LedgerState::apply(const LuminosityBlock& block) {
 }
 
 void LedgerState::apply(const SourceChange& change) {
+  if (change.kind >= SourceChange::kMask) apply(SourceFailure{run, change.source});
   switch (change.kind) {
     case SourceChange::kDown:
       down_sources.insert(std::ranges::lower_bound(down_sources, change.source), change.source);
@@ -230,6 +248,13 @@ void LedgerState::apply(const SourceChange& change) {
         if (mask.source == change.source) mask.events.end = std::min(mask.events.end, change.event);
       }
   }
+}
+
+void LedgerState::apply(const SourceFailure& failure) {
+  const auto [first, last] =
+      std::ranges::equal_range(source_failures, failure.source, {}, &SourceFailure::source);
+  const auto next = source_failures.erase(first, last);
+  if (failure.response != SourceFailure::kNone) source_failures.insert(next, failure);
 }
 
 void LedgerState::apply(const StorageChange& change) {

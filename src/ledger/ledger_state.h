@@ -61,12 +61,13 @@ struct LedgerState {
   /// The sum for each run that is partly pruned. It lacks what was pruned before version 4.
   std::vector<BlockPrune> block_prunes;
   uint64_t masked_rejected_count = 0;  ///< The part of `counts.rejected` that lacks a source.
+  std::vector<SourceFailure> source_failures;  ///< Sorted by source. None has kNone.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
-                masked_rejected_count)
+                masked_rejected_count, source_failures)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -87,6 +88,7 @@ struct LedgerState {
   std::vector<SourceId> get_masked_sources(EventNumber event) const;
   /// Returns the first event after `event` at which a mask begins or ends.
   EventNumber find_mask_boundary(EventNumber event) const;
+  SourceFailure get_source_failure(SourceId source) const;
   StorageState get_storage(uint16_t node) const;
 
  private:
@@ -97,6 +99,7 @@ struct LedgerState {
   void apply(const RunStateChange& change);
   void apply(const LuminosityBlock& block);
   void apply(const SourceChange& change);
+  void apply(const SourceFailure& failure);
   void apply(const StorageChange& change);
   void apply(const Relocation& relocation);
   void apply(const RunPrune& prune);

@@ -11,6 +11,7 @@
 #include "ledger/notice.h"
 #include "ledger/rejected_events.h"
 #include "ledger/retention.h"
+#include "ledger/source_failure.h"
 #include "ledger/trigger_progress.h"
 #include "ledger/trigger_state.h"
 
@@ -216,7 +217,8 @@ using LedgerRecord =
                  StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
                  TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
                  RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
-                 PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress>;
+                 PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
+                 SourceFailure>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -36,6 +36,9 @@ int get_user_timeout_ms(Role local, Role remote) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   if (local == Role::kManager && remote == Role::kManager) return kManagerPairUserTimeoutMs;
   if (involves(Role::kStorage) && !involves(Role::kManager)) return kStorageUserTimeoutMs;
+  // The trigger takes a closed connection for a dead readout. One that is cut off redials by
+  // itself.
+  if (local == Role::kTrigger) return kUserTimeoutMs;
   if (involves(Role::kReadout) && !involves(Role::kFilter)) return kReadoutControlUserTimeoutMs;
   if (local == Role::kReadout) return kReadoutToFilterUserTimeoutMs;
   return kUserTimeoutMs;

@@ -52,6 +52,10 @@ struct ReadoutReport : NodeReport<ReadoutStatus> {
   Duration fragment_lag{};   ///< How much later than the median readout it has its fragments.
   Duration response_lag{};   ///< How much later than the other sources it answers filters.
   MissingFragments missing;  ///< In this run and epoch.
+  bool is_masked_automatically = false;  ///< The manager unmasks it once it has proved healthy.
+  bool is_desynchronized =
+      false;                   ///< That is why it holds the trigger, or was masked automatically.
+  bool holds_trigger = false;  ///< It has failed, and is not masked.
 };
 
 struct FilterReport : NodeReport<FilterStatus> {

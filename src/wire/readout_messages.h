@@ -18,6 +18,14 @@ constexpr Duration get_readout_answer_interval(size_t source_count) {
   return std::clamp<Duration>(kReadoutStatusSpacing * source_count * 3 / 4, 25ms, 120ms);
 }
 
+/// The longest interval between two TriggerCredit messages of one readout, during a run.
+constexpr Duration get_credit_heartbeat_interval(size_t source_count) {
+  return std::clamp<Duration>(250us * source_count, 50ms, 150ms);
+}
+
+/// Whether the latest sampled fragments of a masked source had the right stamps and checksums.
+enum class SampleResult : uint8_t { kUnknown, kValid, kInvalid };
+
 /// The state of a source, as its plug-in reports it, or the error of a failed run transition.
 struct SourceHealth {
   enum Level : uint8_t { kOk, kWarning, kError };
@@ -42,13 +50,14 @@ struct ReadoutStatus {
   EventNumber capacity_end = 0;
   /// The source has delivered nothing for `manager.source_timeout`, although triggers fired.
   bool is_source_silent = false;
+  SampleResult sample_result = SampleResult::kUnknown;
   SourceHealth health;
   std::string plugin_name;
   std::string plugin_version;
   std::optional<Duration> run_time;  ///< For a manager that has no run clock.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, capacity_end, is_source_silent, health, plugin_name, plugin_version,
-                run_time)
+                counters, capacity_end, is_source_silent, sample_result, health, plugin_name,
+                plugin_version, run_time)
 };
 
 }  // namespace talvik

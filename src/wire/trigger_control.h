@@ -20,6 +20,13 @@ struct MaskEnd {
   TALVIK_FIELDS(source, event)
 };
 
+/// The trigger is held for `source`, unless it is masked.
+struct FailedSource {
+  SourceId source = 0;
+  bool needs_test_triggers = false;  ///< Its readout works, but the source has delivered nothing.
+  TALVIK_FIELDS(source, needs_test_triggers)
+};
+
 /// The storage nodes have the space to keep every event below `end_event`.
 struct StorageLimit {
   EventNumber end_event = UINT64_MAX;
@@ -39,12 +46,13 @@ struct TriggerControl {
   Duration start_age{};          ///< A lower bound of the time since the run's start was committed.
   bool has_seen_start = false;   ///< The manager saw that commit, so `start_age` omits nothing.
   std::vector<RunPause> pauses;  ///< The latest ones, in order.
+  std::vector<FailedSource> failed_sources;
   std::vector<MaskEnd> mask_ends;
   /// Identifies the unmask commands that wait for the limit to include `mask_ends`. 0 if none does.
   uint64_t unmask_id = 0;
   std::optional<StorageLimit> storage_limit;  ///< If unset, the last one of the run still holds.
   TALVIK_FIELDS(incarnation, issued_end, state, next_block, luminosity, pending_blocks, start_age,
-                has_seen_start, pauses, mask_ends, unmask_id, storage_limit)
+                has_seen_start, pauses, failed_sources, mask_ends, unmask_id, storage_limit)
 };
 
 }  // namespace talvik

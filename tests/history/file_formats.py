@@ -68,6 +68,7 @@ LEDGER_RECORDS = [
     ("deletion_receipt", {"run": "I", "run_id": "string", "destinations": ["Q"], "first_block": "I",
                           "end_block": "I", "event_count": "Q", "size_bytes": "Q"}),
     ("transfer_progress", {"run": "I", "block_count": "I"}),
+    ("source_failure", {"run": "I", "source": "H", "response": "B", "cause": "B"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}

@@ -213,12 +213,13 @@ TEST_P(HardwareRace, ResyncQuicklyAfterMissedTrigger) {
     return source == 1 && event - first_missed <= GetParam();
   };
   simulator.run_for(500ms);
+  const int64_t held_time_ns = get_hardware_run().dead_time_ns;
   execute_command(*cluster, {Command::kResync});
   wait_for("the counters are reset", [&] { return !get_hardware_run().reset_events.empty(); });
   get_hardware().should_miss_trigger = nullptr;
   wait_for_events(300);
   EXPECT_EQ(finish_test().incomplete_count, get_hardware_run().reset_events.at(0) - first_missed);
-  EXPECT_LT(to_seconds(Duration(get_hardware_run().dead_time_ns)), 0.2);
+  EXPECT_LT(to_seconds(Duration(get_hardware_run().dead_time_ns - held_time_ns)), 0.2);
 }
 
 TEST_P(HardwareRace, LoseOnlyTheOutageOfNarrowCounter) {

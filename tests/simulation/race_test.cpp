@@ -335,8 +335,11 @@ TEST_P(Race, ThrottleStorageWhileReadoutIsDown) {
   constexpr double kMaxWriteRate = 50e3;
   constexpr uint64_t kMemory = 32768;
   start_cluster({"cluster.storage_nodes=2", "storage.max_write_rate=50kB/s", "storage.memory=32KiB",
-                 "trigger.rate=2kHz", "readout.buffer_size=8kB"},
+                 "trigger.rate=2kHz", "readout.buffer_size=1MB"},
                 {.accept_fraction = 0.01});
+  // The events that fire before the trigger stops take several seconds to store.
+  cluster->get_process(kReadout0).pause();
+  simulator.run_for(600ms);
   cluster->stop_node(kReadout0, StopMode::kKill);
   wait_for("the source is down", [&] { return cluster->get_run().incomplete_count > 0; });
   std::map<BatchKey, size_t> sizes;

@@ -93,8 +93,13 @@ TEST_P(Regression, DeclareNoSourceDownForBriefSilenceAfterLogOutage) {
 TEST_P(Regression, RefuseOutcomeThatCallsReturnedSourceDown) {
   start_cluster();
   cluster->get_process(kReadout0).pause();
-  wait_for("the source is down", [&] { return cluster->get_run().incomplete_count > 0; });
-  accumulate_undecided_events();
+  bool has_incomplete_report = false;
+  cluster->get_network().should_delay = [&](const Message& message) {
+    const auto report = message.decode_as<OutcomeReport>();
+    has_incomplete_report |= report && !report->outcome.missing.empty();
+    return has_incomplete_report && is_report(message);
+  };
+  wait_for("a filter reports the source as down", [&] { return has_incomplete_report; });
   cluster->get_process(kReadout0).resume();
   wait_for("the source is up", [&] { return count_source_changes(SourceChange::kUp) > 0; });
   entries.clear();

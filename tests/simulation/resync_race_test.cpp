@@ -41,11 +41,13 @@ class ResyncRace : public HardwareFixture {
   void run_into_resync() { simulator.run_for(static_cast<int>(GetParam() + 1) * 12ms); }
 
   /// Also checks that requests and resets alternate in the ledger, each with its notice.
-  const RunHistory& finish_automatic_resyncs() {
+  const RunHistory& finish_automatic_resyncs(size_t hold_count = 0) {
     get_hardware().should_miss_trigger = nullptr;
     const RunHistory& run = finish_test();
     const std::vector<Resync> steps = get_records<Resync>();
-    const std::vector<Notice> notices = get_records<Notice>();
+    std::vector<Notice> notices = get_records<Notice>();
+    const auto is_hold = [](const Notice& notice) { return notice.code == "trigger_held"; };
+    EXPECT_EQ(std::erase_if(notices, is_hold), hold_count);
     EXPECT_EQ(notices.size(), steps.size());
     for (size_t index = 0; index < steps.size(); ++index) {
       const bool is_reset = steps[index].counter_origin.has_value();
@@ -146,7 +148,7 @@ TEST_P(ResyncRace, KeepIntervalForOtherSourceAndManager) {
   simulator.run_for(900ms);
   EXPECT_EQ(count_requests(), 1);
   wait_for_resets(2);
-  finish_automatic_resyncs();
+  finish_automatic_resyncs(1);
 }
 
 TEST_P(ResyncRace, BackOffWhileFrontEndStaysBroken) {
@@ -154,7 +156,7 @@ TEST_P(ResyncRace, BackOffWhileFrontEndStaysBroken) {
   break_front_end();
   simulator.run_for(20s);  // The intervals are 1, 4 and 16 s.
   EXPECT_EQ(get_resets().size(), 3);
-  EXPECT_LT(to_seconds(Duration(get_hardware_run().dead_time_ns)), 0.6);
+  EXPECT_LT(cluster->get_run().incomplete_count, 4 * 60);  // 0.3 s of triggers each time.
   // The repaired front end is reset without an operator, and its next fault has no backoff.
   get_hardware().should_miss_trigger = nullptr;
   wait_for_resets(4);
@@ -162,7 +164,7 @@ TEST_P(ResyncRace, BackOffWhileFrontEndStaysBroken) {
   miss_trigger(1);
   simulator.run_for(500ms);
   EXPECT_EQ(get_resets().size(), 5);
-  finish_automatic_resyncs();
+  finish_automatic_resyncs(3);
 }
 
 TEST_P(ResyncRace, RequestNoResyncForMaskedSource) {

@@ -34,10 +34,10 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       storage_(settings_, transport, replica.get_tail(), now),
       scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
-      resyncs_(ledger_, now),
       menus_(settings.menu, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch,
              now),
       commands_(settings_, sources_, ledger_, menus_),
+      recovery_(settings_, ledger_, sources_, commands_.get_unmask_handshake(), now),
       bottleneck_(
           {settings, transport, replica, clock, trigger_, sources_, storage_, scheduler_, quality_},
           now),
@@ -196,7 +196,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   clock_.release_below(ledger_.decided_below);
   scheduler_.handle_commit(entry, now);
   quality_.handle_commit(entry);
-  if (settings_.auto_resync) resyncs_.handle_commit(entry, now);
+  recovery_.handle_commit(entry, now);
   storage_.stream_entries();
   update_menus(now);
   commands_.handle_commit();
@@ -305,16 +305,15 @@ void ActiveManager::write_entry(Time now) {
   std::vector<LedgerRecord>& records = entry.records;
   if (!commands_.collect_records(trigger_.status, records, now) &&
       !collect_trigger_claim(ledger_, trigger_.status, records)) {
+    const Duration run_time = clock_.get_lower_bound(now).value_or(trigger_.status.totals.end_time);
     sources_.collect_records(trigger_.status, records, now);
+    if (records.empty()) recovery_.collect_step(trigger_.status, run_time, records, now);
     if (records.empty())
       scheduler_.collect_outcomes(records, get_durable_end(ledger_, trigger_.status), now);
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
-    const Duration run_time = clock_.get_lower_bound(now).value_or(trigger_.status.totals.end_time);
     collect_resync(ledger_, trigger_.status, sources_, run_time, records);
-    if (trigger_.status.run == ledger_.run && !trigger_.status.finished)
-      resyncs_.collect_request(run_time, records, now);
     storage_.collect_records(records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
@@ -357,7 +356,7 @@ ManagerStatus ActiveManager::create_status(Time now) const {
 
 void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
   clock_.get_timeline().fill_control(status.trigger.emplace(create_trigger_control(ledger_)), now);
-  commands_.get_unmask_handshake().fill_control(*status.trigger);
+  recovery_.fill_control(*status.trigger);
   status.trigger->storage_limit = storage_.get_trigger_limit(
       progress_.mean_event_bytes, clock_.get_event_age(ledger_.decided_below, now), now);
   transport_.send(kTriggerId, status);

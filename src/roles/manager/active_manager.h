@@ -5,10 +5,10 @@
 #include "roles/manager/log_replica.h"
 #include "roles/manager/quality_monitor.h"
 #include "roles/manager/receive_delay.h"
-#include "roles/manager/resync_monitor.h"
 #include "roles/manager/run_clock.h"
 #include "roles/manager/scheduler.h"
 #include "roles/manager/source_monitor.h"
+#include "roles/manager/source_recovery.h"
 #include "roles/manager/storage_monitor.h"
 #include "wire/manager_messages.h"
 #include "wire/trigger_messages.h"
@@ -72,9 +72,9 @@ class ActiveManager {
   StorageMonitor storage_;
   Scheduler scheduler_;
   QualityMonitor quality_{scheduler_.get_filters()};
-  ResyncMonitor resyncs_;
   MenuController menus_;
   CommandQueue commands_;
+  SourceRecovery recovery_;
   uint64_t other_run_messages_ = 0;
   BottleneckMonitor bottleneck_;
 

@@ -20,6 +20,12 @@ void subtract_common_lag(std::vector<ReadoutReport>& readouts) {
   }
 }
 
+void describe_failure(const SourceFailure& failure, ReadoutReport& readout) {
+  readout.is_masked_automatically = failure.response == SourceFailure::kMask;
+  readout.is_desynchronized = failure.cause == SourceFailure::kDesynchronized;
+  readout.holds_trigger = failure.response == SourceFailure::kHold;
+}
+
 /// Returns the whole run so far.
 TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus& trigger) {
   if (trigger.run == ledger.run && ledger.is_run_open()) return trigger.totals;
@@ -88,6 +94,7 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
                                ledger_.is_masked(source, ledger_.first_event + status.triggered),
                                ledger_.is_run_open() ? lag : 0ns,
                                bottleneck_.get_response_lag(source)});
+    describe_failure(ledger_.get_source_failure(source), status.readouts.back());
   }
   subtract_common_lag(status.readouts);
   for (uint16_t index = 0; index < settings_.members.filter_count; ++index) {

@@ -186,10 +186,17 @@ CommandQueue::Translation CommandQueue::change_mask(const Command& command,
     return fmt::format("the readouts are 0 to {}", settings_.source_count - 1);
   }
   const bool is_mask = command.kind == Command::kMask;
+  // The operator takes over an automatic mask, which then stays until an unmask command.
+  Records takeovers;
+  for (const SourceId source : sources) {
+    if (is_mask && ledger_.get_source_failure(source).response == SourceFailure::kMask)
+      takeovers.emplace_back(SourceFailure{ledger_.run, source});
+  }
   std::erase_if(sources, [&](SourceId source) {
     return ledger_.is_masked(source, SourceMask::kOpen - 1) == is_mask;
   });
-  if (sources.empty()) return is_mask ? "it is already masked" : "it is not masked";
+  if (sources.empty() && takeovers.empty())
+    return is_mask ? "it is already masked" : "it is not masked";
   EventNumber earliest = ledger_.get_decided_end();
   for (const SourceMask& mask : ledger_.masks) {
     if (!std::ranges::binary_search(sources, mask.source)) continue;
@@ -208,6 +215,7 @@ CommandQueue::Translation CommandQueue::change_mask(const Command& command,
     records.emplace_back(SourceChange{
         ledger_.run, source, is_mask ? SourceChange::kMask : SourceChange::kUnmask, event});
   }
+  records.insert(records.end(), takeovers.begin(), takeovers.end());
   return records;
 }
 

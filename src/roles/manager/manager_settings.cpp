@@ -4,6 +4,15 @@
 #include "roles/manager/filter_status_sender.h"
 
 namespace talvik {
+namespace {
+
+ManagerSettings::SourceGroup find_source_group(const FragmentsConfig& fragments, SourceId source) {
+  const FragmentGroup* group = find_group(fragments, source);
+  if (group == nullptr) return {fragments.groups.size(), fragments.failure_policy};
+  return {static_cast<size_t>(group - fragments.groups.data()), group->failure_policy};
+}
+
+}  // namespace
 
 ManagerSettings::ManagerSettings(const Config& config)
     : ManagerConfig(config.manager),
@@ -17,7 +26,13 @@ ManagerSettings::ManagerSettings(const Config& config)
       reserved_space(config.storage.reserved_space) {
   for (SourceId source = 0; source < source_count; ++source) {
     nominal_event_bytes += get_source_sizes(config.fragments, source).mean_size;
+    source_groups.push_back(find_source_group(config.fragments, source));
   }
+}
+
+// An open run may have more sources than a changed cluster file.
+ManagerSettings::SourceGroup ManagerSettings::get_source_group(SourceId source) const {
+  return source < source_groups.size() ? source_groups[source] : SourceGroup{SIZE_MAX};
 }
 
 uint16_t ManagerSettings::get_node_count(Role role) const {

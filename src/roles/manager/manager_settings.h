@@ -1,5 +1,6 @@
 #pragma once
 
+#include "config/fragments_config.h"
 #include "config/role_config.h"
 #include "ledger/menu_request.h"
 #include "wire/node.h"
@@ -10,6 +11,11 @@ struct Config;
 
 /// What a manager needs of the cluster file. Only `members` changes while it runs.
 struct ManagerSettings : ManagerConfig {
+  struct SourceGroup {
+    size_t index = 0;  ///< The sources outside all groups share the highest.
+    FailurePolicy policy;
+  };
+
   ManagerSettings(const Config& config);
 
   /// Counts retired nodes too, and no etcd member.
@@ -20,7 +26,10 @@ struct ManagerSettings : ManagerConfig {
   /// sooner would cost more than waiting for it.
   Duration get_failover_timeout() const;
 
+  SourceGroup get_source_group(SourceId source) const;
+
   uint16_t source_count;
+  std::vector<SourceGroup> source_groups;  ///< By source.
   uint16_t manager_count;
   Membership members;
   EventNumber first_event;

@@ -1,11 +1,6 @@
 #include "roles/manager/resync_monitor.h"
 
-#include <fmt/core.h>
-
 #include <set>
-
-#include "config/node_list.h"
-#include "roles/manager/resync.h"
 
 namespace talvik {
 namespace {
@@ -15,7 +10,7 @@ constexpr uint64_t kMinDesynchronizedCount = 8;
 // From the end of a resync to the next request. A source that is synchronized after this time has
 // recovered; for one that is not, each further resync multiplies the interval by 4.
 constexpr Duration kMinResyncInterval = 1s;
-constexpr uint32_t kMaxBackoffExponent = 5;
+constexpr uint32_t kMaxBackoffExponent = 3;
 
 Duration get_resync_interval(uint32_t resync_count) {
   const uint32_t exponent = std::clamp(resync_count, 1U, kMaxBackoffExponent + 1) - 1;
@@ -32,6 +27,8 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
       for (auto& [source, suspect] : suspects_) {
         if (suspect.desynchronized_count > 0) suspect = {.resync_count = suspect.resync_count + 1};
       }
+    } else if (const auto* change = std::get_if<SourceChange>(&record)) {
+      if (change->kind == SourceChange::kUnmask) suspects_.erase(change->source);
     } else if (std::holds_alternative<RunStart>(record)) {
       suspects_.clear();
     } else if (!suspects_.empty() || std::holds_alternative<BlockOutcome>(record)) {
@@ -48,9 +45,7 @@ void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   if (end_event <= origin) return;
   std::set<SourceId> missing_sources;
   for (const MissingRange& range : outcome.missing) {
-    if (range.first_index + range.count < outcome.event_count ||
-        range.reason == MissingReason::kMasked)
-      continue;
+    if (range.first_index + range.count < outcome.event_count) continue;
     missing_sources.insert(range.source);
     if (range.reason != MissingReason::kDesynchronized) continue;
     const EventNumber first_event = std::max(end_event - range.count, origin);
@@ -67,28 +62,26 @@ void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   }
 }
 
-void ResyncMonitor::collect_request(Duration run_time, std::vector<LedgerRecord>& records,
-                                    Time now) const {
-  if (!accepts_resync(ledger_.state) || ledger_.trigger.is_resync_requested) return;
+IndexList ResyncMonitor::find_desynchronized_sources() const {
   IndexList sources;
-  bool is_due = ledger_.trigger.resync_count == 0;
   for (const auto& [source, suspect] : suspects_) {
-    if (suspect.desynchronized_count < kMinDesynchronizedCount || ledger_.is_down(source) ||
-        ledger_.is_masked(source, SourceMask::kOpen - 1)) {
-      continue;
+    if (suspect.desynchronized_count >= kMinDesynchronizedCount && !ledger_.is_down(source) &&
+        !ledger_.is_masked(source, SourceMask::kOpen - 1)) {
+      sources.push_back(source);
     }
-    sources.push_back(source);
-    is_due |= now >= reset_time_ + get_resync_interval(suspect.resync_count);
   }
-  if (sources.empty() || !is_due) return;
-  Notice notice = create_recovery_notice(
-      ledger_, run_time, "resync_requested",
-      fmt::format("{} lost synchronization; holding the triggers for an automatic resync",
-                  format_nodes(Role::kReadout, sources)));
-  notice.severity = Severity::kWarning;
-  notice.node = format_node_id({Role::kReadout, sources.front()});
-  records.emplace_back(Resync{ledger_.run});
-  records.emplace_back(std::move(notice));
+  return sources;
+}
+
+bool ResyncMonitor::admit_resync(const IndexList& sources, Time now) {
+  const bool is_due = std::ranges::any_of(sources, [&](SourceId source) {
+    return ledger_.trigger.resync_count == 0 ||
+           now >= reset_time_ + get_resync_interval(suspects_[source].resync_count);
+  });
+  if (!is_due) return false;
+  // The outcomes do not show a masked source, nor what an earlier manager has found.
+  for (const SourceId source : sources) ++suspects_[source].desynchronized_count;
+  return true;
 }
 
 }  // namespace talvik

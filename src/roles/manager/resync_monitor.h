@@ -2,12 +2,13 @@
 
 #include <map>
 
+#include "config/node_selector.h"
 #include "ledger/ledger_state.h"
 
 namespace talvik {
 
-/// Requests a resync when the committed outcomes show that a source stays desynchronized, at a
-/// limited rate (journal/automatic-resync.md). Its state is soft: a new manager assumes that the
+/// Finds the desynchronized sources in the committed outcomes, and limits the rate of
+/// their resyncs (journal/automatic-resync.md). Its state is soft: a new manager assumes that the
 /// run's last resync has just ended.
 class ResyncMonitor {
  public:
@@ -16,8 +17,10 @@ class ResyncMonitor {
 
   /// Call it after `entry` has been applied to the ledger.
   void handle_commit(const LedgerEntry& entry, Time now);
-  /// Adds a request and its notice to `records`, if a resync is due.
-  void collect_request(Duration run_time, std::vector<LedgerRecord>& records, Time now) const;
+  /// Leaves out the sources that are down or masked.
+  IndexList find_desynchronized_sources() const;
+  /// Returns true if any of `sources` is due for a resync, which then counts for all of them.
+  bool admit_resync(const IndexList& sources, Time now);
 
  private:
   struct Suspect {

@@ -224,7 +224,6 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
       ledger_.is_run_open() && source.status.run == ledger_.run && source.status.is_source_silent;
 
   if (!ledger_.is_down(id)) {
-    source.down_time.reset();
     if (now - std::max(source.reachable_time, restart_time_) > settings_.source_timeout ||
         is_silent) {
       return make_change(SourceChange::kDown, ledger_.decided_below);
@@ -246,12 +245,6 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
   if (reaches_trigger && has_caught_up && source.has_reported_within(get_contact_timeout(), now)) {
     source.reachable_time = std::max(source.reachable_time, *source.status_time);
     return make_change(SourceChange::kUp, ledger_.get_decided_end());
-  }
-  if (!source.down_time) source.down_time = now;
-  const std::optional<Duration>& mask_delay = settings_.auto_mask_after;
-  if (mask_delay && now - *source.down_time >= *mask_delay && ledger_.is_run_open() &&
-      std::ranges::count(ledger_.masks, id, &SourceMask::source) == 0) {
-    return make_change(SourceChange::kMask, ledger_.get_decided_end());
   }
   return std::nullopt;
 }

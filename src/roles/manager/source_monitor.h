@@ -61,7 +61,6 @@ class SourceMonitor {
   struct Source : PeerState<ReadoutStatus> {
     Time reachable_time;        // When it last reached both the manager and the trigger.
     EventNumber fired_end = 0;  // At the time of its report.
-    std::optional<Time> down_time;
   };
 
   /// What `assignable_limits_` depends on, beside the reports. It rarely changes.

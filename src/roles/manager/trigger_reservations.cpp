@@ -134,7 +134,8 @@ void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& tri
 
 bool is_awaited_by_trigger(const LedgerRecord& record) {
   return std::holds_alternative<TriggerReservation>(record) ||
-         std::holds_alternative<RunStateChange>(record) || std::holds_alternative<Resync>(record);
+         std::holds_alternative<RunStateChange>(record) || std::holds_alternative<Resync>(record) ||
+         std::holds_alternative<SourceFailure>(record);
 }
 
 TriggerControl create_trigger_control(const LedgerState& ledger) {

@@ -22,6 +22,7 @@ class UnmaskHandshake {
                        Time now);
   /// Call it once no unmask waits or is being committed.
   void clear_request() { sources_.clear(); }
+  bool has_request() const { return !sources_.empty(); }
   /// Sets `mask_ends` and `unmask_id`.
   void fill_control(TriggerControl& control) const;
 

@@ -16,9 +16,8 @@ constexpr size_t kMinBusyPollFragments = 4;
 constexpr uint64_t kMinBusyPollCapacity = 512;
 constexpr Duration kTimeoutCheckInterval = 10ms;
 
-// During a run. Each ManagerStatus wakes the readout sooner, and the heartbeats go out then.
+// During a run. Each ManagerStatus wakes the readout sooner, and its status goes out then.
 constexpr Duration kMaxHeartbeatInterval = 250ms;
-constexpr Duration kMinCreditHeartbeatInterval = 150ms;
 
 }  // namespace
 
@@ -140,6 +139,7 @@ void Readout::create_buffer(RunNumber run, EventNumber first_event) {
   std::optional<FragmentBuffer::Contents> contents;
   if (run != 0 && run == buffer_->get_run()) contents = buffer_->take_contents();
   buffer_.emplace(settings_, source_, pool_, released_, run, first_event, std::move(contents));
+  sampler_ = {};
   triggers_ = TriggerQueue(first_event);
   read_time_ = Time{};
   is_status_due_ = true;
@@ -152,6 +152,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   answer_time_ = create_pacer().get_answer_time(status_time_, now);
   run_clock_.add_sample(status.run_time, now);
   fired_end_ = std::max(fired_end_, status.released.below);
+  sample_fragment(status, now);
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
   if (!has_position()) return;
   if (buffer_->is_full() || properties_.descriptor < 0) read_time_ = Time{};
@@ -178,6 +179,17 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
 bool Readout::has_unresolved_triggers() const {
   return properties_.needs_triggers && is_taking_data() && controller_.is_started() &&
          buffer_->get_resolved_below() < triggers_.get_end_event();
+}
+
+void Readout::sample_fragment(const ManagerStatus& status, Time now) {
+  if (!std::ranges::binary_search(status.masked_sources, settings_.source)) {
+    sampler_ = {};
+  } else if (has_position() && controller_.is_started() && status.last_stamp &&
+             status.fired_end > controller_.get_target().counter_origin) {
+    fire_triggers(now);
+    read_source(now);
+    sampler_.add_trigger(status.fired_end - 1, *status.last_stamp, *buffer_);
+  }
 }
 
 void Readout::handle_query(const TriggerBatch& query, Time now) {
@@ -285,8 +297,9 @@ Time Readout::send_credit_if_due(Time now) {
   const EventNumber position = std::max(next_event, buffer_->get_resolved_below());
   Time growth_time =
       create_pacer().get_credit_time({limit, granted_limit_, credit_time_}, position);
+  const Duration interval = get_credit_heartbeat_interval(manager_.get_status().source_count);
   if (std::exchange(is_credit_due_, false) || now >= growth_time ||
-      now >= credit_time_ + kMinCreditHeartbeatInterval) {
+      now >= credit_time_ + interval) {
     growth_time = kNever;
     credit_time_ = now;
     granted_limit_ = limit;
@@ -298,7 +311,7 @@ Time Readout::send_credit_if_due(Time now) {
                                   .needs_triggers = properties_.needs_triggers,
                                   .resync_count = controller_.get_target().resync_count});
   }
-  return std::min(growth_time, is_taking_data() ? credit_time_ + kMaxHeartbeatInterval : kNever);
+  return std::min(growth_time, is_taking_data() ? credit_time_ + interval : kNever);
 }
 
 Time Readout::send_status_if_due(Time now) {
@@ -330,6 +343,7 @@ Time Readout::send_status_if_due(Time now) {
   status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
   status_.counters = counters_;
   status_.is_source_silent = buffer_->is_source_silent();
+  status_.sample_result = sampler_.get_result();
   status_.health = controller_.get_health();
   manager_.send(status_);
   return heartbeat_time == kNever ? kNever : now + kMaxHeartbeatInterval;

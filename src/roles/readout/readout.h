@@ -2,6 +2,7 @@
 
 #include "roles/common/manager_follower.h"
 #include "roles/common/run_time_bound.h"
+#include "roles/readout/fragment_sampler.h"
 #include "roles/readout/readout_settings.h"
 #include "roles/readout/report_pacer.h"
 #include "roles/readout/request_server.h"
@@ -45,6 +46,7 @@ class Readout final : public Node, private FragmentStore {
   void create_buffer(RunNumber run, EventNumber first_event);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);
   bool has_unresolved_triggers() const;
+  void sample_fragment(const ManagerStatus& status, Time now);
   void handle_query(const TriggerBatch& query, Time now);
   void apply_query(const TriggerBatch& query, Time now);
   void handle_triggers(const TriggerBatch& batch, std::span<const Duration> times, Time now);
@@ -71,6 +73,7 @@ class Readout final : public Node, private FragmentStore {
   ReleasedEvents released_;
   // Always set. It discards all fragments until the trigger has given a position in `run_`.
   std::optional<FragmentBuffer> buffer_;
+  FragmentSampler sampler_;
   TriggerQueue triggers_;
   EventNumber firing_limit_ = 0;  // Later triggers wait for a request or the next `advance`.
   EventNumber fired_end_ = 0;     // A request or a release has shown that the lower events fired.

@@ -1,11 +1,15 @@
 #include "roles/trigger/broadcaster.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace talvik {
 namespace {
 
+// After this silence the trigger reports a readout to the manager.
 constexpr Duration kSilenceTimeout = 500ms;
+// A heartbeat of a readout, or a check by this process, that is this late is overdue.
+constexpr Duration kOverdueMargin = 50ms;
 constexpr EventNumber kMaxBatchEvents = 65536;
 constexpr EventNumber kNoMaskEnd = UINT64_MAX;
 // Limits the announcements to 10,000 a second, whatever the number of readouts
@@ -14,8 +18,12 @@ constexpr Duration kIntervalPerReceiver = 100us;
 
 }  // namespace
 
-Broadcaster::Broadcaster(Transport& transport, const TriggerWindow& triggers, size_t source_count)
-    : transport_(transport), triggers_(triggers), links_(source_count) {}
+Broadcaster::Broadcaster(const TriggerSettings& settings, Transport& transport,
+                         const TriggerWindow& triggers)
+    : settings_(settings),
+      transport_(transport),
+      triggers_(triggers),
+      links_(settings.source_count) {}
 
 void Broadcaster::close_run() {
   query_ = {};
@@ -55,8 +63,12 @@ void Broadcaster::exclude_sources(const ManagerStatus& status) {
     link.down =
         source >= status.source_count || std::ranges::binary_search(status.down_sources, source);
     link.mask_end = std::ranges::binary_search(status.masked_sources, source) ? kNoMaskEnd : 0;
+    link.failure.reset();
   }
   if (!status.trigger) return;
+  for (const FailedSource failure : status.trigger->failed_sources) {
+    if (failure.source < links_.size()) links_[failure.source].failure = failure;
+  }
   for (const auto [source, event] : status.trigger->mask_ends) {
     if (source < links_.size()) links_[source].mask_end = std::min(links_[source].mask_end, event);
   }
@@ -76,6 +88,8 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   if (credit.resync_count != get_resync_count()) return;
   Link& link = links_[source];
   link.credit_time = now;
+  link.credit_listening_time = get_listening_time(now);
+  link.is_probed = link.is_unresponsive = false;
   link.limit = credit.limit;
   if (credit.needs_triggers)
     link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
@@ -92,6 +106,46 @@ Time Broadcaster::send_triggers(Time now) {
     send_triggers_to(source);
   }
   return kNever;
+}
+
+std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_event, Time now) {
+  listening_time_ = get_listening_time(now);
+  check_time_ = now;
+  std::optional<Hold> hold;
+  size_t unresponsive_count = 0;
+  for (size_t source = 0; source < links_.size(); ++source) {
+    check_link(source);
+    const Link& link = links_[source];
+    // A readout that is down without a failure is not part of this run.
+    if (link.mask_end > next_event || !(link.failure || (link.is_unresponsive && !link.down)))
+      continue;
+    if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
+    const bool is_testable = !link.is_unresponsive && link.failure->needs_test_triggers;
+    hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
+    unresponsive_count += link.is_unresponsive ? 1 : 0;
+  }
+  // The silence of most readouts points to what they share.
+  if (unresponsive_count > std::max<size_t>(links_.size() / 2, 1))
+    hold->cause = BusyCause::kReadout;
+  return hold;
+}
+
+// A stall of this process is no readout's silence.
+Duration Broadcaster::get_listening_time(Time now) const {
+  return listening_time_ + std::min(now - check_time_, settings_.tick + kOverdueMargin);
+}
+
+// A machine that has lost power closes no connection. It resets one only when a message arrives,
+// and a readout whose triggers come from hardware gets none but the probe.
+void Broadcaster::check_link(SourceId source) {
+  Link& link = links_[source];
+  if (!link.limit) return;
+  const Duration silence = listening_time_ - link.credit_listening_time;
+  link.is_unresponsive |= !link.connected || silence > settings_.silence_timeout;
+  if (silence > get_credit_heartbeat_interval(links_.size()) + kOverdueMargin &&
+      !std::exchange(link.is_probed, true)) {
+    send_query(source);
+  }
 }
 
 Broadcaster::Limit Broadcaster::get_limit() const {

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "roles/common/trigger_window.h"
+#include "roles/trigger/trigger_settings.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
 
-/// The trigger's side of its connections to the readouts. It collects their credit, and announces
-/// triggers, within that credit, to those that ask for it.
+/// The trigger's side of its connections to the readouts. It collects their credit, finds those
+/// that have failed, and announces triggers, within that credit, to those that ask for it.
 class Broadcaster {
  public:
   struct Limit {
@@ -16,8 +17,15 @@ class Broadcaster {
     std::optional<SourceId> source;
   };
 
-  /// Both references must outlive it.
-  Broadcaster(Transport& transport, const TriggerWindow& triggers, size_t source_count);
+  /// The trigger must not fire, because the events would lack a source.
+  struct Hold {
+    BusyCause cause;
+    /// Set if every such source waits for a test trigger: the lowest limit of their readouts.
+    std::optional<EventNumber> test_limit;
+  };
+
+  /// The references must outlive it.
+  Broadcaster(const TriggerSettings& settings, Transport& transport, const TriggerWindow& triggers);
 
   /// Forgets all credit. Sends nothing until `query_readouts`.
   void close_run();
@@ -28,8 +36,8 @@ class Broadcaster {
   /// The events below `sendable_end` may be announced. A restarted readout starts at `position`.
   void set_progress(EventNumber sendable_end, EventNumber position,
                     std::optional<Duration> run_time);
-  /// The readouts that are down or masked do not limit the trigger. Only those that are down may
-  /// miss undecided triggers.
+  /// The credit of a readout that is down or masked is not part of `get_limit`. Only those that are
+  /// down may miss undecided triggers.
   void exclude_sources(const ManagerStatus& status);
 
   void handle_connect(SourceId source);
@@ -38,6 +46,9 @@ class Broadcaster {
   /// Announces the new triggers, unless the last broadcast was too recent for its size. Returns the
   /// time for the next call.
   Time send_triggers(Time now);
+
+  /// Call it on each poll of the device, which has fired the events below `next_event`.
+  std::optional<Hold> check_readouts(EventNumber next_event, Time now);
 
   Limit get_limit() const;
   bool is_silent(SourceId source, Time now) const;
@@ -51,16 +62,25 @@ class Broadcaster {
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
     Time credit_time;
+    Duration credit_listening_time{};
+    bool is_probed = false;        // It has been queried because its next credit is overdue.
+    bool is_unresponsive = false;  // Until its next credit.
+    std::optional<FailedSource> failure;
   };
 
+  Duration get_listening_time(Time now) const;
+  void check_link(SourceId source);
   void send_query(SourceId source);
   void send_triggers_to(SourceId source);
   void send_batch(SourceId source, EventInterval events);
 
+  const TriggerSettings& settings_;
   Transport& transport_;
   const TriggerWindow& triggers_;
   std::vector<Link> links_;
   TriggerBatch query_;  // Its run is 0 until the readouts are queried.
+  Time check_time_;
+  Duration listening_time_{};  // A clock that stops while this process stalls, at `check_time_`.
   EventNumber sendable_end_ = 0;
   EventNumber broadcast_end_ = 0;
   Time broadcast_time_;  // The earliest for the next broadcast.

@@ -42,9 +42,11 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
     return is_explained ? bottleneck : outage_cause_;
   }
   const bool lacks_credit = evidence.credit.source && !evidence.credit.end_event;
-  awaits_readouts_ &= lacks_credit && recovery_time < kCreditTimeout;
+  const bool may_be_reconnecting = evidence.hold && outage_cause_ == kTriggerId;
+  awaits_readouts_ &= (lacks_credit || may_be_reconnecting) && recovery_time < kCreditTimeout;
   if (awaits_readouts_) return outage_cause_;
   outage_cause_ = {};
+  if (evidence.hold) return evidence.hold->cause;
   if (evidence.sync_time > kSlowSyncTime) return {BusyCause::kTriggerDisk, 0};
   if (lacks_credit) return {BusyCause::kReadout, *evidence.credit.source};
   return evidence.manager.get_status().bottleneck;

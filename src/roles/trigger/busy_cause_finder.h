@@ -12,6 +12,7 @@ class BusyCauseFinder {
   struct Evidence {
     const ManagerFollower& manager;
     Broadcaster::Limit credit;
+    std::optional<Broadcaster::Hold> hold;
     Duration tick;  ///< The longest interval between two calls that is not a delay.
     bool is_resyncing = false;
     Duration hardware_silence{};  ///< Since the hardware gave a reading; 0 for the generator.

@@ -22,7 +22,7 @@ Trigger::Trigger(const TriggerSettings& settings, uint64_t incarnation, Transpor
       transport_(transport),
       device_(device),
       manager_(transport),
-      broadcaster_(transport, triggers_, settings.source_count),
+      broadcaster_(settings_, transport, triggers_),
       recorder_(disk,
                 [this](const TriggerChunk& chunk, Time now) {
                   const bool is_contiguous = run_.record.add_chunk(chunk);
@@ -194,9 +194,11 @@ void Trigger::poll_device(Time now) {
   const TriggerState& state = get_control().state;
   const bool has_queried = broadcaster_.get_resync_count() == state.resync_count;
   const Broadcaster::Limit credit = broadcaster_.get_limit();
+  const auto hold = broadcaster_.check_readouts(driver.get_next_event(), now);
   BusyCause cause = run_.cause_finder.find_cause(
       {.manager = manager_,
        .credit = credit,
+       .hold = hold,
        .tick = settings_.tick,
        .is_resyncing =
            state.is_resync_requested || (!has_queried && broadcaster_.get_resync_count()),
@@ -205,6 +207,7 @@ void Trigger::poll_device(Time now) {
       now);
   std::optional<EventNumber> limit;
   if (has_queried && credit.end_event) limit = extend_limit(delay_limit(*credit.end_event, now));
+  if (limit) limit = apply_hold(hold, *limit, now);
   if (const StorageLimit& storage = run_.storage_limit; limit > storage.end_event) {
     limit = storage.end_event;
     if (storage.cause && cause == status.bottleneck) cause = *storage.cause;
@@ -264,6 +267,20 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
         run_.extended_limit, std::min(credit_limit + (recorded_end - issued_end), buffer_end));
   }
   return std::max(credit_limit, run_.extended_limit);
+}
+
+// Only the device's limit is lowered. The readouts honour all credit that they have granted, so the
+// triggers that fire until it takes effect are safe.
+EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit,
+                                Time now) {
+  if (!hold || !hold->test_limit || manager_.get_status().state != RunState::kRunning) {
+    run_.test_triggers.restart_interval(now);
+    return hold ? 0 : limit;
+  }
+  const bool has_other_sources = broadcaster_.get_limit().source.has_value();
+  return run_.test_triggers.update_limit(
+      run_.driver->get_next_event(),
+      has_other_sources ? std::min(limit, *hold->test_limit) : *hold->test_limit, now);
 }
 
 void Trigger::update_progress(Time now) {

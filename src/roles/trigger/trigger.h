@@ -10,6 +10,7 @@
 #include "roles/trigger/run_totals.h"
 #include "roles/trigger/start_age.h"
 #include "roles/trigger/synced_record.h"
+#include "roles/trigger/test_trigger_pacer.h"
 #include "wire/load_meter.h"
 
 namespace talvik {
@@ -49,6 +50,7 @@ class Trigger final : public Node {
     EventNumber delivered_end = 0;    // On the present connection to the manager.
     StorageLimit storage_limit;
     EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
+    TestTriggerPacer test_triggers;
     BusyCauseFinder cause_finder;
     std::optional<BusyCause> busy_cause;
   };
@@ -64,6 +66,7 @@ class Trigger final : public Node {
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
+  EventNumber apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit, Time now);
   void update_progress(Time now);
   void send_records(Time now);
   void send_status(Time now);

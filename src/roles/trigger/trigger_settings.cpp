@@ -18,6 +18,7 @@ TriggerSettings create_trigger_settings(const Config& config, std::optional<Time
           .luminosity_block = trigger.luminosity_block,
           .tick = trigger.tick,
           .lookahead = trigger.lookahead,
+          .silence_timeout = trigger.silence_timeout,
           .busy_delay = trigger.busy_delay,
           .unix_epoch = unix_epoch};
 }

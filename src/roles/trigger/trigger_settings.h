@@ -16,6 +16,7 @@ struct TriggerSettings {
   Duration luminosity_block{};
   Duration tick{};
   Duration lookahead{};
+  Duration silence_timeout{};
   Duration busy_delay{};
   /// The time of this process's clock at which its wall clock read 0.
   std::optional<Time> unix_epoch;

@@ -20,11 +20,20 @@ std::string format_mask_command(BusyCause cause) {
   return fmt::format("`talvik ctl mask {}`", cause.index);
 }
 
-Explanation explain_silent_readout(const ClusterStatus& status, BusyCause cause) {
+Explanation explain_failed_readout(const ClusterStatus& status, BusyCause cause) {
   const ReadoutReport* readout = find_report(status.readouts, cause);
   if (readout == nullptr)
     return {"most readouts do not respond", "Check their power and their network."};
   const std::string name = format_busy_cause(cause);
+  if (readout->holds_trigger && readout->is_desynchronized) {
+    return {name + " stays desynchronized, so the trigger is held",
+            fmt::format("Repair its front end and run `talvik ctl resync`, or run {}.",
+                        format_mask_command(cause))};
+  }
+  if (readout->holds_trigger && is_reporting(*readout) && readout->status.is_source_silent) {
+    return {name + " gets no fragments from its source, so the trigger is held",
+            fmt::format("Repair its front end, or run {}.", format_mask_command(cause))};
+  }
   if (status.bottleneck != cause && status.busy_cause != cause && readout->connected &&
       readout->age < kMaxReportAge)
     return {name + " did not respond", "It responds again. Read its log."};
@@ -48,7 +57,7 @@ Explanation explain_missing_fragments(const ClusterStatus& status, BusyCause cau
   const std::string name = format_busy_cause(cause);
   if (const ReadoutReport* readout = find_report(status.readouts, cause);
       readout != nullptr && readout->down) {
-    return {name + " is down, so every event is stored incomplete",
+    return {name + " is down, so the events that have fired are stored incomplete",
             fmt::format("Restart it, or run {} to resume selection without it.",
                         format_mask_command(cause))};
   }
@@ -119,7 +128,7 @@ Explanation explain_cause(const ClusterStatus& status, BusyCause cause) {
       return {fmt::format("the link of {} is saturated", owner),
               "Check the link's rate and its other traffic, or lower the trigger rate."};
     case BusyCause::kReadout:
-      return explain_silent_readout(status, cause);
+      return explain_failed_readout(status, cause);
     case BusyCause::kReadoutLag:
       return explain_readout_lag(status, cause);
     case BusyCause::kReadoutBuffer:

@@ -71,6 +71,7 @@ void add_run_metrics(const ClusterStatus& status, MetricSet& metrics) {
   }
   metrics.add_family("triggers_total", "Events triggered in this run.").add_value(status.triggered);
   metrics.add_family("vetoes_total", "Triggers vetoed in this run.").add_value(status.vetoed);
+  metrics.add_family("resyncs_total", "Resyncs in this run.").add_value(status.resync_count);
   metrics.add_family("outcomes_total", "Outcomes committed in this run.")
       .add_value(status.counts.accepted, {{"outcome", "accepted"}})
       .add_value(status.counts.rejected, {{"outcome", "rejected"}})
@@ -157,12 +158,18 @@ void add_farm_metrics(const FarmStatistics& farm, MetricSet& metrics) {
 void add_node_metrics(const ClusterStatus& status, MetricSet& metrics) {
   metrics.add_family("nodes", "Nodes by role and state.");
   metrics.add_state_counts(Role::kReadout, status.readouts,
-                           {"ok", "unreachable", "down", "masked"});
+                           {"ok", "unreachable", "down", "masked", "desynchronized"});
   metrics.add_state_counts(Role::kFilter, status.filters,
                            {"ok", "unreachable", "draining", "failing", "mismatched", "preparing",
                             "waiting", "retired"});
   metrics.add_state_counts(Role::kStorage, status.storage_nodes,
                            {"ok", "unreachable", "down", "unwritable", "retired"});
+  metrics
+      .add_family("failed_sources", "Sources that hold the trigger, or are masked automatically.")
+      .add_value(std::ranges::count_if(status.readouts, &ReadoutReport::holds_trigger),
+                 {{"response", "hold"}})
+      .add_value(std::ranges::count_if(status.readouts, &ReadoutReport::is_masked_automatically),
+                 {{"response", "mask"}});
   metrics.add_family("readout_lag_seconds", "Larger of the fragment lag and the response lag.")
       .add_node_values(Role::kReadout, status.readouts, get_lag);
   metrics.add_family("readout_occupancy_ratio", "Used fraction of the readout buffer.")

@@ -53,7 +53,7 @@ json count_states(const std::vector<Report>& reports) {
   return counts;
 }
 
-/// Returns the nodes that an operator has masked or drained, by their detailed state.
+/// Returns the nodes that are masked or drained, by their detailed state.
 template <class Report>
 json list_excluded_nodes(Role role, const std::vector<Report>& reports, std::string_view state) {
   std::map<std::string, IndexList> groups;
@@ -91,6 +91,8 @@ json derive_members(const ClusterStatus& status, const RecentActivity& activity)
   excluded.update(list_excluded_nodes(Role::kFilter, status.filters, "draining"));
   const RecordedFraction fraction = get_recorded_fraction(status);
   return {{"excluded_nodes", excluded},
+          {"trigger_held_for",
+           find_nodes_if(status.readouts, std::mem_fn(&ReadoutReport::holds_trigger))},
           {"in_flight", count_events_in_flight(status)},
           {"dead_time_fraction", get_dead_time_fraction(status)},
           {"recorded_fraction", fraction.recorded},

@@ -75,6 +75,9 @@ void visit_members(Of<ReadoutReport> auto& readout, auto& visit) {
   visit_report_members(readout, visit);
   visit("down", readout.down);
   visit("masked", readout.masked);
+  visit("masked_automatically", readout.is_masked_automatically);
+  visit("desynchronized", readout.is_desynchronized);
+  visit("holds_trigger", readout.holds_trigger);
   visit("fragment_lag_s", readout.fragment_lag);
   visit("response_lag_s", readout.response_lag);
   visit("resolved_below", readout.status.resolved_below);

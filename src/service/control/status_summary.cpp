@@ -8,7 +8,8 @@ namespace talvik {
 std::string_view get_node_state(const ReadoutReport& readout) {
   if (readout.masked) return "masked";
   if (readout.down) return "down";
-  return is_reporting(readout) ? "ok" : "unreachable";
+  if (!is_reporting(readout)) return "unreachable";
+  return readout.is_desynchronized ? "desynchronized" : "ok";
 }
 
 std::string_view get_node_state(const FilterReport& filter) {

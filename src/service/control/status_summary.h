@@ -10,7 +10,8 @@ inline constexpr std::array kRunStates = {RunState::kReady, RunState::kRunning, 
                                           RunState::kDraining, RunState::kStopped};
 
 /// These return "ok", or the state that matters most to an operator.
-std::string_view get_node_state(const ReadoutReport& readout);  ///< masked, down, unreachable
+/// masked, down, unreachable, desynchronized
+std::string_view get_node_state(const ReadoutReport& readout);
 std::string_view get_node_state(const FilterReport& filter);    ///< draining, unreachable, failing
 std::string_view get_node_state(const StorageReport& storage);  ///< down, unreachable, unwritable
 

@@ -220,7 +220,7 @@ talvik_plant_race_bug(stale_resync_evidence roles/manager/resync_monitor.cpp
   "ledger_.trigger.counter_origin" "ledger_.first_event"
   IgnoreOutcomesFromBeforeReset "excess resync")
 # The manager requests a resync while another one is in progress.
-talvik_plant_race_bug(overlapping_resync roles/manager/resync_monitor.cpp
+talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
   "ledger_.trigger.is_resync_requested" "false"
   ResyncOnceAcrossFailover "excess resync")
 

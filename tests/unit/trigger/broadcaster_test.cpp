@@ -39,7 +39,8 @@ class BroadcasterTest : public testing::Test, public Transport {
   }
 
   TriggerWindow triggers;
-  Broadcaster broadcaster{*this, triggers, 1};
+  TriggerSettings settings{.source_count = 1, .tick = 20ms, .silence_timeout = 600ms};
+  Broadcaster broadcaster{settings, *this, triggers};
   uint64_t batch_count = 0;
   uint64_t delivered_count = 0;
   uint64_t skipped_count = 0;

@@ -10,31 +10,40 @@ void check_presence(AlarmList& alarms) {
     return is_reporting(readouts[index]) && readouts[index].status.is_source_silent;
   });
   alarms.add_group(Severity::kCritical, "readout_down", Role::kReadout, down,
-                   "down: every event is stored incomplete",
+                   is_run_in_progress(alarms.status) ? "down: the trigger is held" : "down",
                    are_sources_silent
                        ? "Its process lives, but its source delivers nothing. Repair the front "
-                         "end, or mask it so that selection resumes without it."
-                       : "Restart it, or mask it so that selection resumes without it.");
+                         "end, or mask it so that the run goes on without it."
+                       : "Restart it, or mask it so that the run goes on without it.");
   alarms.add_group(alarms.get_outage_severity(), "readout_unreachable", Role::kReadout,
                    find_nodes(readouts, "unreachable"), "not reporting",
                    "Restart it or restore its network. Events wait until manager.source_timeout.");
 }
 
+std::string create_mask_advice(const std::vector<ReadoutReport>& readouts) {
+  const IndexList healthy = find_nodes_if(readouts, [](const ReadoutReport& readout) {
+    return readout.masked && !readout.is_masked_automatically && is_delivering(readout);
+  });
+  if (!healthy.empty())
+    return fmt::format("{} responds, and can be unmasked.", format_nodes(Role::kReadout, healthy));
+  const IndexList automatic =
+      find_nodes_if(readouts, std::mem_fn(&ReadoutReport::is_masked_automatically));
+  if (automatic.empty()) return "Unmask it once it is repaired.";
+  return fmt::format("{} failed, and will be unmasked automatically once it has proved healthy.",
+                     format_nodes(Role::kReadout, automatic));
+}
+
 void check_masks(AlarmList& alarms) {
   const std::vector<ReadoutReport>& readouts = alarms.status.readouts;
-  const auto find_masked = [&](bool is_healthy) {
-    return find_nodes_if(readouts, [&](const ReadoutReport& readout) {
-      return readout.masked && is_delivering(readout) == is_healthy;
-    });
-  };
-  const IndexList healthy = find_masked(true);
+  const IndexList failed = find_nodes_if(readouts, [](const ReadoutReport& readout) {
+    return readout.masked && !is_delivering(readout);
+  });
   alarms.add_group(Severity::kNotice, "readout_masked", Role::kReadout,
                    find_nodes(readouts, "masked"), "masked: kept events are stored incomplete",
-                   healthy.empty() ? "Unmask it once it is repaired."
-                                   : fmt::format("{} responds, and can be unmasked.",
-                                                 format_nodes(Role::kReadout, healthy)));
-  alarms.add_group(Severity::kNotice, "masked_readout_down", Role::kReadout, find_masked(false),
-                   "not delivering fragments while masked", "Repair it before you unmask it.");
+                   create_mask_advice(readouts));
+  alarms.add_group(Severity::kNotice, "masked_readout_down", Role::kReadout, failed,
+                   "not delivering fragments while masked",
+                   "Repair it, so that it can be unmasked.");
 }
 
 void check_lag(AlarmList& alarms) {
@@ -63,6 +72,13 @@ void check_source_health(AlarmList& alarms) {
 }
 
 void check_synchronization(AlarmList& alarms) {
+  const char* advice =
+      "If no automatic resync ends this, repair the source and run `talvik ctl resync`, or mask "
+      "it.";
+  if (const IndexList held = find_nodes(alarms.status.readouts, "desynchronized"); !held.empty()) {
+    return alarms.add_group(Severity::kCritical, "readout_desynchronized", Role::kReadout, held,
+                            "sending the fragment of another trigger: the trigger is held", advice);
+  }
   const FaultCounts& faults = alarms.activity.faults;
   uint64_t largest_count = 0;
   const IndexList indices = find_nodes_if(faults.missing_fragments, [&](MissingFragments missing) {
@@ -73,8 +89,7 @@ void check_synchronization(AlarmList& alarms) {
       alarms.get_fault_severity(largest_count), "readout_desynchronized", Role::kReadout, indices,
       fmt::format("sending the fragment of another trigger in {:.0f}% of recent events",
                   faults.get_fraction(largest_count) * 100),
-      "If no automatic resync ends this, repair the source and run `talvik ctl resync`, or mask "
-      "it.");
+      advice);
 }
 
 void check_fragments(AlarmList& alarms) {

@@ -1,0 +1,223 @@
+#include "roles/manager/source_recovery.h"
+
+#include <fmt/core.h>
+
+#include "config/node_list.h"
+#include "roles/manager/resync.h"
+
+namespace talvik {
+namespace {
+
+std::string_view describe_cause(SourceFailure::Cause cause) {
+  return cause == SourceFailure::kDown ? "went down" : "stayed desynchronized";
+}
+
+}  // namespace
+
+SourceRecovery::SourceRecovery(const ManagerSettings& settings, const LedgerState& ledger,
+                               const SourceMonitor& sources, const UnmaskHandshake& operator_unmask,
+                               Time now)
+    : settings_(settings),
+      ledger_(ledger),
+      sources_(sources),
+      operator_unmask_(operator_unmask),
+      resyncs_(ledger, now) {
+  for (const SourceId source : ledger.down_sources) down_times_[source] = now;
+}
+
+void SourceRecovery::handle_commit(const LedgerEntry& entry, Time now) {
+  resyncs_.handle_commit(entry, now);
+  for (const LedgerRecord& record : entry.records) {
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change == nullptr) continue;
+    if (change->kind == SourceChange::kDown) down_times_[change->source] = now;
+    if (change->kind == SourceChange::kMask) probations_[change->source].handle_mask(now);
+    if (change->kind == SourceChange::kUnmask) probations_[change->source].handle_unmask(now);
+  }
+}
+
+void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_time, Records& records,
+                                  Time now) {
+  const Step step{trigger, run_time, records, now};
+  const IndexList recovered_sources = find_recovered_sources(step);
+  if (!ledger_.is_run_open()) return unmask_.clear_request();
+  const Failures failures = find_failures();
+  // After the last trigger, only a mask can still help: its events are selected instead of stored.
+  if (!accepts_resync(ledger_.state) || trigger.finished) {
+    collect_masks(failures, step);
+    return unmask_.clear_request();
+  }
+  const bool has_other_step = ledger_.trigger.is_resync_requested ||
+                              collect_resync_request(failures, step) ||
+                              collect_masks(failures, step) || collect_holds(failures, step) ||
+                              collect_releases(failures, step) || operator_unmask_.has_request();
+  if (has_other_step || !collect_unmasks(recovered_sources, step)) unmask_.clear_request();
+}
+
+void SourceRecovery::fill_control(TriggerControl& control) const {
+  (operator_unmask_.has_request() ? operator_unmask_ : unmask_).fill_control(control);
+  // The hold begins with SourceChange::kDown, which ends the trigger's wait for that credit.
+  for (const SourceId source : ledger_.down_sources) {
+    const PeerState<ReadoutStatus>& readout = sources_.get_peer(source);
+    control.failed_sources.push_back(
+        {source, readout.connected && readout.status.is_source_silent});
+  }
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.is_held_until_resync()) control.failed_sources.push_back({failure.source});
+  }
+}
+
+SourceRecovery::Failures SourceRecovery::find_failures() const {
+  Failures failures;
+  for (const SourceId source : resyncs_.find_desynchronized_sources()) {
+    failures[source] = SourceFailure::kDesynchronized;
+  }
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.is_held_until_resync()) failures[failure.source] = failure.cause;
+  }
+  for (const SourceId source : ledger_.down_sources) {
+    if (!ledger_.is_masked(source, SourceMask::kOpen - 1)) failures[source] = SourceFailure::kDown;
+  }
+  return failures;
+}
+
+// Returns the automatically masked sources that have proved healthy.
+IndexList SourceRecovery::find_recovered_sources(const Step& step) {
+  IndexList sources;
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.response != SourceFailure::kMask) continue;
+    // Without triggers, a source proves nothing.
+    const bool is_healthy = ledger_.state == RunState::kRunning &&
+                            get_sample_result(failure.source, step) == SampleResult::kValid;
+    if (probations_[failure.source].update_health(is_healthy, step.now))
+      sources.push_back(failure.source);
+  }
+  return sources;
+}
+
+// Returns kUnknown for a source with a fault that no sample shows and no resync repairs.
+SampleResult SourceRecovery::get_sample_result(SourceId source, const Step& step) const {
+  const ReadoutStatus& status = sources_.get_peer(source).status;
+  const bool is_working = !ledger_.is_down(source) && status.health.level != SourceHealth::kError &&
+                          sources_.is_in_contact(source, step.trigger, step.now);
+  return is_working ? status.sample_result : SampleResult::kUnknown;
+}
+
+bool SourceRecovery::may_mask(SourceId source, const IndexList& masked_sources, Time now) const {
+  // Two masks of one source must not overlap.
+  if (std::ranges::any_of(ledger_.masks, [&](const SourceMask& mask) {
+        return mask.source == source && mask.events.end > ledger_.get_decided_end();
+      })) {
+    return false;
+  }
+  if (settings_.auto_mask_after && ledger_.is_down(source) &&
+      now >= down_times_.at(source) + *settings_.auto_mask_after) {
+    return true;
+  }
+  const ManagerSettings::SourceGroup group = settings_.get_source_group(source);
+  const auto masked_count = std::ranges::count_if(masked_sources, [&](SourceId other) {
+    return settings_.get_source_group(other).index == group.index;
+  });
+  // Events without any source are worthless.
+  return !group.policy.required && masked_count < group.policy.max_masked &&
+         masked_sources.size() + 1 < ledger_.source_count;
+}
+
+bool SourceRecovery::collect_resync_request(const Failures& failures, const Step& step) {
+  if (!settings_.auto_resync) return false;
+  IndexList sources;
+  for (const auto& [source, cause] : failures) {
+    if (cause == SourceFailure::kDesynchronized) sources.push_back(source);
+  }
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.response == SourceFailure::kMask &&
+        get_sample_result(failure.source, step) == SampleResult::kInvalid) {
+      sources.push_back(failure.source);
+    }
+  }
+  if (!resyncs_.admit_resync(sources, step.now)) return false;
+  std::ranges::sort(sources);
+  step.records.emplace_back(Resync{ledger_.run});
+  add_notice(step, Severity::kWarning, "resync_requested", sources,
+             "lost synchronization; holding the triggers for an automatic resync");
+  return true;
+}
+
+bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) const {
+  if (failures.empty()) return false;
+  IndexList masked_sources = ledger_.get_masked_sources(SourceMask::kOpen - 1);
+  IndexList sources;
+  const EventNumber event = ledger_.get_decided_end();
+  for (const auto& [source, cause] : failures) {
+    if ((!sources.empty() && cause != failures.at(sources.front())) ||
+        !may_mask(source, masked_sources, step.now)) {
+      continue;
+    }
+    masked_sources.push_back(source);
+    sources.push_back(source);
+    step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kMask, event});
+    // `auto_mask_after` masks a required source until an operator unmasks it.
+    if (!settings_.get_source_group(source).policy.required)
+      step.records.emplace_back(SourceFailure{ledger_.run, source, SourceFailure::kMask, cause});
+  }
+  if (sources.empty()) return false;
+  add_notice(
+      step, Severity::kWarning, "source_masked", sources,
+      fmt::format("{}; masked from event {}", describe_cause(failures.at(sources.front())), event));
+  return true;
+}
+
+bool SourceRecovery::collect_holds(const Failures& failures, const Step& step) const {
+  IndexList sources;
+  for (const auto& [source, cause] : failures) {
+    const SourceFailure previous = ledger_.get_source_failure(source);
+    if ((!sources.empty() && cause != failures.at(sources.front())) ||
+        (previous.response == SourceFailure::kHold && previous.cause == cause)) {
+      continue;
+    }
+    sources.push_back(source);
+    step.records.emplace_back(SourceFailure{ledger_.run, source, SourceFailure::kHold, cause});
+  }
+  if (sources.empty()) return false;
+  add_notice(step, Severity::kCritical, "trigger_held", sources,
+             fmt::format("{}; holding the triggers", describe_cause(failures.at(sources.front()))));
+  return true;
+}
+
+bool SourceRecovery::collect_releases(const Failures& failures, const Step& step) const {
+  IndexList sources;
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.response != SourceFailure::kHold || failures.contains(failure.source)) continue;
+    sources.push_back(failure.source);
+    step.records.emplace_back(SourceFailure{ledger_.run, failure.source});
+  }
+  if (sources.empty()) return false;
+  add_notice(step, Severity::kNotice, "trigger_released", sources, "recovered; ending the hold");
+  return true;
+}
+
+bool SourceRecovery::collect_unmasks(const IndexList& sources, const Step& step) {
+  if (sources.empty()) return false;
+  if (unmask_.request_credit(sources, step.trigger, step.now) != UnmaskHandshake::State::kConfirmed)
+    return true;
+  const EventNumber event = std::max(
+      {ledger_.get_decided_end(), step.trigger.totals.end_event, step.trigger.unmask_event});
+  for (const SourceId source : sources) {
+    step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kUnmask, event});
+  }
+  add_notice(step, Severity::kNotice, "source_unmasked", sources,
+             fmt::format("proved healthy; unmasked from event {}", event));
+  return true;
+}
+
+void SourceRecovery::add_notice(const Step& step, Severity severity, std::string code,
+                                const IndexList& sources, std::string_view text) const {
+  Notice notice =
+      create_recovery_notice(ledger_, step.run_time, std::move(code),
+                             fmt::format("{} {}", format_nodes(Role::kReadout, sources), text));
+  notice.severity = severity;
+  notice.node = format_node_id({Role::kReadout, sources.front()});
+  step.records.emplace_back(std::move(notice));
+}
+
+}  // namespace talvik

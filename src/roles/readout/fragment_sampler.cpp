@@ -1,0 +1,45 @@
+#include "roles/readout/fragment_sampler.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr uint64_t kMinSampleCount = 8;
+
+bool is_valid_fragment(ByteView fragment, Duration stamp) {
+  const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.data());
+  return Duration(header.trigger_time_ns) == stamp &&
+         header.checksum == compute_fragment_checksum(header);
+}
+
+}  // namespace
+
+void FragmentSampler::add_trigger(EventNumber event, Duration stamp, const FragmentBuffer& buffer) {
+  if (awaited_stamp_) check_sample(buffer);
+  if (awaited_stamp_ || event <= event_) return;
+  event_ = event;
+  awaited_stamp_ = stamp;
+  check_sample(buffer);
+}
+
+SampleResult FragmentSampler::get_result() const {
+  if (unverified_count_ >= kMinSampleCount) return SampleResult::kInvalid;
+  return valid_count_ >= kMinSampleCount ? SampleResult::kValid : SampleResult::kUnknown;
+}
+
+void FragmentSampler::check_sample(const FragmentBuffer& buffer) {
+  const auto [state, fragment] = buffer.find_fragment(*event_);
+  if (state == FragmentLookup::kPending) return;
+  const Duration stamp = *std::exchange(awaited_stamp_, std::nullopt);
+  if (state == FragmentLookup::kHeld && is_valid_fragment(fragment, stamp)) {
+    ++valid_count_;
+    unverified_count_ = 0;
+    return;
+  }
+  // Events do not wait for a masked source, so a few are released before their fragments arrive.
+  if (++unverified_count_ >= kMinSampleCount || state != FragmentLookup::kReleased)
+    valid_count_ = 0;
+}
+
+}  // namespace talvik

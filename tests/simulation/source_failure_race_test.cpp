@@ -1,0 +1,310 @@
+// The trigger stops for a failed source, and an automatic hold, mask or unmask meets a stop, a
+// pause, a failover, an operator or another one.
+#include <fmt/format.h>
+
+#include "format/time_accounting.h"
+#include "simulation/hardware_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+using Steps = std::vector<std::string>;
+
+constexpr NodeId kReadout2{Role::kReadout, 2};
+constexpr double kRateHz = 2000;
+constexpr const char* kOptionalGroup = R"(fragments.group=[{sources="1-2", required=false}])";
+// The credit then lasts for 5 s, so that it is not what stops the trigger.
+constexpr const char* kLargeBuffers = "readout.buffer_size=4MB";
+
+class SourceFailureRace : public HardwareFixture {
+ protected:
+  EventNumber get_next_event() { return get_hardware_run().get_next_event(); }
+  Duration get_dead_time() { return Duration(get_hardware_run().dead_time_ns); }
+  bool is_masked(NodeId readout) {
+    return cluster->get_checker().get_events().is_masked(readout.index, UINT64_MAX - 1);
+  }
+
+  /// Returns the recovery steps in the ledger, such as "trigger_held readout:1".
+  Steps get_steps() const {
+    Steps steps;
+    for (const Notice& notice : get_records<Notice>()) {
+      steps.push_back(notice.node.empty() ? notice.code : notice.code + " " + notice.node);
+    }
+    return steps;
+  }
+
+  void wait_for_steps(size_t count) {
+    wait_for("the recovery takes a step", [&] { return get_steps().size() >= count; });
+  }
+
+  void require_steps(const Steps& expected) {
+    simulator.require(get_steps() == expected, "wrong steps: {}", fmt::join(get_steps(), ", "));
+  }
+
+  void require_hold(Duration duration, uint64_t max_count = 0) {
+    const EventNumber first_event = get_next_event();
+    simulator.run_for(duration);
+    const uint64_t count = get_next_event() - first_event;
+    simulator.require(count <= max_count, "unheld trigger: {} events fired", count);
+  }
+
+  void set_isolated(NodeId node, bool is_isolated) {
+    const auto method = is_isolated ? &Network::block_link : &Network::unblock_link;
+    for (const NodeId peer : cluster->get_nodes()) {
+      (cluster->get_network().*method)(node, peer);
+      (cluster->get_network().*method)(peer, node);
+    }
+  }
+
+  /// Makes readout:1 miss a trigger now, and the third one after each reset.
+  void break_front_end() {
+    get_hardware().faulty_sources = 1U << 1;
+    get_hardware().should_miss_trigger = [this, first = get_next_event()](SourceId source,
+                                                                          EventNumber event) {
+      const std::vector<EventNumber>& resets = get_hardware_run().reset_events;
+      return source == 1 && event == (resets.empty() ? first : resets.back()) + 2;
+    };
+  }
+
+  void kill_and_wait_for_mask(NodeId readout) {
+    cluster->stop_node(readout, StopMode::kKill);
+    wait_for("the source is masked", [&] { return is_masked(readout); });
+  }
+
+  /// The seeds spread the end of this wait over `step` times 10, from `start` on.
+  void run_into_step(Duration start, Duration step) {
+    simulator.run_for(start + static_cast<int>(GetParam()) * step);
+  }
+
+  /// Returns the share of the dead time that is charged to `node`.
+  double get_dead_time_share(NodeId node) {
+    Duration duration{};
+    const std::vector<DeadTime> dead_times = get_status().dead_times;
+    for (const DeadTime& dead_time : dead_times) {
+      if (dead_time.cause == node) duration += dead_time.duration;
+    }
+    return to_seconds(duration) / to_seconds(sum_dead_times(dead_times));
+  }
+};
+
+TEST_P(SourceFailureRace, StopTriggerAtOnceForKilledReadout) {
+  start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  require_hold(2s, 0.02 * kRateHz);
+  cluster->start_node(kReadout1);
+  const EventNumber held_event = get_next_event();
+  wait_for("triggers fire", [&] { return get_next_event() > held_event + 100; });
+  EXPECT_LT(get_dead_time(), 2500ms);
+  EXPECT_GT(get_dead_time_share(kReadout1), 0.99);
+  EXPECT_LT(finish_test().incomplete_count, 0.4 * kRateHz);
+  require_steps({});
+}
+
+TEST_P(SourceFailureRace, StopTriggerSoonForSilentReadout) {
+  start_hardware({kLargeBuffers});
+  set_isolated(kReadout1, true);
+  simulator.run_for(650ms);
+  require_hold(1350ms);
+  wait_for("the events that fired are decided",
+           [&] { return cluster->get_run().decided_below == get_next_event(); });
+  EXPECT_TRUE(get_status().readouts.at(1).holds_trigger);
+  set_isolated(kReadout1, false);
+  const Duration held_time = get_dead_time();
+  wait_for_events(200);
+  EXPECT_LT(get_dead_time(), held_time + 500ms);
+  EXPECT_GT(get_dead_time_share(kReadout1), 0.99);
+  EXPECT_LT(finish_test().incomplete_count, 0.7 * kRateHz);
+  require_steps({"trigger_held readout:1", "trigger_released readout:1"});
+}
+
+TEST_P(SourceFailureRace, LoseNothingToBriefStall) {
+  start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
+  // A stall of the trigger process does not make the readouts silent.
+  const auto [node, duration] =
+      GetParam() % 2 == 0 ? std::pair(kReadout1, 500ms) : std::pair(kTriggerId, 1000ms);
+  cluster->get_process(node).pause();
+  simulator.run_for(duration);
+  cluster->get_process(node).resume();
+  simulator.run_for(200ms);
+  EXPECT_EQ(get_dead_time(), 0ns);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(SourceFailureRace, KeepHoldAcrossFailoverPauseAndTriggerRestart) {
+  start_hardware();
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  simulator.run_for(20ms);
+  const EventNumber held_event = get_next_event();
+  run_into_step(900ms, 15ms);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for_steps(1);
+  execute_command(*cluster, {Command::kPause});
+  restart_node(kTriggerId, StopMode::kKill);
+  execute_command(*cluster, {Command::kResume});
+  require_hold(500ms);
+  EXPECT_EQ(get_next_event(), held_event);
+  cluster->start_node(kReadout1);
+  wait_for_events(200);
+  finish_test();
+  require_steps({"trigger_held readout:1", "trigger_released readout:1"});
+}
+
+TEST_P(SourceFailureRace, StopOrMaskDuringHold) {
+  start_hardware();
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  run_into_step(900ms, 20ms);
+  if (GetParam() % 2 == 1) {
+    execute_command(*cluster, {Command::kMask, kReadout1});
+    wait_for_events(200);
+    EXPECT_FALSE(get_status().readouts.at(1).holds_trigger);
+  }
+  stop_run();
+  EXPECT_FALSE(get_status().readouts.at(1).holds_trigger);
+  cluster->start_node(kReadout1);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, HoldTriggerBetweenResyncsOfBrokenFrontEnd) {
+  start_hardware();
+  break_front_end();
+  wait_for_steps(3);
+  if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(300ms);
+  require_hold(400ms);
+  get_hardware().should_miss_trigger = nullptr;
+  wait_for_steps(5);
+  wait_for_events(2500);
+  EXPECT_GT(get_dead_time_share(kReadout1), 0.5);
+  finish_test();
+  require_steps({"resync_requested readout:1", "counters_reset", "trigger_held readout:1",
+                 "resync_requested readout:1", "counters_reset"});
+}
+
+TEST_P(SourceFailureRace, EndHoldWithRun) {
+  start_hardware({"manager.auto_resync=false"});
+  break_front_end();
+  wait_for_steps(1);
+  get_hardware().should_miss_trigger = nullptr;
+  finish_test();
+  require_steps({"trigger_held readout:1"});
+}
+
+TEST_P(SourceFailureRace, MaskAndUnmaskAcrossFailoverAndPause) {
+  start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  run_into_step(920ms, 15ms);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for_steps(1);
+  wait_for_events(200);
+  cluster->start_node(kReadout1);
+  run_into_step(1500ms, 50ms);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  execute_command(*cluster, {Command::kPause});
+  const Steps steps = get_steps();
+  simulator.run_for(1500ms);
+  require_steps(steps);
+  execute_command(*cluster, {Command::kResume});
+  wait_for_steps(2);
+  wait_for_events(200);
+  const uint64_t incomplete_count = cluster->get_run().incomplete_count;
+  wait_for_events(200);
+  EXPECT_EQ(finish_test().incomplete_count, incomplete_count);
+  require_steps({"source_masked readout:1", "source_unmasked readout:1"});
+}
+
+TEST_P(SourceFailureRace, UnmaskInNextRun) {
+  start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
+  kill_and_wait_for_mask(kReadout1);
+  cluster->start_node(kReadout1);
+  run_into_step(1500ms, 50ms);
+  stop_run();
+  start_run(*cluster);
+  wait_for_steps(2);
+  finish_test();
+  require_steps({"source_masked readout:1", "source_unmasked readout:1"});
+}
+
+TEST_P(SourceFailureRace, HoldTriggerBeyondMaskLimitOfGroup) {
+  start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  run_into_step(0ms, 20ms);
+  cluster->stop_node(kReadout2, StopMode::kKill);
+  simulator.run_for(1200ms);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  require_hold(500ms);
+  const auto [masked, held] =
+      is_masked(kReadout1) ? std::pair(kReadout1, kReadout2) : std::pair(kReadout2, kReadout1);
+  require_steps(
+      {"source_masked " + format_node_id(masked), "trigger_held " + format_node_id(held)});
+  cluster->start_node(held);
+  wait_for_events(200);
+  cluster->start_node(masked);
+  wait_for_steps(4);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, KeepMaskOfOperator) {
+  start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
+  if (GetParam() % 2 == 1) kill_and_wait_for_mask(kReadout1);
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const Steps steps = get_steps();
+  cluster->start_node(kReadout1);
+  simulator.run_for(3s);
+  require_steps(steps);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, UnmaskNoSourceThatStaysDesynchronized) {
+  start_hardware({kOptionalGroup, "trigger.rate=500Hz"});
+  break_front_end();
+  simulator.run_for(4500ms);
+  Steps steps{"resync_requested readout:1", "counters_reset", "source_masked readout:1",
+              "resync_requested readout:1", "counters_reset"};
+  require_steps(steps);
+  get_hardware().should_miss_trigger = nullptr;
+  steps.insert(steps.end(),
+               {"resync_requested readout:1", "counters_reset", "source_unmasked readout:1"});
+  wait_for_steps(steps.size());
+  wait_for_events(200);
+  EXPECT_LT(get_dead_time(), 600ms);
+  finish_test();
+  require_steps(steps);
+}
+
+TEST_P(SourceFailureRace, DelayUnmaskOfSourceThatFailsAgain) {
+  start_hardware({kOptionalGroup, "trigger.rate=200Hz"});
+  kill_and_wait_for_mask(kReadout1);
+  cluster->start_node(kReadout1);
+  wait_for_steps(2);
+  kill_and_wait_for_mask(kReadout1);
+  cluster->start_node(kReadout1);
+  simulator.run_for(4s);
+  require_steps(
+      {"source_masked readout:1", "source_unmasked readout:1", "source_masked readout:1"});
+  wait_for_steps(4);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothing) {
+  start_hardware();
+  // Hardware with a busy level fires nothing on a credit of one event.
+  get_hardware().credit_margin = GetParam() % 2 == 0 ? 0 : 100;
+  get_hardware().faulty_sources = 1U << 1;
+  get_faults().on_fragments = [this](SourceId source, const auto& /*batch*/, size_t& count) {
+    if (source != 1) return;
+    count = 0;
+    cluster->get_checker().observe_outage(source, 10ms);
+  };
+  wait_for_steps(1);
+  simulator.run_for(20ms);
+  require_hold(3s, 50);
+  get_faults().on_fragments = nullptr;
+  simulator.run_for(1500ms);
+  require_steps({"trigger_held readout:1", "trigger_released readout:1"});
+  finish_test();
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, SourceFailureRace, testing::Range<uint64_t>(0, 10));
+
+}  // namespace
+}  // namespace talvik::simulation
