@@ -1,6 +1,8 @@
 #include "roles/filter/fragment_puller.h"
 
 #include <algorithm>
+#include <numbers>
+#include <numeric>
 #include <utility>
 
 #include "base/log.h"
@@ -39,8 +41,34 @@ void add_unsent_pull(PullProgress& progress, SourcePull pull) {
   progress.unsent_pulls.push_back(std::move(pull));
 }
 
-void discard_response(Attempt& attempt, SourcePull& pull) {
+// Returns false if `pull` must end, because another one still receives a part of the response.
+[[nodiscard]] bool discard_response(Attempt& attempt, SourcePull& pull) {
+  if (SplitResponse* split = pull.response.split.get()) {
+    split->is_discarded = true;
+    if (--split->pull_count > 0) return false;
+    pull.needs_connection = true;
+  }
   attempt.builder->recycle_response(std::exchange(pull.response, {}).payload);
+  return true;
+}
+
+// Returns a further pull, which takes over the missing bytes of `pull` from `offset` on.
+SourcePull split_response(SourcePull& pull, uint32_t offset) {
+  PartialResponse& response = pull.response;
+  if (!response.split) response.split = std::make_shared<SplitResponse>();
+  ++response.split->pull_count;
+  SourcePull rest = pull;
+  remove_range(rest.response.missing_ranges, {0, offset});
+  remove_range(response.missing_ranges, {offset, response.size});
+  return rest;
+}
+
+// Neighbouring sources share machines and racks. With steps of the golden ratio, the requests of
+// any window are spread evenly over those.
+uint16_t get_source_stride(uint16_t source_count) {
+  auto stride = static_cast<uint16_t>(source_count / std::numbers::phi);
+  while (std::gcd(stride, source_count) != 1) ++stride;
+  return stride;
 }
 
 // Returns null if the attempt no longer needs an answer to `request`.
@@ -63,7 +91,8 @@ SourcePull take_next_pull(Attempt& attempt) {
     return pull;
   }
   --progress.unrequested_count;
-  if (++progress.next_source == attempt.builder->get_source_count()) progress.next_source = 0;
+  progress.next_source =
+      (progress.next_source + progress.source_stride) % attempt.builder->get_source_count();
   return {progress.next_source, attempt.assignment.events};
 }
 
@@ -140,9 +169,11 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   SourcePull& pull = request.pull;
   pull.loss_count = 0;
   pull.needs_connection = false;
-  if (pull.response.size == 0) {
-    discard_response(*attempt, pull);
+  SplitResponse* split = pull.response.split.get();
+  if (pull.response.size == 0 || (split != nullptr && split->is_discarded)) {
+    if (!discard_response(*attempt, pull)) return;
   } else if (pull.response.missing_ranges.empty()) {
+    if (split != nullptr && --split->pull_count > 0) return;
     pull.needs_copy |= !add_fragments(*attempt, pull, response);
     if (!is_unresolved(*attempt, pull))
       return progress.trace.add_source(pull.source, pull.trace, now);
@@ -252,6 +283,7 @@ void FragmentPuller::start_attempt(Attempt& attempt) {
   abandon_down_sources(builder);
   PullProgress& progress = attempt.pull;
   progress.next_source = static_cast<SourceId>(random_.draw_below(source_count_));
+  progress.source_stride = get_source_stride(source_count_);
   progress.unrequested_count = source_count_;
   for (SourceId source = 0; source < source_count_; ++source) {
     const bool is_slow =
@@ -382,8 +414,8 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
                       : PayloadRanges{{0, max_bytes}};
     expected_bytes = is_begun ? count_bytes(ranges) : std::min<size_t>(expected_bytes, max_bytes);
     if (is_begun) max_bytes = pull.response.size;
-  } else {
-    discard_response(*attempt, pull);
+  } else if (!discard_response(*attempt, pull)) {
+    return true;
   }
 
   const std::optional<PullWindow::Share> share =
@@ -394,6 +426,10 @@ bool FragmentPuller::send_request(const std::shared_ptr<Attempt>& attempt, Sourc
   if (!is_awaited && rest_count > 0) {
     attempt->pull.deferred_pulls.push_back({pull.source, {events.get_end(), rest_count}});
     pull.events = events;
+  }
+  if (is_datagram && is_begun && !is_awaited &&
+      ranges.back().end < pull.response.missing_ranges.back().end) {
+    attempt->pull.deferred_pulls.push_back(split_response(pull, ranges.back().end));
   }
   const std::span<const Duration> trigger_times =
       pull.needs_copy ? attempt->builder->get_trigger_times(events) : std::span<const Duration>();

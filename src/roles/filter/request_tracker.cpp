@@ -20,6 +20,8 @@ constexpr int kBrokenPathIntervalCount = 4;
 // would take.
 constexpr uint32_t kSilenceProbeCount = 2;
 constexpr Duration kSilenceTime = 60ms;
+// For this long after a datagram has overtaken another, only an echo proves a loss.
+constexpr Duration kReorderingLifetime = 5s;
 
 Delivery get_delivery(bool is_datagram) {
   return is_datagram ? Delivery::kDatagram : Delivery::kCopy;
@@ -211,7 +213,7 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   return true;
 }
 
-// Returns true if all the requested ranges have arrived.
+// Returns true if all the requested ranges have arrived. Otherwise it may remove `entry`.
 bool RequestTracker::add_datagram(Entry& entry, const Frame& frame,
                                   const FragmentResponse& response, Time now) {
   PayloadRanges& missing_ranges = entry.request.pull.response.missing_ranges;
@@ -220,14 +222,22 @@ bool RequestTracker::add_datagram(Entry& entry, const Frame& frame,
   const size_t missing_size = count_bytes(missing_ranges, entry.requested_end);
   remove_range(missing_ranges, {begin, end});
   const size_t remaining_size = count_bytes(missing_ranges, entry.requested_end);
-  if (remaining_size < missing_size && end == std::min(entry.requested_end, response.total_size)) {
-    record_response_time(entry, response, now);
-    if (remaining_size > 0) {  // The echo tells a lost datagram from one that was overtaken.
-      mark_late(entry);
-      set_deadline(entry, now);
-    }
+  if (remaining_size == missing_size) return remaining_size == 0;
+  if (end < entry.received_end) reordering_expiry_ = now + kReorderingLifetime;
+  entry.received_end = std::max(entry.received_end, end);
+  if (end != std::min(entry.requested_end, response.total_size)) return remaining_size == 0;
+  record_response_time(entry, response, now);
+  if (remaining_size == 0) return true;
+  // The last datagram has left a hole. An echo would confirm the loss, but takes a round trip.
+  if (now >= reordering_expiry_ && window_.get_round_trip() >= kTimerResolution) {
+    Link& link = links_[frame.peer.index];
+    record_loss(link, entry, now);
+    listener_.handle_lost_request(remove_entry(link, &entry - link.entries.data()));
+  } else {
+    mark_late(entry);
+    set_deadline(entry, now);
   }
-  return remaining_size == 0;
+  return false;
 }
 
 void RequestTracker::record_response_time(Entry& entry, const FragmentResponse& response,

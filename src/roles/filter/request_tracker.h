@@ -23,8 +23,9 @@ struct PullRequest {
 /// the window and the latencies with what it sees.
 ///
 /// A request is late after its source's timeout. It then leaves the window, and its readout gets
-/// probes at doubling intervals, as far as the budget allows. Only the echo of a probe, or a closed
-/// connection, makes it lost; so no delay, however long, makes a readout send anything twice.
+/// probes at doubling intervals, as far as the budget allows. Only a later datagram that overtakes
+/// its response, or a closed connection, makes it lost; so no delay, however long, makes a readout
+/// send anything twice.
 class RequestTracker {
  public:
   class Listener {
@@ -81,6 +82,7 @@ class RequestTracker {
     bool is_late = false;
     std::optional<RequestId> echo_end_id;  // `next_id_` when an echo first overtook it.
     uint32_t requested_end = 0;            // Of the last range of a datagram request.
+    uint32_t received_end = 0;             // The highest of its datagrams.
     size_t received_size = 0;
     Time first_byte_time;
   };
@@ -132,6 +134,7 @@ class RequestTracker {
   size_t request_count_ = 0;
   std::optional<Time> stall_time_;  // Of the first request in the window since the last response.
   Time deadline_ = kNever;
+  Time reordering_expiry_;
   Duration min_probe_interval_{};  // For one source, unless a probe finds a loss.
   Duration paused_time_{};
   bool is_check_deferred_ = false;

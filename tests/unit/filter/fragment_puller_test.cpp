@@ -94,6 +94,59 @@ TEST(FragmentPullerTest, restart_response_that_changes_between_its_parts) {
   EXPECT_EQ(model.get_counters().discarded_fragments, 0);
 }
 
+TEST(FragmentPullerTest, pull_ranges_of_large_fragment_in_parallel) {
+  PullModel model({.source_count = 1,
+                   .payload_size = 1'000'000,
+                   .block_events = 1,
+                   .queue_bytes = 128e3,
+                   .round_trip = 10ms,
+                   .loss_probability = 0.001});
+  model.run_for(2s, 1);
+  EXPECT_GT(model.built_count, 25);
+}
+
+TEST(FragmentPullerTest, restart_response_that_changes_between_parallel_ranges) {
+  PullModel model(
+      {.source_count = 2, .block_events = 1, .round_trip = 1ms, .loss_probability = 0.05});
+  size_t built_count = 0;
+  for (int step = 0; step < 100; ++step) {
+    model.settings.payload_size = step % 2 == 0 ? 150'000 : 200'000;
+    model.run_for(7ms, 2);
+    built_count += model.built_count;
+  }
+  model.build_block();
+  EXPECT_GT(built_count, 20);
+  EXPECT_EQ(model.get_counters().discarded_fragments, 0);
+  EXPECT_EQ(model.get_memory().get_used_bytes(), 0);
+}
+
+TEST(FragmentPullerTest, repair_hole_without_probe_unless_path_reorders) {
+  PullModel model({.source_count = 1,
+                   .payload_size = 30'000,
+                   .block_events = 1,
+                   .round_trip = 10ms,
+                   .part_size = 500,
+                   .loss_probability = 0.02});
+  model.run_for(2s, 1);
+  model.build_block();
+  const PullCounters counters = model.get_puller().get_counters();
+  EXPECT_LT(counters.probes * 4, counters.lost_requests);
+  model.settings.loss_probability = 0;
+  model.settings.max_jitter = 1ms;
+  model.run_for(2s, 1);
+  EXPECT_LE(model.get_puller().get_counters().lost_requests, counters.lost_requests + 1);
+}
+
+TEST(FragmentPullerTest, spread_first_window_over_all_ranges_of_sources) {
+  PullModel model({.block_events = 1, .round_trip = 10ms});
+  model.run_for(9ms, 1);
+  std::array<size_t, 4> request_counts{};
+  for (SourceId source = 0; source < 100; ++source)
+    request_counts[source / 25] += model.get_source(source).sent_message_count;
+  EXPECT_GT(std::ranges::min(request_counts), 0);
+  EXPECT_LT(std::ranges::max(request_counts), 5);
+}
+
 TEST(FragmentPullerTest, send_few_probes_to_readouts_that_are_overloaded) {
   PullModel model({.link_bytes_per_second = 1.25e9, .queue_bytes = 16e6});
   model.run_for(20ms, 2);
