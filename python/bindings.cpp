@@ -117,6 +117,14 @@ py::dict read_path_counts(const RunReader& run) {
   return columns;
 }
 
+std::map<uint32_t, std::vector<std::string>> read_conditions(const RunReader& run) {
+  std::map<uint32_t, std::vector<std::string>> versions;
+  for (LuminosityBlockDetails& block : run.read_block_details()) {
+    versions[block.luminosity_block] = std::move(block.conditions_versions);
+  }
+  return versions;
+}
+
 void bind_event(py::module_& module) {
   py::class_<Memory>(module, "Memory", py::buffer_protocol()).def_buffer([](Memory& memory) {
     return py::buffer_info(memory.bytes.data(), std::ssize(memory.bytes), memory.is_read_only);
@@ -125,6 +133,9 @@ void bind_event(py::module_& module) {
       .def_readonly("event", &StoredEvent::event)
       .def_readonly("trigger_time_ns", &StoredEvent::trigger_time_ns)
       .def_readonly("selection_error", &StoredEvent::selection_error)
+      .def_readonly("trigger_type", &StoredEvent::trigger_type)
+      .def_readonly("luminosity_block", &StoredEvent::luminosity_block)
+      .def_readonly("conditions_version", &StoredEvent::conditions_version)
       .def_readonly("reduced", &StoredEvent::reduced)
       .def_readonly("missing_sources", &StoredEvent::missing_sources)
       .def_property_readonly(
@@ -172,6 +183,7 @@ void bind_run(py::module_& module) {
       .def("list_event_tags", &RunReader::list_event_tags)
       .def("read_luminosity_blocks", &read_luminosity_blocks)
       .def("read_path_counts", &read_path_counts)
+      .def("read_conditions", &read_conditions)
       .def("open_events",
            [](const RunReader& run, uint64_t first_event, uint64_t end_event,
               const std::optional<std::string>& stream) {

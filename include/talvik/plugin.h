@@ -72,10 +72,14 @@ typedef struct talvik_fragment_header {
   uint16_t flags; /* 0 in every fragment of a source. */
 } talvik_fragment_header;
 
+/* The type of a trigger whose record is lost, or whose type the cluster file does not list. */
+#define TALVIK_UNKNOWN_TRIGGER_TYPE 65535
+
 typedef struct talvik_trigger {
   uint64_t event;
   int64_t time_ns; /* Scheduled time since the start of the run. */
   uint32_t run;
+  uint16_t type; /* Defined by the experiment, or TALVIK_UNKNOWN_TRIGGER_TYPE. */
 } talvik_trigger;
 
 /* ABI 1. */
@@ -116,6 +120,8 @@ typedef struct talvik_event {
   uint32_t run;
   uint32_t source_count;
   const talvik_fragment* fragments; /* Indexed by source id. Valid only during `select`. */
+  uint32_t luminosity_block;        /* Counts from 0 in each run. */
+  uint16_t trigger_type;            /* Defined by the experiment, or TALVIK_UNKNOWN_TRIGGER_TYPE. */
 } talvik_event;
 
 /* Each selection slot has its own instance and thread. */

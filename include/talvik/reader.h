@@ -63,9 +63,10 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   static constexpr uint32_t kMissingSources = 4;
   static constexpr uint32_t kSelectionErrors = 8;
   static constexpr uint32_t kUncertain = 16;
-  static constexpr uint32_t kMixedPrescales = 32;   ///< The prescales change within the block.
-  static constexpr uint32_t kLostEvents = 64;       ///< Its transferred files lack kept events.
-  static constexpr uint32_t kQualityUnknown = 128;  ///< It comes from a stream file of version 1.
+  static constexpr uint32_t kMixedPrescales = 32;    ///< The prescales change within the block.
+  static constexpr uint32_t kLostEvents = 64;        ///< Its transferred files lack kept events.
+  static constexpr uint32_t kQualityUnknown = 128;   ///< It comes from a stream file of version 1.
+  static constexpr uint32_t kMixedConditions = 256;  ///< It has several `conditions_versions`.
 
   int64_t live_time_ns = 0;
   int64_t uncertain_live_time_ns = -1;  ///< The true live time may differ by this much.
@@ -75,6 +76,8 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   std::vector<double> prescales;  ///< By path, in the order of RunReader::list_paths.
   std::vector<int64_t> fired;     ///< Likewise: the events before the prescale.
   std::vector<int64_t> kept;      ///< And after it.
+  /// What the selection reported for the conditions with which it decided the block's events.
+  std::vector<std::string> conditions_versions;
 };
 
 /// Bytes that the selection attached to an event.
@@ -100,6 +103,11 @@ struct StoredEvent {
   std::vector<StoredProduct> products;
   /// Its stream dropped fragments. Those are null, but their sources are not in `missing_sources`.
   bool reduced = false;
+  /// This and `luminosity_block` are unset if the release that stored the event kept them only in
+  /// the outcome table. 65535 means that the type is unknown.
+  std::optional<uint16_t> trigger_type;
+  std::optional<uint32_t> luminosity_block;
+  std::string conditions_version;  ///< Empty if the selection reported none.
 };
 
 /// Consecutive rows of the outcome table, as columns.

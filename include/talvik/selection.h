@@ -16,6 +16,9 @@ typedef struct talvik_selection_context {
   const char* parameters; /* A JSON object. Valid only during `create`. */
   uint32_t filter_index;
   uint32_t is_offline; /* 1 in `talvik replay` and `talvik audit`. */
+  /* The host's sizeof(talvik_event). A host whose context lacks this field sets neither
+   * `luminosity_block` nor `trigger_type`, and never calls `load_conditions`. */
+  size_t event_struct_size;
 } talvik_selection_context;
 
 /* The strings must stay valid until `destroy`. */
@@ -26,6 +29,16 @@ typedef struct talvik_selection_description {
   /* All filters must agree on it, so it can identify a calibration file too. */
   const char* version;
 } talvik_selection_description;
+
+/* The argument of `load_conditions`. */
+typedef struct talvik_conditions {
+  uint32_t struct_size;
+  uint32_t run;
+  uint32_t luminosity_block;
+  /* Output, zeros at the call: what identifies the loaded conditions, such as a tag or a checksum.
+   * It is NUL-terminated, printable ASCII. The ledger records it unless it is empty. */
+  char version[128];
+} talvik_conditions;
 
 /* The result of one `select` call, and valid only during it. `select` must not assign to its
  * fields. */
@@ -74,6 +87,13 @@ typedef struct talvik_selection_plugin_v2 {
    * to renew what must differ between workers, such as the seed of a random number generator.
    * Returns TALVIK_OK, or TALVIK_FAILED with a NUL-terminated message in `error`. */
   int (*reinitialize_after_fork)(void* instance, char* error, size_t error_capacity);
+  /* Optional. It precedes `select` whenever the event's run or luminosity block differs from that
+   * of the last call, or that call failed. Blocks may come in any order and may return, so cache
+   * what is slow to load. It may block for `selection.conditions_timeout`. Any result but TALVIK_OK
+   * stores the event with the selection_error flag, without a call of `select`, and logs `error`.
+   */
+  int (*load_conditions)(void* instance, talvik_conditions* conditions, char* error,
+                         size_t error_capacity);
 } talvik_selection_plugin_v2;
 
 TALVIK_EXPORT const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2(void);

@@ -2,11 +2,14 @@
 #ifndef TALVIK_SELECTION_HPP
 #define TALVIK_SELECTION_HPP
 
+#include <algorithm>
 #include <cstdio>
 #include <iterator>
+#include <list>
 #include <stdexcept>
 #include <string>
 #include <type_traits>
+#include <utility>
 
 #include "talvik/selection.h"
 
@@ -32,7 +35,40 @@ class SelectionOutput {
   talvik_selection_output* output_;
 };
 
+/// Keeps the conditions of the `Capacity` luminosity blocks that were used last. While a backlog
+/// drains, a worker alternates between old blocks and the current one.
+template <class Conditions, size_t Capacity = 4>
+class ConditionsCache {
+ public:
+  /// Returns the conditions of the block, from `load()` if they are not cached. The reference is
+  /// valid until the next call.
+  template <class Loader>
+  const Conditions& get_conditions(uint32_t run, uint32_t luminosity_block, const Loader& load) {
+    const std::pair key(run, luminosity_block);
+    const auto match = std::find_if(entries_.begin(), entries_.end(),
+                                    [&](const auto& entry) { return entry.first == key; });
+    if (match != entries_.end()) {
+      entries_.splice(entries_.begin(), entries_, match);
+    } else {
+      entries_.emplace_front(key, load());
+      if (entries_.size() > Capacity) entries_.pop_back();
+    }
+    return entries_.front().second;
+  }
+
+ private:
+  std::list<std::pair<std::pair<uint32_t, uint32_t>, Conditions>> entries_;  // The latest first.
+};
+
 namespace detail {
+
+template <class Selection, class = void>
+inline constexpr bool kLoadsConditions = false;
+template <class Selection>
+inline constexpr bool kLoadsConditions<
+    Selection,
+    std::void_t<decltype(std::declval<std::string&>() = std::declval<Selection&>().load_conditions(
+                             uint32_t{}, uint32_t{}))>> = true;
 
 template <class Selection, class = void>
 inline constexpr bool kIsForkSafe = false;
@@ -59,6 +95,8 @@ int call_selection(const Function& function, char* error, size_t error_capacity)
 ///   explicit Selection(const talvik_selection_context& context);
 ///   void select_event(const talvik_event& event, talvik::SelectionOutput output);
 ///   void reinitialize_after_fork();  // Optional. See talvik_selection_plugin_v2.
+///   // Optional. Returns the version. See talvik_selection_plugin_v2.
+///   std::string load_conditions(uint32_t run, uint32_t luminosity_block);
 template <class Selection>
 constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
                                                               const char* version) {
@@ -83,6 +121,18 @@ constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
         [&] { static_cast<Selection*>(instance)->select_event(*event, SelectionOutput(output)); },
         output->error, output->error_capacity);
   };
+  if constexpr (detail::kLoadsConditions<Selection>) {
+    plugin.load_conditions = [](void* instance, talvik_conditions* conditions, char* error,
+                                size_t error_capacity) -> int {
+      const auto load_conditions = [&] {
+        const std::string loaded_version = static_cast<Selection*>(instance)->load_conditions(
+            conditions->run, conditions->luminosity_block);
+        // The host refuses a version that leaves no room for the NUL.
+        loaded_version.copy(conditions->version, sizeof conditions->version);
+      };
+      return detail::call_selection(load_conditions, error, error_capacity);
+    };
+  }
   if constexpr (detail::kIsForkSafe<Selection>) {
     plugin.reinitialize_after_fork = [](void* instance, char* error, size_t error_capacity) -> int {
       return detail::call_selection(

@@ -9,16 +9,26 @@
 extern "C" {
 #endif
 
+typedef struct talvik_type_size {
+  uint16_t trigger_type;
+  uint32_t max_payload_size;
+} talvik_type_size;
+
 /* Valid only during `create`, except for the function `set_checksum`. */
 typedef struct talvik_source_context {
   uint32_t struct_size;
   uint32_t source; /* The id of this source. */
   uint32_t source_count;
-  uint32_t max_payload_size; /* The largest payload that the readout accepts. */
+  uint32_t max_payload_size; /* The largest payload that the readout accepts, of any type. */
   const char* parameters;    /* A JSON object. */
   const char* group_name;    /* Of its [[fragments.group]], or "". */
   /* Sets `header->checksum`. The payload must follow the header in memory. */
   void (*set_checksum)(talvik_fragment_header* header);
+  /* The trigger types that this source answers, each with the largest payload that it may have.
+   * The count is 0 if the cluster file lists no types. A host whose context lacks these fields does
+   * not set `talvik_trigger.type`. */
+  const talvik_type_size* type_sizes;
+  size_t type_size_count;
 } talvik_source_context;
 
 /* How a source delivers its data. The host sets the stated defaults before `get_properties`. */
@@ -94,8 +104,8 @@ typedef struct talvik_source_plugin_v2 {
    * transition may replace one that has been pending for half of manager.source_timeout. */
   int (*apply_transition)(void* instance, const talvik_transition* transition, int64_t now_ns,
                           char* error, size_t error_capacity);
-  /* Optional. Announces `count` triggers in event order. Leave it NULL if the front end gets its
-   * triggers from hardware: the trigger node then sends none to this readout. */
+  /* Optional. Announces `count` triggers in event order, without those of a type that the source
+   * does not answer. Leave it NULL if the front end gets its triggers from hardware. */
   void (*add_triggers)(void* instance, const talvik_trigger* triggers, size_t count,
                        int64_t now_ns);
   /* Optional. Called about once a second, also between runs. */

@@ -106,6 +106,12 @@ typedef struct talvik_trigger_plugin_v2 {
    * then called again. The host commits the count before any of them fires, and continues a run
    * with START instead of JOIN. */
   void (*schedule_triggers)(void* instance, int64_t due_ns, int64_t horizon_ns);
+  /* Optional, unless the cluster file gives a trigger type `max_in_flight`. Of the events from
+   * `first_event` on, at most `count` may have `type`; those that have fired already count too. The
+   * latest call for a type applies, also to the next START. The host calls it for each such type
+   * before each call of `apply_transition` and `set_credit_limit`. */
+  void (*set_type_credit)(void* instance, uint16_t type, uint64_t first_event, uint32_t count,
+                          int64_t now_ns);
 } talvik_trigger_plugin_v2;
 
 TALVIK_EXPORT const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2(void);

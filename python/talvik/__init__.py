@@ -45,6 +45,7 @@ class QualityFlag(enum.IntFlag):
     MIXED_PRESCALES = 32
     LOST_EVENTS = 64
     QUALITY_UNKNOWN = 128
+    MIXED_CONDITIONS = 256
 
 
 class Event:
@@ -59,6 +60,9 @@ class Event:
         self.selection_error = stored.selection_error
         self.missing_sources = stored.missing_sources
         self.reduced = stored.reduced
+        self.trigger_type = stored.trigger_type
+        self.luminosity_block = stored.luminosity_block
+        self.conditions_version = stored.conditions_version
 
     @cached_property
     def fragments(self) -> list[NDArray[np.uint8] | None]:
@@ -162,6 +166,10 @@ class Run:
         """Returns `prescale`, `fired` and `kept`, with the rows of load_luminosity_blocks and one
         column for each of `paths`."""
         return self._reader.read_path_counts()
+
+    def load_conditions(self) -> dict[int, list[str]]:
+        """Returns the versions of the conditions that the selection used, by luminosity block."""
+        return self._reader.read_conditions()
 
     def read_outcome_chunks(self, row_count: int = 1_000_000) -> Iterator[Columns]:
         """Like load_outcomes, in chunks of `row_count` rows, for runs that exceed the memory."""

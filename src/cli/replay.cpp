@@ -20,7 +20,11 @@ SubcommandAction define_replay(CLI::App& parser) {
     std::fflush(stdout);
     fmt::print(stderr, "{} events replayed, {} with a different verdict, {} skipped\n",
                counts.replayed, counts.different, counts.skipped);
-    return counts.different == 0 ? 0 : 1;
+    if (counts.different_conditions > 0) {
+      fmt::print(stderr, "{} events with different conditions: {}\n", counts.different_conditions,
+                 counts.first_conditions_difference);
+    }
+    return counts.different + counts.different_conditions == 0 ? 0 : 1;
   };
 }
 

@@ -52,6 +52,7 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
   table.read_integer("slots", selection.slots, 1, 1024);
   table.read_duration("timeout", selection.timeout, 1ms);
   table.read_duration("create_timeout", selection.create_timeout, 1ms);
+  table.read_duration("conditions_timeout", selection.conditions_timeout, 1ms);
   table.read_enum("worker_start", selection.worker_start, {"auto", "fork", "spawn"});
   table.read_integer("worker_threads", selection.worker_threads, 1, 1024);
   table.read_integer("spare_workers", selection.spare_workers, 0, 1024);

@@ -26,6 +26,7 @@ struct SelectionConfig {
   uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
   uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
   Duration create_timeout = 120s;
+  Duration conditions_timeout = 10s;  ///< For one call of `load_conditions`.
   /// Shell patterns of the file names of dependencies that may differ between filters.
   std::vector<std::string> unchecked_libraries;
   std::vector<MenuPath> paths;  ///< [[selection.path]]: settings of some of the plug-in's paths.

@@ -3,7 +3,8 @@
 //
 //   BatchHeader, then for each stored event in event order:
 //     StoredEventHeader, then its fragments in source order, each padded to 8 bytes, then
-//     a trailer if it has products or paths beyond the header's mask (since version 2).
+//     a trailer with its products and the paths beyond the header's mask (since version 2), and
+//     its EventContext (since version 3).
 //
 // The missing sources of an event are the ids below `source_count` that have no fragment.
 #pragma once
@@ -18,7 +19,7 @@
 namespace talvik {
 
 inline constexpr uint32_t kBatchMagic = 0x42564c54;  // "TLVB"
-inline constexpr uint16_t kBatchVersion = 2;
+inline constexpr uint16_t kBatchVersion = 3;
 
 /// Bits of StoredEventHeader::flags and KeptEvent::flags.
 inline constexpr uint16_t kEventIncomplete = 1;

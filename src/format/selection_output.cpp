@@ -12,9 +12,10 @@ constexpr size_t kAlignment = 8;
 
 struct TrailerHeader {
   uint32_t checksum = 0;  // CRC32C of the rest of the trailer.
-  uint32_t path_count = 0;
+  uint16_t path_count = 0;
+  uint16_t context_size = 0;
   EventNumber event = 0;
-  TALVIK_FIELDS(checksum, path_count, event)
+  TALVIK_FIELDS(checksum, path_count, context_size, event)
 };
 
 struct ProductHeader {
@@ -97,9 +98,18 @@ std::optional<std::vector<ProductView>> parse_products(ByteView products) {
   return views;
 }
 
-Bytes encode_event_trailer(EventNumber event, PathView high_paths, ByteView products) {
-  if (high_paths.empty() && products.empty()) return {};
-  Bytes trailer = encode(TrailerHeader{0, static_cast<uint32_t>(high_paths.size()), event});
+bool is_valid_conditions_version(std::string_view version) {
+  return version.size() <= kMaxConditionsVersionSize &&
+         std::ranges::all_of(version,
+                             [](char character) { return character >= ' ' && character <= '~'; });
+}
+
+Bytes encode_event_trailer(EventNumber event, const EventContext& context, PathView high_paths,
+                           ByteView products) {
+  const Bytes encoded_context = encode(context);
+  Bytes trailer = encode(TrailerHeader{0, static_cast<uint16_t>(high_paths.size()),
+                                       static_cast<uint16_t>(encoded_context.size()), event});
+  append_padded(trailer, encoded_context);
   append_padded(trailer,
                 {reinterpret_cast<const uint8_t*>(high_paths.data()), high_paths.size_bytes()});
   append_padded(trailer, products);
@@ -116,11 +126,16 @@ std::optional<EventTrailerView> parse_event_trailer(ByteView input, EventNumber 
   }
   input = input.subspan(sizeof header);
   const size_t paths_size = round_up(header.path_count * sizeof(uint16_t), kAlignment);
-  if (paths_size > input.size()) return std::nullopt;
+  const size_t context_size = round_up(header.context_size, kAlignment);
+  if (context_size + paths_size > input.size()) return std::nullopt;
+  std::optional<EventContext> context = decode<EventContext>(input.first(header.context_size));
+  if (context ? !is_valid_conditions_version(context->conditions_version) : context_size > 0)
+    return std::nullopt;
+  input = input.subspan(context_size);
   const PathView paths(reinterpret_cast<const uint16_t*>(input.data()), header.path_count);
   std::optional<std::vector<ProductView>> products = parse_products(input.subspan(paths_size));
   if (!products || !is_valid_path_list(paths, kMaskPathCount, kMaxPathCount)) return std::nullopt;
-  return EventTrailerView{paths, std::move(*products)};
+  return EventTrailerView{paths, std::move(*products), std::move(context)};
 }
 
 }  // namespace talvik

@@ -1,10 +1,12 @@
-// What a selection adds to an event: its trigger paths and its products (docs/formats.md).
+// What a stored event has beside its fragments: its context, trigger paths and products
+// (docs/formats.md).
 #pragma once
 
 #include <optional>
 #include <string_view>
 
-#include "base/types.h"
+#include "base/codec.h"
+#include "format/trigger_type.h"
 
 namespace talvik {
 
@@ -44,13 +46,28 @@ void append_product(Bytes& products, const ProductView& product);
 /// within the limits, with valid and distinct names.
 [[nodiscard]] std::optional<std::vector<ProductView>> parse_products(ByteView products);
 
-/// Returns the bytes that follow the fragments of a stored event, which are none if it has neither
-/// `high_paths` nor encoded `products`.
-Bytes encode_event_trailer(EventNumber event, PathView high_paths, ByteView products);
+inline constexpr size_t kMaxConditionsVersionSize = 127;
+
+/// True for at most kMaxConditionsVersionSize printable ASCII characters.
+bool is_valid_conditions_version(std::string_view version);
+
+/// The inputs of a selection beside the fragments and the menu.
+struct EventContext {
+  uint32_t luminosity_block = 0;
+  TriggerType trigger_type = 0;
+  std::string conditions_version;  ///< Empty if the selection reported none.
+  TALVIK_FIELDS(luminosity_block, trigger_type, conditions_version)
+  bool operator==(const EventContext&) const = default;
+};
+
+/// Returns the bytes that follow the fragments of a stored event. `products` are encoded.
+Bytes encode_event_trailer(EventNumber event, const EventContext& context, PathView high_paths,
+                           ByteView products);
 
 struct EventTrailerView {
   PathView high_paths;
   std::vector<ProductView> products;
+  std::optional<EventContext> context;  ///< Unset in a batch of version 1 or 2.
 };
 
 /// `input` must be 8-byte aligned. Returns `std::nullopt` unless it is a trailer of `event`.

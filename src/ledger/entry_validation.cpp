@@ -134,6 +134,12 @@ class EntryValidator {
             "wrong path counts: luminosity_block={} is committed", counts.luminosity_block);
   }
 
+  void check_record(const ConditionsRecord& conditions) {
+    require_open_run(conditions.run);
+    require(conditions.luminosity_block >= state_.luminosity.luminosity_block,
+            "wrong conditions: luminosity_block={} is committed", conditions.luminosity_block);
+  }
+
   void check_decided_events() {
     std::ranges::sort(decided_events_, {}, &EventInterval::first);
     EventNumber previous_end = state_.decided_below;

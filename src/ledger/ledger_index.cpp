@@ -210,6 +210,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_errors_.clear();
   unclosed_uncertainties_.clear();
   unclosed_path_counts_.clear();
+  unclosed_conditions_.clear();
   unclosed_missing_.clear();
   if (start.run != 1) return;
   index_.runs.back().actions = initial_index_.actions;
@@ -239,7 +240,9 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   run->block_qualities.push_back(
       {close_intervals(unclosed_errors_, block.interval),
        recorded ? recorded.mapped() : estimate_uncertainty(*run, block.interval),
-       count_masked_events(*run, block.interval), !recorded.empty()});
+       count_masked_events(*run, block.interval), !recorded.empty(),
+       std::move(unclosed_conditions_[block.interval.luminosity_block])});
+  unclosed_conditions_.erase(block.interval.luminosity_block);
 }
 
 void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
@@ -263,6 +266,12 @@ void LedgerIndexBuilder::add_record(const PrescaleStart& start) {
 void LedgerIndexBuilder::add_record(const PathCounts& record) {
   if (update_current_run(record.run) == nullptr) return;
   add_path_counts(unclosed_path_counts_[record.luminosity_block], record.packed_counts);
+}
+
+void LedgerIndexBuilder::add_record(const ConditionsRecord& record) {
+  if (update_current_run(record.run) == nullptr) return;
+  std::vector<std::string>& versions = unclosed_conditions_[record.luminosity_block];
+  if (std::ranges::count(versions, record.version) == 0) versions.push_back(record.version);
 }
 
 void LedgerIndexBuilder::add_record(const SourceChange& change) {

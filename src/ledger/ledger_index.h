@@ -33,7 +33,8 @@ struct BlockQuality {
   Uncertainty uncertainty;
   std::vector<MissingCount> masked_sources;  ///< By source.
   bool has_progress = false;  ///< It has TriggerProgress records, which no disk loss can affect.
-  TALVIK_FIELDS(selection_errors, uncertainty, masked_sources, has_progress)
+  std::vector<std::string> conditions_versions;  ///< Distinct, in ledger order.
+  TALVIK_FIELDS(selection_errors, uncertainty, masked_sources, has_progress, conditions_versions)
 };
 
 /// The events that a SourceChange of kind kDown, kGap or kMask covers.
@@ -139,6 +140,7 @@ class LedgerIndexBuilder {
   void add_record(const PrescaleChange& change);
   void add_record(const PrescaleStart& start);
   void add_record(const PathCounts& record);
+  void add_record(const ConditionsRecord& record);
   void add_record(const Notice& notice);
   void add_record(const Resync& /*resync*/) {}
   void add_record(const SourceFailure& /*failure*/) {}
@@ -158,8 +160,9 @@ class LedgerIndexBuilder {
   std::vector<EventInterval> unclosed_accepted_;
   std::vector<EventInterval> unclosed_incomplete_;
   std::vector<EventInterval> unclosed_errors_;
-  std::map<uint32_t, Uncertainty> unclosed_uncertainties_;           // By luminosity block.
-  std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;  // By luminosity block.
+  std::map<uint32_t, Uncertainty> unclosed_uncertainties_;            // By luminosity block.
+  std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;   // By luminosity block.
+  std::map<uint32_t, std::vector<std::string>> unclosed_conditions_;  // By luminosity block.
   std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
 };

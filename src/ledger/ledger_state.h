@@ -120,6 +120,7 @@ struct LedgerState {
   void apply(const PrescaleChange& change) { menus.apply(change); }
   void apply(const PrescaleStart& start) { menus.apply(start); }
   void apply(const PathCounts& record) { menus.apply(record); }
+  void apply(const ConditionsRecord& /*record*/) {}
 };
 
 /// Returns `std::nullopt` if `checkpoint` is malformed or of an unknown version.

@@ -130,6 +130,16 @@ struct PathCounts {
   TALVIK_FIELDS(run, luminosity_block, packed_counts)
 };
 
+/// The selection on `filter` has decided events of `luminosity_block` with the conditions
+/// `version`. It is committed no later than the first such outcome. A new manager may repeat it.
+struct ConditionsRecord {
+  RunNumber run = 0;
+  uint32_t luminosity_block = 0;
+  uint16_t filter = 0;
+  std::string version;
+  TALVIK_FIELDS(run, luminosity_block, filter, version)
+};
+
 /// The effect of the records above in a prefix of the ledger.
 struct MenuState {
   /// Of the current or last run. The changes that every undecided event has are merged into its

@@ -218,7 +218,7 @@ using LedgerRecord =
                  TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
                  RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
                  PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
-                 SourceFailure>;
+                 SourceFailure, ConditionsRecord>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

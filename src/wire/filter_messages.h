@@ -78,8 +78,11 @@ struct Assignment {
   uint64_t menu_id = 0;  ///< Of the last MenuAnnouncement.
   Duration send_time{};  ///< On the manager's clock.
   ReportPolicy report_policy;
+  uint32_t luminosity_block = 0;           ///< Of all `events`.
+  std::vector<TriggerType> trigger_types;  ///< By event. Empty if all are 0.
   TALVIK_FIELDS(epoch, run, events, estimated_bytes, masked_sources, decided_below,
-                trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy)
+                trigger_incarnation, attempt, trigger_times, menu_id, send_time, report_policy,
+                luminosity_block, trigger_types)
 };
 
 /// Manager to filter: the events that are left of the attempt are no longer needed.
@@ -132,6 +135,14 @@ struct SelectionTimes {
   TALVIK_FIELDS(event_count, slot_wait, selection, capped_sum, capped_square_sum, busy)
 };
 
+/// A version that the selection has reported for the verdicts of a report.
+struct ReportedConditions {
+  uint32_t luminosity_block = 0;
+  std::string version;
+  TALVIK_FIELDS(luminosity_block, version)
+  auto operator<=>(const ReportedConditions&) const = default;
+};
+
 struct RejectedEvent {
   uint32_t index = 0;  ///< In the block.
   uint32_t payload_bytes = 0;
@@ -153,8 +164,9 @@ struct ProgressReport {
   std::vector<uint32_t> storing_indices;  ///< An OutcomeReport will cover these events.
   uint64_t menu_id = 0;
   uint32_t incomplete_count = 0;  ///< With `build`: the events that are stored without a selection.
+  std::vector<ReportedConditions> conditions;  ///< Of `rejected`, distinct.
   TALVIK_FIELDS(run, attempt, events, trigger_incarnation, masked_sources, build, times, rejected,
-                storing_indices, menu_id, incomplete_count)
+                storing_indices, menu_id, incomplete_count, conditions)
 };
 
 /// Filter to manager, after two storage nodes have synced a batch of consecutive kept events.
@@ -168,9 +180,10 @@ struct OutcomeReport {
   uint64_t trigger_incarnation = 0;  ///< Of the Assignment.
   AttemptId attempt = 0;
   uint64_t menu_id = 0;
-  std::vector<PathList> fired_paths;  ///< Of each kept event, before prescales.
+  std::vector<PathList> fired_paths;           ///< Of each kept event, before prescales.
+  std::vector<ReportedConditions> conditions;  ///< Of the kept events, distinct.
   TALVIK_FIELDS(outcome, storage_incarnations, storage_time, gaps, trigger_incarnation, attempt,
-                menu_id, fired_paths)
+                menu_id, fired_paths, conditions)
 };
 
 /// Filter to manager: it abandons those of `events` that it has not ended in this attempt.

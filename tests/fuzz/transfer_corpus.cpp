@@ -7,12 +7,13 @@
 namespace talvik::fuzz {
 
 Corpus create_transfer_corpus() {
-  const RunIndex run{
-      .start = {.run = 1, .source_count = 2},
-      .luminosity_blocks = {{.interval = {.end_event = 10}, .incomplete = 2}},
-      .menus = {{.paths = {{"jet", 1, {"physics"}}}}, {{1, 0, {{0, 2}}}}, {5}},
-      .block_qualities = {
-          {.selection_errors = 1, .masked_sources = {{1, 2}}, .has_progress = true}}};
+  const RunIndex run{.start = {.run = 1, .source_count = 2},
+                     .luminosity_blocks = {{.interval = {.end_event = 10}, .incomplete = 2}},
+                     .menus = {{.paths = {{"jet", 1, {"physics"}}}}, {{1, 0, {{0, 2}}}}, {5}},
+                     .block_qualities = {{.selection_errors = 1,
+                                          .masked_sources = {{1, 2}},
+                                          .has_progress = true,
+                                          .conditions_versions = {"v1", "v2"}}}};
   const std::filesystem::path path =
       std::filesystem::temp_directory_path() / fmt::format("talvik-fuzz-{}", draw_system_random());
   StreamWriter writer(

@@ -69,6 +69,7 @@ LEDGER_RECORDS = [
                           "end_block": "I", "event_count": "Q", "size_bytes": "Q"}),
     ("transfer_progress", {"run": "I", "block_count": "I"}),
     ("source_failure", {"run": "I", "source": "H", "response": "B", "cause": "B"}),
+    ("conditions", {"run": "I", "block": "I", "filter": "H", "version": "string"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
@@ -81,10 +82,11 @@ STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU
                  "block": {**INTERVAL, "accepted": "Q", "rejected": "Q", "incomplete": "Q",
                            "missing": SOURCE_COUNTS, "packed_counts": ["B"]},
                  "quality": ({"selection_errors": "Q", **UNCERTAINTY, "masked": SOURCE_COUNTS,
-                              "has_progress": "?"},)}
+                              "has_progress": "?", "conditions_versions": ["string"]},)}
+EVENT_CONTEXT = {"block": "I", "trigger_type": "H", "conditions_version": "string"}
 STREAM_EVENT = {"event": "Q", "trigger_time": ("q",), "selected": "?", "selection_error": "?",
                 "paths": ["H"], "missing": ["H"], "fragment_count": "H",
-                "products": [{"name": "string", "size": "I"}]}
+                "products": [{"name": "string", "size": "I"}], "context": (EVENT_CONTEXT,)}
 STREAM_INDEX = {"entries": [{"event": "Q", "end_offset": "Q", "checksum": "I"}], "lost": ["Q"]}
 SEGMENT_INDEX = [{"first_event": "Q", "batch_id": "Q", "offset": "Q", "size": "Q"}]
 
@@ -268,12 +270,24 @@ def read_fragments(data, offset, run, event, fragment_count, source_count):
             }, offset
 
 
+def read_trailer(data, offset, event):
+    """Returns the end offset of a trailer that has a context, and no paths or products."""
+    checksum, path_count, context_size, trailer_event = struct.unpack_from("<IHHQ", data, offset)
+    context_end = offset + 16 + context_size
+    end = context_end + -context_size % 8
+    require((checksum, path_count, trailer_event)
+            == (compute_crc32c(data[offset + 4:end]), 0, event), f"event={event}: bad trailer")
+    Decoder(data[offset + 16:context_end]).read_last_value(EVENT_CONTEXT)
+    return end
+
+
 def read_event(data, offset, run, source_count):
     """Returns the summary of the event at `offset`, and its end offset."""
     checksum, flags, fragment_count, event, size, paths = struct.unpack_from(
         "<IHHQQQ", data, offset)
     require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
     summary, end = read_fragments(data, offset + 32, run, event, fragment_count, source_count)
+    end = read_trailer(data, end, event)
     require(end == offset + size, f"event={event} has a wrong size={size}")
     return {**summary, "flags": flags, "paths": paths}, end
 
@@ -281,7 +295,7 @@ def read_event(data, offset, run, source_count):
 def read_batch(data):
     (checksum, magic, version, source_count, run, batch_id, size, first_event, event_count,
      stored_count) = struct.unpack_from("<I4sHHIQQQII", data)
-    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 2, len(data)),
+    require((checksum, magic, version, size) == (compute_crc32c(data[4:48]), b"TLVB", 3, len(data)),
             f"bad batch header, first_event={first_event}")
     events = []
     offset = 48

@@ -2,10 +2,20 @@
 
 #include <fmt/ranges.h>
 
+#include "offline/reader/event_context.h"
 #include "offline/reader/outcome_stream.h"
 
 namespace talvik {
 namespace {
+
+std::string format_context(const StoredEvent& event) {
+  const std::optional<EventContext> context = get_event_context(event);
+  if (!context) return {};
+  const std::string& version = context->conditions_version;
+  return fmt::format(" trigger_type={} luminosity_block={}{}", context->trigger_type,
+                     context->luminosity_block,
+                     version.empty() ? "" : " conditions=[" + version + "]");
+}
 
 void print_event(const RunReader& run, const StoredEvent& event, std::FILE* output) {
   size_t payload_size = 0;
@@ -14,12 +24,13 @@ void print_event(const RunReader& run, const StoredEvent& event, std::FILE* outp
       event.fragments, [](ByteView payload) { return payload.data() != nullptr; });
   fmt::print(output,
              "run={} event={} outcome={} time_ns={} fragments={} payload_bytes={} paths=[{}] "
-             "streams=[{}] missing_sources=[{}]{}{}\n",
+             "streams=[{}] missing_sources=[{}]{}{}{}\n",
              event.run, event.event, get_outcome_name(event.outcome),
              event.trigger_time_ns.value_or(-1), fragment_count, payload_size,
              fmt::join(run.list_event_paths(event), " "),
              fmt::join(run.list_event_tags(event), " "), fmt::join(event.missing_sources, " "),
-             event.selection_error ? " selection_error" : "", event.reduced ? " reduced" : "");
+             format_context(event), event.selection_error ? " selection_error" : "",
+             event.reduced ? " reduced" : "");
 }
 
 void print_bytes(const std::string& label, ByteView bytes, size_t byte_count, std::FILE* output) {

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "offline/export/replay_menu.h"
+#include "offline/reader/event_context.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/offline_worker.h"
 
@@ -31,6 +32,37 @@ std::string format_verdict(PathView paths, bool has_error,
   return quoted.str();
 }
 
+/// Finds the context of events that were stored without it, in ascending order.
+class ContextFinder {
+ public:
+  explicit ContextFinder(const RunReader& run) : run_(run) {}
+
+  EventContext find_context(EventNumber event) {
+    EventContext context{.trigger_type = kUnknownTriggerType};
+    if (blocks_.empty()) blocks_ = run_.read_luminosity_blocks();
+    const auto block =
+        std::ranges::upper_bound(blocks_, event, {}, &LuminosityBlockInfo::end_event);
+    context.luminosity_block = block != blocks_.end() ? block->luminosity_block : blocks_.size();
+    if (!run_.get_info().has_outcomes) return context;
+    if (!outcomes_) outcomes_ = run_.open_outcomes({event});
+    while (rows_.event.empty() || rows_.event.back() < event) {
+      rows_ = outcomes_->read_rows(kRowCount);
+      if (rows_.event.empty()) return context;
+    }
+    const size_t row = std::ranges::lower_bound(rows_.event, event) - rows_.event.begin();
+    if (rows_.trigger_time_ns[row] < 0) return context;
+    return {static_cast<uint32_t>(rows_.luminosity_block[row]), rows_.trigger_type[row]};
+  }
+
+ private:
+  static constexpr size_t kRowCount = 4096;
+
+  const RunReader& run_;
+  std::vector<LuminosityBlockInfo> blocks_;
+  std::unique_ptr<OutcomeReader> outcomes_;
+  OutcomeColumns rows_;
+};
+
 }  // namespace
 
 ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std::FILE* output) {
@@ -42,6 +74,7 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
   const SelectionDescription& selection = worker.get_description();
   menu.set_selection(selection);
   const std::unique_ptr<EventReader> reader = run.open_events(options.span, options.stream);
+  ContextFinder finder(run);
   ReplayCounts counts;
   fmt::print(output, "event,online_paths,replay_paths,match\n");
   while (const std::optional<StoredEvent> event = reader->read_event()) {
@@ -52,8 +85,18 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
     }
     const std::string online =
         format_verdict(event->path_indices, event->selection_error, online_names);
-    const Verdict verdict =
-        worker.select_event({event->event, *event->trigger_time_ns, event->run}, event->fragments);
+    std::optional<EventContext> context = get_event_context(*event);
+    if (!context) context = finder.find_context(event->event);
+    const Verdict verdict = worker.select_event(
+        {event->event, *event->trigger_time_ns, event->run, context->trigger_type},
+        context->luminosity_block, event->fragments);
+    if (const std::string& version = context->conditions_version;
+        !version.empty() && version != verdict.conditions_version &&
+        counts.different_conditions++ == 0) {
+      counts.first_conditions_difference =
+          fmt::format(R"(event={} of luminosity_block={} had "{}" online and "{}" here)",
+                      event->event, context->luminosity_block, version, verdict.conditions_version);
+    }
     const PathList kept = apply_prescales(verdict.fired_paths, menu.get_prescales(event->event),
                                           info.run, event->event);
     const std::string replayed = format_verdict(kept, verdict.error, selection.path_names);

@@ -19,7 +19,9 @@ struct ReplayOptions {
 struct ReplayCounts {
   uint64_t replayed = 0;
   uint64_t different = 0;
-  uint64_t skipped = 0;  ///< Events with no online verdict.
+  uint64_t skipped = 0;               ///< Events with no online verdict.
+  uint64_t different_conditions = 0;  ///< Events for which another version was reported online.
+  std::string first_conditions_difference;  ///< Describes the first of those.
 };
 
 /// Runs the selection on the stored events of `run`, and writes a CSV row for each to `output`.

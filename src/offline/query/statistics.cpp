@@ -107,6 +107,7 @@ json format_luminosity_block(const LuminositySummary& block, const BlockQuality&
   result["uncertain_live_time_s"] = to_seconds(quality.uncertainty.live_time);
   result["uncertain_events"] = quality.uncertainty.event_count;
   result["selection_errors"] = quality.selection_errors;
+  result["conditions_versions"] = quality.conditions_versions;
   return result;
 }
 

@@ -58,6 +58,7 @@ uint32_t compute_quality_flags(const BlockView& block, const BlockConditions& co
   if (exceeds_share(block.quality->selection_errors, conditions.max_error_fraction)) {
     flags |= Details::kSelectionErrors;
   }
+  if (block.quality->conditions_versions.size() > 1) flags |= Details::kMixedConditions;
   const Uncertainty& uncertainty = block.quality->uncertainty;
   if (exceeds_share(uncertainty.event_count, conditions.max_uncertain_fraction) ||
       uncertainty.live_time > conditions.max_uncertain_fraction * active_time) {
@@ -78,6 +79,7 @@ LuminosityBlockDetails create_block_details(const BlockView& block,
   details.live_time_ns = get_live_time(interval).count();
   details.quality_flags = compute_quality_flags(block, conditions);
   if (block.quality) {
+    details.conditions_versions = block.quality->conditions_versions;
     details.selection_errors = static_cast<int64_t>(block.quality->selection_errors);
     details.uncertain_live_time_ns = block.quality->uncertainty.live_time.count();
     details.uncertain_events = static_cast<int64_t>(block.quality->uncertainty.event_count);

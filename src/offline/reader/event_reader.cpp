@@ -1,5 +1,6 @@
 #include "offline/reader/event_reader.h"
 
+#include "offline/reader/event_context.h"
 #include "offline/reader/kept_outcome_stream.h"
 #include "offline/reader/run_state.h"
 
@@ -24,6 +25,7 @@ StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
   event.missing_sources = list_missing_sources(view, source_count);
   for (const ProductView& product : view.trailer.products)
     event.products.push_back({std::string(product.name), product.data});
+  set_event_context(event, view.trailer.context);
   event.fragments.resize(source_count);
   for (const FragmentHeader* fragment : view.fragments) {
     event.trigger_time_ns = fragment->trigger_time_ns;

@@ -4,6 +4,7 @@
 
 #include "base/disk.h"
 #include "format/extended_record.h"
+#include "offline/reader/event_context.h"
 #include "offline/reader/prefetching_reader.h"
 #include "offline/reader/segment_reader.h"
 
@@ -38,10 +39,14 @@ bool take_fragment(ByteView& input, StoredEvent& event) {
   return true;
 }
 
-std::optional<StoredEvent> decode_event(ByteView input, const RunStart& run) {
+std::optional<StoredEvent> decode_event(ByteView input, const BlockDescription& block) {
+  const RunStart& run = block.start;
+  const bool is_version_1 = !block.quality;
   Decoder decoder(input);
   EventDescription description;
-  if (!decoder.read(description) ||
+  std::optional<EventContext> context;
+  if (!decoder.read(description) || !(is_version_1 || decoder.read(context)) ||
+      (context && !is_valid_conditions_version(context->conditions_version)) ||
       !take_padded(input, input.size() - decoder.get_remaining().size())) {
     return std::nullopt;
   }
@@ -57,6 +62,7 @@ std::optional<StoredEvent> decode_event(ByteView input, const RunStart& run) {
       .path_indices = std::move(description.path_indices),
       .reduced = description.fragment_count + missing_count < run.source_count};
   event.paths = get_path_mask(event.path_indices);
+  set_event_context(event, std::move(context));
   event.fragments.resize(run.source_count);
   for (size_t count = 0; count < description.fragment_count; ++count) {
     if (!take_fragment(input, event)) return std::nullopt;
@@ -127,7 +133,7 @@ void StreamFile::read_index() {
 StoredEvent StreamFile::parse_event(size_t index, ByteView bytes) const {
   const StreamFileEntry& entry = index_.entries[index];
   if (compute_crc32c(bytes, get_previous_entry(index).checksum) == entry.checksum) {
-    std::optional<StoredEvent> event = decode_event(bytes, header_.description.start);
+    std::optional<StoredEvent> event = decode_event(bytes, header_.description);
     if (event && event->event == entry.event) return std::move(*event);
   }
   throw_defect(fmt::format("event={} is damaged", entry.event));

@@ -3,8 +3,9 @@
 //   a record with a StreamFileHeader; the events in order; a record with a StreamFileIndex;
 //   a record with the offset of the index.
 //
-// An event is an encoded EventDescription, its fragments as the readouts sent them, and its
-// products. The header and each part of an event are padded to a multiple of 8 bytes.
+// An event is an encoded EventDescription with, since version 2, an optional EventContext; its
+// fragments as the readouts sent them; and its products. The header and each part of an event are
+// padded to a multiple of 8 bytes.
 #pragma once
 
 #include "offline/reader/trigger_paths.h"

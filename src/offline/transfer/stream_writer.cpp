@@ -1,6 +1,7 @@
 #include "offline/transfer/stream_writer.h"
 
 #include "base/assert.h"
+#include "offline/reader/event_context.h"
 
 namespace talvik {
 namespace {
@@ -41,7 +42,9 @@ void StreamWriter::add_event(const StoredEvent& event) {
     description.products.push_back({product.name, static_cast<uint32_t>(product.data.size())});
     parts.push_back(product.data);
   }
-  append_padded(encode(description));
+  Bytes encoded_description = encode(description);
+  Encoder(encoded_description).write(get_event_context(event));
+  append_padded(encoded_description);
   for (const ByteView part : parts) append_padded(part);
   index_.entries.push_back({event.event, totals_.size, totals_.crc32c});
 }

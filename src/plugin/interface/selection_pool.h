@@ -27,12 +27,15 @@ struct SelectionJob {
   /// The SelectionCode to run. If it is not ready, the events are abandoned.
   uint64_t selection_id = kNoSelection;
   static constexpr uint64_t kNoSelection = 0;  ///< Every event gets Verdict::error.
+  uint32_t luminosity_block = 0;
+  std::vector<TriggerType> trigger_types;  ///< By event index. Empty if all are 0.
 };
 
 struct Verdict {
   PathList fired_paths;  ///< Before prescales.
   Bytes products;        ///< See parse_products.
   bool error = false;    ///< The selection failed, threw, crashed or exceeded its timeout.
+  std::string conditions_version;  ///< Empty if the selection reported none.
 };
 
 struct WorkerUsage {

@@ -25,7 +25,7 @@ OfflineWorker::OfflineWorker(const std::filesystem::path& library_path,
 }
 
 void OfflineWorker::start_process() {
-  scheduler_.emplace(1, kMaxEncodedDuration, results_);
+  scheduler_.emplace(1, kMaxEncodedDuration, kMaxEncodedDuration, results_);
   process_.emplace(library_, setup_,
                    std::vector{event_memory_.get_descriptor(), scheduler_->get_queue_descriptor(),
                                scheduler_->get_product_descriptor(), notification_.get()});
@@ -34,7 +34,7 @@ void OfflineWorker::start_process() {
   if (!process_->send_message({WorkerMessage::kRunSlots})) process_->kill_process();
 }
 
-Verdict OfflineWorker::select_event(const talvik_trigger& trigger,
+Verdict OfflineWorker::select_event(const talvik_trigger& trigger, uint32_t luminosity_block,
                                     std::span<const ByteView> payloads) {
   if (!process_ || scheduler_->is_corrupt()) start_process();
   write_event(trigger, payloads);
@@ -42,8 +42,13 @@ Verdict OfflineWorker::select_event(const talvik_trigger& trigger,
   const auto set_verdict = [&](std::span<const EventResult> results, Time) {
     verdict = results.front().is_abandoned ? Verdict{.error = true} : results.front().verdict;
   };
-  const SelectionJob job{trigger.run, trigger.event, 1, static_cast<uint32_t>(payloads.size()), 0,
-                         {0}};
+  const SelectionJob job{.run = trigger.run,
+                         .first_event = trigger.event,
+                         .event_count = 1,
+                         .source_count = static_cast<uint32_t>(payloads.size()),
+                         .event_indices = {0},
+                         .luminosity_block = luminosity_block,
+                         .trigger_types = {trigger.type}};
   scheduler_->add_job(std::make_shared<SubmittedJob>(SubmittedJob{job, set_verdict}));
   while (results_.is_empty()) wait_for_worker();
   results_.deliver_results({});

@@ -14,7 +14,8 @@ class OfflineWorker {
   const SelectionDescription& get_description() const { return description_; }
   /// `payloads` has one view for each source, with a null pointer if that is masked. An event that
   /// crashes the worker gets Verdict::error. Throws InputError if the next worker does not start.
-  Verdict select_event(const talvik_trigger& trigger, std::span<const ByteView> payloads);
+  Verdict select_event(const talvik_trigger& trigger, uint32_t luminosity_block,
+                       std::span<const ByteView> payloads);
 
  private:
   void start_process();

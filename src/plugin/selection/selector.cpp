@@ -8,6 +8,7 @@ namespace talvik {
 namespace {
 
 static_assert(kMaxPathCount == TALVIK_MAX_PATH_COUNT);
+static_assert(kMaxConditionsVersionSize + 1 == sizeof(talvik_conditions::version));
 
 constexpr size_t kMaxTextSize = 64 << 10;
 
@@ -17,6 +18,17 @@ std::string copy_text(const char* text, std::string_view field,
       text != nullptr && strnlen(text, kMaxTextSize) < kMaxTextSize, plugin,
       fmt::format("{} must not be NULL, and must have fewer than {} bytes", field, kMaxTextSize));
   return text;
+}
+
+/// Call it in a catch block.
+std::string describe_exception(std::string_view function_name) {
+  try {
+    throw;
+  } catch (const std::exception& error) {
+    return fmt::format("{} threw: {}", function_name, error.what());
+  } catch (...) {
+    return fmt::format("{} threw an exception of unknown type", function_name);
+  }
 }
 
 /// Returns the highest fired path plus 1, or 0 if there is none.
@@ -53,9 +65,9 @@ PluginInstance create_instance(const talvik_selection_plugin& table,
 
 PluginInstance create_instance(const talvik_selection_plugin_v2& table,
                                const SelectionContext& settings) {
-  const talvik_selection_context context{sizeof context, settings.source_count,
-                                         settings.parameters.c_str(), settings.filter_index,
-                                         settings.is_offline ? 1U : 0U};
+  const talvik_selection_context context{
+      sizeof context,        settings.source_count,         settings.parameters.c_str(),
+      settings.filter_index, settings.is_offline ? 1U : 0U, sizeof(talvik_event)};
   return call_plugin_create(table.name, std::bind_front(table.create, &context), table.destroy);
 }
 
@@ -129,6 +141,42 @@ std::string_view Selector::get_plugin_error() const {
   return {plugin_error_.data(), strnlen(plugin_error_.data(), plugin_error_.size())};
 }
 
+bool Selector::needs_conditions(const talvik_event& event) const {
+  const auto* table = std::get_if<talvik_selection_plugin_v2>(&plugin_.table);
+  return table != nullptr && table->load_conditions != nullptr &&
+         loaded_block_ != std::pair(event.run, event.luminosity_block);
+}
+
+bool Selector::load_conditions(const talvik_event& event) {
+  // A failed call may leave the instance with a part of the new conditions.
+  loaded_block_.reset();
+  conditions_version_.clear();
+  last_error_.clear();
+  plugin_error_[0] = '\0';
+  talvik_conditions conditions{sizeof conditions, event.run, event.luminosity_block};
+  try {
+    const int status = std::get<talvik_selection_plugin_v2>(plugin_.table)
+                           .load_conditions(instance_.get(), &conditions, plugin_error_.data(),
+                                            plugin_error_.size() - 1);
+    const std::string_view version(conditions.version,
+                                   strnlen(conditions.version, sizeof conditions.version));
+    if (status != TALVIK_OK) {
+      last_error_ = fmt::format("load_conditions returned {} for luminosity_block={}: {}", status,
+                                event.luminosity_block, get_plugin_error());
+    } else if (!is_valid_conditions_version(version)) {
+      last_error_ = fmt::format(
+          "load_conditions must report a version of at most {} printable ASCII characters",
+          kMaxConditionsVersionSize);
+    } else {
+      loaded_block_ = {event.run, event.luminosity_block};
+      conditions_version_ = version;
+    }
+  } catch (...) {
+    last_error_ = describe_exception("load_conditions");
+  }
+  return loaded_block_.has_value();
+}
+
 bool Selector::call_select(const talvik_event& event, PathBits& bits) {
   const size_t path_count = plugin_.description.path_names.size();
   bits.fill(0);
@@ -148,10 +196,8 @@ bool Selector::call_select(const talvik_event& event, PathBits& bits) {
       last_error_ =
           fmt::format("select repeated a product's name, or added more than {}", kMaxProductCount);
     }
-  } catch (const std::exception& error) {
-    last_error_ = fmt::format("select threw: {}", error.what());
   } catch (...) {
-    last_error_ = "select threw an exception of unknown type";
+    last_error_ = describe_exception("select");
   }
   return last_error_.empty();
 }
@@ -200,9 +246,11 @@ int Selector::add_product(talvik_selection_output* output, const char* name, con
 
 Verdict Selector::select_event(const talvik_event& event) {
   PathBits bits;
-  if (!call_select(event, bits)) return {.error = true};
+  if (needs_conditions(event) && !load_conditions(event)) return {.error = true};
+  if (!call_select(event, bits)) return {.error = true, .conditions_version = conditions_version_};
   return {.fired_paths = list_fired_paths(bits, plugin_.description.path_names.size()),
-          .products = products_};
+          .products = products_,
+          .conditions_version = conditions_version_};
 }
 
 }  // namespace talvik

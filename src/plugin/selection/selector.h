@@ -41,12 +41,19 @@ class Selector {
   bool declares_fork_safety() const;
   /// Call it in each forked copy. Throws InputError if the plug-in fails.
   void reinitialize_after_fork();
+  /// True if load_conditions must succeed before `event` is selected.
+  bool needs_conditions(const talvik_event& event) const;
+  /// Loads those of the luminosity block of `event`. Returns false if the plug-in failed.
+  [[nodiscard]] bool load_conditions(const talvik_event& event);
+  /// Empty unless the last load succeeded and reported a version.
+  const std::string& get_conditions_version() const { return conditions_version_; }
   /// Overwrites `bits`. Returns false if the plug-in failed.
   [[nodiscard]] bool call_select(const talvik_event& event, PathBits& bits);
   /// The encoded products of the last successful call.
   const Bytes& get_products() const { return products_; }
   /// Describes the last failed call.
   const std::string& get_last_error() const { return last_error_; }
+  /// Loads the conditions if it must, and calls `select`.
   Verdict select_event(const talvik_event& event);
 
  private:
@@ -60,6 +67,8 @@ class Selector {
   Bytes products_;
   std::array<char, 256> plugin_error_{};
   std::string last_error_;
+  std::optional<std::pair<RunNumber, uint32_t>> loaded_block_;
+  std::string conditions_version_;
 };
 
 }  // namespace talvik

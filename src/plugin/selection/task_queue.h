@@ -11,6 +11,7 @@ namespace talvik {
 enum class TaskState : uint32_t {
   kQueued = 0x1b2d4e87,
   kClaimed = 0x2d4e871b,  ///< It may wait for an exclusive task of the same process.
+  kLoading = 0x78e4d2b1,  ///< Its worker is in `load_conditions`.
   kRunning = 0x4e871b2d,
   kCrashed = 0x871b2d4e,
   kDone = 0xe4d2b178,
@@ -23,6 +24,8 @@ struct TaskInput {
   uint32_t source_count;
   RunNumber run;
   uint32_t is_exclusive;  ///< If 1, no other task may run in its process meanwhile.
+  uint32_t luminosity_block;
+  uint32_t trigger_type;
 
   uint32_t compute_checksum() const { return compute_crc32c(view_object(*this)); }
 };
@@ -31,6 +34,7 @@ struct TaskResult {
   Duration selection_time;
   uint32_t is_failed;
   uint32_t products_size;  ///< The products are in the product file, at get_products_offset.
+  std::array<char, kMaxConditionsVersionSize + 1> conditions_version;  ///< Padded with zeros.
   PathBits path_bits;
 
   /// Returns the size of a result without the words of `path_bits` that have no path.

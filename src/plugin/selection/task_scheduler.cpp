@@ -22,7 +22,8 @@ constexpr Duration kClaimTimeout = 2s;
 constexpr size_t kMaxResidentProductsSize = 64 << 10;
 
 bool has_started(TaskState state) {
-  return state == TaskState::kRunning || state == TaskState::kCrashed;
+  return state == TaskState::kLoading || state == TaskState::kRunning ||
+         state == TaskState::kCrashed;
 }
 
 bool is_unfinished(TaskState state) {
@@ -31,8 +32,10 @@ bool is_unfinished(TaskState state) {
 
 }  // namespace
 
-TaskScheduler::TaskScheduler(uint32_t slot_count, Duration timeout, ResultQueue& results)
+TaskScheduler::TaskScheduler(uint32_t slot_count, Duration timeout, Duration conditions_timeout,
+                             ResultQueue& results)
     : timeout_(timeout),
+      conditions_timeout_(conditions_timeout),
       results_(results),
       memory_(SharedMemory::create_memory("talvik-tasks", sizeof(TaskQueue))),
       queue_(*reinterpret_cast<TaskQueue*>(memory_.get_bytes().data())),
@@ -102,7 +105,9 @@ void TaskScheduler::dispatch_tasks() {
         .run = job.run,
         .is_exclusive =
             event.crash_count > 0 || event.interruption_count + 1 == kMaxInterruptionCount ? 1U
-                                                                                           : 0U};
+                                                                                           : 0U,
+        .luminosity_block = job.luminosity_block,
+        .trigger_type = get_trigger_type(job.trigger_types, event.index)};
     task.input = input;
     task.input_checksum = event.input_checksum = input.compute_checksum();
     task.state.store(TaskState::kQueued, std::memory_order_relaxed);
@@ -152,6 +157,7 @@ size_t TaskScheduler::collect_verdicts(bool is_polled) {
     if (event.is_first_of_worker && !result->verdict.error) {
       max_first_event_time_ = std::max(max_first_event_time_.value_or(0ns), result->selection_time);
     }
+    if (!result->verdict.error) load_timeout_count_ = 0;
     results_.add_result(event.job, std::move(*result));
     free_tasks_.push_back(event.task);
     return true;
@@ -181,12 +187,19 @@ std::optional<EventResult> TaskScheduler::read_result(const Event& event) {
   Verdict verdict{.error = true};
   if (result.is_failed == 0)
     verdict = {list_fired_paths(result.path_bits, path_count_), std::move(products)};
+  verdict.conditions_version.assign(
+      result.conditions_version.data(),
+      strnlen(result.conditions_version.data(), kMaxConditionsVersionSize));
   return EventResult{event.index, std::move(verdict), false, result.selection_time};
 }
 
 // A selection may initialize itself in its first event. If no first event ever ends, the selection
-// probably hangs, so the extra time is granted with exponential back-off.
+// probably hangs, so the extra time is granted with exponential back-off. So is that of a load.
 Duration TaskScheduler::get_timeout(const Event& event) const {
+  if (event.is_loading) {
+    return std::has_single_bit(load_timeout_count_ + 1) ? conditions_timeout_
+                                                        : std::min(timeout_, conditions_timeout_);
+  }
   if (!event.is_first_of_worker) return timeout_;
   if (max_first_event_time_)
     return timeout_ + std::min(2 * *max_first_event_time_, kInitializationTimeout);
@@ -202,6 +215,9 @@ std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
     if (state == TaskState::kQueued && (event.claim_time += interval) > kClaimTimeout)
       slots.push_back(event.slot);
     if (!has_started(state)) continue;
+    const bool is_loading = state == TaskState::kLoading;
+    if (!event.is_timed_out && std::exchange(event.is_loading, is_loading) != is_loading)
+      event.running_time.reset();
     // The task may have started just now, so its first interval does not count.
     event.running_time = event.running_time ? *event.running_time + interval : 0ns;
     event.is_timed_out |= event.running_time >= get_timeout(event);
@@ -222,7 +238,14 @@ void TaskScheduler::recover_tasks(SlotRange slots, const WorkerExit& exit, bool 
     const bool has_crashed =
         state == TaskState::kCrashed || (has_started(state) && was_alone && !exit.is_external);
     free_tasks_.push_back(event.task);
-    if (event.is_timed_out) {
+    if (event.is_timed_out && event.is_loading) {
+      ++load_timeout_count_;
+      fail_event(
+          event,
+          fmt::format(
+              "load_conditions timed out for luminosity_block={}; see selection.conditions_timeout",
+              event.job->request.luminosity_block));
+    } else if (event.is_timed_out) {
       if (event.is_first_of_worker) ++first_event_timeout_count_;
       fail_event(event, "it exceeded selection.timeout");
     } else if ((has_crashed && (++event.crash_count == kMaxCrashCount || !retries_crash)) ||

@@ -23,8 +23,9 @@ struct WorkerExit {
 /// decides what becomes of an event whose worker is lost. It has no clock and controls no process.
 class TaskScheduler {
  public:
-  /// `results` must outlive the scheduler.
-  TaskScheduler(uint32_t slot_count, Duration timeout, ResultQueue& results);
+  /// See SelectionConfig for the timeouts. `results` must outlive the scheduler.
+  TaskScheduler(uint32_t slot_count, Duration timeout, Duration conditions_timeout,
+                ResultQueue& results);
   TaskScheduler(const TaskScheduler&) = delete;
   TaskScheduler& operator=(const TaskScheduler&) = delete;
   /// Abandons every event without a result.
@@ -65,7 +66,8 @@ class TaskScheduler {
     SlotIndex slot = 0;
     bool is_first_of_worker = false;
     bool is_timed_out = false;
-    Duration claim_time{};  // For which its position had an owner, and its task was still queued.
+    bool is_loading = false;  // At the last charge. Its `running_time` is then that of the load.
+    Duration claim_time{};    // For which its position had an owner, and its task was still queued.
     std::optional<Duration> running_time;  // Since the first charge that found it running.
   };
 
@@ -80,6 +82,7 @@ class TaskScheduler {
   void abandon_event(const Event& event);
 
   Duration timeout_;
+  Duration conditions_timeout_;
   ResultQueue& results_;
   SharedMemory memory_;
   TaskQueue& queue_;
@@ -95,6 +98,7 @@ class TaskScheduler {
   std::vector<bool> has_claimed_;  // By slot: its present worker has claimed a task.
   std::optional<Duration> max_first_event_time_;
   uint64_t first_event_timeout_count_ = 0;
+  uint64_t load_timeout_count_ = 0;  // Since the last verdict.
 };
 
 }  // namespace talvik

@@ -304,7 +304,8 @@ void WorkerGroup::handle_start_failure(std::string error) {
 
 // Forked workers outlive their parent for a moment, so the next ones get a queue of their own.
 void WorkerGroup::reset_slots() {
-  scheduler_.emplace(settings_.slots, settings_.timeout, environment_.results);
+  scheduler_.emplace(settings_.slots, settings_.timeout, settings_.conditions_timeout,
+                     environment_.results);
   has_filled_slots_ = false;
   pending_forks_.clear();
   unassigned_slots_.clear();

@@ -106,14 +106,25 @@ size_t SlotRunner::run_task(TaskIndex index, Selector& selector,
   entry_lock.unlock();
 
   const Time start_time = get_monotonic_time();
-  task.state = TaskState::kRunning;
-  running_task = &task;
+  const auto call_plugin = [&](TaskState state, const auto& function) {
+    task.state = state;
+    running_task = &task;
+    const bool is_protected = acquire_protection(start_time);
+    if (is_protected) protect_queue(PROT_READ);
+    const bool has_succeeded = function();
+    if (is_protected) protect_queue(PROT_READ | PROT_WRITE);
+    running_task = nullptr;
+    return has_succeeded;
+  };
+  const talvik_event event = make_event(input, fragments);
   TaskResult result{};
-  const bool is_protected = acquire_protection(start_time);
-  if (is_protected) protect_queue(PROT_READ);
-  const bool is_decided = selector.call_select(make_event(input, fragments), result.path_bits);
-  if (is_protected) protect_queue(PROT_READ | PROT_WRITE);
-  running_task = nullptr;
+  const bool has_conditions =
+      !selector.needs_conditions(event) ||
+      call_plugin(TaskState::kLoading, [&] { return selector.load_conditions(event); });
+  const bool is_decided = has_conditions && call_plugin(TaskState::kRunning, [&] {
+                            return selector.call_select(event, result.path_bits);
+                          });
+  std::ranges::copy(selector.get_conditions_version(), result.conditions_version.begin());
   std::string error = selector.get_last_error();
   const size_t path_count = selector.get_description().path_names.size();
   ByteView products;
@@ -163,7 +174,9 @@ talvik_event SlotRunner::make_event(const TaskInput& task,
           .trigger_time_ns = first_header != nullptr ? first_header->trigger_time_ns : 0,
           .run = task.run,
           .source_count = task.source_count,
-          .fragments = fragments.data()};
+          .fragments = fragments.data(),
+          .luminosity_block = task.luminosity_block,
+          .trigger_type = static_cast<TriggerType>(task.trigger_type)};
 }
 
 }  // namespace talvik

@@ -83,4 +83,21 @@ std::vector<Duration> TriggerWindow::get_times(EventRange events) const {
   return times;
 }
 
+std::vector<TriggerType> TriggerWindow::get_types(EventRange events) const {
+  std::vector<TriggerType> types;
+  for (EventNumber event = events.first; event < events.get_end();) {
+    const TriggerSpan* span = find_span(event);
+    const bool is_known = span != nullptr && !span->times.empty();
+    const EventNumber end =
+        span != nullptr ? std::min(span->events.end, events.get_end()) : event + 1;
+    if (is_known && span->types.empty()) event = end;
+    for (; event < end; ++event) {
+      types.resize(events.count);
+      types[event - events.first] =
+          is_known ? span->types[event - span->events.first] : kUnknownTriggerType;
+    }
+  }
+  return types;
+}
+
 }  // namespace talvik

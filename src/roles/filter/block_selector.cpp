@@ -41,6 +41,14 @@ std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& 
   return parts;
 }
 
+void add_conditions(std::vector<ReportedConditions>& conditions, const Assignment& assignment,
+                    const Verdict& verdict) {
+  const std::string& version = verdict.conditions_version;
+  if (version.empty() || std::ranges::count(conditions, version, &ReportedConditions::version) > 0)
+    return;
+  conditions.push_back({assignment.luminosity_block, version});
+}
+
 }  // namespace
 
 BlockSelector::BlockSelector(const FilterSettings& settings, SelectionPool& pool,
@@ -82,6 +90,8 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
     if (attempt->builder->is_released(index)) block.abandoned_indices.push_back(index);
   }
   job.selection_id = attempt->menu->selection_id;
+  job.luminosity_block = attempt->assignment.luminosity_block;
+  job.trigger_types = attempt->assignment.trigger_types;
   block.unsubmitted = std::move(job);
   submit_events(block, now);
 }
@@ -176,8 +186,9 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
           .push_back(index);
     } else if (paths.empty() && !verdict.error) {
       sample_event(block, index, 0, paths, now);
-      get_progress(block).rejected.push_back(
-          {index, block.payload_sizes[index], verdict.fired_paths});
+      ProgressReport& progress = get_progress(block);
+      progress.rejected.push_back({index, block.payload_sizes[index], verdict.fired_paths});
+      add_conditions(progress.conditions, assignment, verdict);
       sender_.handle_verdict(block.attempt->start_time, now);
       end_event(block, index);
     } else {
@@ -286,6 +297,7 @@ void BlockSelector::write_batches(Block& block, Time now) {
     BlockOutcome outcome{attempt.assignment.run, attempt.assignment.events.first + first_index};
     std::vector<PathList> fired_paths;
     std::vector<Bytes> trailers;
+    std::vector<ReportedConditions> conditions;
     size_t output_bytes = 0;
     for (; event != events.end() && event->index == first_index + outcome.event_count; ++event) {
       const uint64_t payload_bytes = outcome.payload_bytes + block.payload_sizes[event->index];
@@ -297,7 +309,11 @@ void BlockSelector::write_batches(Block& block, Time now) {
       }
       outcome.payload_bytes = payload_bytes;
       fired_paths.push_back(event->verdict.fired_paths);
-      trailers.push_back(encode_event_trailer(outcome.first_event + outcome.event_count,
+      add_conditions(conditions, attempt.assignment, event->verdict);
+      const EventContext context{attempt.assignment.luminosity_block,
+                                 get_trigger_type(attempt.assignment.trigger_types, event->index),
+                                 event->verdict.conditions_version};
+      trailers.push_back(encode_event_trailer(outcome.first_event + outcome.event_count, context,
                                               event->high_paths, event->verdict.products));
       output_bytes += PathView(fired_paths.back()).size_bytes() + trailers.back().size();
       outcome.kept.emplace_back(*event).index = outcome.event_count++;
@@ -309,7 +325,8 @@ void BlockSelector::write_batches(Block& block, Time now) {
                        .trigger_incarnation = attempt.assignment.trigger_incarnation,
                        .attempt = attempt.assignment.attempt,
                        .menu_id = attempt.menu->id,
-                       .fired_paths = std::move(fired_paths)},
+                       .fired_paths = std::move(fired_paths),
+                       .conditions = std::move(conditions)},
                       std::move(trailers), now);
   }
   events.clear();

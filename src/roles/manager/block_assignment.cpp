@@ -171,7 +171,9 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedg
                         .trigger_times = clock_.get_triggers().get_times(events),
                         .menu_id = menus_.announce_menu(filter, events.first),
                         .send_time = now.time_since_epoch(),
-                        .report_policy = {model.get_report_interval(), model.get_max_hold_time()}};
+                        .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
+                        .luminosity_block = menus_.get_luminosity_block(events.first),
+                        .trigger_types = clock_.get_triggers().get_types(events)};
   add_attempt(filter,
               {{ledger_.run, assignment.attempt, events, assignment.estimated_bytes, false,
                 std::vector(events.count, EventStage::kUnselected)},

@@ -9,6 +9,10 @@ constexpr uint64_t kMaxEstimatedBytes = uint64_t{kMaxPayloadSize} * kMaxBlockEve
 
 bool is_path_list(const PathList& paths) { return is_valid_path_list(paths, 0, kMaxPathCount); }
 
+bool has_valid_version(const ReportedConditions& conditions) {
+  return is_valid_conditions_version(conditions.version);
+}
+
 }  // namespace
 
 bool is_well_formed(const HeldBlock& block) {
@@ -23,6 +27,8 @@ bool is_well_formed(const ProgressReport& report) {
   return report.events.is_valid() && std::ranges::all_of(report.storing_indices, is_in_block) &&
          std::ranges::all_of(report.rejected, is_in_block, &RejectedEvent::index) &&
          std::ranges::all_of(report.rejected, is_path_list, &RejectedEvent::fired_paths) &&
+         report.conditions.size() <= report.rejected.size() &&
+         std::ranges::all_of(report.conditions, has_valid_version) &&
          std::isfinite(report.times.capped_sum + report.times.capped_square_sum) &&
          std::min(build.total, build.transfer) >= 0ns;
 }
@@ -36,6 +42,8 @@ bool is_well_formed(const OutcomeReport& report, uint16_t source_count) {
          outcome.kept.size() == outcome.event_count && is_well_formed(outcome, source_count) &&
          report.fired_paths.size() == outcome.event_count &&
          std::ranges::all_of(report.fired_paths, is_path_list) &&
+         report.conditions.size() <= outcome.event_count &&
+         std::ranges::all_of(report.conditions, has_valid_version) &&
          std::ranges::all_of(outcome.kept, has_fired);
 }
 

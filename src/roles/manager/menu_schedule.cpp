@@ -50,6 +50,18 @@ MenuSchedule::Version MenuSchedule::find_version(EventNumber event) const {
           next == first_events.end() ? UINT64_MAX : *next};
 }
 
+EventNumber MenuSchedule::find_boundary(EventNumber event) const {
+  return std::min(
+      find_version(event).end_event,
+      clock_.get_triggers().find_first_event(get_luminosity_block(event) + 1).value_or(UINT64_MAX));
+}
+
+uint32_t MenuSchedule::get_luminosity_block(EventNumber event) const {
+  const TriggerSpan* span = clock_.get_triggers().find_span(event);
+  return std::max(span != nullptr ? span->luminosity_block : 0,
+                  ledger_.luminosity.luminosity_block);
+}
+
 bool MenuSchedule::has_menu(EventInterval events, uint64_t menu_id) const {
   const Version version = find_version(events.first);
   return menus_[version.index].first == menu_id && events.end <= version.end_event;
@@ -80,10 +92,7 @@ EventNumber MenuSchedule::collect_starts(std::vector<LedgerRecord>& records,
 
 void MenuSchedule::count_paths(EventNumber event, PathView fired, PathView kept) {
   if (fired.empty()) return;
-  const TriggerSpan* span = clock_.get_triggers().find_span(event);
-  const uint32_t block =
-      std::max(span != nullptr ? span->luminosity_block : 0, ledger_.luminosity.luminosity_block);
-  std::vector<PathCount>& counts = counts_[block];
+  std::vector<PathCount>& counts = counts_[get_luminosity_block(event)];
   if (fired.back() >= counts.size()) counts.resize(fired.back() + 1);
   for (const uint16_t path : fired) ++counts[path].fired;
   for (const uint16_t path : kept) ++counts.at(path).kept;

@@ -22,8 +22,10 @@ class MenuSchedule {
   /// Call it after each entry has been applied to the ledger state.
   void handle_commit();
 
-  /// Returns the first event after `event` that may have another menu.
-  EventNumber find_boundary(EventNumber event) const { return find_version(event).end_event; }
+  /// Returns the first event after `event` that may have another menu, or has another
+  /// luminosity block.
+  EventNumber find_boundary(EventNumber event) const;
+  uint32_t get_luminosity_block(EventNumber event) const;
   /// True if all `events` have the menu `menu_id`.
   bool has_menu(EventInterval events, uint64_t menu_id) const;
   /// Returns the id of the menu of `event`, which it sends to `filter` unless that has it.

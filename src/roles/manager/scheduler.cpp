@@ -23,6 +23,7 @@ Scheduler::Scheduler(const ManagerConfig& config, size_t filter_count, Transport
       events_(ledger),
       attempts_(events_, filters_),
       menus_(ledger, clock, transport, epoch),
+      conditions_(ledger),
       outcomes_(ledger, menus_, config.failover_timeout),
       next_event_(ledger.decided_below),
       last_attempt_(epoch << kAttemptCounterBits) {
@@ -74,6 +75,7 @@ void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report, bool
     early_reports_.emplace_back(filter, report);
     return;
   }
+  std::span conditions(report.conditions);
   for (const RejectedEvent& rejected : report.rejected) {
     const EventNumber number = report.events.first + rejected.index;
     if (!is_assigned(report.attempt, number)) continue;
@@ -82,6 +84,7 @@ void Scheduler::add_outcomes(uint16_t filter, const ProgressReport& report, bool
     outcomes_.add_rejected(report, rejected, filter, std::max<uint16_t>(event.assignment_count, 1),
                            now);
     hedge_budget_.add_outcomes(1, is_hedge);
+    conditions_.add_conditions(std::exchange(conditions, {}), filter);
   }
 }
 
@@ -107,6 +110,7 @@ void Scheduler::add_outcomes(uint16_t filter, OutcomeReport report, bool is_hedg
     events_.get_event(number).has_outcome = true;
   }
   hedge_budget_.add_outcomes(outcome.event_count, is_hedge);
+  conditions_.add_conditions(report.conditions, filter);
   outcomes_.add_stored(std::move(report), now);
 }
 
@@ -208,6 +212,7 @@ void Scheduler::reset_run() {
 
 void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end,
                                  Time now) {
+  conditions_.collect_records(records);
   for (const EventInterval refused : outcomes_.collect_records(records, durable_end, now)) {
     for (EventNumber event = refused.first; event < refused.end; ++event) {
       events_.get_event(event).has_outcome = false;

@@ -4,6 +4,7 @@
 
 #include "config/role_config.h"
 #include "roles/manager/attempt_tracker.h"
+#include "roles/manager/conditions_recorder.h"
 #include "roles/manager/filter_status_sender.h"
 #include "roles/manager/hedge_budget.h"
 #include "roles/manager/outcome_queue.h"
@@ -98,6 +99,7 @@ class Scheduler {
   AttemptTracker attempts_;
   FilterStatusSender status_sender_{transport_};
   MenuSchedule menus_;
+  ConditionsRecorder conditions_;
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;
 

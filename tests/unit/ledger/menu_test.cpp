@@ -82,10 +82,12 @@ TEST(EventTrailer, detect_each_damaged_byte_and_another_event) {
   Bytes products;
   append_product(products, {"jets", view_text("12345")});
   append_product(products, {"empty", {}});
-  Bytes trailer = encode_event_trailer(7, PathList{64}, products);
+  const EventContext context{3, 9, "v1"};
+  Bytes trailer = encode_event_trailer(7, context, PathList{64}, products);
   const EventTrailerView view = parse_event_trailer(trailer, 7).value();
   EXPECT_TRUE(std::ranges::equal(view.products.at(0).data, view_text("12345")));
   EXPECT_EQ(view.products.at(1).name, "empty");
+  EXPECT_EQ(view.context, context);
   EXPECT_FALSE(parse_event_trailer(trailer, 8));
   for (size_t index = 0; index < trailer.size(); ++index) {
     EXPECT_FALSE(parse_event_trailer(ByteView(trailer).first(index), 7));

@@ -83,21 +83,34 @@ void write_luminosity_blocks(const Hdf5File& file, const RunReader& run) {
       });
 }
 
-/// The tables with any number of rows for each stored event.
+struct NameTable {
+  /// Returns the index of `name` in `names`.
+  uint32_t add_name(const std::string& name) {
+    const auto [entry, is_new] = indices.try_emplace(name, names.size());
+    if (is_new) names.push_back(name);
+    return entry->second;
+  }
+
+  std::map<std::string, uint32_t> indices;
+  std::vector<std::string> names;
+};
+
+/// The context of each stored event, and the tables with any number of rows for each.
 class EventDetails {
  public:
   explicit EventDetails(const Hdf5File& file) : file_(file) {}
 
   void add_event(uint64_t row, const StoredEvent& event) {
+    type_.append_value<int32_t>(event.trigger_type ? *event.trigger_type : -1);
+    block_.append_value<int64_t>(event.luminosity_block ? int64_t{*event.luminosity_block} : -1);
+    conditions_index_.append_value(conditions_versions_.add_name(event.conditions_version));
     for (const uint16_t index : event.path_indices) {
       path_row_.append_value(row);
       path_index_.append_value(index);
     }
     for (const StoredProduct& product : event.products) {
-      const auto [entry, is_new] = name_indices_.try_emplace(product.name, names_.size());
-      if (is_new) names_.push_back(product.name);
       product_row_.append_value(row);
-      name_index_.append_value(entry->second);
+      name_index_.append_value(product_names_.add_name(product.name));
       offset_.append_value(std::exchange(data_size_, data_size_ + product.data.size()));
       size_.append_value<uint64_t>(product.data.size());
       data_.append_bytes(std::as_bytes(product.data));
@@ -105,11 +118,12 @@ class EventDetails {
   }
 
   void finish_tables() {
-    for (Hdf5Column* column :
-         {&path_row_, &path_index_, &product_row_, &name_index_, &offset_, &size_, &data_}) {
+    for (Hdf5Column* column : {&path_row_, &path_index_, &product_row_, &name_index_, &offset_,
+                               &size_, &data_, &type_, &block_, &conditions_index_}) {
       column->flush_rows();
     }
-    file_.write_attribute("product_names", names_);
+    file_.write_attribute("product_names", product_names_.names);
+    file_.write_attribute("conditions_versions", conditions_versions_.names);
   }
 
  private:
@@ -121,8 +135,11 @@ class EventDetails {
   Hdf5Column offset_{file_, "products/offset", H5T_NATIVE_UINT64};
   Hdf5Column size_{file_, "products/size", H5T_NATIVE_UINT64};
   Hdf5Column data_{file_, "products/data", H5T_NATIVE_UINT8};
-  std::map<std::string, uint32_t> name_indices_;
-  std::vector<std::string> names_;
+  Hdf5Column type_{file_, "events/trigger_type", H5T_NATIVE_INT32};
+  Hdf5Column block_{file_, "events/luminosity_block", H5T_NATIVE_INT64};
+  Hdf5Column conditions_index_{file_, "events/conditions_index", H5T_NATIVE_UINT32};
+  NameTable product_names_;
+  NameTable conditions_versions_;
   uint64_t data_size_ = 0;
 };
 

@@ -1,0 +1,39 @@
+#include "roles/manager/conditions_recorder.h"
+
+#include <utility>
+
+#include "base/log.h"
+
+namespace talvik {
+
+void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> reported,
+                                        uint16_t filter) {
+  if (std::exchange(run_, ledger_.run) != ledger_.run) known_.clear();
+  for (const ReportedConditions& conditions : reported) {
+    if (known_.contains(conditions)) continue;
+    const uint32_t block = conditions.luminosity_block;
+    const auto others =
+        std::ranges::equal_range(known_, block, {}, &ReportedConditions::luminosity_block);
+    if (std::ranges::distance(others) >= kMaxVersionsPerBlock) continue;
+    if (!others.empty()) {
+      spdlog::warn(
+          "filter={} has the conditions {} for luminosity_block={}, but another selection had {}",
+          filter, conditions.version, block, others.front().version);
+    }
+    known_.insert(conditions);
+    uncollected_.push_back({run_, block, filter, conditions.version});
+  }
+}
+
+void ConditionsRecorder::collect_records(std::vector<LedgerRecord>& records) {
+  const uint32_t first_open_block = ledger_.luminosity.luminosity_block;
+  known_.erase(known_.begin(), known_.lower_bound({first_open_block}));
+  for (ConditionsRecord& record : std::exchange(uncollected_, {})) {
+    if (record.run == ledger_.run && ledger_.is_run_open() &&
+        record.luminosity_block >= first_open_block) {
+      records.emplace_back(std::move(record));
+    }
+  }
+}
+
+}  // namespace talvik

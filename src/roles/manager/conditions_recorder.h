@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "ledger/ledger_state.h"
+#include "wire/filter_messages.h"
+
+namespace talvik {
+
+/// Creates one ConditionsRecord for each version that the filters report for a luminosity block.
+class ConditionsRecorder {
+ public:
+  /// A selection that reports a new version for each load must not flood the ledger. Each stored
+  /// event has its own version in any case.
+  static constexpr ptrdiff_t kMaxVersionsPerBlock = 16;
+
+  /// `ledger` must outlive it.
+  explicit ConditionsRecorder(const LedgerState& ledger) : ledger_(ledger) {}
+
+  /// Call it for each report of `filter` that gives an event of the open run its outcome.
+  void add_conditions(std::span<const ReportedConditions> reported, uint16_t filter);
+  /// Adds the records of the new versions. They must not follow the outcomes of those reports.
+  void collect_records(std::vector<LedgerRecord>& records);
+
+ private:
+  const LedgerState& ledger_;
+  RunNumber run_ = 0;
+  std::set<ReportedConditions> known_;  // Of the blocks of `run_` that are not committed.
+  std::vector<ConditionsRecord> uncollected_;
+};
+
+}  // namespace talvik
