@@ -14,11 +14,14 @@ void FilterStatusSender::set_status(ManagerStatus status, bool has_changed, size
   status_ = std::move(status);
   status_.released.limit_gaps(kMaxReleaseGaps);
   is_outdated_.resize(filter_count);
+  send_times_.resize(filter_count);
   if (has_changed) is_outdated_.assign(outdated_count_ = filter_count, true);
 }
 
 void FilterStatusSender::update_filter(uint16_t filter, Time now) {
-  if (filter < is_outdated_.size() && is_outdated_[filter]) send_status(filter, now);
+  if (filter >= is_outdated_.size()) return;
+  if (is_outdated_[filter] || now >= send_times_[filter] + kStatusPeriod / 2)
+    send_status(filter, now);
 }
 
 Time FilterStatusSender::send_due_statuses(Time now) {
@@ -26,7 +29,10 @@ Time FilterStatusSender::send_due_statuses(Time now) {
   if (count == 0) return kNever;
   const int64_t last_turn = now.time_since_epoch() / (kStatusPeriod / count);
   if (has_outdated_filters() || last_turn - periodic_turn_ > count) periodic_turn_ = last_turn;
-  while (periodic_turn_ < last_turn) send_status(++periodic_turn_ % count, now);
+  while (periodic_turn_ < last_turn) {
+    const uint16_t filter = ++periodic_turn_ % count;
+    if (now >= send_times_[filter] + kStatusPeriod * 3 / 4) send_status(filter, now);
+  }
 
   change_send_time_ = std::max(change_send_time_, now - kMaxBurstCount * kFilterStatusSpacing);
   for (; has_outdated_filters(); change_cursor_ = (change_cursor_ + 1) % count) {
@@ -41,6 +47,7 @@ Time FilterStatusSender::send_due_statuses(Time now) {
 void FilterStatusSender::send_status(uint16_t filter, Time now) {
   outdated_count_ -= is_outdated_[filter] ? 1 : 0;
   is_outdated_[filter] = false;
+  send_times_[filter] = now;
   status_.send_time = now.time_since_epoch();
   transport_.send({Role::kFilter, filter}, status_);
 }

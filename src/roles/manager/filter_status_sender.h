@@ -17,7 +17,8 @@ class FilterStatusSender {
   /// Replaces the status. `has_changed` means that filters depend on the difference; it must be
   /// true in the first call. `filter_count` must not decrease.
   void set_status(ManagerStatus status, bool has_changed, size_t filter_count);
-  /// Sends the status at once if `filter` lacks the latest change. Call it before an assignment.
+  /// Call it before an assignment. Sends the status if `filter` lacks the latest change, or if that
+  /// saves the packet of a periodic one.
   void update_filter(uint16_t filter, Time now);
   /// Returns the time at which the next filter is to be told of a change. The periodic statuses
   /// wait for the next call.
@@ -31,6 +32,7 @@ class FilterStatusSender {
   Transport& transport_;
   ManagerStatus status_;
   std::vector<bool> is_outdated_;  // By filter.
+  std::vector<Time> send_times_;
   size_t outdated_count_ = 0;
   size_t change_cursor_ = 0;  // A further change does not reset it, so no filter starves.
   Time change_send_time_;

@@ -60,9 +60,20 @@ TEST_F(FilterStatusSenderTest, reach_every_filter_while_the_status_keeps_changin
 }
 
 TEST_F(FilterStatusSenderTest, send_unchanged_status_to_each_filter_once_a_second) {
-  run_for(200ms);
+  run_for(2s);
   const std::multiset<uint16_t> receivers = run_for(1s);
   for (size_t filter = 0; filter < kFilterCount; ++filter) EXPECT_EQ(receivers.count(filter), 1);
+}
+
+TEST_F(FilterStatusSenderTest, send_status_of_a_busy_filter_only_with_its_assignments) {
+  run_for(2s);
+  size_t status_count = 0;
+  for (int assignment = 0; assignment < 30; ++assignment) {
+    sender.update_filter(7, now);
+    status_count += transport.take_addressed_messages<ManagerStatus>().size();
+    EXPECT_EQ(run_for(100ms).count(7), 0);
+  }
+  EXPECT_EQ(status_count, 6);
 }
 
 }  // namespace
