@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/moving_average.h"
 #include "etcd/log_transactions.h"
 #include "etcd/rpc.h"
 
@@ -19,6 +20,7 @@ namespace {
 
 /// Keeps all channels open and the leader known while no request is overdue.
 constexpr Duration kIdleProbeInterval = 500ms;
+constexpr double kResponseWindow = 16;
 
 class EtcdLog final : public OutcomeLog {
  public:
@@ -103,7 +105,7 @@ class EtcdLog final : public OutcomeLog {
         transaction.SerializeAsString(),      std::move(complete), preferred_member_, now, now,
         std::vector<Attempt>(members_.size())};
     send_request(request_id, preferred_member_);
-    schedule_timer(now + settings_.resend_interval);
+    schedule_timer(now + get_overdue_age());
   }
 
   void send_request(uint64_t request_id, size_t member) {
@@ -123,6 +125,8 @@ class EtcdLog final : public OutcomeLog {
     if (found == requests_.end()) return;
     if (const auto response = etcd::parse_message<etcd::TransactionResult>(result.response)) {
       if (member != found->second.first_member) preferred_member_ = member;
+      response_seconds_.add_sample(
+          to_seconds(std::min(now - found->second.start_time, settings_.election_timeout / 2)));
       requests_.extract(found).mapped().complete(*response, now);
     } else if (Attempt& attempt = found->second.attempts[member]; attempt.term == term) {
       attempt.call.reset();
@@ -138,7 +142,7 @@ class EtcdLog final : public OutcomeLog {
     schedule_timer(idle_probe_time_);
     if (requests_.empty()) return;
     const Time start_time = requests_.begin()->second.start_time;
-    schedule_timer((overdue ? now : start_time) + settings_.resend_interval);
+    schedule_timer(overdue ? now + settings_.resend_interval : start_time + get_overdue_age());
     if (now >= start_time + settings_.request_timeout) {
       schedule_timer(now);  // For the next request: the callback may destroy the log.
       requests_.extract(requests_.begin()).mapped().complete({}, now);
@@ -146,7 +150,13 @@ class EtcdLog final : public OutcomeLog {
   }
 
   bool is_overdue(const Request& request, Time now) const {
-    return now >= request.start_time + settings_.resend_interval;
+    return now >= request.start_time + get_overdue_age();
+  }
+
+  /// Twice the usual response time, so that a busy machine gets no probes in addition. No leader is
+  /// replaced before `election_timeout`, which bounds it.
+  Duration get_overdue_age() const {
+    return std::max(settings_.resend_interval, from_seconds(2 * response_seconds_.get_value()));
   }
 
   void probe_members(Time now) {
@@ -215,6 +225,7 @@ class EtcdLog final : public OutcomeLog {
   size_t preferred_member_ = 0;
   std::map<uint64_t, Request> requests_;  // By id, so the oldest is first.
   uint64_t request_count_ = 0;
+  MovingAverage response_seconds_{kResponseWindow};
 };
 
 }  // namespace
