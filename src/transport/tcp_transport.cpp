@@ -168,6 +168,7 @@ class TcpTransport::Connection final : public FrameHandler {
     } else if (Peer& peer = *owner_.find_peer(peer_); peer.connection == this) {
       peer.connection = nullptr;
       owner_.node_->handle_disconnect(peer_, now);
+      owner_.has_lost_manager_ |= peer_.role == Role::kManager;
     }
     if (dialed_ && !is_cancelled_) {
       owner_.get_dial_queue(peer_.role)
@@ -490,6 +491,7 @@ Time TcpTransport::poll(Time now) {
   if (handshake_count_ > 0 && now >= handshake_check_time_) expire_handshakes(now);
   for (Connection* connection : std::exchange(resumed_, {})) connection->resume(now);
   remove_closed_connections(now);
+  if (std::exchange(has_lost_manager_, false)) check_manager_connections();
 
   Time deadline =
       std::min({dial_due_peers(now), send_keepalive(now), node_->advance(now), accept_retry_time_});
@@ -530,6 +532,14 @@ Time TcpTransport::send_keepalive(Time now) {
   const Duration period =
       std::max<Duration>(kMinKeepalivePeriod, kKeepaliveSpacing * count_nodes(Role::kFilter));
   return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);
+}
+
+// All control machines may have lost power together. Nothing else is sent to a standby, so its dead
+// connection would otherwise last until TCP's next keepalive probe, for up to 8 s.
+void TcpTransport::check_manager_connections() {
+  for (NodeId id{Role::kManager}; id.index < count_nodes(id.role); ++id.index) {
+    send_frame(id, MessageType::kKeepalive, {}, {});
+  }
 }
 
 Time TcpTransport::dial_due_peers(Time now) {

@@ -76,6 +76,7 @@ class TcpTransport final : public Transport {
   void accept_connections(Time now);
   DialQueue& get_dial_queue(Role role) { return dial_queues_.at(static_cast<size_t>(role)); }
   Time send_keepalive(Time now);
+  void check_manager_connections();
   Time dial_due_peers(Time now);
   void dial_peer(NodeId peer, Time now);
   Connection* add_connection(FileDescriptor socket, std::optional<NodeId> dialed_peer, Time now);
@@ -103,6 +104,7 @@ class TcpTransport final : public Transport {
   std::vector<DialQueue> dial_queues_;                                // By the role of the peers.
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
+  bool has_lost_manager_ = false;
   Time keepalive_time_;
   uint64_t keepalive_turn_ = draw_system_random();
   Time accept_retry_time_ = kNever;

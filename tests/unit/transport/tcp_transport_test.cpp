@@ -351,6 +351,48 @@ TEST_F(TcpTransportTest, hide_keepalive_from_the_node) {
   EXPECT_THAT(listener->bodies, ElementsAre(Bytes{1}));
 }
 
+/// Returns a duplicate of this process's socket that is connected to `port`.
+FileDescriptor find_connected_socket(in_port_t port) {
+  for (int descriptor = 0; descriptor < FD_SETSIZE; ++descriptor) {
+    sockaddr_in peer{};
+    socklen_t size = sizeof peer;
+    if (getpeername(descriptor, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+        peer.sin_family == AF_INET && peer.sin_port == port) {
+      return FileDescriptor(dup(descriptor));
+    }
+  }
+  throw std::runtime_error("no socket is connected to the port");
+}
+
+TEST_F(TcpTransportTest, detect_dead_connection_to_standby_when_another_manager_disconnects) {
+  const std::array<ReservedPort, 2> ports;
+  const NodeId active_id{Role::kManager, 0};
+  const NodeId standby_id{Role::kManager, 1};
+  config.nodes[active_id].endpoint = {"127.0.0.1", ports[0].get_port()};
+  config.nodes[standby_id].endpoint = {"127.0.0.1", ports[1].get_port()};
+  listener.emplace(config, standby_id, get_loop());
+  start_dialer();
+  wait_for_calls(1);
+  const FileDescriptor connection = find_connected_socket(htons(ports[1].get_port()));
+  set_option(connection.get(), SOL_SOCKET, SO_KEEPALIVE, 0);
+  {
+    // The standby resets the connection, and that packet is lost.
+    const PacketLoss loss(connection);
+    sockaddr_in address{};
+    socklen_t size = sizeof address;
+    getsockname(connection.get(), reinterpret_cast<sockaddr*>(&address), &size);
+    const linger reset{1, 0};
+    setsockopt(find_connected_socket(address.sin_port).get(), SOL_SOCKET, SO_LINGER, &reset,
+               sizeof reset);
+    listener.reset();
+  }
+  listener.emplace(config, active_id, get_loop());
+  wait_until([&] { return dialer->calls.size() == 2; });
+  listener.reset();
+  wait_until([&] { return dialer->calls.size() == 4; });
+  EXPECT_THAT(dialer->calls, ElementsAre("connect", "connect", "disconnect", "disconnect"));
+}
+
 TEST_F(TcpTransportTest, redial_if_partition_begins_during_the_handshake) {
   config.nodes[kTriggerId] = std::exchange(config.nodes[kListenerId], config.nodes[kDialerId]);
   const FileDescriptor server = open_listener(config.nodes[kTriggerId].endpoint, config.tcp);
