@@ -91,6 +91,7 @@ class Transport {
   /// Use it through a LoadMeter.
   virtual void read_load_counters(LoadCounters& /*counters*/) const {}
   virtual std::vector<RefusedPeer> list_refused_peers(Time /*now*/) const { return {}; }
+  virtual std::vector<uint16_t> list_disconnected_aggregators() const { return {}; }
 
   template <class Message>
   void send(NodeId peer, const Message& message, std::span<const ByteView> payload = {},

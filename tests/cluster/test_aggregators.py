@@ -56,3 +56,12 @@ def test_authenticate_aggregator_on_another_host(cluster):
     cluster.signal_node("aggregator:0", signal.SIGKILL)
     wait_for_bypass(cluster, "aggregator:0")
     assert cluster.wait_for_events()["reassigned"] == 0
+
+
+def test_raise_alarm_only_for_the_aggregator_that_is_down(cluster):
+    cluster.start_run({**SETTINGS, "restart.policy": "never", "trigger.duration": "1h"},
+                      [create_fault("kill", "aggregator:1", at="1s")])
+    cluster.wait_for_events()
+    cluster.wait_for_status(lambda status: [
+        alarm["message"].split()[0] for alarm in status["alarms"]
+        if alarm["code"] == "aggregator_unreachable"] == ["aggregator:1"])

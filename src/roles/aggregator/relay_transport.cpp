@@ -24,7 +24,11 @@ RelayTransport::RelayTransport(const RelaySettings& settings, uint64_t seed, Tra
       random_(seed),
       queues_(settings.aggregator_count,
               BatchQueue(settings.own_aggregator ? 0ms : kMergeInterval)),
-      merge_factor_(kOperationWindow) {}
+      merge_factor_(kOperationWindow) {
+  for (uint16_t index = 0; index < settings.aggregator_count; ++index) {
+    disconnected_aggregators_.insert(index);
+  }
+}
 
 void RelayTransport::send_frame(NodeId peer, MessageType type, ByteView body,
                                 std::span<const ByteView> payload) {
@@ -66,7 +70,10 @@ Duration RelayTransport::get_message_cost() const {
 }
 
 void RelayTransport::handle_connect(NodeId peer, Time now) {
-  if (peer.role == Role::kAggregator) return;
+  if (peer.role == Role::kAggregator) {
+    disconnected_aggregators_.erase(peer.index);
+    return;
+  }
   if (peer.role == peer_role_) {
     if (peer.index >= channels_.size()) channels_.resize(peer.index + 1);
     Channel& channel = channels_[peer.index].emplace(Channel{peer});
@@ -84,6 +91,7 @@ void RelayTransport::handle_disconnect(NodeId peer, Time now) {
     close_channel(peer);
     return node_->handle_disconnect(peer, now);
   }
+  disconnected_aggregators_.insert(peer.index);
   for (std::optional<Channel>& channel : channels_) {
     if (channel && channel->aggregator == peer.index) use_direct_path(*channel, "a disconnect");
   }

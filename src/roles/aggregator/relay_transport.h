@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/moving_average.h"
 #include "base/random.h"
@@ -38,6 +39,9 @@ class RelayTransport final : public ForwardingTransport, public Node {
   void disconnect(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override;
   Duration get_message_cost() const override;
+  std::vector<uint16_t> list_disconnected_aggregators() const override {
+    return {disconnected_aggregators_.begin(), disconnected_aggregators_.end()};
+  }
 
   void handle_connect(NodeId peer, Time now) override;
   void handle_disconnect(NodeId peer, Time now) override;
@@ -93,6 +97,7 @@ class RelayTransport final : public ForwardingTransport, public Node {
   std::deque<std::optional<Channel>> channels_;  // By the index of the peer.
   std::vector<BatchQueue> queues_;               // By the index of the aggregator.
   std::vector<NodeId> recent_receivers_;         // Of the frames since the last `advance`.
+  std::set<uint16_t> disconnected_aggregators_;
   // Each has a constant delay, so it is sorted by time.
   std::deque<Timer> repeat_timers_;
   std::deque<Timer> acknowledgement_timers_;

@@ -90,6 +90,7 @@ ClusterStatus Manager::get_cluster_status(Time now) const {
                        .luminosity_block_count = ledger.luminosity.luminosity_block,
                        .counts = ledger.counts};
   status.refused_nodes = transport_.list_refused_peers(now);
+  status.unreachable_aggregators = transport_.list_disconnected_aggregators();
   status.entry_defect = replica_.get_entry_defect();
   status.manager_count = settings_.manager_count;
   status.etcd = etcd_health_;

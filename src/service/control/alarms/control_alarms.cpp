@@ -55,6 +55,10 @@ void check_managers(AlarmList& alarms) {
                    has_standby ? "not responding: it cannot take over"
                                : "not responding: no standby is left to take over",
                    "Restart it or restore its network.");
+  alarms.add_group(Severity::kWarning, "aggregator_unreachable", Role::kAggregator,
+                   status.unreachable_aggregators,
+                   "not connected: its filters load the manager directly",
+                   "Restart it or restore its network.");
   if (alarms.activity.failover_count <= kMaxFailoversPerMinute) return;
   alarms.findings.push_back(
       {Severity::kWarning, "frequent_failover", std::nullopt,
