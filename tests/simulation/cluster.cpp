@@ -62,6 +62,8 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   };
   network_.on_receive = [this](const Message& message) {
     if (simulator_.is_tracing()) simulator_.trace("{}", describe_message(message));
+    if (message.type == TriggerCredit::kType)
+      checker_.get_recovery().observe_credit(message.sender.index);
     if (message.receiver.role == Role::kReadout && message.sender.role != Role::kFilter) {
       probe_readout(message.receiver);
     }
@@ -177,12 +179,18 @@ void Cluster::probe_readout(NodeId readout) {
 }
 
 void Cluster::sample_outages() {
+  const bool is_trigger_impaired =
+      !get_process(kTriggerId).is_responsive() || !get_process(get_leader()).is_responsive() ||
+      network_.is_impaired(kTriggerId, get_leader()) ||
+      (hardware_ && hardware_->loss_probability + hardware_->late_probability > 0);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
     const NodeId readout{Role::kReadout, source};
-    if (!get_process(readout).is_responsive() || network_.is_impaired(readout, kTriggerId) ||
-        network_.is_impaired(readout, get_leader())) {
-      checker_.observe_outage(source, kSampleInterval);
-    }
+    checker_.get_recovery().observe_source(
+        source, {.duration = kSampleInterval,
+                 .is_unreachable = network_.is_impaired(readout, kTriggerId) ||
+                                   network_.is_impaired(readout, get_leader()),
+                 .is_dead = !get_process(readout).is_responsive(),
+                 .is_trigger_impaired = is_trigger_impaired});
   }
   simulator_.schedule(kSampleInterval, [this] { sample_outages(); });
 }

@@ -13,8 +13,9 @@ constexpr int kDriftDivisor = 1000;  // Two clocks differ by less than this shar
 SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
 bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
 
-bool is_faulty(const TriggerHardware* hardware, SourceId source) {
-  return hardware != nullptr && contains(hardware->faulty_sources, source);
+bool is_faulty(const TriggerHardware* hardware, SourceId source, RunNumber run, EventNumber event) {
+  return hardware != nullptr && (contains(hardware->faulty_sources, source) ||
+                                 hardware->is_counter_wrong(source, run, event));
 }
 
 const FragmentHeader& get_header(ByteView bytes) {
@@ -52,6 +53,15 @@ bool EventChecker::is_decided(RunNumber run, EventNumber event) const {
 
 bool EventChecker::is_masked(SourceId source, EventNumber event) const {
   return is_covered(masks_, source, event);
+}
+
+SourceSet EventChecker::get_desynchronized_sources() const {
+  if (hardware_ == nullptr) return 0;
+  SourceSet sources = hardware_->faulty_sources;
+  for (const auto& [source, event] : hardware_->get_run(get_run()).missed_triggers) {
+    sources |= get_bit(source);
+  }
+  return sources;
 }
 
 bool EventChecker::is_covered(const std::vector<Outage>& outages, SourceId source,
@@ -93,7 +103,8 @@ bool EventChecker::may_lose_hardware_records(RunNumber run) const {
 
 bool EventChecker::follows_misnumbered_fragment(SourceId source, RunNumber run,
                                                 EventNumber event) const {
-  return workload_.get_fault(source, run, event - 1) == FragmentFault::kMisnumber;
+  return workload_.get_fault(source, run, event - 1) == FragmentFault::kMisnumber ||
+         (hardware_ != nullptr && hardware_->is_counter_wrong(source, run, event));
 }
 
 void EventChecker::attach_hardware(TriggerHardware& hardware) {
@@ -125,13 +136,13 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
                      trigger.event);
   // An interrupted run has no clock, so the triggers that the ledger has counted fire at once.
   const bool may_lack_clock = run.state >= RunState::kDraining && run.trigger_stop_count > 0;
-  const Duration elapsed_time =
-      simulator_.get_time() - (run.has_lost_start_time ? run.command_time : run.start_time);
+  const Duration elapsed_time = simulator_.get_time() - run.get_earliest_origin();
   simulator_.require(
       Duration(trigger.time_ns) <= elapsed_time + elapsed_time / kDriftDivisor + 1ms ||
           may_lack_clock,
       "early trigger: run={} event={} has time={:.4f}s after {:.4f}s", trigger.run, trigger.event,
       to_seconds(Duration(trigger.time_ns)), to_seconds(elapsed_time));
+  if (!event.trigger_time_ns && trigger.run == get_run()) on_trigger(trigger);
   event.trigger_time_ns = trigger.time_ns;
 }
 
@@ -148,20 +159,22 @@ void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigg
 
 void EventChecker::check_event(RunNumber run, EventNumber event,
                                std::span<const FragmentHeader* const> fragments) {
-  // Nothing contradicts the only fragment of an event that has lost its record.
-  if (may_lose_hardware_records(run) && follows_misnumbered_fragment(0, run, event) &&
-      std::ranges::count(fragments.subspan(1), nullptr) == std::ssize(fragments) - 1) {
-    return;
+  // Without the record, nothing contradicts fragments that all belong to one other trigger.
+  bool may_be_misnumbered = may_lose_hardware_records(run);
+  for (size_t source = 0; source < fragments.size(); ++source) {
+    may_be_misnumbered &=
+        fragments[source] == nullptr || follows_misnumbered_fragment(source, run, event);
   }
   std::optional<int64_t> time_ns;
   for (size_t source = 0; source < fragments.size(); ++source) {
     const FragmentHeader* fragment = fragments[source];
     if (fragment == nullptr) continue;
     if (!time_ns) time_ns = fragment->trigger_time_ns;
-    simulator_.require(
-        fragment->run == run && fragment->event == event && fragment->source == source &&
-            fragment->trigger_time_ns == time_ns && workload_.is_authentic(*fragment),
-        "mixed fragments: run={} event={} has a wrong fragment for source={}", run, event, source);
+    simulator_.require(fragment->run == run && fragment->event == event &&
+                           fragment->source == source && fragment->trigger_time_ns == time_ns &&
+                           (may_be_misnumbered || workload_.is_authentic(*fragment)),
+                       "mixed fragments: run={} event={} has a wrong fragment for source={}", run,
+                       event, source);
   }
 }
 
@@ -198,7 +211,7 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
                        "release before commit: source={} released run={} event={}", source,
                        response.run, event);
     if (is_decided(response.run, event) || is_masked(source, event) ||
-        is_faulty(hardware_, source) ||
+        is_faulty(hardware_, source, response.run, event) ||
         !contains(get_event(response.run, event).holding_sources, source)) {
       continue;
     }
@@ -277,18 +290,20 @@ void EventChecker::check_outcome(const BlockOutcome& outcome) {
   while (is_decided(get_run(), run.decided_below)) ++run.decided_below;
 }
 
-// Without the trigger's record, two fragments with different stamps have no majority.
+// Without the trigger's record, the right stamp needs a majority of the fragments.
 bool EventChecker::has_tied_stamps(const BlockOutcome& outcome, uint32_t index) const {
-  size_t missing_count = 0;
-  size_t desynchronized_count = 0;
+  SourceSet absent_sources = 0;
   for (const MissingRange& range : outcome.missing) {
-    if (index - range.first_index >= range.count) continue;
-    ++missing_count;
-    desynchronized_count += range.reason == MissingReason::kDesynchronized ? 1 : 0;
+    if (index - range.first_index < range.count && range.reason != MissingReason::kDesynchronized)
+      absent_sources |= get_bit(range.source);
   }
-  return missing_count == config_.cluster.readouts && desynchronized_count == 2 &&
-         may_lose_hardware_records(outcome.run) &&
-         follows_misnumbered_fragment(0, outcome.run, outcome.first_event + index);
+  int margin = 0;
+  for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
+    if (contains(absent_sources, source)) continue;
+    margin +=
+        follows_misnumbered_fragment(source, outcome.run, outcome.first_event + index) ? -1 : 1;
+  }
+  return margin <= 0 && may_lose_hardware_records(outcome.run);
 }
 
 void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
@@ -329,7 +344,7 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
 bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReason reason) {
   const RunHistory& run = runs_.back();
   const FragmentFault fault = workload_.get_fault(source, get_run(), event);
-  if (is_faulty(hardware_, source) && reason != MissingReason::kMasked &&
+  if (is_faulty(hardware_, source, get_run(), event) && reason != MissingReason::kMasked &&
       reason != MissingReason::kDown) {
     return true;
   }

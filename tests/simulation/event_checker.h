@@ -55,6 +55,9 @@ struct RunHistory {
   EventNumber reserved_end = 0;
   uint64_t trigger_incarnation = 0;
   std::vector<TriggerRestart> trigger_restarts;
+
+  /// The run clock read 0 no earlier than this simulated time.
+  Duration get_earliest_origin() const { return has_lost_start_time ? command_time : start_time; }
 };
 
 class EventChecker final : public WorkloadObserver {
@@ -68,7 +71,12 @@ class EventChecker final : public WorkloadObserver {
   bool is_masked(SourceId source, EventNumber event) const;
   /// The readout's last TriggerCredit.
   const TriggerCredit& get_credit(SourceId source) const { return credits_[source]; }
+  /// The sources whose event numbers an injected fault may have shifted in the current run.
+  SourceSet get_desynchronized_sources() const;
   SourceSet get_down_sources() const { return down_sources_; }
+
+  /// Called when a trigger of the current run is first seen.
+  std::function<void(const talvik_trigger&)> on_trigger;
 
   /// Makes the log of `hardware` the truth about each run.
   void attach_hardware(TriggerHardware& hardware);

@@ -25,6 +25,8 @@ FaultInjector::FaultInjector(Cluster& cluster)
       {&FaultInjector::corrupt_payloads, 1},
       {&FaultInjector::impair_log, 3},
       {&FaultInjector::impair_hardware_link, cluster.get_hardware() != nullptr ? 3 : 0},
+      {&FaultInjector::miss_triggers, cluster.get_hardware() != nullptr ? 3 : 0},
+      {&FaultInjector::fail_readout, 2},
       {&FaultInjector::prune_blocks, 3},
       {&FaultInjector::issue_command, 8}};
   while (faults_.empty()) {
@@ -219,6 +221,24 @@ void FaultInjector::impair_hardware_link(Duration duration) {
                    hardware.loss_probability, to_seconds(duration));
   schedule_end(duration,
                [&hardware] { hardware.loss_probability = hardware.late_probability = 0; });
+}
+
+// A front end that misses triggers for longer defeats the first resync.
+void FaultInjector::miss_triggers(Duration duration) {
+  const SourceId faulty_source = cluster_.draw_node(Role::kReadout).index;
+  simulator_.trace("fault: source={} misses triggers for {:.3f}s", faulty_source,
+                   to_seconds(duration));
+  TriggerHardware& hardware = *cluster_.get_hardware();
+  hardware.should_miss_trigger = [=, this](SourceId source, EventNumber) {
+    return source == faulty_source && simulator_.draw_chance(0.2);
+  };
+  schedule_end(duration, [&hardware] { hardware.should_miss_trigger = nullptr; });
+}
+
+// The outage outlasts the shorter `manager.source_timeout`, so other faults meet the recovery.
+void FaultInjector::fail_readout(Duration duration) {
+  restart_node(cluster_.draw_node(Role::kReadout),
+               simulator_.draw_choice({StopMode::kKill, StopMode::kPowerLoss}), 1s + duration);
 }
 
 void FaultInjector::prune_blocks(Duration duration) {

@@ -34,6 +34,8 @@ class FaultInjector {
   void impair_log(Duration duration);
   void impair_hardware_link(Duration duration);
   /// Acts as `talvik transfer --prune`, which needs the events only until it commits their pruning.
+  void miss_triggers(Duration duration);
+  void fail_readout(Duration duration);
   void prune_blocks(Duration duration);
   void issue_command(Duration duration);
 

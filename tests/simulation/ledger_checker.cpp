@@ -12,10 +12,11 @@ LedgerChecker::LedgerChecker(Simulator& simulator, const Config& config, const W
       config_(config),
       events_(simulator, config, workload),
       storage_(simulator, events_),
-      outages_(config.cluster.readouts) {}
-
-void LedgerChecker::observe_outage(SourceId source, Duration duration) {
-  outages_[source][simulator_.get_time()] = duration;
+      recovery_(simulator, config, events_) {
+  events_.on_trigger = [this](const talvik_trigger& trigger) {
+    const RunHistory& run = events_.get_history(trigger.run);
+    recovery_.check_trigger(trigger.event, run.get_earliest_origin() + Duration(trigger.time_ns));
+  };
 }
 
 void LedgerChecker::check_message(const Message& message) {
@@ -45,27 +46,12 @@ void LedgerChecker::check_status(uint16_t manager, const ManagerStatus& status) 
     events_.observe_lost_start_time(status.run);
 }
 
-// The faults must explain half of `source_timeout`. Heartbeats and redials account for the rest.
 void LedgerChecker::check_request(const LogWrite& write) {
   if (write.entry.empty() || !checked_requests_.insert(write.next.position.chain_hash).second ||
       write.expected != head_) {
     return;
   }
-  const LedgerEntry entry = decode<LedgerEntry>(write.entry).value();
-  const Duration timeout = config_.manager.source_timeout;
-  for (const LedgerRecord& record : entry.records) {
-    const auto* change = std::get_if<SourceChange>(&record);
-    if (change == nullptr || change->kind != SourceChange::kDown) continue;
-    const auto& outages = outages_[change->source];
-    Duration outage_time{};
-    for (auto outage = outages.lower_bound(simulator_.get_time() - 3 * timeout);
-         outage != outages.end(); ++outage) {
-      outage_time += outage->second;
-    }
-    simulator_.require(outage_time >= timeout / 2,
-                       "unjustified down: source={} was unreachable for only {:.2f}s",
-                       change->source, to_seconds(outage_time));
-  }
+  recovery_.check_proposal(decode<LedgerEntry>(write.entry).value());
 }
 
 void LedgerChecker::check_commit(const LogWrite& write) {
@@ -87,6 +73,7 @@ void LedgerChecker::check_commit(const LogWrite& write) {
   chain_hashes_.push_back(compute_crc64(write.entry));
   simulator_.extend_digest(chain_hashes_.back());
   for (const LedgerRecord& record : entry.records) {
+    recovery_.check_record(entry, record);
     events_.check_record(record);
     storage_.check_record(record);
     if (const auto* action = std::get_if<OperatorAction>(&record)) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "ledger/outcome_log.h"
+#include "simulation/recovery_checker.h"
 #include "simulation/storage_checker.h"
 #include "wire/manager_messages.h"
 
@@ -13,11 +14,10 @@ class LedgerChecker {
 
   EventChecker& get_events() { return events_; }
   StorageChecker& get_storage() { return storage_; }
+  RecoveryChecker& get_recovery() { return recovery_; }
   LedgerPosition get_position() const { return {chain_hashes_.size() - 1, chain_hashes_.back()}; }
   bool has_request(uint64_t request_id) const { return request_ids_.contains(request_id); }
 
-  /// A fault has kept `source` from the trigger or a manager for the last `duration`.
-  void observe_outage(SourceId source, Duration duration);
   void check_message(const Message& message);
   /// Checks what a manager proposes against what was true when it did.
   void check_request(const LogWrite& write);
@@ -30,12 +30,12 @@ class LedgerChecker {
   const Config& config_;
   EventChecker events_;
   StorageChecker storage_;
+  RecoveryChecker recovery_;
   LogHead head_;
   std::vector<uint64_t> chain_hashes_{0};  // By sequence number.
   std::vector<uint16_t> managers_{0};      // By epoch.
   std::set<uint64_t> request_ids_;
-  std::set<uint64_t> checked_requests_;                // By chain hash.
-  std::vector<std::map<Duration, Duration>> outages_;  // By source: end time and duration.
+  std::set<uint64_t> checked_requests_;  // By chain hash.
 };
 
 }  // namespace talvik::simulation

@@ -25,7 +25,7 @@ struct Options {
   bool is_tracing = false;
 };
 
-constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 8> kStatistics = {{
+constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 9> kStatistics = {{
     {"steps", &SeedStatistics::step_count},
     {"simulated_ms", &SeedStatistics::simulated_ms},
     {"faults", &SeedStatistics::fault_count},
@@ -34,6 +34,7 @@ constexpr std::array<std::pair<std::string_view, uint64_t SeedStatistics::*>, 8>
     {"incomplete", &SeedStatistics::incomplete_count},
     {"epochs", &SeedStatistics::epoch_count},
     {"relocations", &SeedStatistics::relocation_count},
+    {"recoveries", &SeedStatistics::recovery_count},
 }};
 
 /// Returns the exit status of the seed's process. `totals` is shared with the other processes.

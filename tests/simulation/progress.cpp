@@ -12,6 +12,10 @@ constexpr uint64_t kFinalRunEventCount = 10;
 // ms.
 constexpr Duration kMaxMeanEventTime = 50ms;
 constexpr Duration kMaxLongEventTime = 3s;  // Two attempts, because a fault may end the first.
+// The third automatic step of one kind for a source follows the second after this time.
+constexpr Duration kMaxRecoveryInterval = 16s;
+// With less, a lagging counter costs one `manager.source_timeout` for every few events of evidence.
+constexpr size_t kMinCreditForResync = 16;
 
 void stop_run(Cluster& cluster) {
   if (cluster.get_run().state < RunState::kDraining) execute_command(cluster, {Command::kStop});
@@ -75,6 +79,13 @@ bool are_buffers_empty(const ClusterStatus& status) {
          });
 }
 
+size_t get_max_credit(Cluster& cluster, SourceId source) {
+  const NodeConfig& readout = cluster.get_config().nodes.at({Role::kReadout, source});
+  const TriggerHardware* hardware = cluster.get_hardware();
+  return std::min(readout.buffer_size / get_fragment_size(readout.max_payload_size),
+                  hardware != nullptr ? hardware->get_settings().max_unread_fragments : UINT64_MAX);
+}
+
 void check_final_state(Cluster& cluster) {
   Simulator& simulator = cluster.get_simulator();
   LedgerChecker& checker = cluster.get_checker();
@@ -101,13 +112,8 @@ void check_final_state(Cluster& cluster) {
 
   wait_until(cluster, "buffers and credits return", [&] {
     for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
-      const NodeConfig& readout = cluster.get_config().nodes.at({Role::kReadout, source});
-      size_t slot_count = readout.buffer_size / get_fragment_size(readout.max_payload_size);
-      if (const TriggerHardware* hardware = cluster.get_hardware()) {
-        slot_count = std::min(slot_count, hardware->get_settings().max_unread_fragments);
-      }
       const TriggerCredit& credit = checker.get_events().get_credit(source);
-      if (credit.limit < credit.next_event + slot_count / 2) return false;
+      if (credit.limit < credit.next_event + get_max_credit(cluster, source) / 2) return false;
     }
     return are_buffers_empty(cluster.get_status(cluster.get_leader()));
   });
@@ -142,6 +148,36 @@ void start_run(Cluster& cluster) {
            cluster.get_checker().get_events().get_down_sources() == 0;
   });
   execute_command(cluster, {Command::kStart});
+}
+
+void check_unattended_recovery(Cluster& cluster) {
+  wait_until(cluster, "the pending commands are answered",
+             [&] { return !cluster.has_pending_commands(); });
+  LedgerChecker& checker = cluster.get_checker();
+  const RunNumber number = checker.get_events().get_run();
+  const RunHistory& run = cluster.get_run();
+  const auto is_recovered = [&](SourceId source) {
+    const TriggerHardware* hardware = cluster.get_hardware();
+    if (checker.get_recovery().has_automatic_mask(source)) return false;
+    return checker.get_events().is_masked(source, UINT64_MAX - 1) || hardware == nullptr ||
+           get_max_credit(cluster, source) < kMinCreditForResync ||
+           !hardware->is_counter_wrong(source, number, UINT64_MAX);
+  };
+  // Each step waits for the outcomes that show its need, so it may take as long as a backlog.
+  const auto wait_for_step = [&](std::string_view goal, const std::function<bool()>& predicate) {
+    const EventInterval backlog{run.decided_below, run.first_event + run.events.size()};
+    wait_until(
+        cluster, goal, [&] { return run.state != RunState::kRunning || predicate(); },
+        kMaxRecoveryInterval + get_backlog_timeout(cluster, backlog));
+  };
+  bool has_source = false;
+  for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
+    wait_for_step("a source recovers without an operator", [&] { return is_recovered(source); });
+    has_source |= !checker.get_events().is_masked(source, UINT64_MAX - 1);
+  }
+  if (!has_source) return;
+  wait_for_step("the trigger fires without an operator",
+                [&, count = run.events.size()] { return run.events.size() > count; });
 }
 
 void check_progress(Cluster& cluster, bool with_persistent_fault) {

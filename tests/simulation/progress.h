@@ -21,4 +21,7 @@ void start_run(Cluster& cluster);
 /// run must also continue during a fault of begin_tolerated_fault.
 void check_progress(Cluster& cluster, bool with_persistent_fault = false);
 
+/// After the faults: a run that is running ends its holds, automatic masks and lagging counters.
+void check_unattended_recovery(Cluster& cluster);
+
 }  // namespace talvik::simulation

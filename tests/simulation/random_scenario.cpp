@@ -65,6 +65,12 @@ ClusterSettings draw_settings(Simulator& simulator) {
   set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
+  draw_value("fragments.required", {"true", "false"});
+  draw_value("fragments.max_masked", {"1", "1", "2"});
+  if (source_count > 2 && simulator.draw_chance(0.3)) {
+    draw_value("fragments.group",
+               {"[{sources='1-2', required=true}]", "[{sources='1-2', required=false}]"});
+  }
   draw_value("manager.commit_interval", {"0ms", "10ms", "10ms", "50ms"});
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
@@ -113,7 +119,8 @@ SeedStatistics collect_statistics(Cluster& cluster, uint64_t fault_count) {
       .fault_count = fault_count,
       .run_count = events.get_run(),
       .epoch_count = cluster.get_log().contents.head.epoch,
-      .relocation_count = cluster.get_checker().get_storage().get_relocation_count()};
+      .relocation_count = cluster.get_checker().get_storage().get_relocation_count(),
+      .recovery_count = cluster.get_checker().get_recovery().get_automatic_step_count()};
   for (RunNumber number = 1; number <= events.get_run(); ++number) {
     const RunHistory& run = events.get_history(number);
     statistics.event_count += run.decided_below - run.first_event;
@@ -137,6 +144,7 @@ SeedStatistics run_scenario(Simulator& simulator) {
   // A few seeds last long enough to fill several ledger files.
   injector.inject_faults(simulator.draw_chance(0.01) ? 20s
                                                      : simulator.draw_duration(500ms, 2500ms));
+  if (simulator.draw_chance(0.5)) check_unattended_recovery(cluster);
   check_progress(cluster, simulator.draw_chance(0.7));
   const SeedStatistics statistics = collect_statistics(cluster, injector.get_fault_count());
   if (simulator.draw_chance(0.1) && !simulator.has_failed()) {

@@ -14,6 +14,7 @@ struct SeedStatistics {
   uint64_t incomplete_count = 0;
   uint64_t epoch_count = 0;
   uint64_t relocation_count = 0;
+  uint64_t recovery_count = 0;  ///< Automatic masks, unmasks and resyncs.
 };
 
 struct SeedResult {

@@ -293,7 +293,8 @@ TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothing) {
   get_faults().on_fragments = [this](SourceId source, const auto& /*batch*/, size_t& count) {
     if (source != 1) return;
     count = 0;
-    cluster->get_checker().observe_outage(source, 10ms);
+    cluster->get_checker().get_recovery().observe_source(
+        source, {.duration = 10ms, .is_unreachable = true});
   };
   wait_for_steps(1);
   simulator.run_for(20ms);

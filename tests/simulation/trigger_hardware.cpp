@@ -167,9 +167,10 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
     if (is_stalled()) return false;
     const bool has_fragment = source_->read_fragment(fragment, now);
     unread_count_ = has_fragment && unread_count_ > 0 ? unread_count_ - 1 : 0;
-    if (has_fragment && !missed_events_.empty()) {
-      fragment->event -=
-          std::ranges::lower_bound(missed_events_, fragment->event) - missed_events_.begin();
+    if (const size_t lag = has_fragment ? hardware_.count_missed_triggers(
+                                              fragment->source, fragment->run, fragment->event)
+                                        : 0) {
+      fragment->event -= lag;
       fragment->checksum = compute_fragment_checksum(*fragment);
     }
     return has_fragment;
@@ -182,13 +183,12 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
     }
     if (hardware_.should_miss_trigger &&
         hardware_.should_miss_trigger(process_.get_id().index, trigger.event)) {
-      return missed_events_.push_back(trigger.event);
+      hardware_.runs_[run_].missed_triggers.emplace(process_.get_id().index, trigger.event);
+      return;
     }
     ++unread_count_;
     source_->add_triggers({&trigger, 1}, process_.get_local_time());
   }
-
-  void reset_counter() { missed_events_.clear(); }
 
  private:
   bool is_stalled() const {
@@ -201,7 +201,6 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
   std::unique_ptr<FragmentSource> source_;
   RunNumber run_ = 0;
   uint64_t unread_count_ = 0;
-  std::vector<EventNumber> missed_events_;  // Since the last reset.
 };
 
 TriggerHardware::TriggerHardware(Simulator& simulator, const HardwareSettings& settings,
@@ -231,6 +230,16 @@ void TriggerHardware::lose_power() {
   records_.clear();
   // The restart outlasts every write that was sent before the power failed.
   ready_time_ = simulator_.get_time() + kMaxLateDelay;
+}
+
+size_t TriggerHardware::count_missed_triggers(SourceId source, RunNumber number,
+                                              EventNumber event) const {
+  if (!runs_.contains(number)) return 0;
+  const HardwareRun& run = runs_.at(number);
+  const auto next_reset = std::ranges::upper_bound(run.reset_events, event);
+  const EventNumber origin = next_reset == run.reset_events.begin() ? 0 : *std::prev(next_reset);
+  return std::distance(run.missed_triggers.lower_bound({source, origin}),
+                       run.missed_triggers.upper_bound({source, event}));
 }
 
 std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& write) {
@@ -280,13 +289,11 @@ int TriggerHardware::apply_transition(const talvik_trigger_transition& transitio
     time_ns_ = initial_counters.time_ns;
     clock_offset_ns_ += time_ns_ - read_clock_ns();
     records_.clear();
-    reset_front_ends();
   }
   HardwareRun& run = runs_[run_];
   if (transition.kind == TALVIK_TRANSITION_RESYNC) {
     if (transition.resync_count != resync_count_) {
       run.reset_events.push_back(run.get_next_event());
-      reset_front_ends();
     }
     resync_count_ = transition.resync_count;
   } else if (transition.kind != TALVIK_TRANSITION_START &&
@@ -295,10 +302,6 @@ int TriggerHardware::apply_transition(const talvik_trigger_transition& transitio
     run.is_stopped = mode_ == TALVIK_TRANSITION_STOP;
   }
   return TALVIK_OK;
-}
-
-void TriggerHardware::reset_front_ends() {
-  for (const auto& [source, front_end] : front_ends_) front_end->reset_counter();
 }
 
 void TriggerHardware::offer_trigger() {

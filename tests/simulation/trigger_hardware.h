@@ -36,6 +36,7 @@ struct HardwareRun {
   int64_t dead_time_ns = 0;               ///< Pauses included.
   uint64_t overflow_count = 0;            ///< The records that it had no room for.
   std::vector<EventNumber> reset_events;  ///< The next event at each reset of the front ends.
+  std::set<std::pair<SourceId, EventNumber>> missed_triggers;  ///< By the front ends.
   bool is_stopped = false;
   bool has_lost_power = false;  ///< While it held the counters of this run.
 
@@ -84,6 +85,11 @@ class TriggerHardware {
   /// True if an injected fault may have broken the contract of talvik/trigger.h.
   bool has_misbehaved() const { return has_misbehaved_; }
   bool has_corrupted_records() const { return has_corrupted_records_; }
+  /// The triggers that the front end of `source` missed, from the last reset up to `event`.
+  size_t count_missed_triggers(SourceId source, RunNumber run, EventNumber event) const;
+  bool is_counter_wrong(SourceId source, RunNumber run, EventNumber event) const {
+    return count_missed_triggers(source, run, event) > 0;
+  }
   EventNumber get_credit_limit() const { return credit_limit_; }
 
   /// An empty log if the hardware never started `run`.
@@ -113,7 +119,6 @@ class TriggerHardware {
   std::optional<Reply> apply_write(const Write& write);
   int apply_transition(const talvik_trigger_transition& transition,
                        const talvik_trigger_counters& initial_counters);
-  void reset_front_ends();
   void offer_trigger();
   int64_t read_clock_ns() const;
   bool can_fire();

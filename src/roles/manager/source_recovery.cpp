@@ -110,6 +110,8 @@ bool SourceRecovery::may_mask(SourceId source, const IndexList& masked_sources, 
       })) {
     return false;
   }
+  // Without any source no trigger fires, so none could prove healthy.
+  if (masked_sources.size() + 1 >= ledger_.source_count) return false;
   if (settings_.auto_mask_after && ledger_.is_down(source) &&
       now >= down_times_.at(source) + *settings_.auto_mask_after) {
     return true;
@@ -118,9 +120,7 @@ bool SourceRecovery::may_mask(SourceId source, const IndexList& masked_sources, 
   const auto masked_count = std::ranges::count_if(masked_sources, [&](SourceId other) {
     return settings_.get_source_group(other).index == group.index;
   });
-  // Events without any source are worthless.
-  return !group.policy.required && masked_count < group.policy.max_masked &&
-         masked_sources.size() + 1 < ledger_.source_count;
+  return !group.policy.required && masked_count < group.policy.max_masked;
 }
 
 bool SourceRecovery::collect_resync_request(const Failures& failures, const Step& step) {

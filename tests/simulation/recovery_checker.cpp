@@ -1,0 +1,133 @@
+#include "simulation/recovery_checker.h"
+
+namespace talvik::simulation {
+namespace {
+
+// From the failure of a readout to the last trigger that fires without it.
+constexpr Duration kMaxHoldDelay = 700ms;
+
+template <class Record>
+bool has_record(const LedgerEntry& entry, const auto& predicate) {
+  return std::ranges::any_of(entry.records, [&](const LedgerRecord& record) {
+    return std::holds_alternative<Record>(record) && predicate(std::get<Record>(record));
+  });
+}
+
+bool has_command(const LedgerEntry& entry, const std::string& command) {
+  return has_record<OperatorAction>(
+      entry, [&](const OperatorAction& action) { return action.command == command; });
+}
+
+// True if `record` is a mask, an unmask or the request of a resync that no operator asked for.
+bool is_automatic(const LedgerEntry& entry, const LedgerRecord& record) {
+  if (const auto* resync = std::get_if<Resync>(&record)) {
+    return !resync->counter_origin && !has_command(entry, "resync");
+  }
+  const auto* change = std::get_if<SourceChange>(&record);
+  if (change == nullptr || change->kind < SourceChange::kMask) return false;
+  const char* name = change->kind == SourceChange::kMask ? "mask" : "unmask";
+  return !has_command(entry, fmt::format("{} readout:{}", name, change->source));
+}
+
+}  // namespace
+
+RecoveryChecker::RecoveryChecker(Simulator& simulator, const Config& config,
+                                 const EventChecker& events)
+    : simulator_(simulator), config_(config), events_(events), sources_(config.cluster.readouts) {}
+
+void RecoveryChecker::observe_source(SourceId index, const Sample& sample) {
+  Source& source = sources_[index];
+  const Duration now = simulator_.get_time();
+  if (sample.is_dead || sample.is_unreachable) source.outages[now] = sample.duration;
+  if (!sample.is_dead || sample.is_trigger_impaired || is_masked(index)) observe_credit(index);
+}
+
+// The faults must explain half of `source_timeout`. Heartbeats and redials account for the rest.
+void RecoveryChecker::check_proposal(const LedgerEntry& entry) const {
+  for (const LedgerRecord& record : entry.records) {
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change == nullptr || change->kind != SourceChange::kDown) continue;
+    const Duration outage_time = get_recent_outage_time(change->source);
+    simulator_.require(
+        outage_time >= config_.manager.source_timeout / 2 || is_desynchronized(change->source),
+        "unjustified down: source={} was unreachable for only {:.2f}s", change->source,
+        to_seconds(outage_time));
+  }
+}
+
+void RecoveryChecker::check_record(const LedgerEntry& entry, const LedgerRecord& record) {
+  const auto* change = std::get_if<SourceChange>(&record);
+  const bool is_automatic_step = is_automatic(entry, record);
+  if (is_automatic_step) {
+    ++automatic_step_count_;
+    simulator_.require(
+        has_record<Notice>(entry, [](const Notice& row) { return row.kind == Notice::kRecovery; }),
+        "unlogged recovery: sequence={} has no notice", entry.previous.sequence + 1);
+    if (change == nullptr) {
+      simulator_.require(events_.get_desynchronized_sources() != 0,
+                         "unjustified resync: no front end has missed a trigger");
+    } else if (change->kind == SourceChange::kMask) {
+      check_automatic_mask(change->source);
+    } else {
+      simulator_.require(has_automatic_mask(change->source),
+                         "unjustified unmask: an operator has masked source={}", change->source);
+    }
+  }
+  if (change != nullptr && change->kind >= SourceChange::kMask) {
+    sources_[change->source].has_automatic_mask = is_automatic_step &&
+                                                  change->kind == SourceChange::kMask &&
+                                                  !get_policy(change->source).required;
+  } else if (std::holds_alternative<OperatorAction>(record)) {
+    for (size_t source = 0; source < sources_.size(); ++source) {
+      sources_[source].has_automatic_mask &=
+          !has_command(entry, fmt::format("mask readout:{}", source));
+    }
+  }
+}
+
+void RecoveryChecker::check_trigger(EventNumber event, Duration firing_time) const {
+  const Duration failure_time = firing_time - kMaxHoldDelay - config_.trigger.lookahead;
+  for (size_t index = 0; index < sources_.size(); ++index) {
+    simulator_.require(
+        sources_[index].excused_time >= failure_time || events_.is_masked(index, event),
+        "late hold: event={} fired long after source={} had failed", event, index);
+  }
+}
+
+Duration RecoveryChecker::get_recent_outage_time(SourceId source) const {
+  const auto& outages = sources_[source].outages;
+  Duration time{};
+  for (auto outage =
+           outages.lower_bound(simulator_.get_time() - 3 * config_.manager.source_timeout);
+       outage != outages.end(); ++outage) {
+    time += outage->second;
+  }
+  return time;
+}
+
+bool RecoveryChecker::is_desynchronized(SourceId source) const {
+  return (events_.get_desynchronized_sources() >> source & 1) != 0;
+}
+
+FailurePolicy RecoveryChecker::get_policy(SourceId source) const {
+  const FragmentGroup* group = find_group(config_.fragments, source);
+  return group != nullptr ? group->failure_policy : config_.fragments.failure_policy;
+}
+
+void RecoveryChecker::check_automatic_mask(SourceId source) const {
+  const bool is_down = (events_.get_down_sources() >> source & 1) != 0;
+  simulator_.require(is_down || is_desynchronized(source),
+                     "unjustified mask: source={} has not failed", source);
+  if (is_down && config_.manager.auto_mask_after) return;
+  const FragmentGroup* group = find_group(config_.fragments, source);
+  const FailurePolicy policy = get_policy(source);
+  size_t masked_count = 0;
+  for (size_t other = 0; other < sources_.size(); ++other) {
+    masked_count += find_group(config_.fragments, other) == group && is_masked(other) ? 1 : 0;
+  }
+  simulator_.require(!policy.required && masked_count < policy.max_masked,
+                     "unjustified mask: source={} has required={}, and its group masked_count={}",
+                     source, policy.required, masked_count);
+}
+
+}  // namespace talvik::simulation

@@ -1,0 +1,56 @@
+// Checks what the cluster does about a failed source. It shares no logic with the manager.
+#pragma once
+
+#include "simulation/event_checker.h"
+
+namespace talvik::simulation {
+
+class RecoveryChecker {
+ public:
+  /// What the injected faults did to one source in the last `duration`.
+  struct Sample {
+    Duration duration;
+    bool is_unreachable = false;  ///< By the trigger or the active manager.
+    bool is_dead = false;         ///< Its readout is stopped or paused.
+    /// The trigger cannot have acted: it, its hardware or its link to the manager is impaired.
+    bool is_trigger_impaired = false;
+  };
+
+  RecoveryChecker(Simulator& simulator, const Config& config, const EventChecker& events);
+
+  void observe_source(SourceId source, const Sample& sample);
+  /// The trigger has received a credit of `source`.
+  void observe_credit(SourceId source) { sources_[source].excused_time = simulator_.get_time(); }
+
+  /// Checks what a manager proposes against what was true when it did.
+  void check_proposal(const LedgerEntry& entry) const;
+  /// Call it before EventChecker sees `record`, which is one of `entry`.
+  void check_record(const LedgerEntry& entry, const LedgerRecord& record);
+  /// `firing_time` is a lower bound of the simulated time at which `event` fired.
+  void check_trigger(EventNumber event, Duration firing_time) const;
+
+  /// True if the manager must end the mask of `source` by itself.
+  bool has_automatic_mask(SourceId source) const { return sources_[source].has_automatic_mask; }
+  uint64_t get_automatic_step_count() const { return automatic_step_count_; }
+
+ private:
+  struct Source {
+    std::map<Duration, Duration> outages;  // End time and duration.
+    Duration excused_time{};  // The last time at which the trigger needed no hold for it.
+    bool has_automatic_mask = false;
+  };
+
+  Duration get_recent_outage_time(SourceId source) const;
+  bool is_masked(SourceId source) const { return events_.is_masked(source, UINT64_MAX - 1); }
+  bool is_desynchronized(SourceId source) const;
+  FailurePolicy get_policy(SourceId source) const;
+  void check_automatic_mask(SourceId source) const;
+
+  Simulator& simulator_;
+  const Config& config_;
+  const EventChecker& events_;
+  std::vector<Source> sources_;
+  uint64_t automatic_step_count_ = 0;
+};
+
+}  // namespace talvik::simulation
