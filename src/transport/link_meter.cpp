@@ -6,6 +6,7 @@
 
 #include <charconv>
 #include <memory>
+#include <utility>
 
 namespace talvik {
 namespace {
@@ -38,15 +39,31 @@ bool has_hardware(const std::filesystem::path& directory) {
 
 LinkMeter::LinkMeter(const std::filesystem::path& directory) {
   if (!has_hardware(directory)) return;
-  bytes_per_second_ = read_number(open_attribute(directory / "speed")) * 1e6 / 8;
-  sent_bytes_ = open_attribute(directory / "statistics/tx_bytes");
-  received_bytes_ = open_attribute(directory / "statistics/rx_bytes");
+  speed_ = open_attribute(directory / "speed");
+  carrier_changes_ = open_attribute(directory / "carrier_changes");
+  sent_.file = open_attribute(directory / "statistics/tx_bytes");
+  received_.file = open_attribute(directory / "statistics/rx_bytes");
 }
 
-void LinkMeter::read_link_times(LoadCounters& counters) const {
-  if (bytes_per_second_ == 0) return;
-  counters.link_send_time = from_seconds(read_number(sent_bytes_) / bytes_per_second_);
-  counters.link_receive_time = from_seconds(read_number(received_bytes_) / bytes_per_second_);
+void LinkMeter::read_link_times(LoadCounters& counters) {
+  if (!speed_) return;
+  // A link negotiates its speed each time it comes up. Reading that waits for the kernel's RTNL
+  // lock.
+  if (const double count = read_number(carrier_changes_);
+      std::exchange(carrier_change_count_, count) != count) {
+    bytes_per_second_ = read_number(speed_) * 1e6 / 8;
+  }
+  counters.link_send_time = update_time(sent_);
+  counters.link_receive_time = update_time(received_);
+}
+
+Duration LinkMeter::update_time(Direction& direction) const {
+  if (bytes_per_second_ == 0) return direction.time;
+  const double byte_count = read_number(direction.file);
+  // Some drivers reset their counters with the link.
+  const double added_count =
+      std::max(byte_count - std::exchange(direction.byte_count, byte_count), 0.0);
+  return direction.time += from_seconds(added_count / bytes_per_second_);
 }
 
 std::filesystem::path find_interface_directory(in_addr address) {

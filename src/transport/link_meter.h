@@ -16,12 +16,23 @@ class LinkMeter {
   /// unless the interface has hardware below it that states its rate.
   explicit LinkMeter(const std::filesystem::path& directory);
 
-  void read_link_times(LoadCounters& counters) const;
+  void read_link_times(LoadCounters& counters);
 
  private:
+  struct Direction {
+    FileDescriptor file;
+    double byte_count = 0;
+    Duration time{};
+  };
+
+  Duration update_time(Direction& direction) const;
+
+  FileDescriptor speed_;
+  FileDescriptor carrier_changes_;
+  std::optional<double> carrier_change_count_;  // When `speed_` was last read.
   double bytes_per_second_ = 0;
-  FileDescriptor sent_bytes_;
-  FileDescriptor received_bytes_;
+  Direction sent_;
+  Direction received_;
 };
 
 /// Returns the sysfs directory of the interface that has `address`, or an empty path.

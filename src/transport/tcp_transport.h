@@ -91,7 +91,7 @@ class TcpTransport final : public Transport {
   std::set<NodeId> retired_nodes_;
   Node* node_ = nullptr;
   sockaddr_in local_address_;
-  LinkMeter link_meter_{find_interface_directory(local_address_.sin_addr)};
+  mutable LinkMeter link_meter_{find_interface_directory(local_address_.sin_addr)};
   HostResolver resolver_{resolve_endpoint};
   FileDescriptor listener_;
   std::optional<DatagramSessions> datagrams_;

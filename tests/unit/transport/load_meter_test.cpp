@@ -50,21 +50,32 @@ TEST(LinkMeterTest, measure_only_interfaces_with_hardware_and_a_known_speed) {
   const std::filesystem::path directory = testing::TempDir() + "link-" + std::to_string(getpid());
   std::filesystem::create_directories(directory / "statistics");
   std::ofstream(directory / "speed") << "1000\n";
+  std::ofstream(directory / "carrier_changes") << "1\n";
   std::ofstream(directory / "statistics/tx_bytes") << "250000000\n";
   std::ofstream(directory / "statistics/rx_bytes") << "125000000\n";
-  const auto read_times = [](const LinkMeter& meter) {
+  const auto read_times = [](auto&& meter) {
     LoadCounters counters;
     meter.read_link_times(counters);
     return std::pair(to_seconds(counters.link_send_time), to_seconds(counters.link_receive_time));
   };
   EXPECT_EQ(read_times(LinkMeter(directory)), std::pair(0.0, 0.0));
   std::filesystem::create_directories(directory / "lower_eth0/device");
-  const LinkMeter meter(directory);
+  LinkMeter meter(directory);
   EXPECT_EQ(read_times(meter), std::pair(2.0, 1.0));
   std::ofstream(directory / "statistics/rx_bytes") << "500000000\n";
   EXPECT_EQ(read_times(meter), std::pair(2.0, 4.0));
   std::ofstream(directory / "speed") << "-1\n";
   EXPECT_EQ(read_times(LinkMeter(directory)), std::pair(0.0, 0.0));
+
+  // The link comes up after the node has started, and at another speed than before.
+  LinkMeter early_meter(directory);
+  read_times(early_meter);
+  std::ofstream(directory / "speed") << "100\n";
+  std::ofstream(directory / "carrier_changes") << "2\n";
+  std::ofstream(directory / "statistics/tx_bytes") << "375000000\n";
+  std::ofstream(directory / "statistics/rx_bytes") << "0\n";
+  EXPECT_EQ(read_times(early_meter), std::pair(30.0, 0.0));
+  EXPECT_EQ(read_times(meter), std::pair(12.0, 4.0));
   std::filesystem::remove_all(directory);
   EXPECT_EQ(find_interface_directory({htonl(INADDR_LOOPBACK)}), "/sys/class/net/lo");
 }
