@@ -14,6 +14,16 @@ inline std::optional<uint32_t> parse_ipv4_address(const std::string& text) {
   return ntohl(address.s_addr);
 }
 
+inline bool is_loopback_address(uint32_t number) {
+  return number >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+/// True for "localhost" and for an address in 127.0.0.0/8. It resolves no name.
+inline bool is_loopback_host(const std::string& host) {
+  const std::optional<uint32_t> number = parse_ipv4_address(host);
+  return number ? is_loopback_address(*number) : host == "localhost";
+}
+
 inline std::string format_ipv4_address(uint32_t number) {
   const in_addr address{htonl(number)};
   std::string text(INET_ADDRSTRLEN, '\0');

@@ -85,10 +85,9 @@ std::vector<NodeId> read_node_table(TableReader& table, Config& config, DomainNa
 
 void check_credentials(const TableReader& table, const std::string& address,
                        const SecurityConfig& security) {
-  const std::optional<uint32_t> number = parse_ipv4_address(address);
-  if (number == INADDR_ANY) table.fail("address", "expected an address that peers can connect to");
-  const bool is_loopback = number ? *number >> 24 == IN_LOOPBACKNET : address == "localhost";
-  if (is_loopback) return;
+  if (parse_ipv4_address(address) == INADDR_ANY)
+    table.fail("address", "expected an address that peers can connect to");
+  if (is_loopback_host(address)) return;
   if (security.secret_file.empty() || security.api_token_file.empty() ||
       security.tls_directory.empty()) {
     table.fail("address",

@@ -1,23 +1,16 @@
 #include "http/access_policy.h"
 
-#include <arpa/inet.h>
 #include <fmt/core.h>
 #include <httplib.h>
 #include <openssl/crypto.h>
 #include <openssl/sha.h>
 
 #include "base/checksum.h"
+#include "config/ipv4.h"
 #include "http/local_token.h"
 
 namespace talvik {
 namespace {
-
-bool is_loopback_name(const std::string& name) {
-  in_addr address{};
-  return name == "localhost" || name == "[::1]" ||
-         (inet_pton(AF_INET, name.c_str(), &address) == 1 &&
-          ntohl(address.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET);
-}
 
 std::array<uint8_t, SHA256_DIGEST_LENGTH> compute_digest(std::string_view text) {
   std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
@@ -62,7 +55,7 @@ AccessPolicy::AccessPolicy(const Config& config, NodeId node)
 bool AccessPolicy::allows_host(std::string_view host_header) const {
   const std::string name(
       host_header.ends_with(']') ? host_header : host_header.substr(0, host_header.rfind(':')));
-  return !token_.empty() || name == host_ || is_loopback_name(name);
+  return !token_.empty() || name == host_ || name == "[::1]" || is_loopback_host(name);
 }
 
 bool AccessPolicy::allows_origin(const std::string& origin_header,

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
+#include "config/ipv4.h"
 #include "http/tls.h"
 
 namespace talvik {
@@ -105,7 +106,7 @@ void HttpServer::bind_port(const Config& config, NodeId node) {
   socklen_t address_size = sizeof address;
   getsockname(svr_sock_, reinterpret_cast<sockaddr*>(&address), &address_size);
   if ((config.security.api_token.empty() || !tls_context_) &&
-      ntohl(address.sin_addr.s_addr) >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET) {
+      !is_loopback_address(ntohl(address.sin_addr.s_addr))) {
     throw InputError(
         fmt::format("{} listens off loopback on {}, which requires security.api_token_file and "
                     "security.tls_directory",

@@ -5,6 +5,7 @@
 
 #include <cstring>
 
+#include "config/ipv4.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
 #include "transport/handshake.h"
@@ -327,8 +328,7 @@ TcpTransport::TcpTransport(const Config& config, const Config& members, NodeId s
       scratch_(kScratchSize) {
   // Debian's installer maps a machine's own name to 127.0.1.1 in /etc/hosts.
   const std::string& host = config.nodes.at(self).endpoint.host;
-  if (ntohl(local_address_.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET &&
-      !host.starts_with("127.") && host != "localhost") {
+  if (is_loopback_address(ntohl(local_address_.sin_addr.s_addr)) && !is_loopback_host(host)) {
     spdlog::warn("host={} resolves to a loopback address, which other machines cannot reach", host);
   }
   if (local_address_.sin_port != 0) {
