@@ -7,6 +7,8 @@ namespace {
 
 // The silence of all peers is probably the manager's own, but it must not postpone hedges for ever.
 constexpr Duration kMaxSilenceDelay = 200ms;
+// After such a silence the connections resume one by one, each with its own retransmission timer.
+constexpr int kSilenceDecayDivisor = 3;
 
 }  // namespace
 
@@ -29,7 +31,7 @@ std::optional<Duration> ReceiveDelay::update_delay(Duration lateness, Time now) 
   }
   // Connections are read in turn, so some wait twice as long as the median.
   backlog_ = std::max({2 * median.value_or(0ns), lateness, backlog_ / 2});
-  silence_ -= now - std::exchange(update_time_, now);
+  silence_ -= (now - std::exchange(update_time_, now)) / kSilenceDecayDivisor;
   add_silence(now);
   return median;
 }
