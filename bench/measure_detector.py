@@ -21,6 +21,13 @@ EXAMPLE_BUILD = REPOSITORY / "build/udp_detector"
 FOUR_SOURCES = ["cluster.filters=8", "cluster.storage_nodes=4"]
 # The emulator's cells have no jets, so the built-in selection accepts half of `accept_fraction`.
 ACCEPT_ONE_PERCENT = "selection.accept_fraction=0.02"
+READOUT_STALLS = ", ".join(
+    f'{{action="pause", target="readout:{index % 4}", at="{1 + 1.5 * index}s", for="{length}ms"}}'
+    for index, length in enumerate(range(200, 700, 100)))
+READOUT_CRASH = '{{action="restart", target="readout:1", at="{0}s", for="2s"}}'
+# The readout closes no connection for 2 s, and then returns without its fragments.
+SILENT_CRASH = ('{{action="pause", target="readout:2", at="{0}s"}}, '
+                '{{action="restart", target="readout:2", at="{1}s"}}')
 
 
 @dataclasses.dataclass
@@ -49,6 +56,13 @@ CASES = {
                              "selection.extra_time_mode=sleep"]),
     "paused_readout": Case(100e3, [
         *FOUR_SOURCES, 'fault=[{action="pause", target="readout:1", at="2s", for="2s"}]']),
+    "stalled_readouts": Case(100e3, [*FOUR_SOURCES, f"fault=[{READOUT_STALLS}]"]),
+    "crashed_readout": Case(100e3, [*FOUR_SOURCES, f"fault=[{READOUT_CRASH.format(1)}]"]),
+    "silent_readout": Case(100e3, [*FOUR_SOURCES, f"fault=[{SILENT_CRASH.format(1, 3)}]"]),
+    "readout_faults": Case(100e3, [*FOUR_SOURCES, f"""fault=[
+        {READOUT_STALLS}, {READOUT_CRASH.format(9)}, {SILENT_CRASH.format(12, 14)}]"""]),
+    "crashed_trigger": Case(100e3, [
+        *FOUR_SOURCES, 'fault=[{action="restart", target="trigger", at="1s", for="2s"}]']),
     "control_faults": Case(100e3, [*FOUR_SOURCES, "trigger.luminosity_block=1h", """fault=[
         {action="restart", target="trigger", at="1s", for="3s"},
         {action="pause", target="trigger", at="6s", for="3s"},

@@ -25,7 +25,7 @@ struct Command {
   uint64_t serial = 0;  ///< Rises with each datagram of one token. An older datagram is ignored.
   uint64_t run_id = 0;
   uint64_t credit_limit = 0;
-  uint64_t next_record = 0;  ///< The unit drops the lower records. kStart: the first event number.
+  uint64_t next_record = 0;  ///< The host has the lower records. kStart: the first event number.
   uint64_t reset_count = 0;  ///< kReset: it does nothing if it has been reset this often.
   int64_t start_time_ns = 0;
   int64_t luminosity_block_ns = 0;

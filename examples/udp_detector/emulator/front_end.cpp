@@ -82,21 +82,21 @@ void FrontEnd::send_batch(uint64_t end_sequence) {
   for (; next_sequence_ < end_sequence; ++next_sequence_) {
     if (std::bernoulli_distribution(faults_.drop_fraction)(random_)) continue;
     const TriggerLine::Pulse pulse = line_.get_pulse(next_sequence_);
-    const bool has_missed_pulse =
-        faults_.missed_event >= pulse.reset_event && faults_.missed_event < pulse.event;
+    const uint64_t miss_count = faults_.count_misses_below(pulse.event);
+    const uint64_t counter_lag = miss_count - faults_.count_misses_below(pulse.reset_event);
+    const bool is_missed = faults_.count_misses_below(pulse.event + 1) > miss_count;
     headers[count] = {
         .sequence = static_cast<uint32_t>(next_sequence_),
         .oldest_sequence = static_cast<uint32_t>(oldest_sequence_),
-        .counter = (pulse.counter - (has_missed_pulse ? 1 : 0)) % (1U << kCounterBitCount),
+        .counter = static_cast<uint32_t>(pulse.counter - counter_lag) % (1U << kCounterBitCount),
         .orbit = static_cast<uint32_t>(pulse.crossing / kOrbitCrossingCount),
         .bunch = static_cast<uint16_t>(pulse.crossing % kOrbitCrossingCount),
         .reset_count = pulse.reset_count,
         .run = pulse.run};
     const std::span payload = std::span(cells).subspan(count * word_count, word_count);
     digitize_cells(payload, pulse.crossing, source_);
-    parts[count] = {
-        iovec{&headers[count], sizeof(FragmentHeader)},
-        iovec{payload.data(), pulse.event == faults_.missed_event ? 0 : request_.payload_size}};
+    parts[count] = {iovec{&headers[count], sizeof(FragmentHeader)},
+                    iovec{payload.data(), is_missed ? 0 : request_.payload_size}};
     messages[count].msg_hdr = {&peer_, sizeof peer_, parts[count].data(), parts[count].size()};
     ++count;
   }

@@ -17,6 +17,12 @@ class FrontEnd {
     double drop_fraction = 0;  ///< Of the datagrams.
     /// It misses this event's pulse in each run, so that its counter lags until the next reset.
     std::optional<uint64_t> missed_event;
+    uint64_t miss_period = UINT64_MAX;  ///< It misses a further pulse every this many events.
+
+    uint64_t count_misses_below(uint64_t event) const {
+      return missed_event && event > *missed_event ? 1 + (event - 1 - *missed_event) / miss_period
+                                                   : 0;
+    }
   };
 
   FrontEnd(uint32_t source, sockaddr_in address, Faults faults, TriggerLine& line);

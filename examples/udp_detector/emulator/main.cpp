@@ -28,7 +28,7 @@ struct Options {
   uint32_t thread_count = 1;
   uint32_t send_interval_us = 1000;
   double drop_fraction = 0;
-  std::vector<uint64_t> missed_trigger;  // A source and an event, or empty.
+  std::vector<uint64_t> missed_trigger;  // A source, an event and optionally a period; or empty.
   std::optional<std::tuple<std::string, unsigned, double>> corrupt_reading;
   std::vector<double> clock_step;   // A time and a length in seconds, or empty.
   std::vector<double> busy_period;  // Likewise.
@@ -125,6 +125,7 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
     FrontEnd::Faults faults{options.drop_fraction};
     if (!options.missed_trigger.empty() && options.missed_trigger[0] == source) {
       faults.missed_event = options.missed_trigger[1];
+      if (options.missed_trigger.size() > 2) faults.miss_period = options.missed_trigger[2];
     }
     front_ends.emplace_back(source, address, faults, line);
   }
@@ -155,8 +156,10 @@ int main(int argc, char** argv) try {
   app.add_option("--drop-fraction", options.drop_fraction, "The share of fragment datagrams lost")
       ->check(CLI::Range(0.0, 1.0));
   app.add_option("--miss-trigger", options.missed_trigger,
-                 "SOURCE EVENT: that front end misses that trigger, and loses synchronization")
-      ->expected(2);
+                 "SOURCE EVENT [PERIOD]: that front end misses that trigger and every PERIOD-th "
+                 "after it, and loses synchronization")
+      ->expected(2, 3)
+      ->check(CLI::PositiveNumber.application_index(2));
   app.add_option("--corrupt-reading", options.corrupt_reading,
                  "COUNTER BIT SECONDS: flips that bit in the reading of triggers, vetoes, time or "
                  "dead_time at that time of each run");

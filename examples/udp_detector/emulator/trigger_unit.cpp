@@ -10,6 +10,9 @@ constexpr int64_t kTrainBunchCount = 72;
 constexpr int64_t kTrainCrossingCount = 80;
 constexpr int64_t kOrbitBunchCount = 39 * kTrainBunchCount;
 constexpr double kBunchRateHz = 1e9 * kOrbitBunchCount / (kOrbitCrossingCount * kCrossingNs);
+// A trigger node that crashes has read records that it has not synced. Its successor reads them
+// again.
+constexpr int64_t kRecordRetentionNs = 250'000'000;
 constexpr int kTypeCount = 3;
 
 }  // namespace
@@ -46,9 +49,7 @@ void TriggerUnit::execute_command(const Command& command) {
     start_run(command);
   }
   credit_limit_ = command.credit_limit;
-  for (; status_.first_record < command.next_record && !records_.empty(); ++status_.first_record) {
-    records_.pop_front();
-  }
+  acknowledge_records(command.next_record);
   if (command.operation == Operation::kReset) {
     if (static_cast<uint16_t>(command.reset_count) == next_pulse_.reset_count) return;
     next_pulse_.reset_count = command.reset_count;
@@ -63,8 +64,9 @@ Status TriggerUnit::get_status(size_t skipped_count) const {
   Status status = status_;
   if (skipped_count > 0) status.serial = 0;
   status.first_record += skipped_count;
-  status.record_count = std::min(records_.size() - skipped_count, status.records.size());
-  std::copy_n(records_.begin() + static_cast<ptrdiff_t>(skipped_count), status.record_count,
+  const size_t unread_count = status.next_event - status.first_record;
+  status.record_count = std::min(unread_count, status.records.size());
+  std::copy_n(records_.end() - static_cast<ptrdiff_t>(unread_count), status.record_count,
               status.records.begin());
   return status;
 }
@@ -77,6 +79,17 @@ void TriggerUnit::set_clock_step(int64_t time_ns, int64_t length_ns) {
 void TriggerUnit::set_busy_period(int64_t time_ns, int64_t length_ns) {
   busy_start_ns_ = time_ns;
   busy_end_ns_ = time_ns + length_ns;
+}
+
+void TriggerUnit::acknowledge_records(uint64_t end_event) {
+  status_.first_record =
+      std::clamp(end_event, status_.next_event - records_.size(), status_.next_event);
+  const auto end =
+      records_.end() - static_cast<ptrdiff_t>(status_.next_event - status_.first_record);
+  records_.erase(records_.begin(), std::find_if(records_.begin(), end, [end](Record record) {
+                   return std::prev(end)->crossing - record.crossing <
+                          kRecordRetentionNs / kCrossingNs;
+                 }));
 }
 
 void TriggerUnit::start_run(const Command& command) {

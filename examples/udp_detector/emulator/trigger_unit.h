@@ -27,6 +27,7 @@ class TriggerUnit {
   void set_busy_period(int64_t time_ns, int64_t length_ns);
 
  private:
+  void acknowledge_records(uint64_t end_event);
   void start_run(const Command& command);
   void set_mode(Operation mode);
   void reset_front_ends(uint64_t counter);
@@ -54,7 +55,7 @@ class TriggerUnit {
   int64_t bunch_count_ = 0;  // The filled crossings before `next_crossing_`.
   int64_t next_crossing_ = 0;
   TriggerLine::Pulse next_pulse_;
-  std::deque<Record> records_;
+  std::deque<Record> records_;  // They end at `status_.next_event`.
 };
 
 }  // namespace udp_detector
