@@ -72,6 +72,12 @@ groups:
         annotations:
           summary: "{{ $value }} readouts are down. Restart or mask them."
 
+      - alert: TalvikTriggerHeld
+        expr: max by (job) (talvik_failed_sources{response="hold"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} failed sources hold the trigger. Repair or mask them."
+
       - alert: TalvikReadoutLag
         expr: max by (job, node) (talvik_readout_lag_seconds) > 0.04
         for: 1m

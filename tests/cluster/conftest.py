@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 
+from detector_support import build_directory, detector  # noqa: F401
 from harness import BINARY, Cluster
 from kernel_features import require_network_features
 

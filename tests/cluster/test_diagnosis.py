@@ -98,7 +98,7 @@ def test_paused_control_nodes_are_charged(cluster, nodes):
 
 def test_short_log_stall_does_not_hide_a_paused_readout(cluster):
     cluster.up({"cluster.managers": 1, "cluster.etcd_members": 1, "trigger.rate": "2kHz",
-                "readout.buffer_size": "40MB",
+                "readout.buffer_size": "40MB", "trigger.silence_timeout": "1h",
                 "node": [{"target": "readout:0", "buffer_size": "4MB"}]})
     cluster.control("start")
     cluster.wait_for_events()

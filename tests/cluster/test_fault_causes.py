@@ -9,7 +9,7 @@ import pytest
 
 from control_api import request_from_active_manager
 from harness import BINARY, count_decided, create_fault, wait_until
-from test_udp_detector import build_directory, detector, stop_run  # noqa: F401 (fixtures)
+from test_udp_detector import stop_run
 
 # The buffers fill in under half a second. The standbys take over only in the rows that ask for it.
 SETTINGS = {"readout.buffer_size": "200kB", "cluster.managers": 1, "cluster.etcd_members": 1,

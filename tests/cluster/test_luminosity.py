@@ -12,14 +12,12 @@ import h5py
 import numpy as np
 import pytest
 
-import test_udp_detector
+from detector_support import run_command
 from harness import BINARY, REPOSITORY, create_fault, wait_until
 from selection_support import find_alarm, find_plugin, stop_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
-
-build_directory, detector = test_udp_detector.build_directory, test_udp_detector.detector
 
 PATH = "twentieth"
 BLOCK_NS = 500_000_000
@@ -120,7 +118,6 @@ def test_compute_the_logged_rate_from_one_stream_after_faults(cluster, detector,
     volumes = [tmp_path / "first", tmp_path / "second"]
     prefix = prepare_file_systems(volumes)
     destinations = [volume / "tier-0" for volume in volumes]
-    run_command = test_udp_detector.run_command
     run_command(*prefix, BINARY, "transfer", *destinations, "--config", cluster.config_path,
                 "--run", 1, "--prune", "--allow-lost-trigger-record",
                 *([] if prefix else ["--redundant"]))

@@ -47,6 +47,8 @@ def query_values(prometheus, expression):
 def test_prometheus_counts_events_and_raises_alerts(cluster, prometheus):
     cluster.control("start")
     cluster.wait_for_events()
+    # The trigger stops, so a rate shows the incomplete events only after an earlier scrape.
+    wait_until(lambda: query_values(prometheus, "talvik_outcomes_total"))
     cluster.signal_node("readout:1", signal.SIGSTOP)
     for name in ("TalvikReadoutDown", "TalvikIncompleteEvents"):
         wait_until(lambda: query_values(

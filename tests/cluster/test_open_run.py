@@ -3,7 +3,6 @@
 import signal
 
 from harness import TIMEOUT_SECONDS, wait_until
-from test_udp_detector import build_directory, detector  # noqa: F401
 
 
 def test_name_drained_filters_and_stay_up_for_undrain(cluster):
@@ -26,7 +25,7 @@ def test_name_drained_filters_and_stay_up_for_undrain(cluster):
     cluster.audit()
 
 
-def test_close_open_hardware_run_and_take_the_next(cluster, detector):  # noqa: F811
+def test_close_open_hardware_run_and_take_the_next(cluster, detector):
     settings = detector.start()
     launcher = cluster.start_run({**settings, "trigger.duration": "10min"})
     cluster.wait_for_events()

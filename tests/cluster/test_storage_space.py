@@ -7,20 +7,19 @@ import signal
 import pytest
 
 from control_api import request_from_active_manager
-from harness import wait_until
+from harness import create_fault, wait_until
 from selection_support import find_alarm, stop_run
 from transfer_support import SETTINGS, SMALL_DISK_SETTINGS, start_with_small_storage, take_run
 
 
 def test_raise_busy_while_the_open_block_can_still_be_stored(cluster, start_transfer, tmp_path):
     """The incomplete events of one luminosity block would fill the disks four times."""
-    settings = {**SMALL_DISK_SETTINGS, "selection.accept_fraction": 0.01, "restart.policy": "never",
-                "trigger.luminosity_block": "3s", "manager.source_timeout": "2s"}
-    start_with_small_storage(cluster, settings, [], 10_000_000)
+    settings = {**SMALL_DISK_SETTINGS, "selection.accept_fraction": 0.01,
+                "trigger.luminosity_block": "3s", "manager.source_timeout": "1h"}
+    faults = [create_fault("corrupt_fragments", "readout:1", length="1h")]
+    start_with_small_storage(cluster, settings, faults, 10_000_000)
     transfer = start_transfer(tmp_path / "tier-0", "--run", 1, "--prune", "--redundant")
     cluster.control("start")
-    cluster.wait_for_events()
-    cluster.signal_node("readout:1", signal.SIGKILL)
     wait_until(lambda: cluster.wait_for_status(bool)["incomplete"] > 800, timeout=90)
     cluster.control("mask", "readout:1")
     cluster.wait_for_events(1000)

@@ -285,14 +285,15 @@ TEST_P(SourceFailureRace, DelayUnmaskOfSourceThatFailsAgain) {
   finish_test();
 }
 
-TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothing) {
+TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothingValid) {
   start_hardware();
   // Hardware with a busy level fires nothing on a credit of one event.
   get_hardware().credit_margin = GetParam() % 2 == 0 ? 0 : 100;
   get_hardware().faulty_sources = 1U << 1;
-  get_faults().on_fragments = [this](SourceId source, const auto& /*batch*/, size_t& count) {
+  get_faults().on_fragments = [this](SourceId source, const auto& batch, size_t& count) {
     if (source != 1) return;
-    count = 0;
+    for (FragmentHeader* fragment : std::span(batch.fragments, count)) fragment->checksum ^= 1;
+    if (GetParam() % 4 < 2) count = 0;
     cluster->get_checker().get_recovery().observe_source(
         source, {.duration = 10ms, .is_unreachable = true});
   };

@@ -1,6 +1,6 @@
 #include "roles/manager/resync_monitor.h"
 
-#include <set>
+#include <algorithm>
 
 namespace talvik {
 namespace {
@@ -37,25 +37,33 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
   }
 }
 
-// The last event of a block shows whether a source is still desynchronized. Blocks commit in any
-// order, and those before a reset may commit after it.
+// The last events of a block show whether a source is still desynchronized. If the trigger stops
+// after them, a counter that lags never reaches the very last, whose fragment is lost. Blocks
+// commit in any order, and those before a reset may commit after it.
 void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   const EventNumber end_event = outcome.get_events().end;
   const EventNumber origin = ledger_.trigger.counter_origin;
   if (end_event <= origin) return;
-  std::set<SourceId> missing_sources;
-  for (const MissingRange& range : outcome.missing) {
-    if (range.first_index + range.count < outcome.event_count) continue;
-    missing_sources.insert(range.source);
-    if (range.reason != MissingReason::kDesynchronized) continue;
-    const EventNumber first_event = std::max(end_event - range.count, origin);
+  std::vector<MissingRange> ranges = outcome.missing;
+  std::ranges::sort(ranges, std::greater(), &MissingRange::first_index);
+  std::map<SourceId, uint32_t>
+      tail_indices;  // From this index on, the source has no valid fragment.
+  for (const MissingRange& range : ranges) {
+    const auto tail = tail_indices.find(range.source);
+    if (range.first_index + range.count <
+        (tail != tail_indices.end() ? tail->second : outcome.event_count))
+      continue;
+    tail_indices[range.source] = range.first_index;
+    const EventNumber first_event = std::max(outcome.first_event + range.first_index, origin);
+    const EventNumber range_end = outcome.first_event + range.first_index + range.count;
+    if (range.reason != MissingReason::kDesynchronized || range_end <= first_event) continue;
     Suspect& suspect = suspects_[range.source];
     if (suspect.desynchronized_count == 0) suspect.first_event = first_event;
-    suspect.desynchronized_count += end_event - first_event;
+    suspect.desynchronized_count += range_end - first_event;
   }
   for (auto element = suspects_.begin(); element != suspects_.end();) {
     auto& [source, suspect] = *element;
-    const bool is_cleared = end_event > suspect.first_event && !missing_sources.contains(source);
+    const bool is_cleared = end_event > suspect.first_event && !tail_indices.contains(source);
     if (is_cleared) suspect.desynchronized_count = 0;
     const bool has_recovered = is_cleared && now >= reset_time_ + kMinResyncInterval;
     element = has_recovered ? suspects_.erase(element) : std::next(element);

@@ -28,29 +28,33 @@ void RunClock::handle_records(TriggerRecords records, EventNumber decided_below,
   if (!span || records.incarnation != record_owner_ ||
       span->events.first > std::max(triggers_.get_events().end, decided_below))
     return;
-  if (!records.run_time) fired_end_ = std::max(fired_end_, span->events.end);
+  const EventNumber end_event = span->events.end;
   triggers_.add_span(std::move(*span));
+  if (!records.run_time) raise_fired_end(end_event);
 }
 
 void RunClock::set_record_owner(uint64_t incarnation) {
   if (std::exchange(record_owner_, incarnation) == incarnation) return;
   triggers_ = {};
   fired_end_ = 0;
+  last_stamp_.reset();
 }
 
 std::optional<Duration> RunClock::get_upper_bound(Time time) const {
   return offset_ ? std::optional(std::max(time.time_since_epoch() + *offset_, 0ns)) : std::nullopt;
 }
 
-std::optional<Duration> RunClock::get_last_stamp() const {
-  const TriggerSpan* span = triggers_.find_span(fired_end_ - 1);
-  if (span == nullptr || span->times.empty()) return std::nullopt;
-  return span->get_time(fired_end_ - 1);
+void RunClock::raise_fired_end(EventNumber event) {
+  if (event <= fired_end_) return;
+  fired_end_ = event;
+  const TriggerSpan* span = triggers_.find_span(event - 1);
+  last_stamp_.reset();
+  if (span != nullptr && !span->times.empty()) last_stamp_ = span->get_time(event - 1);
 }
 
 void RunClock::update_fired_end(Time now) {
   if (const std::optional<Duration> run_time = lower_bound_.get_passed_time(now)) {
-    fired_end_ = std::max(fired_end_, triggers_.find_unfired_event(*run_time));
+    raise_fired_end(triggers_.find_unfired_event(*run_time));
   }
 }
 

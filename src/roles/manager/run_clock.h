@@ -37,8 +37,8 @@ class RunClock {
   const TriggerWindow& get_triggers() const { return triggers_; }
   /// Every lower event has fired, and is decided or in get_triggers().
   EventNumber get_fired_end() const { return fired_end_; }
-  /// The time of the event before get_fired_end(). Unset if its record is lost or released.
-  std::optional<Duration> get_last_stamp() const;
+  /// The time of the event before get_fired_end(). Unset if its record is lost.
+  std::optional<Duration> get_last_stamp() const { return last_stamp_; }
   void update_fired_end(Time now);
   /// The time at which get_fired_end() can next grow, unless more records arrive.
   Time get_next_firing_time() const;
@@ -46,6 +46,8 @@ class RunClock {
   Duration get_event_age(EventNumber event, Time now) const;
 
  private:
+  void raise_fired_end(EventNumber event);
+
   uint64_t incarnation_ = 0;
   std::optional<Duration> offset_;  // An upper bound of the run clock minus the manager's clock.
   Time offset_time_;
@@ -53,6 +55,7 @@ class RunClock {
   uint64_t record_owner_ = 0;
   TriggerWindow triggers_;
   EventNumber fired_end_ = 0;
+  std::optional<Duration> last_stamp_;
   RunTimeline timeline_;
 };
 

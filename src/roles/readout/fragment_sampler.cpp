@@ -7,12 +7,6 @@ namespace {
 
 constexpr uint64_t kMinSampleCount = 8;
 
-bool is_valid_fragment(ByteView fragment, Duration stamp) {
-  const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.data());
-  return Duration(header.trigger_time_ns) == stamp &&
-         header.checksum == compute_fragment_checksum(header);
-}
-
 }  // namespace
 
 void FragmentSampler::add_trigger(EventNumber event, Duration stamp, const FragmentBuffer& buffer) {
@@ -28,14 +22,25 @@ SampleResult FragmentSampler::get_result() const {
   return valid_count_ >= kMinSampleCount ? SampleResult::kValid : SampleResult::kUnknown;
 }
 
+bool FragmentSampler::is_source_corrupt(Duration duration) const {
+  return corrupt_count_ >= kMinSampleCount &&
+         last_corrupt_stamp_ - first_corrupt_stamp_ >= duration;
+}
+
 void FragmentSampler::check_sample(const FragmentBuffer& buffer) {
   const auto [state, fragment] = buffer.find_fragment(*event_);
   if (state == FragmentLookup::kPending) return;
   const Duration stamp = *std::exchange(awaited_stamp_, std::nullopt);
-  if (state == FragmentLookup::kHeld && is_valid_fragment(fragment, stamp)) {
-    ++valid_count_;
-    unverified_count_ = 0;
-    return;
+  if (state == FragmentLookup::kHeld) {
+    const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.data());
+    if (header.checksum != compute_fragment_checksum(header)) {
+      if (corrupt_count_++ == 0) first_corrupt_stamp_ = stamp;
+      last_corrupt_stamp_ = stamp;
+    } else if (Duration(header.trigger_time_ns) == stamp) {
+      ++valid_count_;
+      unverified_count_ = corrupt_count_ = 0;
+      return;
+    }
   }
   // Events do not wait for a masked source, so a few are released before their fragments arrive.
   if (++unverified_count_ >= kMinSampleCount || state != FragmentLookup::kReleased)

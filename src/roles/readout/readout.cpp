@@ -182,14 +182,22 @@ bool Readout::has_unresolved_triggers() const {
 }
 
 void Readout::sample_fragment(const ManagerStatus& status, Time now) {
-  if (!std::ranges::binary_search(status.masked_sources, settings_.source)) {
-    sampler_ = {};
-  } else if (has_position() && controller_.is_started() && status.last_stamp &&
-             status.fired_end > controller_.get_target().counter_origin) {
+  const bool is_masked = std::ranges::binary_search(status.masked_sources, settings_.source);
+  if (!is_masked) sampler_.reset_result();
+  if (!has_position() || !controller_.is_started() || !status.last_stamp ||
+      status.fired_end <= controller_.get_target().counter_origin) {
+    return;
+  }
+  // No request has made the readout fetch the fragments of such a source.
+  if (is_masked || is_source_silent()) {
     fire_triggers(now);
     read_source(now);
-    sampler_.add_trigger(status.fired_end - 1, *status.last_stamp, *buffer_);
   }
+  sampler_.add_trigger(status.fired_end - 1, *status.last_stamp, *buffer_);
+}
+
+bool Readout::is_source_silent() const {
+  return buffer_->is_source_silent() || sampler_.is_source_corrupt(settings_.source_timeout);
 }
 
 void Readout::handle_query(const TriggerBatch& query, Time now) {
@@ -323,7 +331,7 @@ Time Readout::send_status_if_due(Time now) {
       std::max(fired_end_, server_.get_requested_end(run_)));
   const Time due_time = std::min({heartbeat_time, answer_time_, growth_time});
   if (!is_status_due_ && now < due_time && status_.health == controller_.get_health() &&
-      status_.is_source_silent == buffer_->is_source_silent()) {
+      status_.is_source_silent == is_source_silent()) {
     return due_time;
   }
   is_status_due_ = false;
@@ -342,7 +350,7 @@ Time Readout::send_status_if_due(Time now) {
   status_.held_bytes = pool_.get_held_bytes();
   status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
   status_.counters = counters_;
-  status_.is_source_silent = buffer_->is_source_silent();
+  status_.is_source_silent = is_source_silent();
   status_.sample_result = sampler_.get_result();
   status_.health = controller_.get_health();
   manager_.send(status_);

@@ -42,6 +42,7 @@ class Readout final : public Node, private FragmentStore {
 
   bool has_position() const { return buffer_->get_run() != 0; }
   bool is_taking_data() const { return has_position() && !controller_.get_target().is_stopped; }
+  bool is_source_silent() const;
   bool enter_run(RunNumber run);
   void create_buffer(RunNumber run, EventNumber first_event);
   void handle_manager_status(NodeId peer, const ManagerStatus& status, Time now);

@@ -31,7 +31,7 @@ Explanation explain_failed_readout(const ClusterStatus& status, BusyCause cause)
                         format_mask_command(cause))};
   }
   if (readout->holds_trigger && is_reporting(*readout) && readout->status.is_source_silent) {
-    return {name + " gets no fragments from its source, so the trigger is held",
+    return {name + " gets no valid fragments from its source, so the trigger is held",
             fmt::format("Repair its front end, or run {}.", format_mask_command(cause))};
   }
   if (status.bottleneck != cause && status.busy_cause != cause && readout->connected &&

@@ -223,6 +223,30 @@ talvik_plant_race_bug(stale_resync_evidence roles/manager/resync_monitor.cpp
 talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
   "ledger_.trigger.is_resync_requested" "false"
   ResyncOnceAcrossFailover "excess resync")
+# Only the manager that found the desynchronized source knows why the trigger is held.
+talvik_plant_race_bug(forgotten_hold roles/manager/source_recovery.cpp
+  "if (failure.is_held_until_resync()) failures" "if (false) failures"
+  HoldTriggerBetweenResyncsOfBrokenFrontEnd "unheld trigger")
+# A hold outlasts the stop of its run.
+talvik_plant_race_bug(hold_after_stop ledger/ledger_state.cpp
+  "failure.response == SourceFailure::kHold" "failure.response == SourceFailure::kNone"
+  EndHoldWithRun "no progress")
+# A source proves healthy during a pause, in which it delivers nothing.
+talvik_plant_race_bug(unmask_in_pause roles/manager/source_recovery.cpp
+  "ledger_.state == RunState::kRunning" "true"
+  MaskAndUnmaskAcrossFailoverAndPause "wrong steps")
+# The limit of a group counts only the masks of the same step.
+talvik_plant_race_bug(uncounted_masks roles/manager/source_recovery.cpp
+  "ledger_.get_masked_sources(SourceMask::kOpen - 1)" "{}"
+  HoldTriggerBeyondMaskLimitOfGroup "unheld trigger")
+# The manager ends a mask that an operator has taken over.
+talvik_plant_race_bug(overridden_operator roles/manager/command_queue.cpp
+  "SourceFailure{ledger_.run, source}" "ledger_.get_source_failure(source)"
+  KeepMaskOfOperator "wrong steps")
+# A masked source counts as healthy whatever its stamps are.
+talvik_plant_race_bug(unverified_unmask roles/readout/fragment_sampler.cpp
+  "Duration(header.trigger_time_ns) == stamp" "true"
+  UnmaskNoSourceThatStaysDesynchronized "wrong steps")
 
 # Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
 function(talvik_plant_relay_bug name original replacement race expected)

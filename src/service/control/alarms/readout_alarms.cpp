@@ -9,12 +9,13 @@ void check_presence(AlarmList& alarms) {
   const bool are_sources_silent = std::ranges::all_of(down, [&](uint16_t index) {
     return is_reporting(readouts[index]) && readouts[index].status.is_source_silent;
   });
-  alarms.add_group(Severity::kCritical, "readout_down", Role::kReadout, down,
-                   is_run_in_progress(alarms.status) ? "down: the trigger is held" : "down",
-                   are_sources_silent
-                       ? "Its process lives, but its source delivers nothing. Repair the front "
-                         "end, or mask it so that the run goes on without it."
-                       : "Restart it, or mask it so that the run goes on without it.");
+  alarms.add_group(
+      Severity::kCritical, "readout_down", Role::kReadout, down,
+      is_run_in_progress(alarms.status) ? "down: the trigger is held" : "down",
+      are_sources_silent
+          ? "Its process lives, but its source delivers nothing valid. Repair the front "
+            "end, or mask it so that the run goes on without it."
+          : "Restart it, or mask it so that the run goes on without it.");
   alarms.add_group(alarms.get_outage_severity(), "readout_unreachable", Role::kReadout,
                    find_nodes(readouts, "unreachable"), "not reporting",
                    "Restart it or restore its network. Events wait until manager.source_timeout.");

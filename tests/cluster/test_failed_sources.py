@@ -1,0 +1,146 @@
+"""A failed source holds the trigger or is masked, and the run recovers without an operator."""
+
+import bisect
+import json
+import signal
+
+import pytest
+
+from control_api import request_from_active_manager
+from harness import create_fault, wait_until
+from selection_support import find_alarm, stop_run
+from test_shift_history import get_resource
+
+# The credit lasts for minutes, so that it is not what stops the trigger.
+SETTINGS = {"manager.source_timeout": "3s", "readout.buffer_size": "100MB"}
+OPTIONAL_GROUP = {"fragments.group": [{"name": "muon", "sources": "1-2", "required": False}]}
+HOLD_STEPS = [("trigger_held", "readout:1"), ("trigger_released", "readout:1")]
+
+
+def list_steps(cluster):
+    entries = json.loads(cluster.call("log", "--config", cluster.config_path, "--json").stdout)
+    return [(entry["code"], entry["node"]) for entry in entries if entry["kind"] == "recovery"]
+
+
+def wait_for_steps(cluster, step_count):
+    return wait_until(lambda: len(steps := list_steps(cluster)) >= step_count and steps)
+
+
+def wait_for_vetoes(cluster, status, veto_count):
+    return cluster.wait_for_status(lambda later: later["vetoed"] > status["vetoed"] + veto_count)
+
+
+def wait_for_hold(cluster, source):
+    return cluster.wait_for_status(
+        lambda status: status["trigger_held_for"] == [source] and status["in_flight"] == 0
+        and status["diagnosis"]["node"] == status["busy_cause"] == f"readout:{source}")
+
+
+def wait_for_metric(cluster, line):
+    wait_until(lambda: line in request_from_active_manager(cluster, "/metrics"))
+
+
+@pytest.mark.parametrize("signal_number, settings", [
+    (signal.SIGKILL, {"trigger.silence_timeout": "1h", "restart.policy": "never"}),
+    (signal.SIGSTOP, {})], ids=["killed", "silent"])
+def test_stop_hardware_before_the_credit_is_used(cluster, detector, signal_number, settings):
+    cluster.up({**detector.start(), **SETTINGS, **settings, "manager.source_timeout": "1h"})
+    cluster.control("start")
+    before = cluster.wait_for_status(lambda status: status["rejected"] > 0
+                                     and status["trigger"]["credit"])
+    cluster.signal_node("readout:1", signal_number)
+    held = cluster.wait_for_status(lambda status: status["busy_cause"] == "readout:1")
+    held = wait_for_vetoes(cluster, held, 100)
+    assert held["triggered"] - before["triggered"] < before["trigger"]["credit"] / 2
+    assert wait_for_vetoes(cluster, held, 300)["triggered"] == held["triggered"]
+    cluster.control("mask", "1")
+    cluster.wait_for_status(lambda status: status["decided_below"] > held["triggered"] + 100)
+    stop_run(cluster)
+
+
+def test_hold_trigger_until_required_readout_returns(cluster):
+    cluster.up(SETTINGS)
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    held = wait_for_hold(cluster, 1)
+    assert held["incomplete"] > 0
+    assert "the trigger is held" in find_alarm(held, "readout_down")["message"]
+    wait_for_metric(cluster, 'talvik_failed_sources{response="hold"} 1')
+    cluster.signal_node(f"manager:{held['active_manager']}", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: status["epoch"] > held["epoch"])
+    assert wait_for_vetoes(cluster, held, 500)["triggered"] == held["triggered"]
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.wait_for_events()
+    status = stop_run(cluster)
+    assert status["incomplete"] == held["incomplete"]
+    assert status["unrecorded_by_cause"]["readout"] > 0
+    assert wait_for_steps(cluster, 2) == HOLD_STEPS
+
+
+@pytest.mark.parametrize("action", ["drop_fragments", "corrupt_fragments"])
+def test_fire_only_test_triggers_while_source_delivers_nothing_valid(cluster, action):
+    cluster.up({"manager.source_timeout": "3s", "trigger.rate": "200Hz"},
+               [create_fault(action, "readout:1", length="1h")])
+    cluster.control("start")
+    held = wait_for_hold(cluster, 1)
+    assert "no valid fragments" in held["diagnosis"]["message"]
+    later = cluster.wait_for_status(lambda status: status["triggered"] >= held["triggered"] + 2)
+    assert later["vetoed"] - held["vetoed"] > 4 * (later["triggered"] - held["triggered"])
+    assert stop_run(cluster)["trigger_held_for"] == []
+    assert wait_for_steps(cluster, 1) == HOLD_STEPS[:1]
+
+
+def test_mask_optional_source_up_to_the_limit_and_unmask_it(cluster):
+    cluster.up({**SETTINGS, **OPTIONAL_GROUP})
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.signal_node("readout:2", signal.SIGSTOP)
+    masked = cluster.wait_for_status(lambda status: status["readouts"][2]["masked_automatically"])
+    assert "unmasked automatically" in find_alarm(masked, "readout_masked")["advice"]
+    wait_for_metric(cluster, 'talvik_failed_sources{response="mask"} 1')
+    cluster.wait_for_status(lambda status: status["decided_below"] > masked["triggered"] + 100)
+    cluster.signal_node("readout:1", signal.SIGSTOP)
+    wait_for_hold(cluster, 1)
+    cluster.signal_node("readout:1", signal.SIGCONT)
+    cluster.signal_node("readout:2", signal.SIGCONT)
+    cluster.wait_for_status(lambda status: not status["readouts"][2]["masked"])
+    cluster.wait_for_events(600)
+    assert stop_run(cluster)["unrecorded_by_cause"]["masked"] > 0
+    assert wait_for_steps(cluster, 4) == [
+        ("source_masked", "readout:2"), *HOLD_STEPS, ("source_unmasked", "readout:2")]
+    blocks = get_resource(cluster, "/v1/runs/1/summary")["luminosity_blocks"]
+    cluster.down()
+    cluster.audit()
+    ranges = json.loads(cluster.call("good-blocks", cluster.data_directory, "--max-dead-time",
+                                     "100%").stdout)["1"]
+    good_blocks = {block for first, last in ranges for block in range(first, last + 1)}
+    first_events = [block["first_event"] for block in blocks]
+    masked_blocks = {bisect.bisect_right(first_events, int(row["event"])) - 1
+                     for row in cluster.read_outcomes() if row["missing_sources"]}
+    assert not good_blocks & masked_blocks and max(good_blocks) > max(masked_blocks)
+
+
+@pytest.mark.parametrize("settings, step", [({}, "trigger_held"),
+                                            (OPTIONAL_GROUP, "source_masked")])
+def test_fail_source_that_stays_desynchronized(cluster, detector, settings, step):
+    cluster.up({**detector.start("--miss-trigger", 1, 100, 50), **SETTINGS, **settings})
+    cluster.control("start")
+    status = cluster.wait_for_status(lambda status: status["readouts"][1]["desynchronized"])
+    alarm = find_alarm(status, "readout_masked" if settings else "readout_desynchronized")
+    assert alarm["node"] == "readout:1"
+    resync_steps = [("resync_requested", "readout:1"), ("counters_reset", None)]
+    assert wait_for_steps(cluster, 5)[:5] == [*resync_steps, (step, "readout:1"), *resync_steps]
+    stop_run(cluster)
+    cluster.down()
+    cluster.audit()
+
+
+def test_lose_no_trigger_of_synthetic_sources_to_crash_of_trigger(cluster, detector):
+    report = cluster.run(
+        {**detector.start(rate_hz=2000), "fragments.plugin": None, "fragments.parameters": None,
+         "trigger.duration": "2s"},
+        [create_fault("restart", "trigger", "500ms", "200ms", every="500ms")])
+    assert report["triggered"] == detector.count_rows("trigger")
+    assert report["incomplete"] == 0
+    assert not any("trigger_record_lost" in row["flags"] for row in cluster.read_outcomes())
