@@ -22,13 +22,17 @@ class SyntheticSource {
  public:
   explicit SyntheticSource(const talvik_source_context& context)
       : source_(context.source),
-        max_payload_size_(context.max_payload_size),
         set_checksum_(context.set_checksum),
         jet_probability_(get_jet_probability(context.source_count)),
         parameters_(nlohmann::json::parse(context.parameters).get<SourceParameters>()),
         source_seed_(combine_seeds(parameters_.seed, source_)),
-        source_factors_(parameters_.distribution, parameters_.sigma),
-        event_factors_(Distribution::kLognormal, parameters_.event_sigma) {}
+        event_factors_(Distribution::kLognormal, parameters_.event_sigma) {
+    for (SizeParameters sizes : parameters_.sizes) {
+      sizes.max_size = std::min(sizes.max_size, context.max_payload_size);
+      size_models_.push_back({sizes, {sizes.distribution, sizes.sigma}});
+    }
+    if (size_models_.empty()) throw std::invalid_argument("the parameter sizes must not be empty");
+  }
 
   // Sizes are drawn here because prefetch_later_header needs them in advance.
   void add_triggers(const talvik_trigger* triggers, size_t count) {
@@ -69,6 +73,10 @@ class SyntheticSource {
     return true;
   }
 
+  struct SizeModel : SizeParameters {
+    FactorDistribution factors;
+  };
+
   struct PendingFragment {
     talvik_trigger trigger;
     Random random;
@@ -90,10 +98,10 @@ class SyntheticSource {
   }
 
   uint32_t draw_size(const talvik_trigger& trigger, Random& random) const {
-    if (parameters_.empty_fraction > 0 && random.draw_uniform() < parameters_.empty_fraction) {
-      return 0;
-    }
-    double size = parameters_.mean_size * source_factors_.draw_factor(random);
+    const auto match = std::ranges::find(size_models_, trigger.type, &SizeModel::trigger_type);
+    const SizeModel& model = match != size_models_.end() ? *match : size_models_.front();
+    if (model.empty_fraction > 0 && random.draw_uniform() < model.empty_fraction) return 0;
+    double size = model.mean_size * model.factors.draw_factor(random);
     if (parameters_.event_sigma > 0 || !parameters_.class_multipliers.empty()) {
       Random shared_random = make_trigger_random(parameters_.seed, trigger.run, trigger.time_ns);
       size *= draw_mixture(shared_random, parameters_.class_multipliers, 1);
@@ -102,16 +110,15 @@ class SyntheticSource {
     for (const TimedValue& multiplier : parameters_.timed_multipliers) {
       if (multiplier.contains(trigger.time_ns)) size *= multiplier.value;
     }
-    return static_cast<uint32_t>(std::min<double>(size + 0.5, max_payload_size_));
+    return static_cast<uint32_t>(std::min<double>(size + 0.5, model.max_size));
   }
 
   uint16_t source_;
-  uint32_t max_payload_size_;
   ChecksumSetter set_checksum_;
   double jet_probability_;
   SourceParameters parameters_;
   uint64_t source_seed_;
-  FactorDistribution source_factors_;
+  std::vector<SizeModel> size_models_;
   FactorDistribution event_factors_;
   NoiseKernel kernel_ = list_noise_kernels().front();
   std::vector<PendingFragment> pending_;

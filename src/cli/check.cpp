@@ -20,7 +20,7 @@ struct CheckOptions {
 /// Loads each plug-in library, but creates no instance, so it touches no hardware.
 void check_named_files(const Config& config) {
   check_selection_library(config);
-  check_trigger_library(config.trigger.plugin);
+  check_trigger_library(config.trigger);
   for (SourceId source = 0; source < config.cluster.readouts; ++source)
     describe_source_plugin(config, source);
   find_tls_files(config, TlsIdentity::kClient);

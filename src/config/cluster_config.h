@@ -66,6 +66,12 @@ struct Endpoint {
   uint16_t port = 0;
 };
 
+/// The fragments of one source that only trigger types with `max_in_flight` can have.
+struct LargeFragments {
+  uint32_t threshold_size = 0;  ///< Their payloads exceed this, the maximum of the other types.
+  uint32_t max_count = 0;       ///< Of those that a readout holds at a time.
+};
+
 /// The resolved settings of one process.
 struct NodeConfig {
   Endpoint endpoint;       ///< The node protocol; the client port for etcd. Filters have port 0.
@@ -74,6 +80,7 @@ struct NodeConfig {
   uint16_t supervisor_port = 0;          ///< etcd.
   std::filesystem::path data_directory;  ///< Such as DIR/storage-1.
   uint32_t max_payload_size = 0;         ///< Readout.
+  LargeFragments large_fragments;        ///< Readout.
   uint64_t buffer_size = 0;              ///< Readout.
   /// Readout: the end of the buffer, which backs credit. Only oversize fragments allocate it.
   uint64_t reserve_size = 0;

@@ -59,8 +59,9 @@ uint16_t get_node_count(const ClusterConfig& cluster, Role role);
 std::vector<NodeId> select_nodes(const Config& config, const NodeSelector& selector);
 
 /// The mean over event classes and empty fragments, without timed overrides and the size cap.
+/// It is that of the largest trigger type without `max_in_flight`.
 double get_mean_payload_size(const Config& config, SourceId source);
-/// Returns `max_size` if set, or else a size far in the tail of the source's distribution.
+/// The largest payload of any trigger type that `source` answers.
 uint32_t get_max_payload_size(const Config& config, SourceId source);
 
 /// The bytes of the largest possible event, fragment headers included.

@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "config/sections.h"
+#include "config/trigger_types.h"
 
 namespace talvik {
 namespace {
@@ -61,6 +62,32 @@ void read_failure_policy(TableReader& table, FailurePolicy& policy) {
   table.read_integer("max_masked", policy.max_masked, 1, kMaxReadouts);
 }
 
+/// A key that `table` has replaces the inherited value in `types`.
+void read_source_types(TableReader& table, const TriggerConfig& trigger,
+                       const FragmentSizes& default_sizes, SourceTypes& types) {
+  const auto parse_type = [&](std::string_view text) { return parse_trigger_type(text, trigger); };
+  std::vector<TriggerType> answered;
+  table.read_list("trigger_types", answered, parse_type);
+  if (table.contains("trigger_types")) {
+    if (answered.empty()) table.fail("trigger_types", "expected at least one type");
+    std::ranges::sort(answered);
+    types.answered = {answered};
+  }
+  if (table.contains("type")) types.sizes.clear();
+  table.read_tables("type", [&](TableReader& entry) {
+    TypeSizes type{.sizes = default_sizes};
+    entry.require_keys({"id"});
+    entry.read_value("id", type.id, parse_type);
+    if (!types.answered.contains(type.id)) entry.fail("id", "trigger_types lacks this type");
+    if (std::ranges::count(types.sizes, type.id, &TypeSizes::id) > 0) {
+      entry.fail("id", "an earlier table has this id");
+    }
+    if (entry.contains("mean_size")) type.sizes.max_size.reset();
+    read_sizes(entry, type.sizes);
+    types.sizes.push_back(type);
+  });
+}
+
 void read_group(TableReader& table, Config& config) {
   FragmentGroup group{.sizes = config.fragments.sizes, .plugin = config.fragments.plugin};
   table.require_keys({"sources"});
@@ -73,6 +100,8 @@ void read_group(TableReader& table, Config& config) {
   read_sizes(table, group.sizes);
   group.failure_policy = config.fragments.failure_policy;
   read_failure_policy(table, group.failure_policy);
+  group.types = config.fragments.types;
+  read_source_types(table, config.trigger, group.sizes, group.types);
   config.fragments.groups.push_back(std::move(group));
 }
 
@@ -115,13 +144,24 @@ const FragmentSizes& get_source_sizes(const FragmentsConfig& fragments, SourceId
 }
 
 double get_mean_payload_size(const Config& config, SourceId source) {
-  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
-  return static_cast<double>(sizes.mean_size) * config.load.mean_size_factor *
-         (1 - sizes.empty_fraction);
+  double mean_size = 0;
+  for (const auto& [id, sizes] : list_type_sizes(config, source)) {
+    if (get_max_in_flight(config.trigger, id) > 0) continue;
+    mean_size = std::max(mean_size, static_cast<double>(sizes.mean_size) *
+                                        config.load.mean_size_factor * (1 - sizes.empty_fraction));
+  }
+  return mean_size;
 }
 
 uint32_t get_max_payload_size(const Config& config, SourceId source) {
-  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
+  uint32_t max_size = 0;
+  for (const TypeSizes& type : list_type_sizes(config, source)) {
+    max_size = std::max(max_size, get_max_payload_size(config, source, type.sizes));
+  }
+  return max_size;
+}
+
+uint32_t get_max_payload_size(const Config& config, SourceId source, const FragmentSizes& sizes) {
   if (sizes.max_size) return *sizes.max_size;
   const ExpectedLoad& load = config.load;
   const double size = static_cast<double>(sizes.mean_size) *
@@ -148,6 +188,7 @@ void read_fragments(TableReader& table, Config& config) {
   table.read_json("parameters", fragments.parameters);
   read_sizes(table, fragments.sizes);
   read_failure_policy(table, fragments.failure_policy);
+  read_source_types(table, config.trigger, fragments.sizes, fragments.types);
   table.read_tables("group", [&](TableReader& entry) { read_group(entry, config); });
 }
 

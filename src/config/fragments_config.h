@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "config/node_selector.h"
+#include "format/trigger_type.h"
 
 namespace talvik {
 
@@ -15,6 +16,17 @@ struct FragmentSizes {
   double sigma = 0.3;                                    ///< Of the logarithm of the size.
   double empty_fraction = 0;
   std::optional<uint64_t> max_size;  ///< The size cap. See NodeConfig::max_payload_size.
+};
+
+/// [[fragments.type]] or [[fragments.group.type]]: the sizes for one trigger type.
+struct TypeSizes {
+  TriggerType id = 0;
+  FragmentSizes sizes;
+};
+
+struct SourceTypes {
+  AnsweredTypes answered;  ///< The key is `trigger_types`.
+  std::vector<TypeSizes> sizes;
 };
 
 /// What happens when a source fails during a run.
@@ -33,6 +45,7 @@ struct FragmentGroup {
   std::filesystem::path plugin;   ///< Empty means the synthetic source.
   std::string parameters = "{}";  ///< A JSON object.
   FailurePolicy failure_policy;
+  SourceTypes types;
 };
 
 struct FragmentsConfig {
@@ -40,6 +53,7 @@ struct FragmentsConfig {
   std::string parameters = "{}";  ///< [fragments.parameters] as a JSON object.
   FragmentSizes sizes;            ///< Its keys are directly in [fragments].
   FailurePolicy failure_policy;   ///< Likewise. The sources outside all groups count as one group.
+  SourceTypes types;
   std::vector<FragmentGroup> groups;
 };
 

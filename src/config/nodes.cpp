@@ -6,6 +6,7 @@
 
 #include "config/ipv4.h"
 #include "config/sections.h"
+#include "config/trigger_types.h"
 
 namespace talvik {
 namespace {
@@ -21,6 +22,7 @@ void create_nodes(Config& config) {
       settings.rack = fills_racks ? index * rack_count / count : index % rack_count;
       if (role != Role::kReadout) continue;
       settings.max_payload_size = get_max_payload_size(config, index);
+      settings.large_fragments = find_large_fragments(config, index);
     }
   }
 }

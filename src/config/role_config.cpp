@@ -28,6 +28,19 @@ constexpr double kMaxSlotResidentSize = 32 << 20;
 constexpr uint64_t kMinFilterOverhead = 4 << 10;
 constexpr uint64_t kMinFilterOverheadPerSource = 256;
 
+/// Credit always leaves room for `max_count` further large fragments, beside those that are held.
+/// A chunk of the buffer needs room for one at its end, which takes up to a quarter of it.
+void add_room_for_large_fragments(NodeConfig& readout) {
+  constexpr uint64_t kMinChunkFragments = 4;
+  const uint64_t fragment_size = get_fragment_size(readout.max_payload_size);
+  const uint64_t usable_size =
+      readout.buffer_size + 2 * fragment_size * readout.large_fragments.max_count;
+  readout.buffer_size = round_up(usable_size * kMinChunkFragments / (kMinChunkFragments - 1) +
+                                     2 * kMinChunkFragments * fragment_size,
+                                 kPageSize);
+  readout.reserve_size += readout.buffer_size - usable_size;
+}
+
 /// Sets every buffer size that is still 0 from `buffer_time`, within `total_buffer_limit`.
 void derive_buffer_sizes(Config& config, uint64_t min_size) {
   const double event_count = to_seconds(config.readout.buffer_time) * config.load.rate;
@@ -45,11 +58,14 @@ void derive_buffer_sizes(Config& config, uint64_t min_size) {
   for (const auto& [settings, demand] : demands) {
     const auto size =
         static_cast<uint64_t>(std::min(kReserveFactor * demand * scale, kMaxDerivedBufferSize));
+    const LargeFragments large = settings->large_fragments;
     const uint64_t fragments_size =
-        kMinDerivedBufferFragments * get_fragment_size(settings->max_payload_size);
+        kMinDerivedBufferFragments *
+        get_fragment_size(large.max_count > 0 ? large.threshold_size : settings->max_payload_size);
     settings->buffer_size = round_up(std::max({size, min_size, fragments_size}), kPageSize);
+    if (large.max_count > 0) add_room_for_large_fragments(*settings);
     if (size < std::max(min_size, fragments_size) || static_cast<double>(size) <= demand) continue;
-    settings->reserve_size = size - static_cast<uint64_t>(demand);
+    settings->reserve_size += size - static_cast<uint64_t>(demand);
     settings->max_held_events = static_cast<uint64_t>(event_count);
   }
 }
@@ -64,10 +80,12 @@ void read_scheduling(TableReader& table, SchedulingConfig& scheduling) {
 }  // namespace
 
 void check_buffer_size(const TableReader& table, uint64_t size, const NodeConfig& readout) {
-  const uint64_t min_size = kMinBufferFragments * get_fragment_size(readout.max_payload_size);
+  const uint64_t fragment_count =
+      kMinBufferFragments + uint64_t{2} * readout.large_fragments.max_count;
+  const uint64_t min_size = fragment_count * get_fragment_size(readout.max_payload_size);
   if (size >= min_size) return;
   table.fail("buffer_size", fmt::format("must be at least {}B, for {} fragments of maximum size",
-                                        min_size, kMinBufferFragments));
+                                        min_size, fragment_count));
 }
 
 void read_readout(TableReader& table, Config& config) {

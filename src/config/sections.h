@@ -20,8 +20,9 @@ NodeTargets read_deployment(TableReader& root, Config& config);
 // The readers of the tables. Each may use what the earlier ones have stored in `config`.
 void read_cluster(TableReader& table, Config& config);
 void read_security(TableReader& table, Config& config);
-void read_fragments(TableReader& table, Config& config);
 void read_trigger(TableReader& table, Config& config);
+void read_trigger_type(TableReader& table, Config& config);
+void read_fragments(TableReader& table, Config& config);
 void read_selection(TableReader& table, Config& config);
 /// Creates Config::nodes from the [[node]] and [[host]] tables of `root`.
 NodeTargets read_nodes(TableReader& root, Config& config);
@@ -44,6 +45,8 @@ NodeSelector parse_cluster_selector(std::string_view text, const ClusterConfig& 
 NodeSelector parse_static_selector(std::string_view text, const ClusterConfig& cluster);
 /// Throws InputError unless `text` has 1 to 253 letters, digits, '.', '_' and '-'.
 std::string parse_name(std::string_view text);
+/// Throws InputError unless `text` is 0 or the id of a [[trigger.type]].
+TriggerType parse_trigger_type(std::string_view text, const TriggerConfig& trigger);
 /// Reads the key "sources".
 void read_sources(TableReader& table, const ClusterConfig& cluster, IndexList& sources);
 void read_distribution(TableReader& table, std::string_view key, Distribution& target);

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/checksum.h"
+#include "config/trigger_types.h"
 
 namespace talvik {
 namespace {
@@ -34,6 +35,7 @@ constexpr auto kRules = std::to_array<SharingRule>({
     {"trigger.duration", 0},
     {"trigger.runs", 0},
     {"trigger.tick", 0},
+    {"trigger.type", kDetector},
     {"trigger.", kManagers | get_role_bit(Role::kTrigger)},
     {"fragments.", kDetector},
     {"manager.source_timeout", kManagers | get_role_bit(Role::kReadout)},
@@ -68,13 +70,17 @@ std::vector<SharedSetting> list_shared_settings(const Config& config, Role first
           compute_crc32c(view_text(fmt::format("{}={}\n", key, entry.second)), checksums[name]);
     }
   }
-  // A filter sizes its memory for the largest event, but does not depend on the rest of
-  // [fragments].
+  // A filter sizes its memory for the largest event, and completes the events that a source does
+  // not answer. It does not depend on the rest of [fragments].
   if ((kDataPath & pair) == pair && (kDetector & pair) != pair) {
     uint32_t& checksum = checksums["fragments.max_size"];
     for (const auto& [node, settings] : config.nodes) {
-      if (node.role == Role::kReadout)
-        checksum = compute_crc32c(view_object(settings.max_payload_size), checksum);
+      if (node.role != Role::kReadout) continue;
+      checksum = compute_crc32c(view_object(settings.max_payload_size), checksum);
+      for (const TriggerType type : get_answered_types(config.fragments, node.index).types) {
+        uint32_t& types_checksum = checksums["fragments.trigger_types"];
+        types_checksum = compute_crc32c(view_object(std::array{node.index, type}), types_checksum);
+      }
     }
   }
   for (const auto& [key, checksum] : checksums) values[key] = format_checksum(checksum);

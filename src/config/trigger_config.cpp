@@ -13,6 +13,7 @@ void read_trigger(TableReader& table, Config& config) {
   table.read_duration("busy_delay", trigger.busy_delay);
   table.read_duration("silence_timeout", trigger.silence_timeout, 200ms);
   table.read_duration("lookahead", trigger.lookahead, 0s, 1s);
+  table.read_tables("type", bind_config(read_trigger_type, config));
   config.load.rate = trigger.rate;
 }
 

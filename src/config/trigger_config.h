@@ -4,8 +4,16 @@
 #include <filesystem>
 
 #include "base/types.h"
+#include "format/trigger_type.h"
 
 namespace talvik {
+
+/// [[trigger.type]]
+struct TriggerTypeConfig {
+  TriggerType id = 0;
+  /// The most events of this type that the readouts hold at a time. 0 means no limit.
+  uint32_t max_in_flight = 0;
+};
 
 struct TriggerConfig {
   std::filesystem::path plugin;   ///< Empty for the built-in generator.
@@ -21,6 +29,8 @@ struct TriggerConfig {
   /// (journal/failed-sources.md).
   Duration silence_timeout = 600ms;
   Duration busy_delay{};  ///< The propagation delay of credits.
+  /// If there are any, each type but these and 0 is an invalid reading.
+  std::vector<TriggerTypeConfig> types;
 };
 
 }  // namespace talvik

@@ -33,18 +33,25 @@ struct MixtureComponent {
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(MixtureComponent, fraction, value)
 
-struct SourceParameters {
-  uint64_t seed = 0;
+struct SizeParameters {
+  TriggerType trigger_type = 0;
   double mean_size = 0;
   Distribution distribution = Distribution::kFixed;
   double sigma = 0;
   double empty_fraction = 0;
+  uint32_t max_size = 0;
+};
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SizeParameters, trigger_type, mean_size, distribution, sigma,
+                                   empty_fraction, max_size)
+
+struct SourceParameters {
+  uint64_t seed = 0;
+  std::vector<SizeParameters> sizes;  ///< The first also applies to each type that none has.
   double event_sigma = 0;
   std::vector<MixtureComponent> class_multipliers;
   std::vector<TimedValue> timed_multipliers;
 };
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceParameters, seed, mean_size, distribution, sigma,
-                                   empty_fraction, event_sigma, class_multipliers,
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SourceParameters, seed, sizes, event_sigma, class_multipliers,
                                    timed_multipliers)
 
 struct ExtraTimeParameters {

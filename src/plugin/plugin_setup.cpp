@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "config/trigger_types.h"
 #include "plugin/builtin_parameters.h"
 #include "plugin/plugin_library.h"
 #include "plugin/synthetic_oracle.h"
@@ -26,13 +27,12 @@ std::string make_source_parameters(const Config& config, SourceId source) {
   const SyntheticFragmentsConfig& fragments = config.scenario.fragments;
   const SourcePluginConfig plugin = get_source_plugin(config.fragments, source);
   if (!plugin.library.empty()) return plugin.parameters;
-  const FragmentSizes& sizes = get_source_sizes(config.fragments, source);
-  SourceParameters parameters{.seed = config.scenario.seed,
-                              .mean_size = static_cast<double>(sizes.mean_size),
-                              .distribution = sizes.distribution,
-                              .sigma = sizes.sigma,
-                              .empty_fraction = sizes.empty_fraction,
-                              .event_sigma = fragments.event_sigma};
+  SourceParameters parameters{.seed = config.scenario.seed, .event_sigma = fragments.event_sigma};
+  for (const auto& [id, sizes] : list_type_sizes(config, source)) {
+    parameters.sizes.push_back({id, static_cast<double>(sizes.mean_size), sizes.distribution,
+                                sizes.sigma, sizes.empty_fraction,
+                                get_max_payload_size(config, source, sizes)});
+  }
   for (const EventClass& event_class : fragments.classes) {
     parameters.class_multipliers.push_back({event_class.fraction, event_class.size_multiplier});
   }

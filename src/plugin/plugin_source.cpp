@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "config/trigger_types.h"
 #include "plugin/plugin_setup.h"
 #include "plugin/plugin_table.h"
 
@@ -140,11 +141,17 @@ std::unique_ptr<FragmentSource> create_plugin_source(const Config& config, Sourc
                                        max_payload_size, set_fragment_checksum});
   }
   const std::string group_name = get_source_plugin(config.fragments, source).group_name;
+  std::vector<talvik_type_size> type_sizes;
+  if (!config.trigger.types.empty()) {
+    for (const auto& [id, sizes] : list_type_sizes(config, source)) {
+      type_sizes.push_back({id, get_max_payload_size(config, source, sizes)});
+    }
+  }
   return std::make_unique<Abi2Source>(
       std::get<talvik_source_plugin_v2>(table),
       talvik_source_context{sizeof(talvik_source_context), source, config.cluster.readouts,
                             max_payload_size, parameters.c_str(), group_name.c_str(),
-                            set_fragment_checksum});
+                            set_fragment_checksum, type_sizes.data(), type_sizes.size()});
 }
 
 std::string describe_source_plugin(const Config& config, SourceId source) {

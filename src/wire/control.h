@@ -93,7 +93,8 @@ struct MenuReport {
   std::string next_run_error;  ///< Why the farm cannot run that menu, if it cannot.
   bool is_next_run_prepared = true;
   bool ignores_cluster_file =
-      false;  ///< The manager's has a newer selection, but most filters' not.
+      false;                        ///< The manager's has a newer selection, but most filters' not.
+  std::string conditions_conflict;  ///< See ConditionsRecorder::get_conflict.
 };
 
 inline bool is_writable(const StorageReport& storage) {

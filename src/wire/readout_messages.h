@@ -24,6 +24,7 @@ constexpr Duration get_credit_heartbeat_interval(size_t source_count) {
 }
 
 /// Whether the latest sampled fragments of a masked source had the right stamps and checksums.
+/// A source that answers only some trigger types has a result also while it is not masked.
 enum class SampleResult : uint8_t { kUnknown, kValid, kInvalid };
 
 /// The state of a source, as its plug-in reports it, or the error of a failed run transition.
@@ -51,13 +52,14 @@ struct ReadoutStatus {
   /// The source has delivered nothing for `manager.source_timeout`, although triggers fired.
   bool is_source_silent = false;
   SampleResult sample_result = SampleResult::kUnknown;
+  uint32_t resync_count = 0;  ///< The samples follow this many resyncs.
   SourceHealth health;
   std::string plugin_name;
   std::string plugin_version;
   std::optional<Duration> run_time;  ///< For a manager that has no run clock.
   TALVIK_FIELDS(run, resolved_below, gap_end, mean_fragment_bytes, held_bytes, capacity_bytes,
-                counters, capacity_end, is_source_silent, sample_result, health, plugin_name,
-                plugin_version, run_time)
+                counters, capacity_end, is_source_silent, sample_result, resync_count, health,
+                plugin_name, plugin_version, run_time)
 };
 
 }  // namespace talvik

@@ -3,6 +3,7 @@
 
 #include "ledger/ledger_file.h"
 #include "wire/packed_times.h"
+#include "wire/packed_types.h"
 #include "wire/readout_messages.h"
 
 namespace talvik {
@@ -23,7 +24,8 @@ struct TriggerBatch {
   /// In a query: the resyncs of the run, and the event at which the front ends' counters restarted.
   uint32_t resync_count = 0;
   EventNumber counter_origin = 0;
-  TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin)
+  std::optional<PackedTypes> types;  ///< One for each of `times`. Unset if all are 0.
+  TALVIK_FIELDS(run, first_event, query, times, run_time, resync_count, counter_origin, types)
 };
 
 /// Readout to trigger: its source has started the run and completed `resync_count` resyncs, and
@@ -35,9 +37,14 @@ struct TriggerCredit {
   EventNumber limit = 0;
   /// The run clock, as relayed by a manager. A restarted trigger needs it if the manager has none.
   std::optional<Duration> run_time;
-  bool needs_triggers = true;  ///< Its source produces a fragment only for an announced trigger.
+  /// Its source produces a fragment only for an announced trigger, or answers only some types.
+  bool needs_triggers = true;
   uint32_t resync_count = 0;
-  TALVIK_FIELDS(run, next_event, limit, run_time, needs_triggers, resync_count)
+  std::optional<EventNumber> announcement_limit;  ///< It replaces `limit` for announcements.
+  /// Set if the readout has LargeFragments: it holds no fragment of a lower event.
+  std::optional<EventNumber> released_below;
+  TALVIK_FIELDS(run, next_event, limit, run_time, needs_triggers, resync_count, announcement_limit,
+                released_below)
 };
 
 /// Consecutive triggers of one luminosity block.

@@ -219,7 +219,7 @@ void add_files(const SimulatedRun& run, Corpus& corpus) {
     if (file.path.ends_with("/lineage")) corpus.emplace("lineage", file.contents);
     has_rare_records |=
         contains_records<TriggerReservation, TriggerRestart, TriggerProgress, DestinationRecord,
-                         DeletionReceipt, TransferProgress>(file.contents);
+                         DeletionReceipt, TransferProgress, ConditionsRecord>(file.contents);
   }
   check_coverage(has_rare_records, "ledger file with all records of the trigger and of a transfer");
 }
@@ -291,6 +291,8 @@ Corpus create_corpus() {
   add_checkpoints(run.checkpoint, corpus);
   add_texts(corpus);
   add_menus(corpus);
+  Encoder(corpus.emplace("wire", Bytes{4})->second)
+      .write(pack_types(std::array<TriggerType, 4>{0, 7, 2, 7}));
   return corpus;
 }
 

@@ -24,7 +24,7 @@ struct Step {
 inline simulation::ClusterSettings get_settings() {
   return {{"cluster.readouts=2", "cluster.managers=2", "trigger.rate=100Hz",
            "readout.buffer_size=4kB", "storage.timeout=200ms"},
-          {.max_payload_size = 16, .accept_fraction = 0.1}};
+          {.max_payload_size = 16, .accept_fraction = 0.1, .has_trigger_types = true}};
 }
 
 inline const Config& get_config() {

@@ -29,7 +29,10 @@ Corpus create_transfer_corpus() {
                       .fragments = {fragment.payload, {}},
                       .missing_sources = {1},
                       .path_indices = {0},
-                      .products = {{"mass", fragment.payload}}});
+                      .products = {{"mass", fragment.payload}},
+                      .trigger_type = 2,
+                      .luminosity_block = 0,
+                      .conditions_version = "v1"});
   }
   const std::string manifest = format_block_manifest({.run = 1, .files = {writer.finish_file({})}});
   Corpus corpus = {{"transferred_files", read_local_file(path).value()},

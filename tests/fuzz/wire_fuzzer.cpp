@@ -9,6 +9,7 @@
 #include "transport/handshake.h"
 #include "wire/datagram_header.h"
 #include "wire/packed_times.h"
+#include "wire/packed_types.h"
 
 namespace talvik::fuzz {
 namespace {
@@ -83,6 +84,14 @@ void unpack_trigger_times(ByteView input) {
   check_invariant(times->size() == packed->count && unpack_times(pack_times(*times)) == times);
 }
 
+void unpack_trigger_types(ByteView input) {
+  if (input.empty()) return;
+  const std::optional<PackedTypes> packed = decode<PackedTypes>(input.subspan(1));
+  const auto types = packed ? unpack_types(*packed, input[0]) : std::nullopt;
+  if (!types || types->empty()) return;
+  check_invariant(types->size() == input[0] && unpack_types(pack_types(*types), input[0]) == types);
+}
+
 }  // namespace
 }  // namespace talvik::fuzz
 
@@ -91,5 +100,6 @@ int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   talvik::fuzz::receive_stream({data, size});
   talvik::fuzz::receive_datagram({data, size});
   talvik::fuzz::unpack_trigger_times({data, size});
+  talvik::fuzz::unpack_trigger_types({data, size});
   return 0;
 }

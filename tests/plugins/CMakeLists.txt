@@ -11,6 +11,8 @@ endfunction()
 
 talvik_add_test_plugin(scripted_selection scripted_selection.cpp)
 target_link_libraries(scripted_selection PRIVATE nlohmann_json::nlohmann_json)
+talvik_add_test_plugin(conditions_selection conditions_selection.cpp)
+target_link_libraries(conditions_selection PRIVATE nlohmann_json::nlohmann_json)
 talvik_add_test_plugin(wide_selection wide_selection.cpp)
 target_link_libraries(wide_selection PRIVATE nlohmann_json::nlohmann_json)
 foreach(prefix "" abi1_ abi2_)

@@ -1,6 +1,9 @@
 #include "simulation/cluster.h"
 
+#include <fmt/format.h>
+
 #include "config/load.h"
+#include "config/trigger_types.h"
 #include "simulation/trace.h"
 #include "wire/pull_messages.h"
 
@@ -32,6 +35,24 @@ reserved_space = "64kB"
 segment_size = "128kB"
 )";
 
+void add_trigger_types(const Workload& workload, std::vector<std::string>& overrides) {
+  const uint16_t source_count = parse_config(kBaseConfig, "simulation", overrides).cluster.readouts;
+  overrides.push_back(fmt::format(
+      "trigger.type=[{{id = {}, fraction = 0.3}}, {{id = {}, fraction = 0.1, max_in_flight = {}}}]",
+      kForwardType, kCalibrationType, kMaxCalibrationsInFlight));
+  overrides.push_back(fmt::format("fragments.type=[{{id = {}, max_size = {}}}]", kCalibrationType,
+                                  workload.get_largest_payload_size()));
+  std::string groups;
+  for (SourceId source = 0; source < source_count; ++source) {
+    if (workload.answers_type(source, 0)) continue;
+    std::vector types{kCalibrationType};
+    if (workload.answers_type(source, kForwardType)) types.push_back(kForwardType);
+    groups +=
+        fmt::format("{{sources = {}, trigger_types = [{}]}},", source, fmt::join(types, ", "));
+  }
+  overrides.push_back("fragments.group=[" + groups + "]");
+}
+
 }  // namespace
 
 Config create_config(const ClusterSettings& settings) {
@@ -40,6 +61,7 @@ Config create_config(const ClusterSettings& settings) {
   overrides.push_back(fmt::format("fragments.mean_size={}B", max_size / 4));
   overrides.push_back(fmt::format("fragments.max_size={}B", max_size));
   overrides.emplace_back(kSeparateAddresses);
+  if (settings.workload.has_trigger_types) add_trigger_types(settings.workload, overrides);
   return parse_config(kBaseConfig, "simulation", overrides);
 }
 
@@ -79,6 +101,8 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   if (settings.hardware) {
     hardware_ =
         std::make_unique<TriggerHardware>(simulator, *settings.hardware, config_.trigger.rate);
+    hardware_->types = {config_.scenario.generator.type_fractions, workload_.seed};
+    hardware_->answered_types = list_answered_types(config_);
     checker_.get_events().attach_hardware(*hardware_);
   }
 
@@ -188,7 +212,9 @@ void Cluster::sample_outages() {
     checker_.get_recovery().observe_source(
         source, {.duration = kSampleInterval,
                  .is_unreachable = network_.is_impaired(readout, kTriggerId) ||
-                                   network_.is_impaired(readout, get_leader()),
+                                   network_.is_impaired(readout, get_leader()) ||
+                                   (hardware_ && hardware_->is_front_end_stalled &&
+                                    hardware_->is_front_end_stalled(source)),
                  .is_dead = !get_process(readout).is_responsive(),
                  .is_trigger_impaired = is_trigger_impaired});
   }

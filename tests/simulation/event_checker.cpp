@@ -24,6 +24,7 @@ const FragmentHeader& get_header(ByteView bytes) {
 
 // A later part of a response may begin within a fragment. Returns `part` from its first header on.
 ByteView skip_partial_fragment(SourceId source, const FragmentResponse& response, ByteView part) {
+  if (response.events.count == 1) return {};  // A range of any size may split a single fragment.
   TALVIK_ASSERT(response.offset % alignof(FragmentHeader) == 0, "offset={}", response.offset);
   for (; part.size() >= sizeof(FragmentHeader); part = part.subspan(alignof(FragmentHeader))) {
     const FragmentHeader& header = get_header(part);
@@ -101,6 +102,10 @@ bool EventChecker::may_lose_hardware_records(RunNumber run) const {
           hardware_->has_corrupted_records());
 }
 
+bool EventChecker::may_lack_type(RunNumber run) const {
+  return runs_.at(run).has_lost_record || may_lose_hardware_records(run);
+}
+
 bool EventChecker::follows_misnumbered_fragment(SourceId source, RunNumber run,
                                                 EventNumber event) const {
   return workload_.get_fault(source, run, event - 1) == FragmentFault::kMisnumber ||
@@ -144,6 +149,9 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
       to_seconds(Duration(trigger.time_ns)), to_seconds(elapsed_time));
   if (!event.trigger_time_ns && trigger.run == get_run()) on_trigger(trigger);
   event.trigger_time_ns = trigger.time_ns;
+  simulator_.require(event.trigger_type.value_or(trigger.type) == trigger.type,
+                     "wrong type: run={} event={} has two types", trigger.run, trigger.event);
+  event.trigger_type = trigger.type;
 }
 
 void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
@@ -170,12 +178,28 @@ void EventChecker::check_event(RunNumber run, EventNumber event,
     const FragmentHeader* fragment = fragments[source];
     if (fragment == nullptr) continue;
     if (!time_ns) time_ns = fragment->trigger_time_ns;
-    simulator_.require(fragment->run == run && fragment->event == event &&
-                           fragment->source == source && fragment->trigger_time_ns == time_ns &&
-                           (may_be_misnumbered || workload_.is_authentic(*fragment)),
-                       "mixed fragments: run={} event={} has a wrong fragment for source={}", run,
-                       event, source);
+    const bool is_answered =
+        workload_.answers_type(source, get_event(run, event).trigger_type.value_or(0));
+    simulator_.require(
+        fragment->run == run && fragment->event == event && fragment->source == source &&
+            fragment->trigger_time_ns == time_ns &&
+            (may_be_misnumbered ||
+             (is_answered ? workload_.is_authentic(*fragment) : fragment->payload_size == 0)),
+        "mixed fragments: run={} event={} has a wrong fragment for source={}", run, event, source);
   }
+}
+
+void EventChecker::check_context(RunNumber run, EventNumber event, uint16_t filter,
+                                 const EventContext& context) {
+  EventHistory& history = get_event(run, event);
+  simulator_.require(
+      context.trigger_type == kUnknownTriggerType
+          ? may_lack_type(run)
+          : history.trigger_type.value_or(context.trigger_type) == context.trigger_type ||
+                (hardware_ != nullptr && hardware_->has_corrupted_records()),
+      "wrong type: the selection got type={} for run={} event={}", context.trigger_type, run,
+      event);
+  if (!history.is_decided) history.selections.emplace_back(filter, context);
 }
 
 void EventChecker::observe_readout_stop(SourceId source) {
@@ -260,6 +284,10 @@ void EventChecker::check_record(const LedgerRecord& record) {
                           runs_.back().resync_count += resync.counter_origin ? 1 : 0;
                         },
                         [this](const TriggerRestart& restart) { check_restart(restart); },
+                        [this](const ConditionsRecord& conditions) {
+                          runs_.back().conditions.emplace(conditions.luminosity_block,
+                                                          conditions.version);
+                        },
                         [](const auto& /*other*/) {}},
              record);
 }
@@ -327,6 +355,9 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
 
   const Verdict verdict =
       missing_sources != 0 ? Verdict{} : workload_.get_verdict(outcome.run, event, outcome.filter);
+  std::erase_if(get_event(outcome.run, event).selections, [&](const auto& selection) {
+    return missing_sources != 0 || selection.first != outcome.filter;
+  });
   const bool is_incomplete = (missing_sources | masked_sources) != 0;
   const PathList paths = menus_.add_outcome(event, verdict.fired_paths);
   const bool is_kept = missing_sources != 0 || !paths.empty() || verdict.error;
@@ -348,6 +379,10 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
       reason != MissingReason::kDown) {
     return true;
   }
+  const std::optional<TriggerType> type = get_event(get_run(), event).trigger_type;
+  if ((type || may_lack_type(get_run())) && !workload_.answers_type(source, type.value_or(0)) &&
+      reason != MissingReason::kMasked)
+    return may_lack_type(get_run());
   switch (reason) {
     case MissingReason::kMasked:
       return is_masked(source, event);
@@ -459,11 +494,28 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
       config_.scenario.generator.arrivals == Arrivals::kPeriodic) {
     check_offered_count(interval);
   }
+  for (EventNumber event = interval.first_event;
+       event < std::min(interval.end_event, run.decided_below); ++event) {
+    check_selected_block(event, interval.luminosity_block);
+  }
   run.luminosity = interval;
   run.vetoed_count += interval.vetoed_count;
   run.inactive_time += interval.paused_time;
   for (const DeadTime& dead_time : interval.dead_times) run.inactive_time += dead_time.duration;
   ++run.luminosity_block_count;
+}
+
+void EventChecker::check_selected_block(EventNumber event, uint32_t luminosity_block) {
+  const auto& selections = get_event(get_run(), event).selections;
+  const auto is_recorded = [&](const auto& selection) {
+    const auto& [block, type, version] = selection.second;
+    return block == luminosity_block &&
+           (version.empty() || runs_.back().conditions.contains({block, version}));
+  };
+  simulator_.require(
+      selections.empty() || std::ranges::any_of(selections, is_recorded),
+      "wrong conditions: event={} of block={} was selected with others than the ledger has", event,
+      luminosity_block);
 }
 
 // Each scheduled trigger outside a pause is issued or vetoed, also while the trigger is down.

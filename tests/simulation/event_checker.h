@@ -23,8 +23,11 @@ inline constexpr Duration kInitialUnixTime = 500'000h;
 using SourceSet = uint32_t;
 
 struct EventHistory {
-  std::optional<int64_t> trigger_time_ns;  ///< Set once a readout has received the trigger.
+  std::optional<int64_t> trigger_time_ns;   ///< Set once a readout has received the trigger.
+  std::optional<TriggerType> trigger_type;  ///< Likewise.
   bool is_decided = false;
+  /// The filter and context of each selection. After the outcome, only those of its filter.
+  std::vector<std::pair<uint16_t, EventContext>> selections;
   SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
   SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
   /// The hardware fired it beyond their credit, and they have been down or masked in the run.
@@ -55,6 +58,7 @@ struct RunHistory {
   EventNumber reserved_end = 0;
   uint64_t trigger_incarnation = 0;
   std::vector<TriggerRestart> trigger_restarts;
+  std::set<std::pair<uint32_t, std::string>> conditions;  ///< The recorded blocks and versions.
 
   /// The run clock read 0 no earlier than this simulated time.
   Duration get_earliest_origin() const { return has_lost_start_time ? command_time : start_time; }
@@ -85,6 +89,8 @@ class EventChecker final : public WorkloadObserver {
   void observe_fragment(SourceId source, const talvik_trigger& trigger) override;
   void check_event(RunNumber run, EventNumber event,
                    std::span<const FragmentHeader* const> fragments) override;
+  void check_context(RunNumber run, EventNumber event, uint16_t filter,
+                     const EventContext& context) override;
   void observe_credit(SourceId source, const TriggerCredit& credit) { credits_[source] = credit; }
   void observe_readout_stop(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
@@ -113,6 +119,7 @@ class EventChecker final : public WorkloadObserver {
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_triggers(const RunHistory& run, SourceId source) const;
   bool may_lose_hardware_records(RunNumber run) const;
+  bool may_lack_type(RunNumber run) const;
   bool follows_misnumbered_fragment(SourceId source, RunNumber run, EventNumber event) const;
   void check_trigger(const talvik_trigger& trigger);
   void check_chunk_times(const TriggerChunk& chunk);
@@ -125,6 +132,7 @@ class EventChecker final : public WorkloadObserver {
   void change_state(const RunStateChange& change);
   void check_progress(const TriggerProgress& progress);
   void check_luminosity_block(const LuminosityBlock& block);
+  void check_selected_block(EventNumber event, uint32_t luminosity_block);
   void check_offered_count(const TriggerInterval& interval);
   void check_hardware_counters();
   void change_source(const SourceChange& change);

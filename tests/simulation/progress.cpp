@@ -82,7 +82,8 @@ bool are_buffers_empty(const ClusterStatus& status) {
 size_t get_max_credit(Cluster& cluster, SourceId source) {
   const NodeConfig& readout = cluster.get_config().nodes.at({Role::kReadout, source});
   const TriggerHardware* hardware = cluster.get_hardware();
-  return std::min(readout.buffer_size / get_fragment_size(readout.max_payload_size),
+  return std::min(readout.buffer_size / get_fragment_size(readout.max_payload_size) -
+                      size_t{3} * readout.large_fragments.max_count,
                   hardware != nullptr ? hardware->get_settings().max_unread_fragments : UINT64_MAX);
 }
 

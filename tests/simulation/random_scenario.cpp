@@ -49,6 +49,11 @@ ClusterSettings draw_settings(Simulator& simulator) {
   };
   const size_t source_count = simulator.draw_choice({1, 2, 2, 3, 4});
   const size_t fragment_size = get_fragment_size(settings.workload.max_payload_size);
+  settings.workload.has_trigger_types = settings.workload.seed % 3 == 0;
+  simulator.trace("setting: has_trigger_types={}", settings.workload.has_trigger_types);
+  const size_t largest_size = get_fragment_size(settings.workload.get_largest_payload_size());
+  const size_t calibration_size =
+      settings.workload.has_trigger_types ? (4 + 2 * kMaxCalibrationsInFlight) * largest_size : 0;
   const auto draw_size = [&](size_t unit, std::initializer_list<size_t> counts, size_t base = 0) {
     return fmt::format("{}B", base + unit * simulator.draw_choice(counts));
   };
@@ -62,7 +67,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("trigger.luminosity_block", {"50ms", "400ms", "10s"});
   draw_value("trigger.tick", {"10ms", "20ms", "25ms"});
   draw_value("trigger.busy_delay", {"0ms", "0ms", "30ms"});
-  set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}));
+  set_value("readout.buffer_size", draw_size(fragment_size, {4, 24, 200}, calibration_size));
   draw_value("manager.source_timeout", {"1s", "1s", "5s"});
   if (simulator.draw_chance(0.2)) draw_value("manager.auto_mask_after", {"0ms", "200ms"});
   draw_value("fragments.required", {"true", "false"});
@@ -75,7 +80,7 @@ ClusterSettings draw_settings(Simulator& simulator) {
   draw_value("manager.hedge_timeout", {"30ms", "90ms"});
   draw_value("manager.block_events", {"0", "0", "3", "40"});
   set_value("filter.memory",
-            draw_size(source_count * fragment_size, {2, 8, 100}, 4096 + 256 * source_count));
+            draw_size(source_count * largest_size, {2, 8, 100}, 4096 + 256 * source_count));
   draw_value("manager.flush_timeout", {"0ms", "20ms"});
   draw_value("pull.max_datagram_response", {"0B", "500B", "32kB", "32kB"});
   draw_value("selection.slots", {"1", "1", "2", "5", "16"});

@@ -34,6 +34,11 @@ class TriggerHardware::Device final : public TriggerDevice {
     send_write(now);
   }
 
+  void set_type_credit(uint16_t type, EventNumber first_event, uint32_t count,
+                       Time /*now*/) override {
+    write_.type_credits[type] = {first_event, count};
+  }
+
   int read_counters(talvik_trigger_counters& counters, Time /*now*/) override {
     if (result_ == TALVIK_NO_RUN) return TALVIK_NO_RUN;
     if (!counters_) return TALVIK_PENDING;
@@ -186,6 +191,8 @@ class TriggerHardware::FrontEnd final : public FragmentSource {
       hardware_.runs_[run_].missed_triggers.emplace(process_.get_id().index, trigger.event);
       return;
     }
+    const std::vector<AnsweredTypes>& answered = hardware_.answered_types;
+    if (!answered.empty() && !answered.at(process_.get_id().index).contains(trigger.type)) return;
     ++unread_count_;
     source_->add_triggers({&trigger, 1}, process_.get_local_time());
   }
@@ -256,6 +263,8 @@ std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& 
   }
   if (run_ == 0 || write.run_id != run_id_) return Reply{write.number, TALVIK_NO_RUN};
   credit_limit_ = write.credit_limit;
+  for (const auto& [type, credit] : write.type_credits)
+    types.set_credit(type, credit.first, credit.second);
   while (!records_.empty() && records_.front().event < write.acknowledged_end) records_.pop_front();
   const HardwareRun& run = runs_[run_];
   return Reply{
@@ -280,6 +289,7 @@ int TriggerHardware::apply_transition(const talvik_trigger_transition& transitio
                        transition.run, run_);
     run_ = transition.run;
     run_id_ = transition.run_id;
+    types.start_run(run_, initial_counters.next_event);
     runs_[run_] = {.first_event = initial_counters.next_event,
                    .vetoed_count = initial_counters.vetoed_count,
                    .dead_time_ns = initial_counters.dead_time_ns};
@@ -314,11 +324,12 @@ void TriggerHardware::offer_trigger() {
     ++run.vetoed_count;
     return;
   }
-  const talvik_trigger trigger{run.get_next_event(), time_ns_, run_};
+  const talvik_trigger trigger{run.get_next_event(), time_ns_, run_,
+                               types.draw_type(run.get_next_event())};
   simulator_.trace("hardware: fire event={}", trigger.event);
   run.trigger_times_ns.push_back(time_ns_);
   if (records_.size() < settings_.record_capacity) {
-    records_.push_back({trigger.event, time_ns_});
+    records_.push_back({trigger.event, time_ns_, trigger.type});
   } else {
     ++run.overflow_count;
   }

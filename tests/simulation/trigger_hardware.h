@@ -6,6 +6,7 @@
 
 #include "plugin/interface/fragment_source.h"
 #include "plugin/interface/trigger_device.h"
+#include "plugin/trigger/type_schedule.h"
 #include "simulation/process.h"
 
 namespace talvik::simulation {
@@ -49,6 +50,8 @@ class TriggerHardware {
   /// Offers Poisson triggers at `rate` Hz.
   TriggerHardware(Simulator& simulator, const HardwareSettings& settings, double rate);
 
+  TypeSchedule types{{}, 0};
+  std::vector<AnsweredTypes> answered_types;  ///< See list_answered_types.
   /// Called for each trigger that fires, before the front ends get it.
   std::function<void(const talvik_trigger&)> on_fire;
   /// Of each message between the trigger node and the hardware.
@@ -108,6 +111,7 @@ class TriggerHardware {
     EventNumber acknowledged_end = 0;  // The process has the lower records.
     std::optional<talvik_trigger_transition> transition;
     talvik_trigger_counters initial_counters{};
+    std::map<TriggerType, std::pair<EventNumber, uint32_t>> type_credits;
   };
   struct Reply {
     uint64_t write_number = 0;

@@ -4,6 +4,7 @@
 #include <map>
 #include <utility>
 
+#include "base/assert.h"
 #include "simulation/selection_model.h"
 
 namespace talvik::simulation {
@@ -30,6 +31,8 @@ class Source final : public FragmentSource {
 
   void add_triggers(std::span<const talvik_trigger> triggers, Time now) override {
     for (const talvik_trigger& trigger : triggers) {
+      TALVIK_ASSERT(workload_.answers_type(source_, trigger.type), "source={} got type={}", source_,
+                    trigger.type);
       observer_.observe_trigger(source_, trigger);
       const FragmentFault fault = workload_.get_fault(source_, trigger.run, trigger.event);
       if (fault == FragmentFault::kDrop) continue;
@@ -45,7 +48,8 @@ class Source final : public FragmentSource {
     if (workload_.are_sources_stalled) return false;
     if (pending_.empty() || pending_.begin()->first > now) return false;
     const auto [trigger, fault] = pending_.extract(pending_.begin()).mapped();
-    std::memset(fragment + 1, 0xee, workload_.max_payload_size);  // A plug-in may use all of it.
+    // A plug-in may use all of it.
+    std::memset(fragment + 1, 0xee, workload_.get_largest_payload_size());
     workload_.write_fragment(source_, trigger, fragment);
     if (fault == FragmentFault::kCorrupt) {
       ++(fragment->payload_size > 0 ? *reinterpret_cast<uint32_t*>(fragment + 1)
@@ -163,7 +167,16 @@ class Selection final : public SelectionModel {
                               : reinterpret_cast<const FragmentHeader*>(&memory_.at(offset * 8));
     }
     observer_.check_event(job.run, job.first_event + index, fragments);
-    return workload_.get_verdict(job.run, job.first_event + index, process_.get_id().index);
+    const uint16_t filter = process_.get_id().index;
+    Verdict verdict = workload_.get_verdict(job.run, job.first_event + index, filter);
+    if (workload_.has_trigger_types) {
+      verdict.conditions_version =
+          fmt::format("{}.{}", job.luminosity_block, workload_.has_filter_verdicts ? filter : 0);
+    }
+    observer_.check_context(job.run, job.first_event + index, filter,
+                            {job.luminosity_block, get_trigger_type(job.trigger_types, index),
+                             verdict.conditions_version});
+    return verdict;
   }
 
   const Workload& workload_;
@@ -178,6 +191,11 @@ class Selection final : public SelectionModel {
 };
 
 }  // namespace
+
+bool Workload::answers_type(SourceId source, TriggerType type) const {
+  if (!has_trigger_types || type > kForwardType) return true;
+  return source == 1 ? type == kForwardType : source != 2;
+}
 
 FragmentFault Workload::get_fault(SourceId source, RunNumber run, EventNumber event) const {
   if (source != 0 || fault_fraction == 0 || run > last_faulty_run) return FragmentFault::kNone;
@@ -210,6 +228,8 @@ void Workload::write_fragment(SourceId source, const talvik_trigger& trigger,
       create_random(*this, kSizeStream, trigger.run, trigger.event).draw_uniform() < large_fraction;
   *output = {};
   output->payload_size = is_large ? max_payload_size : random.draw_below(max_payload_size / 4);
+  if (has_trigger_types && trigger.type == kCalibrationType)
+    output->payload_size = get_largest_payload_size() - output->payload_size;
   output->event = trigger.event;
   output->trigger_time_ns = trigger.time_ns;
   output->run = trigger.run;
@@ -220,8 +240,10 @@ void Workload::write_fragment(SourceId source, const talvik_trigger& trigger,
 }
 
 bool Workload::is_authentic(const FragmentHeader& fragment) const {
-  std::vector<FragmentHeader> expected(2 + max_payload_size / sizeof fragment);
-  write_fragment(fragment.source, {fragment.event, fragment.trigger_time_ns, fragment.run},
+  std::vector<FragmentHeader> expected(2 + get_largest_payload_size() / sizeof fragment);
+  write_fragment(fragment.source,
+                 {fragment.event, fragment.trigger_time_ns, fragment.run,
+                  fragment.payload_size > max_payload_size ? kCalibrationType : TriggerType{0}},
                  expected.data());
   return fragment.payload_size == expected[0].payload_size &&
          std::memcmp(&fragment, expected.data(), sizeof fragment + fragment.payload_size) == 0;

@@ -18,6 +18,12 @@ enum class FragmentFault : uint8_t {
   kMisnumber,  ///< Stamped with the next event number, with a valid checksum.
 };
 
+/// With Workload::has_trigger_types, source 1 answers only these types, and source 2 the second.
+inline constexpr TriggerType kForwardType = 1;
+inline constexpr TriggerType kCalibrationType = 2;
+inline constexpr uint32_t kCalibrationSizeFactor = 8;
+inline constexpr uint32_t kMaxCalibrationsInFlight = 2;
+
 struct Workload {
   uint64_t seed = 0;
   uint32_t max_payload_size = 64;
@@ -34,7 +40,13 @@ struct Workload {
   std::function<bool(uint16_t filter, EventNumber event)> should_hold;
   bool has_flow_control = false;  ///< Of the sources that take their triggers from the readout.
   bool are_sources_stalled = false;
+  bool has_trigger_types = false;  ///< The selection then reports conditions too.
 
+  bool answers_type(SourceId source, TriggerType type) const;
+  /// Of any trigger type.
+  uint32_t get_largest_payload_size() const {
+    return max_payload_size * (has_trigger_types ? kCalibrationSizeFactor : 1);
+  }
   FragmentFault get_fault(SourceId source, RunNumber run, EventNumber event) const;
   Verdict get_verdict(RunNumber run, EventNumber event, uint16_t filter) const;
   bool is_long(RunNumber run, EventNumber event) const;
@@ -51,6 +63,9 @@ class WorkloadObserver {
   virtual void observe_trigger(SourceId source, const talvik_trigger& trigger) = 0;
   /// The readout has taken the intact fragment of `trigger`.
   virtual void observe_fragment(SourceId source, const talvik_trigger& trigger) = 0;
+  /// The selection on `filter` has got `context`.
+  virtual void check_context(RunNumber run, EventNumber event, uint16_t filter,
+                             const EventContext& context) = 0;
   /// `fragments` are the input of a selection, by source; null for an absent one.
   virtual void check_event(RunNumber run, EventNumber event,
                            std::span<const FragmentHeader* const> fragments) = 0;

@@ -13,6 +13,7 @@ inline constexpr auto kScenarioKeys = std::to_array<std::string_view>(
      // The generator.
      "trigger.duration", "trigger.runs", "trigger.arrivals", "trigger.max_count",
      "trigger.modulation_depth", "trigger.modulation_period", "trigger.step", "trigger.burst",
+     "trigger.type.fraction",
      // The synthetic source.
      "fragments.event_sigma", "fragments.class", "fragments.override",
      // The built-in selection.

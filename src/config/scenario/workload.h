@@ -23,6 +23,12 @@ struct TriggerBurst {
   double rate = 0;
 };
 
+/// This `fraction` of the triggers has the type `id`, as far as its `max_in_flight` allows.
+struct TypeFraction {
+  TriggerType id = 0;
+  double fraction = 0;
+};
+
 struct GeneratorConfig {
   double rate = 0;  ///< Hz, until the first step.
   Arrivals arrivals = Arrivals::kPoisson;
@@ -30,8 +36,9 @@ struct GeneratorConfig {
   /// Multiplies the rate by 1 + modulation_depth * sin(2 pi time / modulation_period).
   double modulation_depth = 0;
   Duration modulation_period = 1s;
-  std::vector<RateStep> steps;       ///< [[trigger.step]], in ascending order of time.
-  std::vector<TriggerBurst> bursts;  ///< [[trigger.burst]]
+  std::vector<RateStep> steps;               ///< [[trigger.step]], in ascending order of time.
+  std::vector<TriggerBurst> bursts;          ///< [[trigger.burst]]
+  std::vector<TypeFraction> type_fractions;  ///< The other triggers have type 0.
 };
 
 /// The rate in Hz that sizes buffers: the highest of `rate` and the steps, plus the time average

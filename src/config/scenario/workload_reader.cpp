@@ -41,6 +41,12 @@ void read_generator(TableReader& table, Config& config) {
   table.read_tables("step", [&](TableReader& step) { read_step(step, trigger); });
   table.read_tables("burst",
                     [&](TableReader& burst) { read_burst(burst, trigger.bursts.emplace_back()); });
+  table.inspect_tables("type", [&](TableReader& type) {
+    std::vector<TypeFraction>& fractions = trigger.type_fractions;
+    fractions.push_back({config.trigger.types.at(fractions.size()).id});
+    type.read_fraction("fraction", fractions.back().fraction);
+    check_fraction_sum(type, fractions);
+  });
 }
 
 void read_class(TableReader& table, std::vector<EventClass>& classes) {

@@ -77,8 +77,9 @@ void OutcomeAudit::add_block(const DecidedBlock& block, std::span<const TriggerT
     if (kept != nullptr || rejections_until_sample_-- > 0) return;
     rejections_until_sample_ = sample_stride_ - 1;
     if (times[index].accuracy != TriggerTime::kExact) return;
-    rejections_.push_back({{outcome.first_event + index, times[index].time.count(), outcome.run},
-                           list_sources(block.get_missing_ranges(index))});
+    rejections_.push_back(
+        {{outcome.first_event + index, times[index].time.count(), outcome.run, times[index].type},
+         list_sources(block.get_missing_ranges(index))});
   });
   if (rejections_.size() >= kMaxBufferedRejections) check_rejections();
 }

@@ -13,8 +13,10 @@
 namespace talvik {
 namespace {
 
-talvik_trigger get_trigger(const FragmentHeader& fragment) {
-  return {fragment.event, fragment.trigger_time_ns, fragment.run};
+talvik_trigger get_trigger(const StoredEventView& event) {
+  const FragmentHeader& fragment = *event.fragments.front();
+  return {fragment.event, fragment.trigger_time_ns, fragment.run,
+          event.trailer.context ? event.trailer.context->trigger_type : TriggerType{0}};
 }
 
 /// Presents the sources without a fragment as masked.
@@ -71,7 +73,7 @@ RecomputationScope find_recomputation_scope(const Config& config, const RunIndex
 }
 
 Recomputer::Recomputer(const Config& config, const RecomputationScope& scope)
-    : source_count_(config.cluster.readouts) {
+    : source_count_(config.cluster.readouts), has_trigger_types_(!config.trigger.types.empty()) {
   if (scope.source) oracle_.emplace(config);
   if (!scope.selection) return;
   SelectionContext context{scope.selection_parameters, source_count_};
@@ -80,10 +82,12 @@ Recomputer::Recomputer(const Config& config, const RecomputationScope& scope)
 }
 
 const FragmentHeader* Recomputer::find_wrong_fragment(const StoredEventView& event) {
-  if (!oracle_) return nullptr;
+  if (!oracle_ || event.fragments.empty()) return nullptr;
+  const talvik_trigger trigger = get_trigger(event);
+  // The sources may have known the type before its record was lost.
+  if (has_trigger_types_ && trigger.type == kUnknownTriggerType) return nullptr;
   for (const FragmentHeader* stored : event.fragments) {
-    const FragmentHeader& expected =
-        oracle_->generate_fragment(stored->source, get_trigger(*stored));
+    const FragmentHeader& expected = oracle_->generate_fragment(stored->source, trigger);
     if (expected.payload_size != stored->payload_size ||
         std::memcmp(&expected + 1, stored + 1, stored->payload_size) != 0) {
       return stored;
@@ -94,8 +98,7 @@ const FragmentHeader* Recomputer::find_wrong_fragment(const StoredEventView& eve
 
 std::optional<Verdict> Recomputer::select_stored_event(const StoredEventView& event) {
   if (!selector_ || event.fragments.empty()) return std::nullopt;
-  return select_fragments(*selector_, get_trigger(*event.fragments.front()), source_count_,
-                          event.fragments);
+  return select_fragments(*selector_, get_trigger(event), source_count_, event.fragments);
 }
 
 Verdict Recomputer::select_generated_event(const talvik_trigger& trigger,

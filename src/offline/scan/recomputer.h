@@ -42,6 +42,7 @@ class Recomputer {
 
  private:
   uint16_t source_count_;
+  bool has_trigger_types_;
   std::optional<SyntheticOracle> oracle_;
   std::optional<Selector> selector_;
 };

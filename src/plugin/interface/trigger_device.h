@@ -15,6 +15,8 @@ class TriggerDevice {
   virtual int apply_transition(const talvik_trigger_transition& transition, Time now,
                                std::string& error) = 0;
   virtual void set_credit_limit(EventNumber limit, Time now) = 0;
+  virtual void set_type_credit(uint16_t /*type*/, EventNumber /*first_event*/, uint32_t /*count*/,
+                               Time /*now*/) {}
   virtual int read_counters(talvik_trigger_counters& counters, Time now) = 0;
   virtual size_t read_records(std::span<talvik_trigger_record> records) = 0;
   /// Returns the description of a fault, or an empty string.

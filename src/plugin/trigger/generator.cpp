@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "plugin/trigger/schedule.h"
+#include "plugin/trigger/type_schedule.h"
 #include "talvik/trigger.hpp"
 
 template <>
@@ -17,8 +18,9 @@ struct nlohmann::adl_serializer<talvik::Duration> {
 namespace talvik {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RateStep, at, rate, ramp)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TypeFraction, id, fraction)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(GeneratorConfig, rate, arrivals, modulation_depth,
-                                   modulation_period, steps)
+                                   modulation_period, steps, type_fractions)
 
 namespace {
 
@@ -28,6 +30,7 @@ class Generator {
     const auto parameters = nlohmann::json::parse(context.parameters);
     parameters.get_to(config_);
     parameters.at("seed").get_to(seed_);
+    types_ = {config_.type_fractions, seed_};
     if (parameters.contains("max_count"))
       config_.max_count = parameters["max_count"].get<uint64_t>();
     for (const nlohmann::json& value : parameters.at("bursts")) {
@@ -47,6 +50,7 @@ class Generator {
       counters_ = *transition.counters;
       block_length_ns_ = transition.luminosity_block_ns;
       records_.clear();
+      types_.start_run(transition.run, counters_.next_event);
       schedule_.emplace(config_, seed_, transition.run);
       if (counters_.time_ns > 0) schedule_->skip_to(Duration(counters_.time_ns));
       next_time_ns_ = schedule_->draw_next_time().count();
@@ -55,6 +59,8 @@ class Generator {
   }
 
   void set_credit_limit(uint64_t limit, int64_t /*now_ns*/) { credit_limit_ = limit; }
+
+  TypeSchedule& get_types() { return types_; }
 
   int read_counters(talvik_trigger_counters& counters, int64_t /*now_ns*/) const {
     counters = counters_;
@@ -74,7 +80,9 @@ class Generator {
     counters_.luminosity_block_start_ns = counters_.luminosity_block * block_length_ns_;
     horizon_ns = std::min(horizon_ns, counters_.luminosity_block_start_ns + block_length_ns_);
     for (; is_live() && next_time_ns_ < horizon_ns; ++counters_.next_event) {
-      records_.push_back({.event = counters_.next_event, .time_ns = next_time_ns_});
+      records_.push_back({.event = counters_.next_event,
+                          .time_ns = next_time_ns_,
+                          .type = types_.draw_type(counters_.next_event)});
       counters_.time_ns = next_time_ns_ + 1;
       next_time_ns_ = schedule_->draw_next_time().count();
     }
@@ -101,6 +109,7 @@ class Generator {
   GeneratorConfig config_;
   uint64_t seed_ = 0;
   std::optional<TriggerSchedule> schedule_;
+  TypeSchedule types_{{}, 0};
   int64_t next_time_ns_ = 0;
   int64_t block_length_ns_ = 0;
   uint32_t mode_ = TALVIK_TRANSITION_STOP;
@@ -116,6 +125,10 @@ const talvik_trigger_plugin_v2& get_generator_plugin() {
     talvik_trigger_plugin_v2 plugin = make_trigger_plugin<Generator>("generator", "1");
     plugin.schedule_triggers = [](void* instance, int64_t due_ns, int64_t horizon_ns) {
       static_cast<Generator*>(instance)->schedule_triggers(due_ns, horizon_ns);
+    };
+    plugin.set_type_credit = [](void* instance, uint16_t type, uint64_t first_event, uint32_t count,
+                                int64_t /*now_ns*/) {
+      static_cast<Generator*>(instance)->get_types().set_credit(type, first_event, count);
     };
     return plugin;
   }();

@@ -28,6 +28,10 @@ class PluginTrigger final : public TriggerDevice {
     plugin_.set_credit_limit(instance_.get(), limit, get_ns(now));
   }
 
+  void set_type_credit(uint16_t type, EventNumber first_event, uint32_t count, Time now) override {
+    plugin_.set_type_credit(instance_.get(), type, first_event, count, get_ns(now));
+  }
+
   int read_counters(talvik_trigger_counters& counters, Time now) override {
     return plugin_.read_counters(instance_.get(), &counters, get_ns(now));
   }
@@ -69,7 +73,7 @@ talvik_trigger_plugin_v2 read_table(const void* plugin, const std::filesystem::p
   const auto table = copy_sized_table<talvik_trigger_plugin_v2>(plugin, path);
   check_plugin_table(
       table.apply_transition && table.set_credit_limit && table.read_counters && table.read_records,
-      path, "only get_health and schedule_triggers may be NULL");
+      path, "only get_health, schedule_triggers and set_type_credit may be NULL");
   return table;
 }
 
@@ -98,12 +102,21 @@ std::unique_ptr<TriggerDevice> create_generator(const Config& config) {
 std::unique_ptr<TriggerDevice> load_trigger_device(const Config& config) {
   const std::filesystem::path& path = config.trigger.plugin;
   if (path.empty()) return create_generator(config);
+  check_trigger_library(config.trigger);
   return create_trigger_device(open_library(path), path, config.trigger.parameters,
                                config.cluster.readouts);
 }
 
-void check_trigger_library(const std::filesystem::path& path) {
-  if (!path.empty()) read_table(open_library(path), path);
+void check_trigger_library(const TriggerConfig& trigger) {
+  const std::filesystem::path& path = trigger.plugin;
+  if (path.empty()) return;
+  const talvik_trigger_plugin_v2 table = read_table(open_library(path), path);
+  for (const TriggerTypeConfig& type : trigger.types) {
+    check_plugin_table(
+        type.max_in_flight == 0 || table.set_type_credit != nullptr, path,
+        fmt::format("it lacks set_type_credit, which max_in_flight of trigger type {} needs",
+                    type.id));
+  }
 }
 
 }  // namespace talvik

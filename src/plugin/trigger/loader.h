@@ -19,7 +19,8 @@ std::unique_ptr<TriggerDevice> create_generator(const Config& config);
 /// Creates the plug-in that `trigger.plugin` names, or else the generator. Throws InputError.
 std::unique_ptr<TriggerDevice> load_trigger_device(const Config& config);
 
-/// Throws InputError unless `path` is empty or a valid trigger plug-in. Creates no instance.
-void check_trigger_library(const std::filesystem::path& path);
+/// Throws InputError unless `trigger.plugin` is empty, or a valid trigger plug-in that supports
+/// `trigger.types`. Creates no instance.
+void check_trigger_library(const TriggerConfig& trigger);
 
 }  // namespace talvik

@@ -65,6 +65,35 @@ EventRange BlockBuilder::get_unresolved_events(SourceId source, EventRange event
   return events;
 }
 
+bool BlockBuilder::add_empty_fragments(std::span<const TriggerType> types,
+                                       std::span<const AnsweredTypes> answered_types) {
+  std::vector<std::pair<SourceId, uint32_t>> unanswered;
+  for (size_t source = 0; source < std::min<size_t>(answered_types.size(), get_source_count());
+       ++source) {
+    if (!answered_types[source].is_partial()) continue;
+    for (uint32_t index = next_indices_[source]; index < events_.count; ++index) {
+      if (trigger_times_[index] >= 0ns &&
+          !answered_types[source].contains(get_trigger_type(types, index))) {
+        unanswered.emplace_back(source, index);
+      }
+    }
+  }
+  if (unanswered.empty()) return true;
+  auto* header = reinterpret_cast<FragmentHeader*>(
+      allocate_response(unanswered.size() * sizeof(FragmentHeader)));
+  if (header == nullptr) return false;
+  for (const auto& [source, index] : unanswered) {
+    *header = {.event = events_.first + index,
+               .trigger_time_ns = trigger_times_[index].count(),
+               .run = run_,
+               .source = source};
+    header->checksum = compute_fragment_checksum(*header);
+    accept_fragment(get_row(source)[index], *header++, index);
+    skip_resolved_events(source);
+  }
+  return true;
+}
+
 uint8_t* BlockBuilder::allocate_response(size_t size) {
   const auto recycled =
       std::ranges::find_if(recycled_responses_, [&](auto buffer) { return buffer.size() >= size; });

@@ -17,6 +17,7 @@ Filter::Filter(const FilterSettings& settings, uint64_t seed, Transport& transpo
       sender_(manager_, settings.hedge_timeout),
       selector_(settings, selection, memory_, writer_, sender_, sampler_) {
   puller_.set_filter_count(settings.members.filter_count);
+  puller_.set_answered_types(settings.answered_types);
 }
 
 void Filter::handle_connect(NodeId peer, Time /*now*/) {

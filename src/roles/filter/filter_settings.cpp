@@ -1,6 +1,7 @@
 #include "roles/filter/filter_settings.h"
 
 #include "config/membership.h"
+#include "config/trigger_types.h"
 
 namespace talvik {
 
@@ -9,6 +10,7 @@ FilterSettings::FilterSettings(const Config& config)
       members(get_membership(config)),
       pull(config.pull),
       hedge_timeout(config.manager.hedge_timeout),
-      latency_limit(config.manager.latency_limit) {}
+      latency_limit(config.manager.latency_limit),
+      answered_types(list_answered_types(config)) {}
 
 }  // namespace talvik

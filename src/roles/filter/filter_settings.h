@@ -1,6 +1,7 @@
 #pragma once
 
 #include "config/network_config.h"
+#include "format/trigger_type.h"
 #include "wire/node.h"
 
 namespace talvik {
@@ -16,6 +17,7 @@ struct FilterSettings {
   PullConfig pull;
   Duration hedge_timeout;
   Duration latency_limit;
+  std::vector<AnsweredTypes> answered_types;  ///< See list_answered_types.
 };
 
 }  // namespace talvik

@@ -276,7 +276,8 @@ void FragmentPuller::record_build(Attempt& attempt, Time now) {
 void FragmentPuller::start_attempt(Attempt& attempt) {
   BlockBuilder& builder = attempt.builder.emplace(attempt.assignment, source_count_, memory_);
   attempt.phase = Attempt::kProbing;
-  if (!builder.has_table()) {
+  if (!builder.has_table() ||
+      !builder.add_empty_fragments(attempt.assignment.trigger_types, answered_types_)) {
     attempt.failure = BlockReturn::kOversized;
     return;
   }
@@ -331,6 +332,7 @@ bool FragmentPuller::request_awaited_sources(const std::shared_ptr<Attempt>& att
   progress.retry_time = kNever;
   const auto send_if_awaited = [&](SourcePull pull) {
     if (!is_awaited(progress, pull.source)) return false;
+    if (!is_unresolved(*attempt, pull)) return true;  // The source answers none of these events.
     if (is_connected(pull.source)) return send_request(attempt, pull, true, now);
     progress.retry_time = now + kRetryInterval;
     return false;

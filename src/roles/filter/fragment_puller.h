@@ -20,6 +20,8 @@ class FragmentPuller final : private RequestTracker::Listener {
                  NodeCounters& counters, uint64_t seed);
 
   void set_filter_count(uint16_t count) { tracker_.set_filter_count(count); }
+  /// See list_answered_types.
+  void set_answered_types(std::vector<AnsweredTypes> types) { answered_types_ = std::move(types); }
   void handle_connect(SourceId source) { tracker_.handle_connect(source); }
   void handle_disconnect(SourceId source) { tracker_.handle_disconnect(source); }
   /// Applies the committed source state: no attempt waits for a source that is down.
@@ -85,6 +87,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   std::vector<Source> sources_;
   MovingAverage first_fragment_bytes_{16, 8000};  // Of the first response of each source.
   std::vector<SourceId> down_sources_;
+  std::vector<AnsweredTypes> answered_types_;
   uint16_t source_count_ = 0;  // Of the current run.
   std::optional<SourceId> blocking_source_ = 0;
   uint32_t waiting_count_ = 0;

@@ -67,6 +67,7 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.counters.other_run_messages += other_run_messages_;
   fill_node_reports(status, now);
   menus_.fill_cluster_status(status);
+  status.menu.conditions_conflict = scheduler_.get_conditions().get_conflict();
   quality_.fill_reports(status);
 
   // By the reports, whose timeout is longer, so that a short delay does not refuse a start.

@@ -8,7 +8,10 @@ namespace talvik {
 
 void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> reported,
                                         uint16_t filter) {
-  if (std::exchange(run_, ledger_.run) != ledger_.run) known_.clear();
+  if (std::exchange(run_, ledger_.run) != ledger_.run) {
+    known_.clear();
+    conflict_.clear();
+  }
   for (const ReportedConditions& conditions : reported) {
     if (known_.contains(conditions)) continue;
     const uint32_t block = conditions.luminosity_block;
@@ -16,9 +19,11 @@ void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> repo
         std::ranges::equal_range(known_, block, {}, &ReportedConditions::luminosity_block);
     if (std::ranges::distance(others) >= kMaxVersionsPerBlock) continue;
     if (!others.empty()) {
-      spdlog::warn(
-          "filter={} has the conditions {} for luminosity_block={}, but another selection had {}",
+      conflict_block_ = block;
+      conflict_ = fmt::format(
+          R"(filter:{} has loaded the conditions "{}" for luminosity block {}, and another worker "{}")",
           filter, conditions.version, block, others.front().version);
+      spdlog::warn("{}", conflict_);
     }
     known_.insert(conditions);
     uncollected_.push_back({run_, block, filter, conditions.version});
@@ -34,6 +39,12 @@ void ConditionsRecorder::collect_records(std::vector<LedgerRecord>& records) {
       records.emplace_back(std::move(record));
     }
   }
+}
+
+std::string ConditionsRecorder::get_conflict() const {
+  const bool is_recent = run_ == ledger_.run && ledger_.is_run_open() &&
+                         ledger_.luminosity.luminosity_block <= conflict_block_ + 1;
+  return is_recent ? conflict_ : "";
 }
 
 }  // namespace talvik

@@ -46,6 +46,7 @@ class Scheduler {
 
   /// Each lower event has been assigned, or has an outcome.
   EventNumber get_next_event() const { return next_event_; }
+  const ConditionsRecorder& get_conditions() const { return conditions_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }

@@ -72,6 +72,15 @@ SourceRecovery::Failures SourceRecovery::find_failures() const {
   for (const SourceId source : resyncs_.find_desynchronized_sources()) {
     failures[source] = SourceFailure::kDesynchronized;
   }
+  // The outcomes do not show this for a source that answers few events.
+  for (SourceId source = 0; source < ledger_.source_count; ++source) {
+    const ReadoutStatus& status = sources_.get_peer(source).status;
+    if (status.sample_result == SampleResult::kInvalid && status.run == ledger_.run &&
+        status.resync_count == ledger_.trigger.resync_count &&
+        std::ranges::count(ledger_.masks, source, &SourceMask::source) == 0) {
+      failures[source] = SourceFailure::kDesynchronized;
+    }
+  }
   for (const SourceFailure& failure : ledger_.source_failures) {
     if (failure.is_held_until_resync()) failures[failure.source] = failure.cause;
   }

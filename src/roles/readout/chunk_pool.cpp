@@ -31,8 +31,10 @@ bool contains(ByteView whole, ByteView part) {
 
 }  // namespace
 
-ChunkPool::ChunkPool(MutableByteView memory, size_t max_fragment_size)
+ChunkPool::ChunkPool(MutableByteView memory, size_t max_fragment_size,
+                     std::optional<size_t> slot_size)
     : max_fragment_size_(max_fragment_size),
+      slot_size_(slot_size.value_or(max_fragment_size)),
       chunk_size_(choose_chunk_size(memory.size(), max_fragment_size)),
       chunks_(memory.size() / chunk_size_),
       free_chunk_slot_count_(chunks_.size() * count_slots(0)) {
@@ -47,6 +49,8 @@ size_t ChunkPool::get_free_slot_count() const {
   for (const Chunk* chunk : assigned_chunks_) count += count_slots(chunk->used_size);
   return count;
 }
+
+bool ChunkPool::can_spill() const { return spilled_bytes_ < kMaxSpilledBytes; }
 
 std::span<const talvik_buffer> ChunkPool::assign_buffers(size_t count) {
   for (; assigned_chunks_.size() < count && !free_chunks_.empty(); free_chunks_.pop_back()) {
@@ -80,6 +84,7 @@ void ChunkPool::keep_fragment(EventNumber event, ByteView fragment) {
   chunk.events.push_back(event);
   chunk.held_size += fragment.size();
   held_bytes_ += fragment.size();
+  large_fragment_count_ += fragment.size() > slot_size_ ? 1 : 0;
 }
 
 void ChunkPool::remove_fragment(ByteView fragment) {
@@ -92,8 +97,15 @@ void ChunkPool::remove_fragment(ByteView fragment) {
                 fragment.size(), chunk.held_size);
   chunk.held_size -= fragment.size();
   held_bytes_ -= fragment.size();
+  large_fragment_count_ -= fragment.size() > slot_size_ ? 1 : 0;
   if (chunk.held_size == 0) chunk.events.clear();
-  if (!chunk.is_full) return;
+  if (!chunk.is_full) {
+    if (chunk.held_size > 0 || std::ranges::count(assigned_chunks_, &chunk) > 0) return;
+    // Without these slots, the reserve for large fragments could leave an empty pool no credit.
+    free_chunk_slot_count_ += count_slots(0) - count_slots(chunk.used_size);
+    chunk.used_size = 0;
+    return;
+  }
   gap_bytes_ += fragment.size();
   if (chunk.held_size == 0) free_chunk(chunk);
 }
@@ -115,7 +127,7 @@ void ChunkPool::compact_chunks(FragmentIndex& index, bool needs_slot) {
 bool ChunkPool::spill_fragment(FragmentIndex& index, EventNumber event) {
   const ByteView fragment = index.find_fragment(event);
   if (fragment.empty() || spilled_fragments_.contains(fragment.data())) return true;
-  if (spilled_bytes_ >= kMaxSpilledBytes) return false;
+  if (!can_spill()) return false;
   index.set_fragment(event, add_spilled_copy(fragment));
   remove_fragment(fragment);
   return true;

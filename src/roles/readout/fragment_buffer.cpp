@@ -14,9 +14,10 @@ constexpr size_t kMaxFragmentsPerRead = 4096;
 constexpr double kMeanSizeWindow = 256;
 constexpr size_t kMaxConflictingBytes = 64 << 20;
 constexpr size_t kMaxConflictsPerEvent = 4;
-/// The stamp of a missed trigger that follows a pending event, and the most that are kept.
-constexpr int64_t kMissedStamp = INT64_MIN;
-constexpr uint64_t kMaxMissedStamps = 1 << 20;
+/// The most missed triggers that are kept while an event before them is pending.
+constexpr uint64_t kMaxMissedTriggers = 1 << 20;
+/// So many consecutive fragments show whether a source is synchronized.
+constexpr int64_t kMinVerifiedCount = 4;
 
 const FragmentHeader& get_header(ByteView fragment) {
   return *reinterpret_cast<const FragmentHeader*>(fragment.data());
@@ -44,7 +45,7 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
       capacity_end_(first_event),
       accepted_below_(first_event),
       credit_limit_(first_event),
-      first_stamp_event_(first_event) {
+      announced_(first_event) {
   if (contents) {
     index_ = std::move(contents->index);
     mean_size_ = contents->mean_size;
@@ -78,9 +79,12 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
   const ByteView fragment = index_.find_fragment(event);
   if (fragment.empty()) {
     if (released_.contains(event)) return {FragmentLookup::kReleased};
-    return {event < resolved_below_ ? FragmentLookup::kLost : FragmentLookup::kPending};
+    const bool is_lost =
+        event < resolved_below_ || announced_.get_kind(event) == AnnouncedTriggers::kUnanswered;
+    return {is_lost ? FragmentLookup::kLost : FragmentLookup::kPending};
   }
-  if (properties_.needs_triggers && event >= get_announced_end()) return {FragmentLookup::kPending};
+  if (properties_.needs_triggers && event >= announced_.get_end_event())
+    return {FragmentLookup::kPending};
   if (stamp && get_stamp(fragment) != *stamp) {
     const ByteView other = find_conflicting_fragment(event, *stamp);
     if (!other.empty()) return {FragmentLookup::kHeld, other};
@@ -89,46 +93,77 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
   return {FragmentLookup::kHeld, fragment};
 }
 
-void FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Time now) {
+SampleResult FragmentBuffer::get_verification_result() const {
+  if (verified_count_ <= -kMinVerifiedCount) return SampleResult::kInvalid;
+  return verified_count_ >= kMinVerifiedCount ? SampleResult::kValid : SampleResult::kUnknown;
+}
+
+size_t FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Time now) {
+  const bool is_partial = settings_.answered_types.is_partial();
+  const size_t initial_count = index_.get_count();
+  std::vector<talvik_trigger> answered;
   for (const talvik_trigger& trigger : triggers) {
-    TALVIK_ASSERT(trigger.event == get_announced_end(), "event={} announced_end={}", trigger.event,
-                  get_announced_end());
-    stamps_.push_back(trigger.time_ns);
-    const ByteView early = early_count_ > 0 ? index_.find_fragment(trigger.event) : ByteView{};
+    TALVIK_ASSERT(trigger.event == announced_.get_end_event(), "event={} announced_end={}",
+                  trigger.event, announced_.get_end_event());
     const Duration stamp(trigger.time_ns);
-    if (!early.empty() && get_stamp(early) != stamp &&
-        find_conflicting_fragment(trigger.event, stamp).empty()) {
+    const bool is_answered = settings_.answered_types.contains(trigger.type);
+    announced_.add_trigger(
+        is_answered ? AnnouncedTriggers::kAnswered : AnnouncedTriggers::kUnanswered, stamp);
+    if (is_partial && is_answered) last_answered_trigger_ = answered.emplace_back(trigger);
+    const ByteView early = early_count_ > 0 ? index_.find_fragment(trigger.event) : ByteView{};
+    if (early.empty()) continue;
+    const ByteView other = find_conflicting_fragment(trigger.event, stamp);
+    if (verify_fragment(other.empty() ? early : other)) {
+      timeouts_.mark_overtaken(trigger.event);
+    } else {
       remove_fragments({trigger.event, trigger.event + 1});
     }
   }
-  start_timeouts(get_announced_end(), now);
-  source_.add_triggers(triggers, now);
+  start_timeouts(announced_.get_end_event(), now);
+  if (is_partial && answered.size() < triggers.size()) {
+    mean_size_.add_sample(sizeof(FragmentHeader),
+                          static_cast<double>(triggers.size() - answered.size()));
+    resolve_below(resolved_below_);
+    triggers = answered;
+  }
+  if (properties_.needs_triggers && !triggers.empty()) source_.add_triggers(triggers, now);
+  return initial_count - index_.get_count();
 }
 
 bool FragmentBuffer::skip_to(EventNumber event) {
-  if (event <= get_announced_end()) return false;
-  remove_fragments({get_announced_end(), event});
-  if (resolved_below_ < get_announced_end() && event - resolved_below_ <= kMaxMissedStamps) {
-    stamps_.resize(event - first_stamp_event_, kMissedStamp);
-    expected_gap_end_ = event;
+  const EventNumber first_missed = announced_.get_end_event();
+  if (event <= first_missed) return false;
+  const bool may_arrive = !properties_.needs_triggers;
+  if (!may_arrive) remove_fragments({first_missed, event});
+  if ((may_arrive || resolved_below_ < first_missed) &&
+      event - resolved_below_ <= kMaxMissedTriggers) {
+    while (announced_.get_end_event() < event) announced_.add_trigger(AnnouncedTriggers::kMissed);
+    expected_gap_end_ = std::max(expected_gap_end_, event);
     timeouts_.mark_triggered(event, 0);
+    // The source may answer none of them, so they must not wait for `source_timeout`.
+    if (may_arrive) timeouts_.mark_overtaken(event);
     return true;
   }
-  if (!is_source_silent_) timeouts_.mark_delivery(0);  // It owes nothing any more.
-  stamps_.clear();
-  first_stamp_event_ = event;
+  if (!is_source_silent_) timeouts_.mark_delivery(0);  // No fragment is outstanding.
+  announced_ = AnnouncedTriggers(event);
   resolve_below(event);
   return true;
 }
 
 void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
-  if (!properties_.needs_triggers) start_timeouts(end_event, now);
+  if (!needs_announcements()) start_timeouts(end_event, now);
 }
 
 void FragmentBuffer::mark_last_trigger(EventNumber event, Duration stamp, bool is_final) {
   if (properties_.needs_triggers) return;
-  position_.add_trigger(event, stamp.count(), resolved_below_);
-  final_event_ = is_final ? std::optional(event) : std::nullopt;
+  std::optional last = talvik_trigger{event, stamp.count()};
+  if (needs_announcements()) {
+    is_final &= event < announced_.get_end_event();
+    last = last_answered_trigger_;
+  }
+  if (!last) return;
+  position_.add_trigger(last->event, last->time_ns, resolved_below_);
+  final_event_ = is_final ? std::optional(last->event) : std::nullopt;
 }
 
 void FragmentBuffer::mark_requested(EventNumber end_event, Time now) {
@@ -241,10 +276,12 @@ MutableByteView FragmentBuffer::receive_fragment(FragmentHeader* header) {
 // Returns false if the fragment is implausible, repeated or late.
 bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   const EventNumber event = get_header(fragment).event;
-  if (event >= get_plausible_end() || event < first_stamp_event_) return false;
-  const bool is_verified = event < get_announced_end();
-  if (is_verified && get_stamp(fragment).count() != stamps_[event - first_stamp_event_])
-    return false;
+  if (event >= get_plausible_end() || event < announced_.get_first_event()) return false;
+  const AnnouncedTriggers::Kind kind = announced_.get_kind(event);
+  if (kind == AnnouncedTriggers::kMissed && properties_.needs_triggers) return false;
+  const bool is_verified =
+      kind == AnnouncedTriggers::kAnswered || kind == AnnouncedTriggers::kUnanswered;
+  if (is_verified && !verify_fragment(fragment)) return false;
 
   if (const ByteView held = index_.find_fragment(event); !held.empty()) {
     return get_stamp(held) != get_stamp(fragment) && store_conflicting_fragment(fragment);
@@ -253,10 +290,33 @@ bool FragmentBuffer::store_fragment(MutableByteView fragment, bool is_in_pool) {
   // The events of a source that is masked or down may be decided before their fragments arrive.
   if (released_.contains(event)) return true;
   if (event < resolved_below_) return false;
+  if (fragment.size() > pool_.get_slot_size() &&
+      pool_.get_large_fragment_count() >= settings_.large_fragments.max_count) {
+    // It would take the room that credit has promised to other events.
+    if (pool_.can_spill()) {
+      is_in_pool = false;
+    } else if (!properties_.needs_triggers && !properties_.has_flow_control) {
+      return false;
+    }
+  }
   if (is_in_pool) pool_.keep_fragment(event, fragment);
   index_.set_fragment(event, is_in_pool ? fragment : pool_.add_spilled_copy(fragment));
   ++early_count_;
   return true;
+}
+
+// Returns false if `fragment` contradicts its trigger, which must have been announced.
+bool FragmentBuffer::verify_fragment(ByteView fragment) {
+  const FragmentHeader& header = get_header(fragment);
+  if (get_stamp(fragment) != announced_.get_stamp(header.event)) {
+    verified_count_ = std::min<int64_t>(verified_count_, 0) - 1;
+    return false;
+  }
+  // No filter verifies the checksums of an excluded source.
+  const bool is_corrupt = is_excluded_ && settings_.answered_types.is_partial() &&
+                          header.checksum != compute_fragment_checksum(header);
+  verified_count_ = is_corrupt ? 0 : std::max<int64_t>(verified_count_, 0) + 1;
+  return announced_.get_kind(header.event) == AnnouncedTriggers::kAnswered;
 }
 
 bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
@@ -304,7 +364,8 @@ void FragmentBuffer::remove_fragments(EventInterval events) {
 
 // An expected gap must not make a required source count as silent.
 uint64_t FragmentBuffer::count_expected_fragments(EventNumber first, EventNumber end) const {
-  return count_events(is_excluded_ ? first : std::max(first, expected_gap_end_), end);
+  if (!is_excluded_) first = std::max(first, expected_gap_end_);
+  return count_events(first, end) - announced_.count_unanswered(first, end);
 }
 
 void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
@@ -318,7 +379,7 @@ void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
 // A fragment whose stamp is unknown may be wild or stale. It shows a gap before it only if its
 // event has been triggered, and the source's latest fragments all lie beyond the gap too.
 void FragmentBuffer::find_overtaken_events() {
-  if (properties_.needs_triggers) return;
+  if (needs_announcements()) return;
   const EventNumber lowest = std::max(timeouts_.get_overtaken_end(), highest_released_fragment_);
   const EventNumber source_position = std::ranges::min(recent_events_);
   if (source_position <= timeouts_.get_overtaken_end()) return;
@@ -387,16 +448,18 @@ void FragmentBuffer::expire_below(EventNumber event) {
 
 // Marks the pending events below `event` as lost, and advances to the next pending event.
 void FragmentBuffer::resolve_below(EventNumber event) {
-  // An early fragment of a source that needs triggers is compared with its trigger first.
-  const EventNumber end = properties_.needs_triggers ? get_announced_end() : UINT64_MAX;
+  // An early fragment is compared with its announcement first.
+  const EventNumber end = needs_announcements() ? announced_.get_end_event() : UINT64_MAX;
   while (resolved_below_ < end) {
     if (early_count_ > 0 && !index_.find_fragment(resolved_below_).empty()) {
       --early_count_;
       ++resolved_below_;
       continue;
     }
-    if (const uint64_t index = resolved_below_ - first_stamp_event_;
-        index < stamps_.size() && stamps_[index] == kMissedStamp) {
+    const AnnouncedTriggers::Kind kind = announced_.get_kind(resolved_below_);
+    if (kind == AnnouncedTriggers::kUnanswered ||
+        (kind == AnnouncedTriggers::kMissed && properties_.needs_triggers)) {
+      if (initial_gap_end_ == resolved_below_) ++initial_gap_end_;
       event = std::max(event, resolved_below_ + 1);
     }
     event = std::min(released_.find_unreleased(std::max(event, resolved_below_)), end);
@@ -407,36 +470,40 @@ void FragmentBuffer::resolve_below(EventNumber event) {
   // A later fragment, even of a released event, shows that the source is not silent.
   const EventNumber first_expected = std::max(
       timeouts_.get_overdue_end(), std::min(resolved_below_, timeouts_.get_overtaken_end()));
-  for (; first_stamp_event_ < first_expected && !stamps_.empty(); ++first_stamp_event_) {
-    stamps_.pop_front();
-  }
+  announced_.remove_below(first_expected);
   update_limits();
 }
 
 void FragmentBuffer::update_limits() {
   pool_.compact_chunks(index_, resolved_below_ < capacity_end_);
   is_full_ = pool_.get_free_slot_count() == 0;
-  const uint64_t slot_count =
-      count_events(pool_.get_spilled_slot_count(), pool_.get_free_slot_count());
+  // Any `max_count` of the events with credit may have a fragment of the maximum size.
+  const uint64_t reserved_slot_count =
+      settings_.large_fragments.max_count *
+      (pool_.count_needed_slots(pool_.get_max_fragment_size()) - 1);
+  const uint64_t slot_count = count_events(pool_.get_spilled_slot_count() + reserved_slot_count,
+                                           pool_.get_free_slot_count());
+  // The limit at which no further slot is needed.
+  const EventNumber base_limit =
+      resolved_below_ + early_count_ + announced_.count_unanswered(resolved_below_, UINT64_MAX);
   const auto raise_limit = [&](EventNumber& limit, uint64_t event_count) {
     event_count =
         std::min(event_count, count_events(index_.get_count(), settings_.max_held_events));
-    limit = std::max(limit, resolved_below_ + early_count_ + event_count);
+    limit = std::max(limit, base_limit + event_count);
   };
   raise_limit(capacity_end_, slot_count);
   raise_limit(accepted_below_, slot_count);
   if (properties_.has_flow_control && mean_size_.has_samples()) {
-    const auto free_bytes = static_cast<double>(slot_count * pool_.get_max_fragment_size());
+    const auto free_bytes = static_cast<double>(slot_count * pool_.get_slot_size());
     raise_limit(accepted_below_, static_cast<uint64_t>(free_bytes / mean_size_.get_value()));
   }
   if (properties_.needs_triggers) {
     // Only credit brings the triggers of the requested events, so a slot that spilling has freed
     // counts for them. They have fired already.
     const uint64_t free_count = std::min(pool_.get_free_slot_count(), settings_.max_held_events);
-    accepted_below_ = std::max(
-        accepted_below_, std::min(requested_end_, resolved_below_ + early_count_ + free_count));
+    accepted_below_ = std::max(accepted_below_, std::min(requested_end_, base_limit + free_count));
   }
-  const uint64_t unread_count = count_events(resolved_below_ + early_count_, accepted_below_);
+  const uint64_t unread_count = count_events(base_limit, accepted_below_);
   credit_limit_ =
       std::max(credit_limit_,
                accepted_below_ - count_events(properties_.max_unread_fragments, unread_count));

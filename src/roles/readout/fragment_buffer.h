@@ -3,7 +3,10 @@
 #include <array>
 
 #include "base/moving_average.h"
+#include "config/cluster_config.h"
+#include "format/trigger_type.h"
 #include "plugin/interface/fragment_source.h"
+#include "roles/readout/announced_triggers.h"
 #include "roles/readout/chunk_pool.h"
 #include "roles/readout/fragment_store.h"
 #include "roles/readout/fragment_timeouts.h"
@@ -18,11 +21,20 @@ struct BufferSettings {
   uint64_t max_held_events = UINT32_MAX;
   Duration source_timeout{};
   Duration gap_timeout{};
+  AnsweredTypes answered_types;
+  LargeFragments large_fragments;
+
+  /// The memory that the credit for one event stands for.
+  size_t get_slot_size() const {
+    return get_fragment_size(large_fragments.max_count > 0 ? large_fragments.threshold_size
+                                                           : max_payload_size);
+  }
 };
 
 /// The fragments of one source in one run. Each event is pending, then held or lost, then released.
 /// A fragment is stored when it arrives, in any order, whether or not its trigger is known. The
-/// filter verifies its checksum and stamp, from end to end.
+/// filter verifies its checksum and stamp, from end to end. An event that the source does not
+/// answer counts as lost once it is announced; a filter that knows its type ignores that.
 class FragmentBuffer {
  public:
   struct ReadResult {
@@ -49,6 +61,10 @@ class FragmentBuffer {
   ~FragmentBuffer();
 
   RunNumber get_run() const { return run_; }
+  /// True if the source needs the triggers, or the buffer needs their types.
+  bool needs_announcements() const {
+    return properties_.needs_triggers || settings_.answered_types.is_partial();
+  }
   /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
   /// After the highest lost event that precedes all fragments, or to which expect_gaps applies. 0
@@ -63,19 +79,25 @@ class FragmentBuffer {
   bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
   bool is_full() const { return is_full_; }
   bool is_source_silent() const { return is_source_silent_; }
+  /// Unset if the source answers every type.
+  std::optional<talvik_trigger> get_last_answered_trigger() const { return last_answered_trigger_; }
+  /// Whether the latest fragments have agreed with their announced triggers.
+  SampleResult get_verification_result() const;
   uint32_t get_mean_fragment_bytes() const { return static_cast<uint32_t>(mean_size_.get_value()); }
 
   /// With `stamp`, a fragment with that stamp is preferred, and is awaited until the event's
   /// timeout. The bytes are valid until the next call of a method that is not const.
   FragmentLookup find_fragment(EventNumber event, std::optional<Duration> stamp = {}) const;
 
-  /// Passes consecutive `triggers` to the source. They must follow those of the last call, or
-  /// start at the argument of skip_to, and be within the credit.
-  void add_triggers(std::span<const talvik_trigger> triggers, Time now);
-  /// If triggers below `event` were missed, marks their events as lost and returns true.
+  /// Notes consecutive `triggers`, and passes those that it answers to a source that needs them.
+  /// They must follow those of the last call, or start at the argument of skip_to. Returns the
+  /// number of held fragments that they contradict, which are discarded.
+  size_t add_triggers(std::span<const talvik_trigger> triggers, Time now);
+  /// If triggers below `event` were missed, returns true. Their events are lost, unless a front end
+  /// pushes their fragments within `gap_timeout`.
   bool skip_to(EventNumber event);
-  /// Starts the timeouts of the events below `end_event`, which have been triggered. For a source
-  /// that needs triggers, only add_triggers does so.
+  /// Starts the timeouts of the events below `end_event`, which have been triggered. With
+  /// needs_announcements, only add_triggers does so.
   void mark_triggered(EventNumber end_event, Time now);
   /// Notes the `stamp` of the latest known trigger, that of `event`. `is_final` means that the
   /// trigger has stopped firing, so that no later fragment will show a gap.
@@ -103,11 +125,11 @@ class FragmentBuffer {
   Contents take_contents();
 
  private:
-  EventNumber get_announced_end() const { return first_stamp_event_ + stamps_.size(); }
   EventNumber get_plausible_end() const;
   size_t store_batch(std::span<FragmentHeader* const> fragments);
   MutableByteView receive_fragment(FragmentHeader* header);
   bool store_fragment(MutableByteView fragment, bool is_in_pool);
+  bool verify_fragment(ByteView fragment);
   bool store_conflicting_fragment(ByteView fragment);
   ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
   void record_delivery(EventNumber event, bool is_verified);
@@ -155,8 +177,10 @@ class FragmentBuffer {
   bool is_source_silent_ = false;
   bool has_delivery_ = false;  // In the current batch.
 
-  EventNumber first_stamp_event_;
-  std::deque<int64_t> stamps_;  // Of the announced triggers whose fragment may still arrive.
+  AnnouncedTriggers announced_;
+  std::optional<talvik_trigger> last_answered_trigger_;
+  // The latest fragments that agreed with their triggers, or if negative those that did not.
+  int64_t verified_count_ = 0;
 
   // The event numbers of the latest fragments. One wild number does not raise their minimum.
   std::array<EventNumber, 3> recent_events_{};

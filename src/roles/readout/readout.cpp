@@ -7,6 +7,8 @@ namespace {
 
 // Fragments that no filter has requested can wait, so making them must not starve the requests.
 constexpr EventNumber kMaxTriggersPerCall = 256;
+// A front end that pushes its fragments may be triggered beyond the credit, as while it is masked.
+constexpr EventNumber kAnnouncementWindow = 1 << 20;
 // For a source without a descriptor.
 constexpr Duration kPollInterval = 2ms;
 // A source with a descriptor is polled while a read returns several fragments, provided that it can
@@ -32,7 +34,7 @@ Readout::Readout(const ReadoutSettings& settings, Transport& transport,
       controller_(fragment_source, settings_.source_timeout / 2),
       manager_(transport),
       server_(settings_.source, transport, *this),
-      pool_(memory, get_fragment_size(settings_.max_payload_size)),
+      pool_(memory, get_fragment_size(settings_.max_payload_size), settings_.get_slot_size()),
       status_{.plugin_name = properties_.name, .plugin_version = properties_.version} {
   source_.register_memory(memory);
   create_buffer(0, 0);
@@ -53,8 +55,11 @@ bool Readout::handle_message(const Frame& frame, Time now) {
     case Role::kTrigger:
       return dispatch_message<TriggerBatch>(frame, [&](const auto& batch) {
         const std::optional<std::vector<Duration>> times = unpack_times(batch.times);
-        if (times) handle_triggers(batch, *times, now);
-        return times.has_value();
+        if (!times) return false;
+        const auto types =
+            batch.types ? unpack_types(*batch.types, times->size()) : std::vector<TriggerType>();
+        if (types) handle_triggers(batch, *times, *types, now);
+        return types.has_value();
       });
     default:
       if (manager_.handle_witness_request(frame)) return true;
@@ -105,9 +110,9 @@ void Readout::handle_waiting_request(RunNumber run, EventRange events, Time now)
   if (run != run_) return;
   fired_end_ = std::max(fired_end_, events.get_end());
   if (!has_position()) return;
-  if (properties_.needs_triggers) {
-    fire_triggers(now);
-  } else if ((is_polling_ || properties_.descriptor < 0) && now > last_read_time_) {
+  fire_triggers(now);
+  if (properties_.needs_triggers) return;
+  if ((is_polling_ || properties_.descriptor < 0) && now > last_read_time_) {
     read_source(now);
   } else {
     read_time_ = std::min(read_time_, last_read_time_ + kTimeoutCheckInterval);
@@ -169,7 +174,7 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   }
   if (status.state == RunState::kStopped) buffer_->close();
   buffer_->release_events(new_events, now);
-  if (properties_.needs_triggers) triggers_.skip_to(released_.find_unreleased(0));
+  if (buffer_->needs_announcements()) triggers_.skip_to(released_.find_unreleased(0));
   const bool is_paused =
       status.state == RunState::kPaused ||
       (status.state == RunState::kDraining && controller_.get_target().is_paused);
@@ -193,7 +198,9 @@ void Readout::sample_fragment(const ManagerStatus& status, Time now) {
     fire_triggers(now);
     read_source(now);
   }
-  sampler_.add_trigger(status.fired_end - 1, *status.last_stamp, *buffer_);
+  const talvik_trigger trigger = buffer_->get_last_answered_trigger().value_or(
+      talvik_trigger{status.fired_end - 1, status.last_stamp->count()});
+  sampler_.add_trigger(trigger.event, Duration(trigger.time_ns), *buffer_);
 }
 
 bool Readout::is_source_silent() const {
@@ -237,24 +244,26 @@ void Readout::apply_query(const TriggerBatch& query, Time now) {
 }
 
 void Readout::handle_triggers(const TriggerBatch& batch, std::span<const Duration> times,
-                              Time now) {
+                              std::span<const TriggerType> types, Time now) {
   if (!enter_run(batch.run) || run_ == 0) return;
   run_clock_.add_sample(batch.run_time, now);
   if (batch.query) return handle_query(batch, now);
-  if (!has_position() || !properties_.needs_triggers) return;
+  if (!has_position() || !buffer_->needs_announcements()) return;
   triggers_.skip_to(batch.first_event);
   fire_triggers(now);  // A skip that takes effect raises the credit.
   const EventNumber next_event = triggers_.get_end_event();
   const EventNumber end_event =
-      std::min(batch.first_event + times.size(), buffer_->get_credit_limit());
+      std::min(batch.first_event + times.size(),
+               properties_.needs_triggers ? buffer_->get_credit_limit() : UINT64_MAX);
   if (end_event <= next_event) return;
-  triggers_.add_triggers(run_,
-                         times.subspan(next_event - batch.first_event, end_event - next_event));
+  const size_t offset = next_event - batch.first_event;
+  triggers_.add_triggers(run_, times.subspan(offset, end_event - next_event),
+                         types.subspan(std::min(offset, types.size())));
 }
 
 // Passes the triggers that have fired to the source, and reads their fragments.
 void Readout::fire_triggers(Time now) {
-  if (!properties_.needs_triggers || !has_position() || !controller_.is_started()) return;
+  if (!buffer_->needs_announcements() || !has_position() || !controller_.is_started()) return;
   while (true) {
     if (buffer_->skip_to(triggers_.get_first_event())) gap_end_ = triggers_.get_first_event();
     const auto fired = triggers_.take_triggers([&](const talvik_trigger& trigger) {
@@ -263,7 +272,7 @@ void Readout::fire_triggers(Time now) {
               now >= run_clock_.get_passing_time(Duration(trigger.time_ns)));
     });
     if (fired.empty()) return;
-    buffer_->add_triggers(fired, now);
+    counters_.discarded_fragments += buffer_->add_triggers(fired, now);
     read_source(now);
   }
 }
@@ -301,7 +310,7 @@ Time Readout::send_credit_if_due(Time now) {
   const EventNumber limit = buffer_->get_credit_limit();
   // A wild fragment may raise resolved_below, so it proves no trigger.
   const EventNumber next_event =
-      std::max(triggers_.get_end_event(), properties_.needs_triggers ? 0 : fired_end_);
+      std::max(triggers_.get_end_event(), buffer_->needs_announcements() ? 0 : fired_end_);
   const EventNumber position = std::max(next_event, buffer_->get_resolved_below());
   Time growth_time =
       create_pacer().get_credit_time({limit, granted_limit_, credit_time_}, position);
@@ -311,13 +320,17 @@ Time Readout::send_credit_if_due(Time now) {
     growth_time = kNever;
     credit_time_ = now;
     granted_limit_ = limit;
-    transport_.send(kTriggerId,
-                    TriggerCredit{.run = run_,
-                                  .next_event = next_event,
-                                  .limit = limit,
-                                  .run_time = run_clock_.get_run_time(now),
-                                  .needs_triggers = properties_.needs_triggers,
-                                  .resync_count = controller_.get_target().resync_count});
+    TriggerCredit credit{.run = run_,
+                         .next_event = next_event,
+                         .limit = limit,
+                         .run_time = run_clock_.get_run_time(now),
+                         .needs_triggers = buffer_->needs_announcements(),
+                         .resync_count = controller_.get_target().resync_count};
+    if (credit.needs_triggers && !properties_.needs_triggers)
+      credit.announcement_limit = next_event + kAnnouncementWindow;
+    if (settings_.large_fragments.max_count > 0)
+      credit.released_below = released_.find_unreleased(0);
+    transport_.send(kTriggerId, credit);
   }
   return std::min(growth_time, is_taking_data() ? credit_time_ + interval : kNever);
 }
@@ -330,7 +343,11 @@ Time Readout::send_status_if_due(Time now) {
       {capacity_end, status_.capacity_end, status_time_}, buffer_->get_resolved_below(),
       std::max(fired_end_, server_.get_requested_end(run_)));
   const Time due_time = std::min({heartbeat_time, answer_time_, growth_time});
-  if (!is_status_due_ && now < due_time && status_.health == controller_.get_health() &&
+  const SampleResult sample_result = settings_.answered_types.is_partial()
+                                         ? buffer_->get_verification_result()
+                                         : sampler_.get_result();
+  if (!is_status_due_ && now < due_time && status_.sample_result == sample_result &&
+      status_.health == controller_.get_health() &&
       status_.is_source_silent == is_source_silent()) {
     return due_time;
   }
@@ -351,7 +368,8 @@ Time Readout::send_status_if_due(Time now) {
   status_.capacity_bytes = std::max(capacity_bytes_, status_.held_bytes);
   status_.counters = counters_;
   status_.is_source_silent = is_source_silent();
-  status_.sample_result = sampler_.get_result();
+  status_.sample_result = sample_result;
+  status_.resync_count = controller_.get_target().resync_count;
   status_.health = controller_.get_health();
   manager_.send(status_);
   return heartbeat_time == kNever ? kNever : now + kMaxHeartbeatInterval;

@@ -50,7 +50,8 @@ class Readout final : public Node, private FragmentStore {
   void sample_fragment(const ManagerStatus& status, Time now);
   void handle_query(const TriggerBatch& query, Time now);
   void apply_query(const TriggerBatch& query, Time now);
-  void handle_triggers(const TriggerBatch& batch, std::span<const Duration> times, Time now);
+  void handle_triggers(const TriggerBatch& batch, std::span<const Duration> times,
+                       std::span<const TriggerType> types, Time now);
   void fire_triggers(Time now);
   void read_source(Time now);
   ReportPacer create_pacer() const;

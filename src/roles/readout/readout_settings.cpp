@@ -1,13 +1,18 @@
 #include "roles/readout/readout_settings.h"
 
-#include "config/config.h"
+#include "config/trigger_types.h"
 
 namespace talvik {
 
 ReadoutSettings::ReadoutSettings(const Config& config, SourceId source) {
   const NodeConfig& node = config.nodes.at({Role::kReadout, source});
-  buffer = {source, node.max_payload_size, node.max_held_events, config.manager.source_timeout,
-            config.readout.gap_timeout};
+  buffer = {source,
+            node.max_payload_size,
+            node.max_held_events,
+            config.manager.source_timeout,
+            config.readout.gap_timeout,
+            get_answered_types(config.fragments, source),
+            node.large_fragments};
   reserve_size = node.reserve_size;
 }
 

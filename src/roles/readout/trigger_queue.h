@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "base/types.h"
-#include "talvik/plugin.h"
+#include "format/trigger_type.h"
 
 namespace talvik {
 
@@ -22,11 +22,15 @@ class TriggerQueue {
 
   /// Records that the triggers from get_end_event() to before `event` are missed.
   void skip_to(EventNumber event) { end_event_ = std::max(end_event_, event); }
-  /// Adds the triggers from get_end_event() on.
-  void add_triggers(RunNumber run, std::span<const Duration> times) {
+  /// Adds the triggers from get_end_event() on. `types` is empty if all are 0.
+  void add_triggers(RunNumber run, std::span<const Duration> times,
+                    std::span<const TriggerType> types) {
     triggers_.erase(triggers_.begin(), triggers_.begin() + static_cast<ptrdiff_t>(taken_count_));
     taken_count_ = 0;
-    for (const Duration time : times) triggers_.push_back({end_event_++, time.count(), run});
+    for (size_t index = 0; index < times.size(); ++index) {
+      triggers_.push_back(
+          {end_event_++, times[index].count(), run, get_trigger_type(types, index)});
+    }
   }
 
   /// Removes and returns the first triggers, as far as they are consecutive and `has_fired` is true

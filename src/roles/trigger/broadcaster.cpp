@@ -91,6 +91,8 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   link.credit_listening_time = get_listening_time(now);
   link.is_probed = link.is_unresponsive = false;
   link.limit = credit.limit;
+  link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
+  link.released_below = credit.released_below.value_or(UINT64_MAX);
   if (credit.needs_triggers)
     link.next_event = std::max(link.next_event.value_or(0), credit.next_event);
   send_triggers_to(source);
@@ -160,6 +162,15 @@ Broadcaster::Limit Broadcaster::get_limit() const {
   return lowest;
 }
 
+EventNumber Broadcaster::get_released_below() const {
+  EventNumber lowest = UINT64_MAX;
+  for (const Link& link : links_) {
+    if (!link.down && link.mask_end != kNoMaskEnd)
+      lowest = std::min(lowest, link.limit ? link.released_below : 0);
+  }
+  return lowest;
+}
+
 bool Broadcaster::is_silent(SourceId source, Time now) const {
   const Link& link = links_[source];
   return query_.run != 0 && (!link.connected || now - link.credit_time > kSilenceTimeout);
@@ -184,7 +195,7 @@ void Broadcaster::send_triggers_to(SourceId source) {
     if (*link.next_event < event) send_batch(source, {event, event});
   };
   skip_to(triggers_.get_events().first);
-  const EventNumber end = std::min(*link.limit, broadcast_end_);
+  const EventNumber end = std::min(link.announcement_limit, broadcast_end_);
   while (*link.next_event < end) {
     const EventNumber first = *link.next_event;
     if (const TriggerSpan& span = *triggers_.find_span(first); span.times.empty()) {
@@ -209,10 +220,14 @@ void Broadcaster::send_batch(SourceId source, EventInterval events) {
       times.insert(times.end(), span.times.begin(), span.times.end());
       encoded_end_ = span.events.end;
     }
-    encoded_batch_ = encode(TriggerBatch{.run = query_.run,
-                                         .first_event = events.first,
-                                         .times = pack_times(times),
-                                         .run_time = query_.run_time});
+    const std::vector<TriggerType> types =
+        triggers_.get_types({events.first, static_cast<uint32_t>(times.size())});
+    encoded_batch_ = encode(
+        TriggerBatch{.run = query_.run,
+                     .first_event = events.first,
+                     .times = pack_times(times),
+                     .run_time = query_.run_time,
+                     .types = types.empty() ? std::nullopt : std::optional(pack_types(types))});
   }
   transport_.send_frame({Role::kReadout, source}, TriggerBatch::kType, encoded_batch_, {});
   links_[source].next_event = encoded_end_;

@@ -51,6 +51,8 @@ class Broadcaster {
   std::optional<Hold> check_readouts(EventNumber next_event, Time now);
 
   Limit get_limit() const;
+  /// No readout of get_limit holds a large fragment of a lower event.
+  EventNumber get_released_below() const;
   bool is_silent(SourceId source, Time now) const;
   std::vector<SourceId> get_silent_sources(Time now) const;
 
@@ -61,6 +63,8 @@ class Broadcaster {
     EventNumber mask_end = 0;               // The lower events need no credit of this readout.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
+    EventNumber announcement_limit = 0;
+    EventNumber released_below = UINT64_MAX;
     Time credit_time;
     Duration credit_listening_time{};
     bool is_probed = false;        // It has been queried because its next credit is overdue.

@@ -86,7 +86,7 @@ class DeviceDriver {
   Time reading_time_;
   std::string error_;
   ReadingErrors reading_errors_;
-  RecordQueue records_{reading_errors_};
+  RecordQueue records_{reading_errors_, settings_.types};
   std::optional<EventNumber> final_count_;
   EventNumber highest_limit_ = 0;  // That this process has written.
   std::optional<uint64_t> credit_;

@@ -20,7 +20,10 @@ void RecordQueue::read_records(TriggerDevice& device, const talvik_trigger_count
   for (size_t batch_index = 0; batch_index < kMaxBatchCount; ++batch_index) {
     const size_t count = std::min(device.read_records(batch), batch.size());
     if (count == 0) return;
-    for (const Record& record : std::span(batch).first(count)) add_record(record, previous, now);
+    for (Record& record : std::span(batch).first(count)) {
+      check_type(record, now);
+      add_record(record, previous, now);
+    }
   }
 }
 
@@ -88,6 +91,17 @@ void RecordQueue::add_record(const Record& record, const talvik_trigger_counters
   } else if (last.time_ns > record.time_ns) {
     records_.pop_back();
   }
+}
+
+void RecordQueue::check_type(Record& record, Time now) {
+  if (types_.empty() || record.type == 0 ||
+      std::ranges::find(types_, record.type, &TriggerTypeConfig::id) != types_.end())
+    return;
+  errors_.add_error(
+      fmt::format("the record with event={} has type={}, which is the id of no [[trigger.type]]",
+                  record.event, record.type),
+      now);
+  record.type = kUnknownTriggerType;
 }
 
 void RecordQueue::report_record(const Record& record, Time now) {

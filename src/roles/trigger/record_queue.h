@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "config/trigger_config.h"
 #include "plugin/interface/trigger_device.h"
 #include "roles/trigger/reading_errors.h"
 
@@ -11,8 +12,10 @@ namespace talvik {
 /// and time: a record that contradicts its neighbours is discarded, and its event has no record.
 class RecordQueue {
  public:
-  /// `errors` must outlive the queue.
-  explicit RecordQueue(ReadingErrors& errors) : errors_(errors) {}
+  /// Unless `types` is empty, a record of any other type but 0 gets kUnknownTriggerType. Both
+  /// arguments must outlive the queue.
+  explicit RecordQueue(ReadingErrors& errors, std::span<const TriggerTypeConfig> types = {})
+      : errors_(errors), types_(types) {}
 
   /// Appends the new records of `device`, which must follow the counters `previous`.
   void read_records(TriggerDevice& device, const talvik_trigger_counters& previous, Time now);
@@ -32,9 +35,11 @@ class RecordQueue {
  private:
   void add_record(const talvik_trigger_record& record, const talvik_trigger_counters& previous,
                   Time now);
+  void check_type(talvik_trigger_record& record, Time now);
   void report_record(const talvik_trigger_record& record, Time now);
 
   ReadingErrors& errors_;
+  std::span<const TriggerTypeConfig> types_;
   std::vector<talvik_trigger_record> records_;
 };
 

@@ -127,6 +127,7 @@ void Trigger::open_run(const ManagerStatus& status) {
   if (status.run == run_.number) run.previous_clock = run_.previous_clock;
   run_ = std::move(run);
   triggers_ = TriggerWindow(control.next_block.first_event);
+  run_.type_credits = {settings_.types, control.next_block.first_event};
   broadcaster_.close_run();
   recorder_.open_run({status.run, control.pending_blocks, control.incarnation, incarnation_,
                       status.state == RunState::kStopped},
@@ -157,7 +158,7 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
   for (const TriggerChunk& chunk : record.chunks) {
     if (!run_.record.add_chunk(chunk)) continue;
     run_.record.adopt_progress(committed);
-    triggers_.add_span(create_span(chunk, chunk.interval.first_event));
+    add_span(create_span(chunk, chunk.interval.first_event));
     if (get_start_position(chunk.interval) >= committed.get_end()) {
       run_.totals.add_interval(chunk.interval, chunk.ends_luminosity_block);
     }
@@ -176,9 +177,8 @@ void Trigger::create_driver(Time now) {
     recorder_.append(std::move(chunk));
   };
   DeviceDriver::Origin origin{
-      ChunkBuilder(
-          run_.number, record.get_open_block(), totals.vetoed_count, inactive_time,
-          {[this](TriggerSpan span) { triggers_.add_span(std::move(span)); }, append_chunk}),
+      ChunkBuilder(run_.number, record.get_open_block(), totals.vetoed_count, inactive_time,
+                   {[this](TriggerSpan span) { add_span(std::move(span)); }, append_chunk}),
       transition_sequence_, record.ends_in_pause(), run_.has_record_ended};
   run_.driver = device_.is_software()
                     ? create_software_driver(settings_, device_, std::move(origin), now)
@@ -186,6 +186,11 @@ void Trigger::create_driver(Time now) {
                                              run_.previous_incarnation == 0, now);
   run_.cause_finder.begin_run(run_.previous_incarnation != 0 || get_start_time(now) > 0ns, now);
   poll_time_ = now;
+}
+
+void Trigger::add_span(TriggerSpan span) {
+  run_.type_credits.add_span(span);
+  triggers_.add_span(std::move(span));
 }
 
 void Trigger::poll_device(Time now) {
@@ -211,6 +216,12 @@ void Trigger::poll_device(Time now) {
   if (const StorageLimit& storage = run_.storage_limit; limit > storage.end_event) {
     limit = storage.end_event;
     if (storage.cause && cause == status.bottleneck) cause = *storage.cause;
+  }
+
+  if (!settings_.types.empty()) {
+    run_.type_credits.check_overruns(status.decided_below, now);
+    run_.type_credits.grant_credits(
+        device_, std::min(status.decided_below, broadcaster_.get_released_below()), now);
   }
 
   const bool had_clock = driver.get_run_time(now).has_value();
@@ -276,6 +287,12 @@ EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, Ev
   if (!hold || !hold->test_limit || manager_.get_status().state != RunState::kRunning) {
     run_.test_triggers.restart_interval(now);
     return hold ? 0 : limit;
+  }
+  if (const SourceId source = hold->cause.index; source < settings_.answered_types.size()) {
+    const EventNumber next_event = run_.driver->get_next_event();
+    const TriggerType type = get_trigger_type(triggers_.get_types({next_event - 1, 1}), 0);
+    if (!settings_.answered_types[source].contains(type))
+      run_.test_triggers.ignore_last_trigger(next_event);
   }
   const bool has_other_sources = broadcaster_.get_limit().source.has_value();
   return run_.test_triggers.update_limit(
@@ -351,6 +368,7 @@ void Trigger::send_status(Time now) {
       if (get_control().state.is_resync_requested) status.final_count = driver->get_final_count();
     }
     driver->fill_status(status, now);
+    if (status.reading_error.empty()) status.reading_error = run_.type_credits.get_error(now);
     if (health_error_.empty()) status.device_error = driver->get_error();
   } else if (run_.is_read && !status.finished) {
     status.claim = {run_.previous_incarnation, run_.is_record_missing,

@@ -11,6 +11,7 @@
 #include "roles/trigger/start_age.h"
 #include "roles/trigger/synced_record.h"
 #include "roles/trigger/test_trigger_pacer.h"
+#include "roles/trigger/type_credits.h"
 #include "wire/load_meter.h"
 
 namespace talvik {
@@ -51,6 +52,7 @@ class Trigger final : public Node {
     StorageLimit storage_limit;
     EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
     TestTriggerPacer test_triggers;
+    TypeCredits type_credits;
     BusyCauseFinder cause_finder;
     std::optional<BusyCause> busy_cause;
   };
@@ -63,6 +65,7 @@ class Trigger final : public Node {
   void restore_run(const RecoveredRecord& record, Time now);
   void create_driver(Time now);
   void poll_device(Time now);
+  void add_span(TriggerSpan span);
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);

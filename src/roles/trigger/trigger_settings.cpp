@@ -1,6 +1,6 @@
 #include "roles/trigger/trigger_settings.h"
 
-#include "config/config.h"
+#include "config/trigger_types.h"
 #include "format/fragment.h"
 
 namespace talvik {
@@ -20,7 +20,9 @@ TriggerSettings create_trigger_settings(const Config& config, std::optional<Time
           .lookahead = trigger.lookahead,
           .silence_timeout = trigger.silence_timeout,
           .busy_delay = trigger.busy_delay,
-          .unix_epoch = unix_epoch};
+          .unix_epoch = unix_epoch,
+          .types = trigger.types,
+          .answered_types = list_answered_types(config)};
 }
 
 }  // namespace talvik

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "base/types.h"
+#include "config/trigger_config.h"
 
 namespace talvik {
 
@@ -20,6 +20,8 @@ struct TriggerSettings {
   Duration busy_delay{};
   /// The time of this process's clock at which its wall clock read 0.
   std::optional<Time> unix_epoch;
+  std::vector<TriggerTypeConfig> types;
+  std::vector<AnsweredTypes> answered_types;  ///< See list_answered_types.
 };
 
 TriggerSettings create_trigger_settings(const Config& config, std::optional<Time> unix_epoch = {});

@@ -247,6 +247,14 @@ talvik_plant_race_bug(overridden_operator roles/manager/command_queue.cpp
 talvik_plant_race_bug(unverified_unmask roles/readout/fragment_sampler.cpp
   "Duration(header.trigger_time_ns) == stamp" "true"
   UnmaskNoSourceThatStaysDesynchronized "wrong steps")
+# A large event stops counting when it is decided, although a readout still holds it.
+talvik_plant_race_bug(early_type_credit roles/trigger/trigger.cpp
+  "broadcaster_.get_released_below()" "status.decided_below"
+  LimitLargeTypeByReadoutThatHearsNoRelease "excess credit")
+# A block of events spans two luminosity blocks.
+talvik_plant_race_bug(mixed_luminosity_blocks roles/manager/menu_schedule.cpp
+  "get_luminosity_block(event) + 1" "get_luminosity_block(event) + 2"
+  RecordConditionsOfEachFilterAcrossFailover "wrong conditions")
 
 # Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
 function(talvik_plant_relay_bug name original replacement race expected)

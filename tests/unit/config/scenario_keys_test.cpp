@@ -20,7 +20,7 @@ std::string make_invalid_override(std::string_view path) {
   return assignment;
 }
 
-constexpr std::string_view kText = "node = [{target = 'filter:0'}]";
+constexpr std::string_view kText = "node = [{target = 'filter:0'}]\ntrigger.type = [{id = 1}]";
 
 TEST(ScenarioKeys, are_unknown_to_the_cluster_parser) {
   for (const std::string_view path : kScenarioKeys) {

@@ -42,6 +42,12 @@ void check_menu(AlarmList& alarms) {
                    "configured with another [selection] than the active manager",
                    "Verdicts follow the menu in the ledger. Give all hosts one cluster file, and "
                    "restart the nodes that had another.");
+  if (!status.menu.conditions_conflict.empty()) {
+    alarms.findings.push_back(
+        {Severity::kWarning, "conditions_differ", std::nullopt, status.menu.conditions_conflict,
+         "Give all filter hosts the same conditions, and change them only for blocks that have not "
+         "begun. A block with several versions is not good."});
+  }
   if (!status.menu.ignores_cluster_file) return;
   alarms.add_group(Severity::kWarning, "cluster_file_ignored", Role::kManager,
                    {status.active_manager},

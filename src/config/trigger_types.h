@@ -1,0 +1,19 @@
+// What follows from [[trigger.type]] for one source.
+#pragma once
+
+#include "config/config.h"
+
+namespace talvik {
+
+const AnsweredTypes& get_answered_types(const FragmentsConfig& fragments, SourceId source);
+/// Returns one element for each source, or none if every source answers every type.
+std::vector<AnsweredTypes> list_answered_types(const Config& config);
+/// Returns the sizes of each type that `source` answers. Without [[trigger.type]], that is type 0.
+std::vector<TypeSizes> list_type_sizes(const Config& config, SourceId source);
+/// Returns 0 if `type` has no limit.
+uint32_t get_max_in_flight(const TriggerConfig& trigger, TriggerType type);
+/// Returns `sizes.max_size` if set, or else a size far in the tail of the distribution.
+uint32_t get_max_payload_size(const Config& config, SourceId source, const FragmentSizes& sizes);
+LargeFragments find_large_fragments(const Config& config, SourceId source);
+
+}  // namespace talvik

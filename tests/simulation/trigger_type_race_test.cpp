@@ -1,0 +1,123 @@
+// Sources that answer only some trigger types, a large type, and conditions. The checkers compare
+// each selection's type, luminosity block and conditions with the trigger and the ledger.
+#include "simulation/hardware_fixture.h"
+
+namespace talvik::simulation {
+namespace {
+
+constexpr NodeId kCalibrationReadout{Role::kReadout, 2};
+
+class TriggerTypeRace : public HardwareFixture {
+ protected:
+  void start_typed_cluster(bool has_hardware = true, Workload workload = {}) {
+    workload.has_trigger_types = true;
+    start_cluster({"cluster.readouts=3", "trigger.rate=1kHz", "trigger.luminosity_block=200ms",
+                   "readout.buffer_size=200kB", "manager.source_timeout=3s"},
+                  workload, has_hardware ? std::optional(HardwareSettings{}) : std::nullopt);
+  }
+
+  size_t count_triggers(TriggerType type) {
+    return std::ranges::count(cluster->get_run().events, type, &EventHistory::trigger_type);
+  }
+};
+
+TEST_P(TriggerTypeRace, CompleteEveryEventWithoutDeadTime) {
+  start_typed_cluster(GetParam() % 2 == 0);
+  wait_for_events(5000);
+  EXPECT_GT(count_triggers(kCalibrationType), 20);
+  const RunHistory& run = finish_test();
+  EXPECT_EQ(run.incomplete_count, 0);
+  EXPECT_LT(run.vetoed_count, 20);
+  EXPECT_EQ(get_records<SourceChange>().size(), 0);
+  EXPECT_EQ(get_records<Resync>().size(), 0);
+  EXPECT_EQ(std::ranges::count(get_records<ConditionsRecord>(), 1, &ConditionsRecord::run),
+            run.conditions.size());
+}
+
+TEST_P(TriggerTypeRace, RecordConditionsOfEachFilterAcrossFailover) {
+  start_typed_cluster(true, {.has_filter_verdicts = true});
+  wait_for_events(300);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for_events(300);
+  restart_node(kFilter0, StopMode::kKill);
+  wait_for_events(300);
+  const RunHistory& run = finish_test();
+  EXPECT_GT(run.conditions.size(), run.luminosity_block_count);
+}
+
+TEST_P(TriggerTypeRace, LimitLargeTypeByReadoutThatHearsNoRelease) {
+  start_typed_cluster(GetParam() % 2 == 0);
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender.role == Role::kManager && message.receiver == kReadout0;
+  };
+  const size_t initial_count = count_triggers(kCalibrationType);
+  const EventNumber first_event = get_seen_end();
+  simulator.run_for(800ms);
+  EXPECT_GT(get_seen_end(), first_event + 500);
+  const size_t count = count_triggers(kCalibrationType) - initial_count;
+  simulator.require(count <= kMaxCalibrationsInFlight, "excess credit: {} large events", count);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
+TEST_P(TriggerTypeRace, CompleteOtherTypesWhenPartialSourceDies) {
+  start_typed_cluster(GetParam() % 2 == 0);
+  cluster->stop_node(kCalibrationReadout, StopMode::kPowerLoss);
+  wait_for("it is down", [&] { return cluster->get_run().excluded_sources != 0; });
+  simulator.run_for(500ms);
+  EXPECT_EQ(cluster->get_run().decided_below, get_seen_end());
+  cluster->start_node(kCalibrationReadout);
+  wait_for_events(300);
+  EXPECT_LE(finish_test().incomplete_count, kMaxCalibrationsInFlight);
+}
+
+TEST_P(TriggerTypeRace, TestSilentPartialSourceWithItsOwnType) {
+  start_typed_cluster();
+  get_hardware().faulty_sources = 1U << kCalibrationReadout.index;
+  get_hardware().is_front_end_stalled = [](SourceId source) {
+    return source == kCalibrationReadout.index;
+  };
+  wait_until(
+      *cluster, "it is down", [&] { return cluster->get_run().excluded_sources != 0; }, 60s);
+  simulator.run_for(4s);
+  get_hardware().is_front_end_stalled = nullptr;
+  wait_until(
+      *cluster, "it is up",
+      [&] { return cluster->get_checker().get_events().get_down_sources() == 0; }, 6s);
+  wait_for_events(300);
+  const size_t calibration_count = count_triggers(kCalibrationType);
+  EXPECT_LE(finish_test().incomplete_count, calibration_count);
+}
+
+TEST_P(TriggerTypeRace, ResyncPartialSourceThatMissesATrigger) {
+  start_typed_cluster();
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 5;
+  get_hardware().faulty_sources = 1U << kReadout1.index;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return source == kReadout1.index && event == missed_event;
+  };
+  wait_for_events(3000);
+  ASSERT_EQ(get_hardware_run().reset_events.size(), 1);
+  EXPECT_LT(to_seconds(Duration(get_hardware_run().dead_time_ns)), 0.2);
+  EXPECT_LT(finish_test().incomplete_count, 50);
+}
+
+TEST_P(TriggerTypeRace, TreatUnlistedTypeAsUnknown) {
+  start_typed_cluster();
+  std::optional<EventNumber> corrupt_event;
+  get_faults().on_records = [&](std::span<talvik_trigger_record> records, size_t& count) {
+    if (count == 0 || corrupt_event || records[0].type != kCalibrationType) return;
+    corrupt_event = records[0].event;
+    records[0].type ^= 0x100;
+  };
+  wait_for("the alarm", [&] { return !get_trigger_status().reading_error.empty(); });
+  EXPECT_NE(get_trigger_status().reading_error.find("type=258"), std::string::npos);
+  const RunHistory& run = finish_test();
+  EXPECT_EQ(run.events.at(corrupt_event.value()).selections.at(0).second.trigger_type,
+            kUnknownTriggerType);
+  EXPECT_EQ(run.incomplete_count, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, TriggerTypeRace, testing::Range<uint64_t>(0, 6));
+
+}  // namespace
+}  // namespace talvik::simulation
