@@ -1,6 +1,7 @@
 // How the launcher shares one host's cores among many nodes. Nodes never change their own priority.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -24,7 +25,8 @@ struct ProcessScheduling {
 /// - A few readouts wait behind the hundreds of filters that they wake, whatever their weight. Such
 ///   filters are kept off one core per readout, and off two more for the manager.
 /// - A host that they fill pins them, if each filter needs and can have one core. That halves the
-///   latency tail, but a pinned node cannot leave a core that other work takes.
+///   latency tail, but a pinned node cannot leave a core that other work takes. A core with
+///   a large source gets fewer readouts, because each block waits for the busiest core.
 class HostScheduling {
  public:
   /// `nodes` are those of this host, and `cores` the numbers of the cores that they may use.
@@ -36,6 +38,7 @@ class HostScheduling {
   std::vector<int> cores_;
   SchedulingConfig readouts_;
   SchedulingConfig filters_;
+  std::map<SourceId, int> readout_cores_;  // For pinned readouts.
   std::vector<int> reserved_cores_;
   int readout_nice_;
   int filter_nice_;

@@ -23,9 +23,21 @@ ProcessScheduling get_scheduling(const Config& config, NodeId node) {
 
 TEST(HostScheduling, pin_readouts_and_filters_that_fill_the_host) {
   const Config config = create_large_cluster();
-  EXPECT_EQ(get_scheduling(config, kReadout), (ProcessScheduling{5, true, 5}));
+  EXPECT_EQ(get_scheduling(config, kReadout), (ProcessScheduling{19, true, 5}));
   EXPECT_EQ(get_scheduling(config, kFilter), (ProcessScheduling{1, true, 7}));
   EXPECT_EQ(get_scheduling(config, kTriggerId), ProcessScheduling{});
+}
+
+TEST(HostScheduling, pin_fewer_readouts_to_the_core_of_a_large_source) {
+  const Config config =
+      create_large_cluster(R"(fragments.group=[{sources = "4", mean_size = "250kB"}])");
+  const HostScheduling host(config, list_nodes(config), {2, 5, 7});
+  std::map<int, int> readout_counts;
+  for (SourceId source = 0; source < 200; ++source)
+    ++readout_counts[host.get_scheduling({Role::kReadout, source}).core.value()];
+  EXPECT_EQ(host.get_scheduling(kReadout).core, 2);
+  EXPECT_LT(readout_counts[2], readout_counts[5] * 2 / 3);
+  EXPECT_NEAR(readout_counts[5], readout_counts[7], 1);
 }
 
 TEST(HostScheduling, leave_filter_with_many_slots_unpinned) {
