@@ -2,8 +2,6 @@
 
 #include <sys/epoll.h>
 
-#include "transport/operation_timer.h"
-
 namespace talvik {
 namespace {
 
@@ -12,8 +10,6 @@ constexpr size_t kScratchSize = 64 << 10;
 // The thread stops reading while the node's thread is this far behind, so that a commit waits
 // behind about a millisecond of reports at most.
 constexpr size_t kMaxUndeliveredSize = 128 << 10;
-constexpr int64_t kOperationsPerMeasurement = 64;
-constexpr double kOperationWindow = 2048;
 
 /// Precedes each body in a batch.
 struct Record {
@@ -76,7 +72,7 @@ class IoThread::Connection final : public FrameHandler {
   void handle_events(uint32_t events) {
     if ((events & EPOLLOUT) != 0) flush();
     if (has_ended_ || events == EPOLLOUT) return;
-    ++owner_.operation_count_;
+    owner_.timer_.count_operations(1);
     const FrameReader::Result result = reader_.read_frames(*this, owner_.scratch_);
     if (result != FrameReader::kOpen) end(result);
   }
@@ -103,12 +99,11 @@ IoThread::IoThread(EventLoop& node_loop, size_t max_queued_size, Handler handler
     : node_loop_(node_loop),
       max_queued_size_(max_queued_size),
       handler_(std::move(handler)),
-      operation_seconds_(kOperationWindow),
       scratch_(kScratchSize) {
   loop_.set_coalescing_interval(kCoalescingInterval);
   loop_.add_poller([this](Time) {
     deliver_frames();
-    if (operation_count_ >= kOperationsPerMeasurement) measure_cost();
+    timer_.measure_thread();
     return kNever;
   });
   thread_ = std::thread([this] { loop_.run(); });
@@ -151,7 +146,7 @@ void IoThread::write_frames(ByteView records) {
     if (connection.write_frame(record.type, body)) unflushed.push_back(&connection);
   });
   for (Connection* connection : unflushed) connection->flush();
-  operation_count_ += std::ssize(unflushed);
+  timer_.count_operations(std::ssize(unflushed));
 }
 
 void IoThread::deliver_frames() {
@@ -161,7 +156,7 @@ void IoThread::deliver_frames() {
     for_each_record(records, [&](const Record& record, ByteView body) {
       handler_(record.id, record.result, record.type, body, now);
     });
-    handler_time_ += (get_monotonic_time() - now).count();
+    timer_.add_external_time(get_monotonic_time() - now);
     undelivered_size_ -= records.size();
   });
   inbox_.clear();
@@ -171,15 +166,6 @@ void IoThread::deliver_frames() {
     loop_.run_tasks();
   }
   if (!inbox_.empty()) loop_.request_poll(Time{});
-}
-
-void IoThread::measure_cost() {
-  const Duration cpu_time = get_thread_cpu_time();
-  const Duration time =
-      cpu_time - std::exchange(measured_cpu_time_, cpu_time) + Duration(handler_time_.exchange(0));
-  const auto count = static_cast<double>(std::exchange(operation_count_, 0));
-  operation_seconds_.add_sample(to_seconds(time) / count, count);
-  message_cost_ = from_seconds(operation_seconds_.get_value());
 }
 
 }  // namespace talvik

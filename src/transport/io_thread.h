@@ -3,10 +3,10 @@
 #include <thread>
 #include <unordered_map>
 
-#include "base/moving_average.h"
 #include "runtime/event_loop.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
+#include "transport/operation_timer.h"
 
 namespace talvik {
 
@@ -37,7 +37,7 @@ class IoThread {
   void send_frame(ConnectionId id, MessageType type, ByteView body);
   void flush();
   /// The recent processor time of one read or write, in this thread and in the node's handler.
-  Duration get_message_cost() const { return message_cost_; }
+  Duration get_message_cost() const { return timer_.get_mean_time(); }
   LoopTimes get_times() const { return loop_.get_times(); }
 
  private:
@@ -45,7 +45,6 @@ class IoThread {
 
   void write_frames(ByteView records);
   void deliver_frames();
-  void measure_cost();
 
   EventLoop& node_loop_;
   size_t max_queued_size_;
@@ -53,13 +52,9 @@ class IoThread {
   Bytes outbox_;
   std::atomic<size_t> undelivered_size_ = 0;
   std::atomic<bool> is_stopping_ = false;
-  std::atomic<Duration::rep> handler_time_ = 0;  // Since the last measurement.
-  std::atomic<Duration> message_cost_{};
+  OperationTimer timer_;  // Of the reads and writes.
   EventLoop loop_;
   // Only the thread uses the members from here to `scratch_`.
-  int64_t operation_count_ = 0;  // The reads and writes since the last measurement.
-  Duration measured_cpu_time_{};
-  MovingAverage operation_seconds_;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;
   Bytes inbox_;
   Bytes scratch_;
