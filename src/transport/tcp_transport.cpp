@@ -112,6 +112,9 @@ class TcpTransport::Connection final : public FrameHandler {
   void flush() {
     unflushed_ = false;
     if (closing_) return;
+    // After an idle period Linux would acknowledge each segment of the response by itself.
+    if (receives_fragments() && !handshake_ && writer_.get_queued_size() > 0)
+      set_delayed_acknowledgements(socket_.get(), true);
     run_operation([this] {
       if (!writer_.flush()) close();
     });
@@ -205,6 +208,8 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
  private:
+  bool receives_fragments() const { return dialed_ && peer_.role == Role::kReadout; }
+
   // A read or write, which may count for Transport::get_message_cost.
   void run_operation(const auto& operation) {
     const bool is_measured =
@@ -233,9 +238,8 @@ class TcpTransport::Connection final : public FrameHandler {
   }
 
   void receive() {
-    const bool carries_fragments = dialed_ && peer_.role == Role::kReadout;
     const MutableByteView scratch(owner_.scratch_.data(),
-                                  carries_fragments ? kResponseHeadSize : kScratchSize);
+                                  receives_fragments() ? kResponseHeadSize : kScratchSize);
     switch (reader_.read_frames(*this, scratch)) {
       case FrameReader::kOpen:
         break;
@@ -455,6 +459,12 @@ bool TcpTransport::has_datagrams(NodeId peer) const {
 }
 
 void TcpTransport::handle_datagram(const Frame& frame, ByteView payload, Time now) {
+  // An echo that overtakes a frame means a stalled connection, so it must not overtake one that a
+  // busy node has merely not read yet.
+  if (frame.type == MessageType::kPullProbe || frame.type == MessageType::kPullEcho) {
+    if (Connection* connection = find_connection(frame.peer))
+      connection->handle_events(EPOLLIN, now);
+  }
   const PayloadTarget target = payload.empty() ? PayloadTarget{PayloadTarget::kDiscard}
                                                : node_->get_payload_target(frame, now);
   // GCC 12 compiles std::ranges::copy of constant bytes to a loop over single bytes.

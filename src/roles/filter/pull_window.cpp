@@ -60,16 +60,21 @@ std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time no
     pacing_time_ += get_send_time(std::min(bytes, size_));
   }
   return Share{bytes, size_,
-               path_.mark_request(std::exchange(held_bytes_, held_bytes_ + bytes), now), true};
+               path_.mark_request(std::exchange(held_bytes_, held_bytes_ + bytes), now), true,
+               bytes};
 }
 
 void PullWindow::release_share(Share& share) {
-  if (!std::exchange(share.is_held, false)) return;
-  TALVIK_ASSERT(share.bytes <= held_bytes_, "bytes={} held_bytes={}", share.bytes, held_bytes_);
-  held_bytes_ -= share.bytes;
+  TALVIK_ASSERT(share.held_bytes <= held_bytes_, "share.held_bytes={} held_bytes={}",
+                share.held_bytes, held_bytes_);
+  share.is_held = false;
+  held_bytes_ -= std::exchange(share.held_bytes, 0);
 }
 
-void PullWindow::handle_arrival(size_t bytes) {
+void PullWindow::handle_arrival(Share& share, size_t bytes) {
+  const size_t released_bytes = std::min(bytes, share.held_bytes);
+  share.held_bytes -= released_bytes;
+  held_bytes_ -= released_bytes;
   path_.add_bytes(bytes);
   excess_lost_bytes_ -= std::min(excess_lost_bytes_, bytes / kGrowthDivisor);
 }

@@ -25,6 +25,7 @@ class PullWindow {
     size_t window_size = 0;
     PathEstimator::Mark mark;
     bool is_held = false;
+    size_t held_bytes = 0;  ///< The part of `bytes` that has not arrived.
   };
 
   /// With `fixed_size`, the window never changes.
@@ -47,8 +48,8 @@ class PullWindow {
   /// The request was answered or abandoned, or is too late to count. A second call has no effect.
   void release_share(Share& share);
 
-  /// A datagram or frame with `bytes` of any response has arrived.
-  void handle_arrival(size_t bytes);
+  /// A datagram or frame with `bytes` of a response has arrived. They leave the window at once.
+  void handle_arrival(Share& share, size_t bytes);
   /// The last of `bytes` has arrived `now`. Call it before `release_share`.
   void handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now);
   /// `is_burst` means that three consecutive datagrams were lost, as a full queue drops them.

@@ -190,7 +190,10 @@ bool RequestTracker::handle_message(const Frame& frame, Time now) {
 bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse& response,
                                      Time now) {
   Link& link = links_[frame.peer.index];
-  if (!frame.datagram) link.receiver.reset();
+  if (!frame.datagram) {
+    link.receiver.reset();
+    link.echo_end_id.reset();
+  }
   Entry* entry = find_entry(frame, response);
   if (entry == nullptr) return true;
   if (!is_valid_answer(frame, response, entry->request.events)) return false;
@@ -198,7 +201,7 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   if (frame.datagram) link.part_size = std::max(link.part_size, frame.payload_size);
   if (entry->received_size == 0) entry->first_byte_time = now;
   entry->received_size += frame.payload_size;
-  window_.handle_arrival(frame.payload_size);
+  window_.handle_arrival(entry->request.share, frame.payload_size);
   SourcePull& pull = entry->request.pull;
   pull.trace.has_waited |= response.has_waited || response.status == FragmentResponse::kNotYet;
   if (response.status == FragmentResponse::kNotYet || has_changed(pull.response, response)) {
@@ -268,8 +271,8 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
     if (!request.is_datagram && frame.datagram && !is_waiting) {
-      if (!entry.echo_end_id) entry.echo_end_id = next_id_;
-      if (echo.id >= entry.echo_end_id) {
+      if (!link.echo_end_id) link.echo_end_id = next_id_;
+      if (echo.id >= link.echo_end_id) {
         latency_.handle_overflow();
         listener_.handle_stalled_connection();
       }

@@ -80,9 +80,8 @@ class RequestTracker {
     Duration paused_time{};  // At `send_time`.
     Time deadline;
     bool is_late = false;
-    std::optional<RequestId> echo_end_id;  // `next_id_` when an echo first overtook it.
-    uint32_t requested_end = 0;            // Of the last range of a datagram request.
-    uint32_t received_end = 0;             // The highest of its datagrams.
+    uint32_t requested_end = 0;  // Of the last range of a datagram request.
+    uint32_t received_end = 0;   // The highest of its datagrams.
     size_t received_size = 0;
     Time first_byte_time;
   };
@@ -97,6 +96,8 @@ class RequestTracker {
     bool is_connected = false;
     size_t part_size = 0;  // The largest payload of one datagram.
     Time next_probe_time;
+    // `next_id_` when an echo first overtook a response, if the connection has been silent since.
+    std::optional<RequestId> echo_end_id;
     Time sample_time;                   // Of the last response that overlapped no earlier sample.
     std::array<Channel, 2> channels;    // Indexed by is_datagram.
     std::shared_ptr<Attempt> receiver;  // Owns the payload that arrives on the connection.

@@ -23,7 +23,7 @@ class AdaptiveWindowTest : public testing::Test {
   void deliver_responses(std::vector<PullWindow::Share> shares, Duration transfer_time) {
     now += kRoundTrip;
     for (PullWindow::Share& share : shares) {
-      window.handle_arrival(share.bytes);
+      window.handle_arrival(share, share.bytes);
       window.handle_response(share, share.bytes, now, now + transfer_time);
       window.release_share(share);
       now += transfer_time;
@@ -88,6 +88,18 @@ TEST_F(AdaptiveWindowTest, hold_size_for_one_second_after_congestion) {
   now += 500ms;
   deliver_windows(1, kSlowTransferTime);
   EXPECT_GT(window.get_size(), size);
+}
+
+TEST(PullWindowTest, admit_request_while_interleaved_responses_are_incomplete) {
+  PullWindow window(2 * kResponseBytes);
+  PullWindow::Share first = window.acquire_share(kResponseBytes, {}).value();
+  PullWindow::Share second = window.acquire_share(kResponseBytes, {}).value();
+  window.handle_arrival(first, kResponseBytes / 2);
+  EXPECT_FALSE(window.acquire_share(kResponseBytes, {}));
+  window.handle_arrival(second, kResponseBytes / 2);
+  EXPECT_TRUE(window.acquire_share(kResponseBytes, {}));
+  window.release_share(first);
+  EXPECT_FALSE(window.acquire_share(kResponseBytes, {}));
 }
 
 TEST(PullWindowTest, admit_one_oversized_response) {

@@ -476,6 +476,21 @@ TEST_F(TcpTransportTest, offer_datagram_path_for_each_connection) {
   EXPECT_EQ(dialer->payloads[0], payload);
 }
 
+TEST_F(TcpTransportTest, deliver_echo_after_a_frame_that_has_already_arrived) {
+  connect_nodes();
+  wait_until(
+      [&] { return dialer->transport.check_datagram_path(kListenerId, get_monotonic_time()); });
+  // A message with a payload is sent at once, so the UDP socket becomes readable first.
+  const Bytes payload = create_bytes(100);
+  const std::array parts{ByteView(payload)};
+  listener->transport.send_datagrams(kDialerId, kType, Bytes{1}, parts);
+  listener->transport.send_frame(kDialerId, kType, Bytes{2}, parts);
+  listener->transport.send_datagrams(kDialerId, MessageType::kPullEcho, Bytes{3}, parts);
+  wait_until([&] { return std::ranges::count(dialer->bodies, Bytes{3}) > 0; });
+  EXPECT_EQ(dialer->bodies.size(), 3);
+  EXPECT_EQ(dialer->bodies.back(), Bytes{3});
+}
+
 TEST_F(TcpTransportTest, report_unavailable_udp_port_and_use_tcp) {
   const FileDescriptor other_program(socket(AF_INET, SOCK_DGRAM, 0));
   const sockaddr_in address = resolve_endpoint(config.nodes.at(kListenerId).endpoint);
