@@ -261,7 +261,6 @@ void ActiveManager::run_periodic_checks(Time now) {
   };
   scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
   bottleneck_.update_bottleneck(now);
-  scheduler_.get_filters().get_model().set_saturation(bottleneck_.get_saturation().reason);
   quality_.update_exclusions(scheduler_.get_next_event(), now);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;

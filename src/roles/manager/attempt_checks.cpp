@@ -9,12 +9,9 @@ namespace {
 
 // A build is stalled after this multiple of the usual time.
 constexpr int kBuildTimeoutFactor = 4;
-// Bounds that multiple for a filter that is cut off from a readout. The usual time may include a
-// wait for `source_timeout`, and such a filter completes no build that would correct it.
-constexpr Duration kMaxBlockedExtraTime = 3s;
-// A saturated link drops reports, also several times in a row.
-constexpr Duration kRetransmissionDelay = 1s;
-constexpr int kMaxBackoffExponent = 4;
+// Bounds the backoff, and that multiple for a filter that is cut off from a readout.
+// They may include an outage, and such a filter completes no build that would correct them.
+constexpr Duration kMaxExtraTime = 3s;
 
 }  // namespace
 
@@ -28,9 +25,8 @@ void Scheduler::check_attempts(const std::function<bool(NodeId)>& is_responsive,
   }
   hedge_budget_.add_time(interval);
   filters_.get_model().set_message_cost(transport_.get_message_cost(),
-                                        filters_.get_busy_filter_count(),
-                                        clock_.get_event_age(next_event_, now));
-  if (filters_.get_model().is_manager_link_saturated()) receive_delay += kRetransmissionDelay;
+                                        filters_.get_busy_filter_count());
+  receive_delay += filters_.get_model().get_report_delay();
   std::vector<uint16_t> due_filters;
   for (; !check_queue_.empty() && check_queue_.top().first <= now; check_queue_.pop()) {
     const auto [time, filter] = check_queue_.top();
@@ -87,29 +83,31 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
                      : std::min(silence_time, processed_time + config_.hedge_timeout);
 }
 
-int Scheduler::get_backoff(const Attempt& attempt) {
-  return 1 << std::min(attempt.assignment_count - 1, kMaxBackoffExponent);
+// Events that have waited long for their attempt are in an overload, where a hedge would only join
+// the same queue. Or earlier attempts have failed, and this doubles the timeout.
+Duration Scheduler::get_backoff(const Attempt& attempt) const {
+  return std::min(clock_.get_event_age(attempt.events.get_end() - 1, attempt.start_time),
+                  kMaxExtraTime);
 }
 
 // A build ages as later ones overtake it, so a brief stall of the whole farm causes no hedge. It
 // may have ended since the filter's last report.
-bool Scheduler::is_build_stalled(uint16_t filter, const Attempt& attempt,
+bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
                                  const std::function<bool(NodeId)>& is_responsive) const {
   const FilterPool::Filter& state = filters_.get_filter(filter);
   const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
                                   state.report_send_time) -
                        attempt.start_time;
-  const Duration usual_time = std::max(filters_.get_farm_costs().get_build_time(),
-                                       filters_.get_costs(filter).get_build_time()) +
-                              filters_.get_model().get_round_trip();
-  Duration extra_time = get_backoff(attempt) * kBuildTimeoutFactor * usual_time;
+  attempt.usual_build_time =
+      std::max({attempt.usual_build_time, filters_.get_farm_costs().get_build_time(),
+                filters_.get_costs(filter).get_build_time()});
+  const Duration usual_time = attempt.usual_build_time + filters_.get_model().get_round_trip();
+  Duration extra_time = get_backoff(attempt) + kBuildTimeoutFactor * usual_time;
   if (const auto peer = state.status.blocked_on; peer && peer->role == Role::kReadout) {
     if (!is_responsive(*peer)) return false;
-    extra_time = std::min(extra_time, kMaxBlockedExtraTime);
+    extra_time = std::min(extra_time, kMaxExtraTime);
   }
-  // A second attempt would only join the same queue.
-  if (filters_.get_model().is_readout_saturated()) extra_time += kMaxBlockedExtraTime;
-  return age > get_backoff(attempt) * config_.hedge_timeout + extra_time;
+  return age > config_.hedge_timeout + extra_time;
 }
 
 // An event in the selection of a live filter is never stalled: it would take as long elsewhere,
@@ -123,7 +121,7 @@ bool Scheduler::is_storage_stalled(uint16_t filter, const Attempt& attempt,
   const Time progress_time = is_responsive(*peer) ? state.report_send_time : stored_start_time_;
   // While batches are being stored, this one may only be waiting for its turn.
   const Duration queue_time = 2 * filters_.get_model().get_storage_time(state.contact_time);
-  return (progress_time - attempt.start_time - queue_time) / get_backoff(attempt) >
+  return progress_time - attempt.start_time - queue_time - get_backoff(attempt) >
          (peer->role == Role::kStorage ? config_.hedge_timeout : config_.latency_limit);
 }
 

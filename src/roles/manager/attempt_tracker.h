@@ -17,8 +17,7 @@ class AttemptTracker {
   struct Attempt : HeldBlock {
     Time start_time;
     bool is_hedge = false;
-    int64_t farm_unbuilt_count =
-        0;  ///< The unbuilt events of all filters, just after `start_time`.
+    Duration usual_build_time{};  ///< The longest mean of other builds while this one was late.
     bool is_stalled = false;
     uint16_t assignment_count = 0;  ///< The highest of its events.
     uint32_t held_count = 0;        ///< The events that have not ended.

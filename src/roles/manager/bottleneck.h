@@ -37,8 +37,6 @@ class BottleneckMonitor {
   void set_silent_etcd_member(std::optional<uint16_t> member) { silent_etcd_member_ = member; }
 
   BusyCause get_bottleneck() const { return bottleneck_; }
-  /// Returns the resource that is saturated, or BusyCause::kUnknown.
-  BusyCause get_saturation() const { return saturation_.value_or(BusyCause::kUnknown); }
   /// Returns what the oldest undecided event waits for.
   BusyCause find_stall_cause() const;
   /// How much later than the other readouts `source` answers the filters.

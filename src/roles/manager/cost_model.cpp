@@ -28,6 +28,12 @@ void CostModel::add_build(const BuildTimes& times, double own_seconds, uint32_t 
   }
 }
 
+void CostModel::reset_transfers() {
+  fastest_byte_seconds_ = RecentMinimum(kCostDoublingTime);
+  fastest_event_count_ = 0;
+  transfer_count_ = 0;
+}
+
 void CostModel::add_selections(const SelectionTimes& times) {
   if (times.event_count == 0) return;
   const double count = times.event_count;

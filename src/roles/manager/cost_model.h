@@ -9,6 +9,10 @@ namespace talvik {
 
 /// The time over which a cost that is measured as a minimum may double.
 inline constexpr Duration kCostDoublingTime = 20s;
+/// The number of samples behind a mean of the whole farm.
+inline constexpr int kSampleWindow = 32;
+/// Credits cover this multiple of the mean time that they must bridge.
+inline constexpr double kCreditMargin = 2;
 
 /// The time of a transfer without contention.
 struct TransferCost {
@@ -25,6 +29,8 @@ class CostModel {
   /// `own_seconds` is the part of the transfer time that is due to this filter.
   void add_build(const BuildTimes& times, double own_seconds, uint32_t event_count, Time now);
   void add_selections(const SelectionTimes& times);
+  /// Forgets the transfers, so that a copy can measure another filter's link.
+  void reset_transfers();
 
   Duration get_build_time() const { return from_seconds(build_seconds_.get_value()); }
   /// It errs upwards while there are few verdicts, because the first ones are the fastest.

@@ -6,38 +6,33 @@
 namespace talvik {
 namespace {
 
-constexpr double kSampleWindow = 32;
-constexpr double kRateWindowMs = 250;
 // 99.9% of the selections end within this many standard deviations above the mean. Messages,
 // storage and the commit are allowed this multiple of their mean, and so is a block's budget.
 constexpr double kTailFactor = 3;
 // Of the latency limit. A selection that leaves no time still gets blocks.
 constexpr double kMinBudgetShare = 0.04;
-// Likewise. A longer round trip to the filters is a queue at the manager.
-constexpr double kMaxRoundTripShare = 0.1;
+// A cost is accepted up to this share: periodic reports of the manager's core, the round trip to
+// the filters of the latency limit, and requests of a transfer.
+constexpr double kNegligibleShare = 0.1;
 // A transfer justifies blocks of this multiple of its own size, or more if their time fits the
 // budget even when it grows in proportion.
 constexpr double kMaxExtrapolation = 3;
 // With fewer transfers, all of a filter's own may have met contention, so the farm's count.
 constexpr uint64_t kMinOwnTransfers = 3;
 constexpr uint64_t kBlocksPerProbe = 128;
-// Credits cover this multiple of the mean time that they must bridge.
-constexpr double kCreditMargin = 2;
-// The farm may always have this many requests outstanding, also before any measurement.
-constexpr int64_t kMinFarmRequests = 8192;
-// The queue at a saturated readout, as a share of the latency limit.
-constexpr double kReadoutQueueShare = 0.5;
-constexpr int64_t kMinQueuedBlocks = 4;
-// Without a saturated readout, slow builds may be due to the filters, and more of them may help.
-constexpr double kUnexplainedQueueShare = 2;
+// The farm starts with this many requests outstanding, and adds a block with each build.
+constexpr int64_t kInitialRequestCount = 8192;
+constexpr int64_t kMinFarmBuildCount = 4;
+// Builds may always queue for this share of the latency limit, times kCreditMargin.
+constexpr double kMinBuildQueueShare = 0.25;
+// A queue of reports also drops some. Four losses in a row delay one by this many round trips.
+constexpr double kRetransmissionFactor = 16;
 // Below this many requests a second in the whole farm, a fuller block saves nothing that is worth a
 // wait. The manager's part of a block counts as several requests.
 constexpr double kNegligibleRequestRate = 12'000;
 constexpr double kRequestsPerAssignment = 16;
-// The shares of one core that the manager spends on the two messages of each block, and on all
-// further reports.
+// The share of one core that the manager spends on the two messages of each block.
 constexpr double kBlockMessageLoad = 0.25;
-constexpr double kExtraReportLoad = 0.1;
 // A block that exceeds the slots costs much more latency, so the manager works harder first.
 constexpr double kMaxBlockMessageLoad = 0.7;
 constexpr Duration kMinReportInterval = 2ms;
@@ -46,9 +41,8 @@ constexpr Duration kMinReportInterval = 2ms;
 
 FarmModel::FarmModel(Duration latency_limit)
     : limit_seconds_(to_seconds(latency_limit)),
-      event_rate_(kRateWindowMs),
-      peak_event_interval_(kCostDoublingTime / 10),
-      readout_window_(kSampleWindow),
+      event_rate_(std::max(1e3 * limit_seconds_, 1.0)),
+      first_event_seconds_(kSampleWindow),
       unqueued_report_seconds_(kSampleWindow),
       storage_seconds_(kSampleWindow),
       commit_seconds_(kSampleWindow),
@@ -65,37 +59,61 @@ void FarmModel::add_available_events(EventNumber available_below, Time now) {
 }
 
 void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
-                          std::optional<Duration> report_age, Time now) {
-  ++build_count_;
-  mean_costs_.add_build(times, to_seconds(times.transfer), event_count, now);
-  if (event_rate_.has_samples()) peak_event_interval_.add_sample(1 / event_rate_.get_value(), now);
-  double queue_seconds = 0;
+                          std::optional<Duration> report_age, BuildWindow::Load unbuilt, Time now) {
+  // While blocks still grow, further ones would only add requests.
+  if (2 * event_count > latest_block_size_) ++build_count_;
+  const double seconds = to_seconds(times.transfer);
+  const auto byte_count = static_cast<double>(times.byte_count);
+  mean_costs_.add_build(times, seconds, event_count, now);
   if (times.has_transfer()) {
-    const double seconds = to_seconds(times.transfer);
     if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
     if (event_count == 1 || seconds < single_event_seconds_.get_value()) {
       single_event_seconds_.add_sample(seconds, now);
     }
-    const auto byte_count = static_cast<double>(times.byte_count);
-    const TransferCost farm_cost = get_transfer_cost(mean_costs_);
-    if (farm_cost.measured_bytes > 0) {
-      queue_seconds = std::max(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0);
-      // Requests and bytes are charged for the queue in proportion to their own times.
-      request_queue_seconds_.add_sample(std::min(queue_seconds, limit_seconds_) *
-                                        farm_cost.fixed_seconds /
-                                        farm_cost.get_seconds(byte_count));
-    }
   }
-  if (report_age) unqueued_report_seconds_.add_sample(to_seconds(*report_age) - queue_seconds);
+  farm_cost_ = mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
+  double unqueued_seconds = seconds;
+  if (times.has_transfer() && farm_cost_.measured_bytes > 0) {
+    const double farm_seconds = farm_cost_.get_seconds(byte_count);
+    unqueued_seconds = std::min(seconds, farm_seconds);
+    const double queue_seconds =
+        std::clamp(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0, limit_seconds_);
+    // Requests and bytes are charged for the queue in proportion to their own times.
+    request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
+  }
+  if (event_count > 1 && costs.get_transfer_count() <= kMinOwnTransfers)
+    first_event_seconds_.add_sample(std::max(seconds - single_event_seconds_.get_value(), 0.0) /
+                                    event_count);
+  if (report_age) {
+    unqueued_report_seconds_.add_sample(to_seconds(*report_age - times.total) + unqueued_seconds);
+  }
+  build_window_.add_build(
+      event_count, times.total, unbuilt,
+      std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_)) +
+          get_queue_allowance(),
+      now);
 }
 
-// The events that were ahead of a build are scaled to the number that would give the target queue.
-void FarmModel::update_readout_window(const BuildTimes& times, int64_t unbuilt_count) {
-  const double seconds = to_seconds(times.total);
-  const double own_seconds =
-      get_transfer_cost(mean_costs_).get_seconds(static_cast<double>(times.byte_count));
-  const double gain = (own_seconds + kReadoutQueueShare * limit_seconds_) / std::max(seconds, 1e-6);
-  readout_window_.add_sample(static_cast<double>(unbuilt_count) * std::min(gain, kCreditMargin));
+// The selection keeps filters warm anyway, so building as many events as it holds needs no cold
+// one.
+double FarmModel::get_queue_allowance() const {
+  return std::max(mean_costs_.get_selection_mean(), kMinBuildQueueShare * limit_seconds_);
+}
+
+double FarmModel::get_report_queue_seconds() const {
+  return std::max(sustained_round_trip_seconds_.get_value() - kNegligibleShare * limit_seconds_,
+                  0.0);
+}
+
+Duration FarmModel::get_report_delay() const {
+  return from_seconds(
+      std::min(kRetransmissionFactor * get_report_queue_seconds(), kTailFactor * limit_seconds_));
+}
+
+void FarmModel::add_selections(const SelectionTimes& times) {
+  mean_costs_.add_selections(times);
+  initial_costs_ = mean_costs_;
+  initial_costs_.reset_transfers();
 }
 
 void FarmModel::add_storage_time(Duration time, Time now) {
@@ -110,11 +128,10 @@ Duration FarmModel::get_storage_time(Time now) const {
 
 double FarmModel::subtract_common_queue(const BuildTimes& times) const {
   const double seconds = to_seconds(times.transfer);
-  const TransferCost farm_cost = get_transfer_cost(mean_costs_);
-  if (farm_cost.measured_bytes == 0) return seconds;
+  if (farm_cost_.measured_bytes == 0) return seconds;
   const double queue_seconds = std::ranges::min(probe_seconds_) - single_event_seconds_.get_value();
   return std::min(seconds, std::max(seconds - queue_seconds,
-                                    farm_cost.get_seconds(static_cast<double>(times.byte_count))));
+                                    farm_cost_.get_seconds(static_cast<double>(times.byte_count))));
 }
 
 void FarmModel::add_commit_time(double seconds, Time now) {
@@ -130,18 +147,14 @@ void FarmModel::add_round_trip(Duration time, Time now) {
 }
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
-// Events that wait longer than the limit for the manager or for the log gain nothing from early
+// Events that wait longer than the limit for the log gain nothing from early
 // reports.
-void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count,
-                                 Duration backlog_age) {
+void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count) {
   message_seconds_ = to_seconds(message_cost);
-  const double backlog_seconds =
-      saturation_ == BusyCause::kManagerCpu ? to_seconds(backlog_age) : 0;
   const double seconds =
-      std::max({static_cast<double>(busy_filter_count) * message_seconds_ / kExtraReportLoad,
-                round_trip_seconds_.get_value(),
-                backlog_seconds + commit_seconds_.get_value() - limit_seconds_,
-                is_manager_link_saturated() ? limit_seconds_ : 0});
+      std::max({static_cast<double>(busy_filter_count) * message_seconds_ / kNegligibleShare,
+                round_trip_seconds_.get_value(), commit_seconds_.get_value() - limit_seconds_,
+                to_seconds(get_report_delay())});
   report_interval_ = std::max(from_seconds(std::min(seconds, limit_seconds_)), kMinReportInterval);
 }
 
@@ -150,14 +163,14 @@ double FarmModel::get_reserved_seconds() const {
 }
 
 Duration FarmModel::get_max_hold_time() const {
-  return from_seconds(std::max(limit_seconds_ - get_reserved_seconds(), 0.0));
+  return from_seconds(
+      std::max(limit_seconds_ - get_reserved_seconds(), to_seconds(report_interval_)));
 }
 
 TransferCost FarmModel::get_transfer_cost(const CostModel& costs) const {
   const TransferCost cost = costs.get_transfer_cost(single_event_seconds_.get_value());
-  return costs.get_transfer_count() >= kMinOwnTransfers && cost.measured_bytes > 0
-             ? cost
-             : mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
+  return costs.get_transfer_count() >= kMinOwnTransfers && cost.measured_bytes > 0 ? cost
+                                                                                   : farm_cost_;
 }
 
 // Larger blocks shorten the queues of requests and of reports, so the time in those queues adds to
@@ -167,10 +180,9 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
       costs.get_selection_mean() + kTailFactor * costs.get_selection_deviation();
   const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
-  const double report_queue_seconds = std::max(
-      sustained_round_trip_seconds_.get_value() - kMaxRoundTripShare * limit_seconds_, 0.0);
   return from_seconds(std::max(slack_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor * (request_queue_seconds_.get_value() + report_queue_seconds));
+                      kTailFactor *
+                          (request_queue_seconds_.get_value() + get_report_queue_seconds()));
 }
 
 Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
@@ -199,20 +211,37 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // next filter wait longer for its own, and so frees more. An event beyond all slots waits for
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
-  // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
-  const double transfer_budget = std::min(to_seconds(budget), limit_seconds_);
-  const double max_growth =
-      std::max(kMaxExtrapolation, transfer_budget / kTailFactor /
-                                      std::max(cost.get_seconds(cost.measured_bytes), 1e-6));
-  const double max_bytes =
-      std::max(max_growth * cost.measured_bytes,
-               kMaxExtrapolation * get_transfer_cost(mean_costs_).measured_bytes);
+  // A backlog raises the budget, but a longer transfer only helps while its requests are a
+  // noticeable part of it.
+  const double transfer_budget =
+      std::min(to_seconds(budget), std::clamp(cost.fixed_seconds / kNegligibleShare,
+                                              limit_seconds_ / kTailFactor, limit_seconds_));
   const double size = std::min(
-      {1 + transfer_budget / transfer_seconds, std::max(max_bytes / bytes, 2.0),
+      {1 + transfer_budget / transfer_seconds,
+       std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),
        fit_block(std::max({free_slot_count, slot_count / 2.0, 1.0}), deviation / slot_count),
        fit_block(slot_count,
                  std::max(costs.get_selection_mean() - deviation - slot_seconds, 0.0))});
   return std::max(size, min_size);
+}
+
+// The largest block that the measured transfers justify. A filter may be much slower than the
+// farm's fastest, so it starts with what other filters' first transfers would move within the
+// limit.
+double FarmModel::get_proven_size(const CostModel& costs, double transfer_budget,
+                                  uint32_t slot_count, double event_bytes) const {
+  const auto extrapolate = [&](const TransferCost& cost) {
+    const double seconds = std::max(cost.get_seconds(cost.measured_bytes), 1e-6);
+    return std::max(kMaxExtrapolation, transfer_budget / kTailFactor / seconds) *
+           cost.measured_bytes / event_bytes;
+  };
+  const double size = std::max(extrapolate(get_transfer_cost(costs)),
+                               kMaxExtrapolation * farm_cost_.measured_bytes / event_bytes);
+  if (costs.get_transfer_count() >= kMinOwnTransfers) return size;
+  return std::min(
+      size, std::max({limit_seconds_ / std::max(first_event_seconds_.get_value(), 1e-12),
+                      static_cast<double>(slot_count),
+                      extrapolate(costs.get_transfer_cost(single_event_seconds_.get_value()))}));
 }
 
 // The first probes may meet cold caches and connections, so they come more often.
@@ -238,22 +267,15 @@ bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const 
              kCreditMargin * idle_seconds;
 }
 
-// By Little's law, a window in events bounds the time for which builds queue.
 // The limit on blocks is a slow start: the first ones are too small to be efficient.
 bool FarmModel::has_build_credit(int64_t block_count, int64_t event_count,
                                  size_t source_count) const {
-  if (is_readout_saturated() && block_count >= kMinQueuedBlocks &&
-      static_cast<double>(event_count) >= readout_window_.get_value()) {
+  if ((block_count - build_count_) * static_cast<int64_t>(source_count) > kInitialRequestCount)
     return false;
-  }
-  const int64_t min_block_count =
-      1 + kMinFarmRequests / std::max<int64_t>(static_cast<int64_t>(source_count), 1);
-  const double window_seconds =
-      kUnexplainedQueueShare * limit_seconds_ +
-      std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
-  return block_count < min_block_count ||
-         (block_count < min_block_count + build_count_ &&
-          static_cast<double>(event_count) * peak_event_interval_.get_value() < window_seconds);
+  return block_count < kMinFarmBuildCount || build_count_ == 0 ||
+         static_cast<double>(event_count) <
+             std::max(build_window_.get_size(),
+                      kCreditMargin * event_rate_.get_value() * get_queue_allowance());
 }
 
 }  // namespace talvik

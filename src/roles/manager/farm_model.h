@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/recent_median.h"
-#include "format/busy_cause.h"
+#include "roles/manager/build_window.h"
 #include "roles/manager/cost_model.h"
 
 namespace talvik {
@@ -17,24 +17,19 @@ class FarmModel {
   void add_available_events(EventNumber available_below, Time now);
   void restart_event_rate() { rate_sample_ = {}; }
   /// `costs` are the filter's. The report arrived `report_age` after the assignment, if known.
+  /// `unbuilt` is the load of the whole farm, including this build.
   void add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
-                 std::optional<Duration> report_age, Time now);
-  /// The farm had `unbuilt_count` unbuilt events just after the assignment of this build.
-  void update_readout_window(const BuildTimes& times, int64_t unbuilt_count);
-  void set_saturation(BusyCause::Reason saturation) { saturation_ = saturation; }
-  bool is_readout_saturated() const {
-    return saturation_ == BusyCause::kReadoutCpu || saturation_ == BusyCause::kReadoutLink;
-  }
-  bool is_manager_link_saturated() const { return saturation_ == BusyCause::kManagerLink; }
-  void add_selections(const SelectionTimes& times) { mean_costs_.add_selections(times); }
+                 std::optional<Duration> report_age, BuildWindow::Load unbuilt, Time now);
+  void add_selections(const SelectionTimes& times);
+  /// A block of several events has been assigned.
+  void add_block(uint32_t event_count) { latest_block_size_ = event_count; }
   void add_storage_time(Duration time, Time now);
   /// `seconds` passed between the arrival of reports and their commit.
   void add_commit_time(double seconds, Time now);
   /// Of an assignment and a report, with their queues, and without the filter's work.
   void add_round_trip(Duration time, Time now);
   /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
-  /// The next unassigned event has waited for `backlog_age`.
-  void set_message_cost(Duration message_cost, int64_t busy_filter_count, Duration backlog_age);
+  void set_message_cost(Duration message_cost, int64_t busy_filter_count);
 
   /// Returns the transfer time without the queue that single events are meeting too, so that a
   /// saturated readout makes no filter look slow.
@@ -42,9 +37,13 @@ class FarmModel {
 
   /// Of all filters together.
   const CostModel& get_mean_costs() const { return mean_costs_; }
+  /// Those of a filter that has not reported yet: the mean costs, without any transfer.
+  const CostModel& get_initial_costs() const { return initial_costs_; }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
   /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;
+  /// How late a report may be because reports queue, and are lost, on their way to the manager.
+  Duration get_report_delay() const;
   /// The least time between two reports of a filter, apart from one for each block.
   Duration get_report_interval() const { return report_interval_; }
   /// How long after its assignment a block may hold back a verdict.
@@ -71,21 +70,27 @@ class FarmModel {
 
  private:
   TransferCost get_transfer_cost(const CostModel& costs) const;
+  double get_proven_size(const CostModel& costs, double transfer_budget, uint32_t slot_count,
+                         double event_bytes) const;
   double get_reserved_seconds() const;
+  double get_queue_allowance() const;
+  double get_report_queue_seconds() const;
 
   double limit_seconds_;
   CostModel mean_costs_;
+  CostModel initial_costs_;
+  TransferCost farm_cost_;                    // From `mean_costs_`, as of the last build.
   std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
   MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
-  RecentMinimum peak_event_interval_;
 
   RecentMinimum single_event_seconds_{kCostDoublingTime};
   std::array<double, 2> probe_seconds_{};  // Of the last two single events.
   uint64_t block_count_ = 0;
-  int64_t build_count_ = 0;
-  BusyCause::Reason saturation_ = BusyCause::kUnknown;
-  MovingAverage readout_window_;  // The unbuilt events that a saturated readout allows.
+  uint32_t latest_block_size_ = 0;
+  int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
+  BuildWindow build_window_;
   RecentMedian request_queue_seconds_;
+  MovingAverage first_event_seconds_;      // For each event, in the first transfers of a filter.
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
 
   MovingAverage storage_seconds_;

@@ -28,7 +28,7 @@ void FilterPool::set_size(size_t filter_count) {
 
 const CostModel& FilterPool::get_costs(uint16_t index) const {
   const std::optional<CostModel>& costs = filters_[index].costs;
-  return costs ? *costs : get_farm_costs();
+  return costs ? *costs : model_.get_initial_costs();
 }
 
 FilterPool::Filter& FilterPool::modify_filter(uint16_t index) {
@@ -46,7 +46,7 @@ void FilterPool::handle_status(uint16_t index, FilterStatus status, Time now) {
 void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
                                  std::optional<Duration> report_age, Time now) {
   Filter& filter = modify_filter(index);
-  if (!filter.costs && report.times.event_count > 0) filter.costs = get_farm_costs();
+  if (!filter.costs && report.times.event_count > 0) filter.costs = model_.get_initial_costs();
   if (filter.costs) {
     if (report.build)
       filter.costs->add_build(*report.build, model_.subtract_common_queue(*report.build),
@@ -57,7 +57,8 @@ void FilterPool::handle_progress(uint16_t index, const ProgressReport& report,
     if (report.events.count > 1)
       filter.build_excess_seconds.add_sample(
           to_seconds(report.build->total - get_farm_costs().get_build_time()));
-    model_.add_build(*report.build, report.events.count, get_costs(index), report_age, now);
+    model_.add_build(*report.build, report.events.count, get_costs(index), report_age,
+                     {total_load_.unbuilt_block_count, total_load_.unbuilt_event_count}, now);
   }
   model_.add_selections(report.times);
 }
@@ -70,10 +71,7 @@ void FilterPool::handle_report_end(uint16_t index, Time send_time, Time now) {
   const double done_seconds =
       std::clamp(to_seconds(now - filter.assignment_time - costs.get_build_time()), 0.0,
                  costs.get_selection_mean() / 2);
-  const double busy_share = std::min(static_cast<double>(filter.load.unselected_event_count) /
-                                         std::max(filter.status.slot_count, 1U),
-                                     1.0);
-  filter.load_time = now - from_seconds(done_seconds * busy_share);
+  filter.load_time = now - from_seconds(done_seconds * get_busy_share(index));
   filter.contact_time = now;
   filter.report_send_time = send_time;
   filter.report_interval = filter.sent_report_interval;
@@ -104,6 +102,8 @@ void FilterPool::add_decided_events(uint16_t index, uint32_t count) {
 
 void FilterPool::add_load(uint16_t index, const Load& change) {
   Load& load = modify_filter(index).load;
+  if (change.unbuilt_event_count > 1)
+    model_.add_block(static_cast<uint32_t>(change.unbuilt_event_count));
   busy_filter_count_ -= load.block_count > 0 ? 1 : 0;
   for (int64_t Load::*field :
        {&Load::block_count, &Load::unbuilt_block_count, &Load::unbuilt_event_count,
@@ -137,10 +137,17 @@ bool FilterPool::has_credit(uint16_t index) const {
              (1 - kMaxBlockMemoryShare) * static_cast<double>(status.byte_credits);
 }
 
+double FilterPool::get_busy_share(uint16_t index) const {
+  const Filter& filter = filters_[index];
+  return std::min(static_cast<double>(filter.load.unselected_event_count) /
+                      std::max(filter.status.slot_count, 1U),
+                  1.0);
+}
+
 // The time that its load takes.
 double FilterPool::get_work_seconds(uint16_t index) const {
   const Filter& filter = filters_[index];
-  return static_cast<double>(filter.load.count_events()) *
+  return static_cast<double>(filter.load.unselected_event_count) *
          get_costs(index).get_event_cost(std::max(filter.status.slot_count, 1U));
 }
 
@@ -200,7 +207,7 @@ std::optional<FilterPool::Rank> FilterPool::find_best(const std::set<Rank>& rank
 std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoided, Time now) {
   update_rankings();
   std::optional<std::pair<double, uint16_t>> best;
-  for (const Group group : {kIdle, kUnused, kBusy}) {
+  for (const Group group : {kIdle, kBusy, kUnused}) {
     const std::optional<Rank> rank = find_best(ranks_[group], avoided, now);
     if (!rank) continue;
     const auto [end_seconds, position, index] = *rank;
@@ -209,8 +216,9 @@ std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoide
     if (group == kUnused) seconds += to_seconds(get_farm_costs().get_build_time()) / 2;
     if (group == kBusy) {
       // The end of its work is an estimate, whereas an idle filter has reported its own.
+      // Free slots are still better than an unused filter.
       seconds = std::max(seconds, end_seconds - to_seconds(now.time_since_epoch())) +
-                get_costs(index).get_selection_deviation();
+                get_costs(index).get_selection_deviation() * (best ? 1 : get_busy_share(index));
     }
     if (!best || seconds < best->first) best = {seconds, index};
   }

@@ -106,6 +106,7 @@ class FilterPool {
 
   Filter& modify_filter(uint16_t index);
   bool has_credit(uint16_t index) const;
+  double get_busy_share(uint16_t index) const;
   double get_work_seconds(uint16_t index) const;
   double get_service_seconds(uint16_t index) const;
   std::optional<Rank> find_best(const std::set<Rank>& ranks, std::optional<uint16_t> avoided,

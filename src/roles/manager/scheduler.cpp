@@ -46,7 +46,6 @@ void Scheduler::handle_message(uint16_t filter, HeldBlock block, Time now) {
 void Scheduler::add_attempt(uint16_t filter, Attempt attempt, Duration report_interval) {
   filters_.handle_assignment(filter, report_interval, attempt.start_time);
   schedule_check(filter, attempt.start_time + (attempt.is_hedge ? 0ns : config_.hedge_timeout));
-  attempt.farm_unbuilt_count = filters_.get_total_load().unbuilt_event_count + attempt.events.count;
   attempts_.add_attempt(filter, std::move(attempt));
 }
 
@@ -134,8 +133,6 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
       filter, report, attempt != nullptr ? std::optional(now - attempt->start_time) : std::nullopt,
       now);
   if (attempt == nullptr) return;
-  if (report.build)
-    filters_.get_model().update_readout_window(*report.build, attempt->farm_unbuilt_count);
   if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
   attempts_.mark_built(filter, *attempt);
   for (const uint32_t index : report.storing_indices) {

@@ -74,8 +74,8 @@ class Scheduler {
   void schedule_check(uint16_t filter, Time time);
   Time check_filter(uint16_t index, const std::function<bool(NodeId)>& is_responsive,
                     Time processed_time);
-  static int get_backoff(const Attempt& attempt);
-  bool is_build_stalled(uint16_t filter, const Attempt& attempt,
+  Duration get_backoff(const Attempt& attempt) const;
+  bool is_build_stalled(uint16_t filter, Attempt& attempt,
                         const std::function<bool(NodeId)>& is_responsive) const;
   bool is_storage_stalled(uint16_t filter, const Attempt& attempt,
                           const std::function<bool(NodeId)>& is_responsive) const;

@@ -34,13 +34,13 @@ class FarmModelTest : public testing::Test {
 
   /// Lets `filter` build blocks of the model's own choice, and returns the size of the next.
   uint32_t build_blocks(uint16_t filter, Duration fixed_time, Duration event_time,
-                        uint32_t slot_count = kSlotCount) {
-    for (int index = 0; index < 400; ++index) {
+                        uint32_t slot_count = kSlotCount, int block_count = 400) {
+    for (int index = 0; index < block_count; ++index) {
       const uint32_t size = model.take_probe() ? 1 : compute_block_size(filter, slot_count);
       const Duration time = fixed_time + size * event_time;
       pool.handle_progress(
           filter, {.events = {0, size}, .build = BuildTimes{time, time, size * kEventBytes}}, time,
-          {});
+          now += time);
     }
     return compute_block_size(filter, slot_count);
   }
@@ -50,6 +50,7 @@ class FarmModelTest : public testing::Test {
     model.add_available_events(1 + rate_hz, Time{2s});
   }
 
+  Time now;
   FilterPool pool{2};
   FarmModel& model = pool.get_model();
 };
@@ -94,13 +95,13 @@ TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
   set_event_rate(100'000);
-  model.set_message_cost(1us, 1500, 0ns);
+  model.set_message_cost(1us, 1500);
   EXPECT_LT(compute_block_size(0), kSlotCount);
   EXPECT_LT(model.get_report_interval(), 20ms);
-  model.set_message_cost(12us, 1500, 0ns);
+  model.set_message_cost(12us, 1500);
   EXPECT_EQ(compute_block_size(0), kSlotCount);
   EXPECT_GT(model.get_report_interval(), 150ms);
-  model.set_message_cost(100us, 1500, 0ns);
+  model.set_message_cost(100us, 1500);
   EXPECT_GT(compute_block_size(0), 20);
 }
 
@@ -108,18 +109,25 @@ TEST_F(FarmModelTest, limit_the_builds_of_the_farm_by_its_rate) {
   EXPECT_FALSE(model.has_build_credit(100, 200, 400));
   add_selections({1ms});
   set_event_rate(10'000);
-  build_blocks(0, 10ms, 0ms);
-  EXPECT_TRUE(model.has_build_credit(100, 4500, 400));
-  EXPECT_FALSE(model.has_build_credit(100, 5500, 400));
+  build_blocks(0, 0ms, 1ms);
+  EXPECT_TRUE(model.has_build_credit(100, 1200, 400));
+  EXPECT_FALSE(model.has_build_credit(100, 1300, 400));
+  EXPECT_TRUE(model.has_build_credit(1, 8000, 400));
 }
 
-TEST_F(FarmModelTest, limit_the_queue_at_a_readout_only_while_it_is_saturated) {
-  model.update_readout_window({1s, 1s, kEventBytes}, 8000);
-  EXPECT_TRUE(model.has_build_credit(10, 8000, 4));
-  model.set_saturation(BusyCause::kReadoutLink);
-  EXPECT_TRUE(model.has_build_credit(10, 900, 4));
-  EXPECT_FALSE(model.has_build_credit(10, 1100, 4));
-  EXPECT_TRUE(model.has_build_credit(1, 8000, 4));
+TEST_F(FarmModelTest, measure_the_link_of_a_filter_that_joins_late) {
+  add_selections({1us});
+  const uint32_t size = build_blocks(0, 1ms, 1ms);
+  pool.set_size(3);
+  pool.handle_progress(2, {.times = {.event_count = 1, .busy = 1us}}, {}, now);
+  EXPECT_LT(build_blocks(2, 1ms, 10ms, kSlotCount, 10), size / 4);
+}
+
+TEST_F(FarmModelTest, allow_for_lost_reports_only_while_reports_queue) {
+  model.add_round_trip(20ms, now);
+  EXPECT_EQ(model.get_report_delay(), 0ns);
+  for (int index = 0; index < 200; ++index) model.add_round_trip(100ms, now += 10ms);
+  EXPECT_GT(model.get_report_delay(), 650ms);
 }
 
 TEST(HedgeBudgetTest, refill_by_outcomes_and_slowly_by_time) {
