@@ -29,7 +29,8 @@ struct RelayFrame {
   TALVIK_FIELDS(peer, session, kind, sequence, received_count, type, body)
 };
 
-/// To or from an aggregator. On the direct connection it repeats an unacknowledged frame.
+/// To or from an aggregator. On the direct connection it repeats an unacknowledged frame, or
+/// carries a probe or its echo.
 struct RelayBatch {
   static constexpr MessageType kType = MessageType::kRelayBatch;
   std::vector<RelayFrame> frames;

@@ -43,7 +43,8 @@ class RelayModel::Process final : public Transport, public Node {
     const auto link = model_.links.find({id_, peer});
     if (link == model_.links.end() || type == MessageType::kKeepalive) return;
     ++model_.packet_counts[{id_.role, peer.role}];
-    const Duration delay = kStep * static_cast<int>(model_.random.draw_below(8));
+    const Duration delay = kStep * static_cast<int>(model_.random.draw_below(8)) +
+                           (peer.role == Role::kManager ? model_.manager_queue_time : 0ns);
     link->second.packets.push_back({model_.now_ + delay, type, {body.begin(), body.end()}});
   }
   void disconnect(NodeId peer) override { closed_peers.push_back(peer); }
@@ -62,8 +63,7 @@ class RelayModel::Process final : public Transport, public Node {
       Link& link = model_.links.at({frame.peer, id_});
       ASSERT_EQ(message.connection, link.connection) << "stale message: of a closed connection";
       ASSERT_EQ(message.number, link.delivered_count++) << "wrong order: a duplicate or a gap";
-      // A heartbeat takes up to a third of the timeout.
-      ASSERT_LT(now - Time(message.send_time), kHedgeTimeout * 2 / 3)
+      ASSERT_LT(now - Time(message.send_time), model_.max_message_time)
           << "late message: its filter could be hedged";
     });
   }

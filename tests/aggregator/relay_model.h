@@ -54,6 +54,9 @@ class RelayModel {
   std::map<std::pair<NodeId, NodeId>, Link> links;  ///< By sender and receiver.
   std::map<std::pair<Role, Role>, int> packet_counts;
   NodeId active_manager{Role::kManager, 0};
+  Duration manager_queue_time{};  ///< Delays every packet to a manager, on either path.
+  /// A heartbeat takes up to a third of the timeout.
+  Duration max_message_time = kHedgeTimeout * 2 / 3;
 
  private:
   class Process;

@@ -65,6 +65,23 @@ TEST_P(RelayTest, BypassPausedOrOneSidedAggregator) {
   check_return_to_aggregator();
 }
 
+// Direct messages saturate the manager, so its queue lasts until they have ceased.
+TEST_P(RelayTest, RelieveSaturatedManager) {
+  manager_queue_time = 50ms + draw_duration(200ms);
+  max_message_time += manager_queue_time;
+  run_for(1600ms);
+  packet_counts.clear();
+  run_for(300ms);
+  EXPECT_EQ(count_direct_packets(), 0);
+
+  const Duration queue_time = std::exchange(manager_queue_time, 0ns);
+  check_return_to_aggregator();
+  max_message_time -= queue_time;
+  links.at({kAggregator, active_manager}).is_held = true;
+  run_for(300ms);
+  check_delivery();
+}
+
 TEST_P(RelayTest, AnswerRepeatedFrameWithoutSecondTimeout) {
   check_delivery();
   links.at({kAggregator, kFilter}).is_held = links.at({kFilter, kAggregator}).is_held = true;

@@ -115,7 +115,7 @@ bool RelayTransport::handle_message(const Frame& frame, Time now) {
   }
   if (frame.type == RelayBatch::kType) {
     return dispatch_message<RelayBatch>(frame, [&](const RelayBatch& batch) {
-      return handle_repeated_batch(frame.peer, batch, now);
+      return handle_direct_batch(frame.peer, batch, now);
     });
   }
   // It needs no sequence number: each earlier frame was acknowledged, or precedes it on this path.
@@ -125,10 +125,10 @@ bool RelayTransport::handle_message(const Frame& frame, Time now) {
 }
 
 // Calls `handler` for each due timer that `is_needed`, and returns the time of the next such timer.
-Time RelayTransport::expire_timers(std::deque<Timer>& timers, Time now, const auto& is_needed,
+Time RelayTransport::expire_timers(TimerQueue& timers, Time now, const auto& is_needed,
                                    const auto& handler) {
-  for (; !timers.empty(); timers.pop_front()) {
-    const Timer& timer = timers.front();
+  for (; !timers.empty(); timers.pop()) {
+    const Timer& timer = timers.top();
     Channel* channel = find_channel(timer.peer);
     if (channel == nullptr || channel->session != timer.session || !is_needed(*channel, timer))
       continue;
@@ -203,13 +203,23 @@ void RelayTransport::handle_relayed_batch(const RelayBatch& batch, Time now) {
   }
 }
 
-bool RelayTransport::handle_repeated_batch(NodeId peer, const RelayBatch& batch, Time now) {
-  // Otherwise the answer to a repeated frame could wait for a second timeout.
-  use_direct_path(*find_channel(peer), "a repeated frame");
-  return std::ranges::all_of(batch.frames, [&](const RelayFrame& frame) {
+bool RelayTransport::handle_direct_batch(NodeId peer, const RelayBatch& batch, Time now) {
+  for (const RelayFrame& frame : batch.frames) {
     Channel* channel = find_channel(peer);
-    return channel == nullptr || handle_frame(*channel, frame, now);
-  });
+    if (channel == nullptr) break;
+    if (frame.kind == RelayFrame::kProbe) {
+      get_network().send(peer,
+                         RelayBatch{{{.kind = RelayFrame::kEcho, .sequence = frame.sequence}}});
+    } else if (frame.kind == RelayFrame::kEcho) {
+      if (frame.sequence == channel->probe_count)
+        channel->echo_deadline = now + repeat_timeout_ / 2;
+    } else {
+      // Otherwise the answer to a repeated frame could wait for a second timeout.
+      use_direct_path(*channel, "a repeated frame");
+      if (!handle_frame(*channel, frame, now)) return false;
+    }
+  }
+  return true;
 }
 
 // The role may close `channel` during the call.
@@ -224,6 +234,8 @@ bool RelayTransport::handle_frame(Channel& channel, const RelayFrame& frame, Tim
   if (frame.kind == RelayFrame::kEcho && frame.sequence == channel.probe_count &&
       now < channel.echo_deadline) {
     channel.is_relayed = true;
+    channel.extra_timeout =
+        std::clamp(2 * (now - channel.probe_time) - repeat_timeout_, 0ns, kProbeInterval);
   }
   if (frame.kind != RelayFrame::kData) return true;
   // A frame after a gap stays unacknowledged, so its sender repeats it.
@@ -231,8 +243,7 @@ bool RelayTransport::handle_frame(Channel& channel, const RelayFrame& frame, Tim
   ++channel.received_count;
   if (channel.acknowledgement_time == kNever) {
     channel.acknowledgement_time = now + repeat_timeout_ / 4;
-    acknowledgement_timers_.push_back(
-        {channel.acknowledgement_time, channel.peer, channel.session});
+    acknowledgement_timers_.push({channel.acknowledgement_time, channel.peer, channel.session});
   }
   return node_->handle_message({channel.peer, frame.type, frame.body}, now);
 }
@@ -258,18 +269,26 @@ void RelayTransport::use_direct_path(Channel& channel, std::string_view cause) {
 
 // Does the part of send_frame that needs the time.
 void RelayTransport::handle_sent_frames(Channel& channel, Time now) {
-  if (!channel.is_relayed) {
-    if (channel.session == 0 || now < channel.next_probe_time) return;
-    channel.next_probe_time = now + kProbeInterval;
-    channel.echo_deadline = now + repeat_timeout_ / 2;
-    return relay_frame(channel, {.kind = RelayFrame::kProbe, .sequence = ++channel.probe_count});
-  }
-  repeat_timers_.push_back(
-      {now + repeat_timeout_, channel.peer, channel.session, channel.sent_count});
+  if (!channel.is_relayed) return send_probes(channel, now);
+  if (now >= channel.probe_time + 2 * kProbeInterval) channel.extra_timeout = {};
+  repeat_timers_.push({now + repeat_timeout_ + channel.extra_timeout, channel.peer, channel.session,
+                       channel.sent_count});
   if (!settings_.own_aggregator || now < channel.keepalive_time) return;
   channel.keepalive_time = now + std::clamp<Duration>(kKeepaliveSpacing * settings_.filter_count,
                                                       kMinKeepalivePeriod, kMaxKeepalivePeriod);
   get_network().send_frame(channel.peer, MessageType::kKeepalive, {}, {});
+}
+
+void RelayTransport::send_probes(Channel& channel, Time now) {
+  if (channel.session == 0 || now < channel.probe_time + kProbeInterval ||
+      disconnected_aggregators_.contains(channel.aggregator)) {
+    return;
+  }
+  channel.probe_time = now;
+  channel.echo_deadline = kNever;
+  const RelayFrame probe{.kind = RelayFrame::kProbe, .sequence = ++channel.probe_count};
+  get_network().send(channel.peer, RelayBatch{{probe}});
+  relay_frame(channel, probe);
 }
 
 // Consecutive messages of one peer would have shared a read or write.

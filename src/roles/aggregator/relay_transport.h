@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <queue>
 #include <set>
 
 #include "base/moving_average.h"
@@ -21,9 +22,11 @@ struct RelaySettings {
 /// roles through an aggregator, with the guarantees of Transport. Only the direct connection
 /// defines connect and disconnect, and the role never sees an aggregator.
 ///
-/// A sender starts on the direct connection, and changes to the aggregator when a probe returns
-/// through it. It keeps each relayed frame until the other end acknowledges it. After half of
-/// `hedge_timeout` without that, it repeats these frames on the direct connection and stays there.
+/// A sender starts on the direct connection and probes both paths. It changes to the aggregator if
+/// that path is not much slower. It keeps each relayed frame until the other end acknowledges it.
+/// After half of `hedge_timeout` without that, it repeats these frames on the direct connection and
+/// stays there. If both paths were slow, the manager is saturated, and that timeout is longer until
+/// all filters have had time to change.
 class RelayTransport final : public ForwardingTransport, public Node {
  public:
   /// `seed` must differ between the processes of one filter.
@@ -64,8 +67,9 @@ class RelayTransport final : public ForwardingTransport, public Node {
     std::deque<RelayFrame> unacknowledged;
     Time acknowledgement_time = kNever;
     uint64_t probe_count = 0;
-    Time next_probe_time;
+    Time probe_time = Time{} - 1h;
     Time echo_deadline;
+    Duration extra_timeout{};
     Time keepalive_time;
   };
   struct Timer {
@@ -73,19 +77,22 @@ class RelayTransport final : public ForwardingTransport, public Node {
     NodeId peer;
     uint64_t session = 0;
     uint64_t sent_count = 0;
+
+    bool operator>(const Timer& other) const { return time > other.time; }
   };
+  using TimerQueue = std::priority_queue<Timer, std::vector<Timer>, std::greater<>>;
 
   Channel* find_channel(NodeId peer);
   void close_channel(NodeId peer);
   bool handle_offer(Channel& channel, const RelayOffer& offer) const;
   void handle_relayed_batch(const RelayBatch& batch, Time now);
-  bool handle_repeated_batch(NodeId peer, const RelayBatch& batch, Time now);
+  bool handle_direct_batch(NodeId peer, const RelayBatch& batch, Time now);
   bool handle_frame(Channel& channel, const RelayFrame& frame, Time now);
   void relay_frame(Channel& channel, RelayFrame frame);
   void use_direct_path(Channel& channel, std::string_view cause);
   void handle_sent_frames(Channel& channel, Time now);
-  Time expire_timers(std::deque<Timer>& timers, Time now, const auto& is_needed,
-                     const auto& handler);
+  void send_probes(Channel& channel, Time now);
+  Time expire_timers(TimerQueue& timers, Time now, const auto& is_needed, const auto& handler);
   void count_batch(const RelayBatch& batch);
   void count_direct_frame(NodeId peer);
 
@@ -98,9 +105,8 @@ class RelayTransport final : public ForwardingTransport, public Node {
   std::vector<BatchQueue> queues_;               // By the index of the aggregator.
   std::vector<NodeId> recent_receivers_;         // Of the frames since the last `advance`.
   std::set<uint16_t> disconnected_aggregators_;
-  // Each has a constant delay, so it is sorted by time.
-  std::deque<Timer> repeat_timers_;
-  std::deque<Timer> acknowledgement_timers_;
+  TimerQueue repeat_timers_;
+  TimerQueue acknowledgement_timers_;
   // The reads or writes that one read or write would be without aggregators.
   MovingAverage merge_factor_;
   std::optional<NodeId> last_direct_peer_;
