@@ -4,6 +4,7 @@
 import argparse
 import json
 import sys
+import tomllib
 from pathlib import Path
 from typing import Any
 
@@ -13,6 +14,7 @@ import talvik
 ROW_TYPE = [("kind", "S7"), ("run", "u4"), ("time_ns", "i8"), ("value", "u8"), ("type", "u2")]
 CROSSING_NS = 25
 TRIGGER_RECORD_LOST = 4
+UNKNOWN_TYPE = 65535
 
 
 def compute_cells(time_ns: int, source: int, size: int) -> np.ndarray:
@@ -24,13 +26,29 @@ def compute_cells(time_ns: int, source: int, size: int) -> np.ndarray:
     return (words ^ (words >> np.uint64(31))).view(np.uint8)[:size] & 0x3f
 
 
+def read_answered_types(run: Any) -> list[list[int] | None]:
+    """Returns the key `trigger_types` of each source, or None if it answers all types."""
+    fragments = tomllib.loads(run.configuration).get("fragments", {})
+    default_types = fragments.get("trigger_types")
+    answered_types = [default_types] * int(run.source_count)
+    for group in fragments.get("group", []):
+        for part in str(group["sources"]).split(","):
+            for source in range(int(part.split("-")[0]), int(part.split("-")[-1]) + 1):
+                answered_types[source] = group.get("trigger_types", default_types)
+    return answered_types
+
+
 def count_fragments(run: Any, trigger_times_ns: np.ndarray) -> tuple[int, int]:
     """Returns the numbers of stored fragments, and of those that differ from what was sent."""
     fragment_count = wrong_count = 0
+    answered_types = read_answered_types(run)
     for event in run:
         time_ns = int(trigger_times_ns[event.number - run.first_event])
         for source, fragment in enumerate(event.fragments):
-            if fragment is not None:
+            types = answered_types[source]
+            if types is not None and not np.isin(event.trigger_type, np.r_[types, UNKNOWN_TYPE]):
+                wrong_count += fragment is not None and fragment.size > 0
+            elif fragment is not None:
                 fragment_count += 1
                 wrong_count += not (
                     event.trigger_time_ns == time_ns and fragment.size > 0

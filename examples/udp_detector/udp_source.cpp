@@ -2,9 +2,11 @@
 // straight into the readout's buffer.
 #include <talvik/counter.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstring>
 #include <optional>
+#include <span>
 #include <talvik/source.hpp>
 
 #include "detector_address.h"
@@ -23,14 +25,22 @@ class UdpSource {
   explicit UdpSource(const talvik_source_context& context)
       : detector_(read_detector_address(context.parameters)),
         set_checksum_(context.set_checksum),
-        request_{.source = context.source, .payload_size = context.max_payload_size} {
-    if (request_.payload_size == 0 || request_.payload_size > kMaxPayloadSize) {
-      throw std::invalid_argument("fragments.max_size=" + std::to_string(request_.payload_size) +
-                                  " is not in 1.." + std::to_string(kMaxPayloadSize));
+        max_payload_size_(context.max_payload_size),
+        request_{.source = context.source} {
+    if (TALVIK_HAS_FIELD(talvik_source_context, &context, type_size_count) &&
+        context.type_size_count > 0) {
+      for (const auto [type, size] : std::span(context.type_sizes, context.type_size_count))
+        set_payload_size(type, size);
+    } else {
+      for (uint16_t type = 0; type <= kCalibrationType; ++type)
+        set_payload_size(type, max_payload_size_);
     }
-    // The kernel charges the buffer with up to twice a datagram's size, plus its own structures.
+    // The kernel charges the buffer with up to twice a datagram's size, plus its own structures. A
+    // rare calibration fragment that does not fit is repeated.
+    const uint32_t physics_size =
+        std::ranges::max(std::span(request_.payload_sizes).first(kCalibrationType));
     request_.window_size = std::max<size_t>(
-        socket_.resize_receive_buffer(kReceiveBufferSize) / (2 * request_.payload_size + 2048), 1);
+        socket_.resize_receive_buffer(kReceiveBufferSize) / (2 * physics_size + 2048), 1);
   }
 
   void get_properties(talvik_source_properties& properties) const {
@@ -60,18 +70,23 @@ class UdpSource {
     };
     for (size_t index = 0; index < slot_count; ++index) {
       parts_[index] = {iovec{&headers_[index], sizeof(FragmentHeader)},
-                       iovec{get_slot(index) + 1, request_.payload_size}};
+                       iovec{get_slot(index) + 1, max_payload_size_}};
       messages_[index].msg_hdr = {.msg_iov = parts_[index].data(), .msg_iovlen = 2};
     }
     size_t count = 0;
+    auto* output = static_cast<char*>(batch.buffers[0].data);
     while (count == 0) {
       const int message_count =
           recvmmsg(socket_.get_descriptor(), messages_.data(), slot_count, 0, nullptr);
       if (message_count <= 0) break;
       for (size_t index = 0; index < static_cast<size_t>(message_count); ++index) {
         if (!accept_datagram(headers_[index], messages_[index].msg_len)) continue;
-        talvik_fragment_header* fragment = batch.fragments[count] = get_slot(count);
-        if (count++ != index) std::memcpy(fragment + 1, get_slot(index) + 1, request_.payload_size);
+        // Only a refused datagram or a payload below the maximum size makes the later ones move.
+        auto* fragment = batch.fragments[count++] =
+            reinterpret_cast<talvik_fragment_header*>(output);
+        const size_t size = request_.payload_sizes[headers_[index].type];
+        if (fragment != get_slot(index)) std::memmove(fragment + 1, get_slot(index) + 1, size);
+        output += sizeof *fragment + (size + 7) / 8 * 8;
         fill_header(*fragment, headers_[index], batch.reference_event);
       }
       acknowledge_fragments(now_ns);
@@ -80,6 +95,17 @@ class UdpSource {
   }
 
  private:
+  void set_payload_size(uint16_t type, uint32_t size) {
+    if (type > kCalibrationType) {
+      throw std::invalid_argument("the detector has no trigger type=" + std::to_string(type));
+    }
+    if (size == 0 || size > kMaxPayloadSize) {
+      throw std::invalid_argument("fragments.max_size=" + std::to_string(size) + " is not in 1.." +
+                                  std::to_string(kMaxPayloadSize));
+    }
+    request_.payload_sizes[type] = size;
+  }
+
   // Asks the main port for the front end, and connects to the port that answers.
   int connect_link(int64_t now_ns) {
     sockaddr_in peer{};
@@ -110,9 +136,10 @@ class UdpSource {
     if (static_cast<int32_t>(header.oldest_sequence - *next_sequence_) > 0) {
       next_sequence_ = header.oldest_sequence;
     }
-    if (header.sequence != next_sequence_) return false;
-    ++*next_sequence_;
-    return size == sizeof header + request_.payload_size && header.run == run_.run &&
+    if (header.sequence - *next_sequence_ > header.skipped_count) return false;
+    next_sequence_ = header.sequence + 1;
+    return header.type <= kCalibrationType &&
+           size == sizeof header + request_.payload_sizes[header.type] && header.run == run_.run &&
            header.reset_count == static_cast<uint16_t>(run_.resync_count);
   }
 
@@ -120,7 +147,7 @@ class UdpSource {
                    uint64_t reference_event) const {
     const uint64_t initial_counter = run_.resync_count == 0 ? run_.first_event : 0;
     fragment = {
-        .payload_size = request_.payload_size,
+        .payload_size = request_.payload_sizes[header.type],
         .event = talvik_extend_counter(header.counter - initial_counter, kCounterBitCount,
                                        run_.first_event, reference_event),
         .trigger_time_ns = (header.orbit * kOrbitCrossingCount + header.bunch) * kCrossingNs,
@@ -145,6 +172,7 @@ class UdpSource {
   sockaddr_in detector_;
   sockaddr_in front_end_{};
   void (*set_checksum_)(talvik_fragment_header*);
+  uint32_t max_payload_size_;
   UdpSocket socket_;
   LinkRequest request_;
   int64_t request_time_ns_ = 0;

@@ -85,6 +85,14 @@ class UdpTrigger {
     send_command();
   }
 
+  // The next command carries it.
+  void set_type_credit(uint16_t type, uint64_t first_event, uint32_t count) {
+    has_unsupported_credit_ |= type != kCalibrationType;
+    if (type != kCalibrationType) return;
+    command_.calibration_credit_start = first_event;
+    command_.calibration_credit = count;
+  }
+
   int read_counters(talvik_trigger_counters& counters, int64_t /*now_ns*/) {
     receive_statuses();
     if (result_ == TALVIK_NO_RUN) return result_;
@@ -106,6 +114,11 @@ class UdpTrigger {
       health.level = TALVIK_HEALTH_ERROR;
       std::snprintf(health.message, sizeof health.message, "the detector at %s:%d does not answer",
                     inet_ntoa(detector_.sin_addr), ntohs(detector_.sin_port));
+    } else if (has_unsupported_credit_) {
+      health.level = TALVIK_HEALTH_ERROR;
+      std::snprintf(health.message, sizeof health.message,
+                    "the detector supports max_in_flight only for trigger type %d",
+                    kCalibrationType);
     }
     send_ping();
   }
@@ -182,6 +195,7 @@ class UdpTrigger {
   uint64_t highest_token_ = 0;
   int64_t previous_clock_ns_ = 0;  // Of the last status.
   int unanswered_ping_count_ = kMaxUnansweredPings;
+  bool has_unsupported_credit_ = false;
   std::optional<talvik_trigger_counters> counters_;
   std::deque<talvik_trigger_record> records_;
 };
@@ -195,6 +209,10 @@ const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2() {
     talvik_trigger_plugin_v2 plugin = talvik::make_trigger_plugin<UdpTrigger>("udp_trigger", "1");
     plugin.get_health = [](void* instance, talvik_health* health, int64_t /*now_ns*/) {
       static_cast<UdpTrigger*>(instance)->get_health(*health);
+    };
+    plugin.set_type_credit = [](void* instance, uint16_t type, uint64_t first_event, uint32_t count,
+                                int64_t /*now_ns*/) {
+      static_cast<UdpTrigger*>(instance)->set_type_credit(type, first_event, count);
     };
     return plugin;
   }();

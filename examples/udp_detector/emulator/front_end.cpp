@@ -1,5 +1,6 @@
 #include "emulator/front_end.h"
 
+#include <algorithm>
 #include <span>
 
 namespace udp_detector {
@@ -28,7 +29,7 @@ FrontEnd::FrontEnd(uint32_t source, sockaddr_in address, Faults faults, TriggerL
 }
 
 void FrontEnd::connect_peer(const sockaddr_in& peer, const LinkRequest& request) {
-  if (request.payload_size > kMaxPayloadSize) return;
+  if (std::ranges::max(request.payload_sizes) > kMaxPayloadSize) return;
   const std::lock_guard lock(mutex_);
   peer_ = peer;
   request_ = request;
@@ -49,6 +50,9 @@ void FrontEnd::send_fragments(int64_t now_ns) {
   const uint64_t pulse_count = line_.pulse_count;
   oldest_sequence_ = std::max({oldest_sequence_, reset_sequence,
                                pulse_count - std::min<uint64_t>(pulse_count, kFrontEndDepth)});
+  const bool is_connected = request_.window_size > 0;
+  while (is_connected && oldest_sequence_ < pulse_count && !is_answered(oldest_sequence_))
+    ++oldest_sequence_;
   if (next_sequence_ < oldest_sequence_ || now_ns > progress_time_ns_ + kRetransmissionTimeoutNs) {
     next_sequence_ = oldest_sequence_;
     progress_time_ns_ = now_ns;
@@ -72,14 +76,19 @@ void FrontEnd::receive_acknowledgements(int64_t now_ns) {
   }
 }
 
+bool FrontEnd::is_answered(uint64_t sequence) const {
+  return request_.payload_sizes[line_.get_pulse(sequence).type] > 0;
+}
+
 void FrontEnd::send_batch(uint64_t end_sequence) {
   thread_local std::vector<uint64_t> cells(kMaxBatchSize * kMaxPayloadSize / 8);
   std::array<FragmentHeader, kMaxBatchSize> headers;
   std::array<std::array<iovec, 2>, kMaxBatchSize> parts{};
   std::array<mmsghdr, kMaxBatchSize> messages{};
-  const size_t word_count = (request_.payload_size + 7) / 8;
+  std::span<uint64_t> free_cells = cells;
   size_t count = 0;
   for (; next_sequence_ < end_sequence; ++next_sequence_) {
+    if (!is_answered(next_sequence_)) continue;
     if (std::bernoulli_distribution(faults_.drop_fraction)(random_)) continue;
     const TriggerLine::Pulse pulse = line_.get_pulse(next_sequence_);
     const uint64_t miss_count = faults_.count_misses_below(pulse.event);
@@ -92,11 +101,18 @@ void FrontEnd::send_batch(uint64_t end_sequence) {
         .orbit = static_cast<uint32_t>(pulse.crossing / kOrbitCrossingCount),
         .bunch = static_cast<uint16_t>(pulse.crossing % kOrbitCrossingCount),
         .reset_count = pulse.reset_count,
-        .run = pulse.run};
-    const std::span payload = std::span(cells).subspan(count * word_count, word_count);
+        .run = pulse.run,
+        .type = pulse.type};
+    for (uint64_t sequence = next_sequence_;
+         sequence > oldest_sequence_ && !is_answered(sequence - 1); --sequence) {
+      ++headers[count].skipped_count;
+    }
+    const uint32_t payload_size = request_.payload_sizes[pulse.type];
+    const std::span payload = free_cells.first((payload_size + 7) / 8);
+    free_cells = free_cells.subspan(payload.size());
     digitize_cells(payload, pulse.crossing, source_);
     parts[count] = {iovec{&headers[count], sizeof(FragmentHeader)},
-                    iovec{payload.data(), is_missed ? 0 : request_.payload_size}};
+                    iovec{payload.data(), is_missed ? 0 : payload_size}};
     messages[count].msg_hdr = {&peer_, sizeof peer_, parts[count].data(), parts[count].size()};
     ++count;
   }

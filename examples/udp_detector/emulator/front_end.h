@@ -9,8 +9,8 @@
 
 namespace udp_detector {
 
-/// Sends one fragment for each pulse of the trigger line, and repeats it until it is acknowledged.
-/// Its methods are thread-safe.
+/// Sends one fragment for each pulse of the trigger line that it answers, and repeats it until it
+/// is acknowledged. Its methods are thread-safe.
 class FrontEnd {
  public:
   struct Faults {
@@ -34,6 +34,7 @@ class FrontEnd {
 
  private:
   void receive_acknowledgements(int64_t now_ns);
+  bool is_answered(uint64_t sequence) const;
   void send_batch(uint64_t end_sequence);
 
   uint32_t source_;

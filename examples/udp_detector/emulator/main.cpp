@@ -23,6 +23,7 @@ struct Options {
   uint16_t port = 47000;
   uint32_t source_count = 4;
   double rate_hz = 1000;
+  std::optional<double> calibration_rate_hz;
   uint64_t seed = 1;
   std::string log_path = "detector.csv";
   uint32_t thread_count = 1;
@@ -113,6 +114,8 @@ int64_t get_time_ns() { return std::chrono::steady_clock::now().time_since_epoch
   socket.resize_receive_buffer(1 << 20);
   TriggerLine line;
   TriggerUnit unit(options.rate_hz, options.seed, line, log);
+  if (options.calibration_rate_hz)
+    unit.set_calibration_interval(std::llround(1e9 / *options.calibration_rate_hz));
   if (const std::vector<double>& step = options.clock_step; !step.empty()) {
     unit.set_clock_step(std::llround(step[0] * 1e9), std::llround(step[1] * 1e9));
   }
@@ -147,6 +150,9 @@ int main(int argc, char** argv) try {
   app.add_option("--port", options.port, "The main port; 0 takes a free one");
   app.add_option("--sources", options.source_count, "The number of front ends");
   app.add_option("--rate", options.rate_hz, "The offered trigger rate in Hz")
+      ->check(CLI::Range(0.001, 1e7));
+  app.add_option("--calibration-rate", options.calibration_rate_hz,
+                 "The part of that rate, in Hz, that has the trigger type 4")
       ->check(CLI::Range(0.001, 1e7));
   app.add_option("--seed", options.seed, "The seed of the trigger times");
   app.add_option("--log", options.log_path, "The CSV file for every trigger and veto");

@@ -16,6 +16,7 @@ struct TriggerLine {
     uint32_t counter = 0;      ///< Of a front end that has seen every pulse.
     uint32_t run = 0;
     uint16_t reset_count = 0;
+    uint16_t type = 0;
   };
 
   Pulse& get_pulse(uint64_t sequence) { return pulses[sequence % pulses.size()]; }

@@ -13,7 +13,7 @@ constexpr double kBunchRateHz = 1e9 * kOrbitBunchCount / (kOrbitCrossingCount * 
 // A trigger node that crashes has read records that it has not synced. Its successor reads them
 // again.
 constexpr int64_t kRecordRetentionNs = 250'000'000;
-constexpr int kTypeCount = 3;
+constexpr size_t kMaxCalibrationCredit = 65536;
 
 }  // namespace
 
@@ -49,6 +49,8 @@ void TriggerUnit::execute_command(const Command& command) {
     start_run(command);
   }
   credit_limit_ = command.credit_limit;
+  calibration_credit_start_ = command.calibration_credit_start;
+  calibration_credit_ = command.calibration_credit;
   acknowledge_records(command.next_record);
   if (command.operation == Operation::kReset) {
     if (static_cast<uint16_t>(command.reset_count) == next_pulse_.reset_count) return;
@@ -101,6 +103,8 @@ void TriggerUnit::start_run(const Command& command) {
   status_.vetoed_count = 0;
   clock_origin_ns_ = now_ns_ - command.start_time_ns;
   records_.clear();
+  calibration_events_.clear();
+  calibration_time_ns_ = 0;
   next_pulse_ = {.run = command.run};
   reset_front_ends(status_.next_event);
   write_row("start", 0, status_.next_event);
@@ -145,7 +149,7 @@ int64_t TriggerUnit::draw_next_crossing() {
 void TriggerUnit::offer_trigger() {
   const int64_t time_ns = next_crossing_ * kCrossingNs;
   if (is_live()) {
-    const int type = static_cast<int>(1 + random_() % kTypeCount);
+    const uint16_t type = next_pulse_.type = choose_type(time_ns);
     write_row("trigger", time_ns, status_.next_event, type);
     records_.push_back({static_cast<uint64_t>(next_crossing_), static_cast<uint64_t>(type)});
     next_pulse_.event = status_.next_event++;
@@ -157,6 +161,19 @@ void TriggerUnit::offer_trigger() {
   } else if (mode_ != Operation::kPause) {
     write_row("veto", time_ns, ++status_.vetoed_count);
   }
+}
+
+uint16_t TriggerUnit::choose_type(int64_t time_ns) {
+  const auto physics_type = static_cast<uint16_t>(1 + random_() % (kCalibrationType - 1));
+  if (time_ns - calibration_time_ns_ < calibration_interval_ns_) return physics_type;
+  const size_t used_credit =
+      calibration_events_.end() -
+      std::ranges::lower_bound(calibration_events_, calibration_credit_start_);
+  if (used_credit >= calibration_credit_) return physics_type;
+  if (calibration_events_.size() == kMaxCalibrationCredit) calibration_events_.pop_front();
+  calibration_events_.push_back(status_.next_event);
+  calibration_time_ns_ = time_ns;
+  return kCalibrationType;
 }
 
 void TriggerUnit::count_time(int64_t end_ns) {

@@ -25,6 +25,8 @@ class TriggerUnit {
   void set_clock_step(int64_t time_ns, int64_t length_ns);
   /// From `time_ns` of each run, an input of its own keeps the unit busy for `length_ns`.
   void set_busy_period(int64_t time_ns, int64_t length_ns);
+  /// Makes a trigger a calibration trigger once in `interval_ns`, or later if that has no credit.
+  void set_calibration_interval(int64_t interval_ns) { calibration_interval_ns_ = interval_ns; }
 
  private:
   void acknowledge_records(uint64_t end_event);
@@ -35,6 +37,7 @@ class TriggerUnit {
   void skip_crossings(int64_t time_ns);
   void step_clock();
   void offer_trigger();
+  uint16_t choose_type(int64_t time_ns);
   void count_time(int64_t end_ns);
   bool is_live() const;
   void write_row(const char* kind, int64_t time_ns, uint64_t value, int type = 0);
@@ -46,6 +49,11 @@ class TriggerUnit {
   Status status_{};
   Operation mode_ = Operation::kStop;
   uint64_t credit_limit_ = 0;
+  uint64_t calibration_credit_start_ = 0;
+  uint64_t calibration_credit_ = 0;
+  int64_t calibration_interval_ns_ = INT64_MAX;
+  int64_t calibration_time_ns_ = 0;          // Of the last one.
+  std::deque<uint64_t> calibration_events_;  // The latest ones.
   int64_t now_ns_ = 0;
   int64_t clock_origin_ns_ = 0;
   int64_t busy_start_ns_ = 0;
