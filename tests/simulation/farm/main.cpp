@@ -87,6 +87,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--search", options.searches_rate, "Search the rated rate, from trigger.rate");
   app.add_option("--precision", options.precision, "The relative step at which the search stops")
       ->check(CLI::Range(0.005, 1.0));
+  app.add_flag("--stop-when-late", options.farm.stops_when_late,
+               "End the run once too many events are late");
   app.add_flag("--json", options.prints_json, "Print the report as JSON");
   app.add_option("--model", options.model, "A file of costs and machines");
   app.add_option_function<std::vector<std::string>>(
