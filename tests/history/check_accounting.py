@@ -5,7 +5,7 @@ import math
 
 from check_losses import KILLING_ACTIONS, SLACK_S, list_fault_intervals, list_outages
 from fault_schedule import parse_quantity
-from history_model import SOURCE_DOWN, SOURCE_MASK, SOURCE_UP, STATE_PAUSED
+from history_model import SOURCE_DOWN, SOURCE_MASK, STATE_PAUSED
 from plugin_records import MASK, hash_trigger
 
 LATENCY_LIMIT_NS = 250_000_000
@@ -79,7 +79,7 @@ def check_seen_triggers(history):
         total = 0
         prefix_hashes[run.number, run.start["first_event"]] = 0
         for event, time in run.trigger_times.items():
-            total += hash_trigger(event, time)
+            total += hash_trigger(event, time, run.trigger_types.get(event, 0))
             prefix_hashes[run.number, event + 1] = total
     for source, incarnations in history.incarnations.items():
         for seen in (row for incarnation in incarnations for row in incarnation["triggers"]):
@@ -234,30 +234,11 @@ def check_committed_count(history, run):
                                               "ledger counted it")
 
 
-def check_mask_causes(history):
-    """A source is masked by an operator, or by `manager.auto_mask_after` while it is down."""
-    commands = {(action["sequence"], action["command"])
-                for action in history.records["operator_action"]}
-    has_auto_mask = any("auto_mask_after" in run.configuration.get("manager", {})
-                        for run in history.runs.values())
-    is_down = {}
-    for change in history.records["source_change"]:
-        source = change["source"]
-        if change["kind"] in (SOURCE_DOWN, SOURCE_UP):
-            is_down[source] = change["kind"] == SOURCE_DOWN
-        elif (change["kind"] == SOURCE_MASK
-              and (change["sequence"], f"mask readout:{source}") not in commands):
-            history.statistics["automatic_masks"] += 1
-            if not (has_auto_mask and is_down.get(source)):
-                history.report("masks", f"change={change} has no cause")
-
-
 def check_accounting(history):
     if not history.runs:
         history.report("runs", "the history has no run")
     check_archives(history)
     check_seen_triggers(history)
-    check_mask_causes(history)
     for run in history.runs.values():
         check_one_outcome(history, run)
         check_run_length(history, run)

@@ -185,7 +185,12 @@ def check_commands(history, sent, answers, statuses):
         history.expect_equal("commands", f"repeated {subject}", answer["body"],
                              first_results.setdefault(command["request_id"], answer["body"]))
         kind = {"mask": SOURCE_MASK, "unmask": SOURCE_UNMASK}.get(command["command"])
-        if kind and answer["code"] == 200 and not is_unarchived and not any(
+        # A mask of a source that the manager has masked only ends the manager's responsibility.
+        is_adopted = kind == SOURCE_MASK and any(
+            (f"readout:{row['source']}", row["sequence"], row["response"])
+            == (command["target"], action["sequence"], 0)
+            for row in history.records["source_failure"] for action in committed)
+        if kind and answer["code"] == 200 and not (is_unarchived or is_adopted) and not any(
                 (f"readout:{change['source']}", change["kind"], change["run"], change["event"])
                 == (command["target"], kind, answer["body"]["run"], answer["body"]["event"])
                 for change in history.records["source_change"]):

@@ -29,8 +29,11 @@ class ProducedFragments:
             if index is not None:
                 incarnation = self.history.incarnations[source][index]
                 token = plugin_records.compute_token(incarnation["key"], self.run.number, event)
-                size = plugin_records.compute_size(token, incarnation["mean_size"])
+                size = plugin_records.compute_size(token, incarnation["mean_size"],
+                                                   self.run.trigger_types.get(event, 0))
                 fragments[source] = (token if size else plugin_records.EMPTY_DIGEST, size)
+            elif not self.run.answers_event(source, event):
+                fragments[source] = (plugin_records.EMPTY_DIGEST, 0)
         return fragments
 
     def compute_digest(self, event, fragments, missing, damaged):
@@ -108,7 +111,7 @@ def check_event(history, produced, event, verdicts, copies):
     if not masks[-1] <= outcome.missing.keys():
         history.report("masks", f"{subject} ignores the mask of sources={masks[-1]}")
     attempts = []
-    for filter_index, digest, result, damaged_source, accept_modulus in verdicts:
+    for filter_index, digest, result, damaged_source, accept_modulus, *_ in verdicts:
         damaged = {damaged_source} - {plugin_records.NO_SOURCE}
         if digest == produced.compute_digest(event, fragments, outcome.missing, damaged):
             if accept_modulus == json.loads(run.menu["parameters"]).get("accept_modulus", 10):
@@ -140,8 +143,7 @@ def collect_copies(history):
             history.report("format", error)
         for batch in storage["batches"]:
             key = get_batch_key(batch)
-            if (node not in history.holders.get(key, [()])[-1]
-                    or batch["run"] in history.pruned_runs):
+            if not history.is_holder(node, batch) or batch["run"] in history.pruned_runs:
                 if not is_down:
                     history.report("no_extra_copy", f"storage:{node} publishes batch={key}")
                 continue

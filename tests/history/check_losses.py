@@ -117,6 +117,8 @@ class SourceLosses:
         if reason == MASKED:
             is_masked = self.source in self.history.list_masks(self.run.number, event)[-1]
             return "mask" if is_masked else None
+        if not self.run.answers_event(self.source, event):
+            return "lost_type" if self.run.is_declared_lost(event) else None
         if has_fragment_fault(self.history, self.run, self.source, trigger_time):
             return "fragment_fault"
         if reason in (CORRUPT, DESYNCHRONIZED):

@@ -4,7 +4,7 @@ import collections
 
 from check_accounting import sum_dead_time
 from file_formats import INTERVAL, UNCERTAINTY, unpack_path_counts
-from history_model import FLAG_SELECTION_ERROR, MASKED, PATH_NAMES
+from history_model import MASKED, PATH_NAMES
 
 # The defaults of `talvik good-blocks`.
 MAX_DEAD_TIME_FRACTION = 0.05
@@ -53,7 +53,7 @@ def recount_block(history, run, block):
     missing, masked = collections.Counter(), collections.Counter()
     error_count = 0
     for outcome in map(run.outcomes.get, events):
-        error_count += bool(outcome.kept and outcome.kept["flags"] & FLAG_SELECTION_ERROR)
+        error_count += outcome.has_selection_error()
         for source, reason in outcome.missing.items():
             (masked if reason == MASKED else missing)[source] += 1
     results = list(filter(None, (history.path_results.get((run.number, event))

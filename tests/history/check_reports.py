@@ -1,5 +1,6 @@
 """Checks what `talvik audit` and `talvik outcomes` report against the history."""
 
+import collections
 import csv
 import math
 
@@ -18,6 +19,21 @@ def check_quantiles(history, subject, reported, latencies):
             history.report("reports", f"{subject} has {name}={reported[name]}; exact={exact}")
 
 
+def check_recorded_fraction(history, run, report):
+    counts = collections.Counter(
+        "recorded" if not outcome.missing else "incomplete" if outcome.kept else "masked"
+        for outcome in run.outcomes.values())
+    counts["vetoed"] = sum(block["vetoed"] for block in run.luminosity_blocks)
+    if not counts.total():
+        return
+    causes = dict(report["unrecorded_by_cause"])
+    reported = {"recorded": report["recorded_fraction"],
+                **{name: causes.pop(name, 0) for name in ("incomplete", "masked")},
+                "vetoed": sum(causes.values())}
+    if any(abs(reported[name] * counts.total() - counts[name]) > 0.01 for name in reported):
+        history.report("reports", f"run={run.number} has fractions={reported} for counts={counts}")
+
+
 def check_run_report(history, run, report):
     subject = f"the report of run={run.number}"
     expected = {**run.count_outcomes(run.outcomes), "triggered": len(run.trigger_times),
@@ -32,6 +48,7 @@ def check_run_report(history, run, report):
                         (latency for event, latency in latencies.items()
                          if run.outcomes[event].get_name() == "accepted"))
     history.expect_equal("reports", subject, {name: report[name] for name in expected}, expected)
+    check_recorded_fraction(history, run, report)
     dead_time = report["dead_time_fraction"] * report["duration_s"]
     if abs(dead_time - sum_dead_time(run.luminosity_blocks) / 1e9) > 1e-5:
         history.report("reports", f"{subject} has dead_time={dead_time}, unlike the ledger")

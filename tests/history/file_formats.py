@@ -271,14 +271,13 @@ def read_fragments(data, offset, run, event, fragment_count, source_count):
 
 
 def read_trailer(data, offset, event):
-    """Returns the end offset of a trailer that has a context, and no paths or products."""
+    """Returns the context and the end offset of a trailer that has no paths or products."""
     checksum, path_count, context_size, trailer_event = struct.unpack_from("<IHHQ", data, offset)
     context_end = offset + 16 + context_size
     end = context_end + -context_size % 8
     require((checksum, path_count, trailer_event)
             == (compute_crc32c(data[offset + 4:end]), 0, event), f"event={event}: bad trailer")
-    Decoder(data[offset + 16:context_end]).read_last_value(EVENT_CONTEXT)
-    return end
+    return Decoder(data[offset + 16:context_end]).read_last_value(EVENT_CONTEXT), end
 
 
 def read_event(data, offset, run, source_count):
@@ -287,9 +286,9 @@ def read_event(data, offset, run, source_count):
         "<IHHQQQ", data, offset)
     require(checksum == compute_crc32c(data[offset + 4:offset + 32]), "bad event checksum")
     summary, end = read_fragments(data, offset + 32, run, event, fragment_count, source_count)
-    end = read_trailer(data, end, event)
+    context, end = read_trailer(data, end, event)
     require(end == offset + size, f"event={event} has a wrong size={size}")
-    return {**summary, "flags": flags, "paths": paths}, end
+    return {**summary, "flags": flags, "paths": paths, "context": context}, end
 
 
 def read_batch(data):
@@ -351,6 +350,7 @@ def read_stream_file(data):
         require((event["event"], decoder.offset, event["missing"])
                 == (entry["event"], entry["end_offset"], summary["missing"]), f"wrong {entry}")
         yield {**summary, "run": start["run"], "stream": start["stream"],
+               "context": event["context"],
                "flags": bool(event["missing"]) | event["selection_error"] << 1,
                "paths": sum(1 << path for path in event["paths"])}
     require(decoder.offset == index_offset, "bytes follow the last event")

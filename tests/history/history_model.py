@@ -27,6 +27,9 @@ class Outcome:
             return "rejected"
         return "incomplete" if self.kept["flags"] & FLAG_INCOMPLETE else "accepted"
 
+    def has_selection_error(self):
+        return bool(self.kept and self.kept["flags"] & FLAG_SELECTION_ERROR)
+
     def is_selected(self):
         """Returns whether the outcome needs a verdict: every missing source is masked."""
         return all(reason == MASKED for reason in self.missing.values())
@@ -51,6 +54,7 @@ class Run:
     reservations: list = dataclasses.field(default_factory=list)
     chunks: list = dataclasses.field(default_factory=list)
     trigger_times: dict = dataclasses.field(default_factory=dict)
+    trigger_types: dict = dataclasses.field(default_factory=dict)  # Without those of type 0.
     record_losses: list = dataclasses.field(default_factory=list)  # TriggerRestart records.
     # For events that no source saw and whose record is lost: the end of their luminosity block.
     # `trigger_times` has its start.
@@ -72,6 +76,18 @@ class Run:
                                 or closed_count < len(self.luminosity_blocks))
         self.unrecorded_events = times.keys() - self.trigger_times.keys()
         self.trigger_times = dict(sorted(times.items()))
+
+    def find_group(self, source):
+        """Returns the last [[fragments.group]] that lists `source`, or an empty table."""
+        for group in reversed(self.configuration["fragments"].get("group", [])):
+            bounds = [part.split("-") for part in str(group["sources"]).split(",")]
+            if any(int(part[0]) <= source <= int(part[-1]) for part in bounds):
+                return group
+        return {}
+
+    def answers_event(self, source, event):
+        types = self.find_group(source).get("trigger_types")
+        return types is None or self.trigger_types.get(event, 0) in types
 
     def get_origin_unix_s(self):
         return (self.origin_unix_ns or self.start["unix_time_ns"]) / 1e9
@@ -265,6 +281,22 @@ class History:
         run.chunks.append(chunk)
         for event, offset in enumerate(chunk["time_offsets"], chunk["first_event"]):
             run.trigger_times[event] = chunk["start_time"] + offset
+        types = enumerate(chunk.get("types", []), chunk["first_event"])
+        run.trigger_types.update(row for row in types if row[1])
+
+    def collect_triggers(self, summaries, name, check):
+        """Returns the times of the rows `name` by run and event, and completes the types."""
+        times = collections.defaultdict(dict)
+        for run_number, event, time, trigger_type in (row for summary in summaries
+                                                      for row in summary[name]):
+            times[run_number][event] = time
+            run = self.runs.get(run_number)
+            if run and trigger_type != run.trigger_types.get(event, 0):
+                if event in run.trigger_times:
+                    self.report(check, f"run={run_number} event={event} has type={trigger_type}, "
+                                       "unlike its record")
+                run.trigger_types[event] = trigger_type
+        return times
 
     def list_fault_runs(self, fault):
         """Returns the runs that `fault` hits. A run lasts until the next one starts."""
@@ -274,16 +306,16 @@ class History:
         return [number for number, start, end in zip(self.runs, starts, [*starts[1:], math.inf])
                 if start <= fault.get("end_unix_s", math.inf) and fault["start_unix_s"] <= end]
 
+    def is_holder(self, node, batch):
+        return node in self.holders.get(get_batch_key(batch), [()])[-1]
+
     def is_pruned(self, batch):
         return (batch["run"] in self.pruned_runs
                 or batch["first_event"] < self.pruned_ends[batch["run"]])
 
     def apply_hardware_log(self, summaries):
         """The hardware's triggers replace those of the trigger record, which must be among them."""
-        fired_times = collections.defaultdict(dict)
-        for summary in summaries:
-            for run_number, event, time in summary["hardware_triggers"]:
-                fired_times[run_number][event] = time
+        fired_times = self.collect_triggers(summaries, "hardware_triggers", "hardware")
         for run in self.runs.values():
             run.has_hardware = "plugin" in run.configuration.get("trigger", {})
             if run.has_hardware:
@@ -302,10 +334,8 @@ class History:
         """A replaced disk can lose the record of its run and of earlier ones, but no later one."""
         fault_runs = {number for fault in self.list_trigger_disk_faults()
                       for number in self.list_fault_runs(fault)}
-        seen_times = collections.defaultdict(dict)
-        for summary in summaries if fault_runs else ():
-            for run_number, event, time in summary["trigger_times"]:
-                seen_times[run_number][event] = time
+        seen_times = self.collect_triggers(summaries if fault_runs else (), "trigger_times",
+                                           "seen_triggers")
         for run in self.runs.values():
             if run.number in fault_runs:
                 run.recovery_sequence = self.find_last_claim(run)

@@ -3,7 +3,7 @@
 import struct
 import zlib
 
-RECORD = struct.Struct("<BBHIQqQq")
+RECORD = struct.Struct("<BBHIQqQqIHH")
 START, TRIGGER, FRAGMENT, VERDICT = range(4)
 RESULT_ERROR = 4  # Higher results are a crash and a hang.
 NO_SOURCE = 0xFFFF
@@ -11,6 +11,9 @@ MISSING_DIGEST, EMPTY_DIGEST, DAMAGED_DIGEST = range(3)
 MULTIPLIER = 0x9E3779B97F4A7C15
 MASK = 2**64 - 1
 MIN_PAYLOAD_SIZE = 16
+FORWARD_TYPE, CALIBRATION_TYPE, UNKNOWN_TYPE = 1, 2, 65535
+CALIBRATION_SIZE_FACTOR = 16
+NO_CONDITIONS, OWN_CONDITIONS = 0, 1
 
 
 def mix_bits(value):
@@ -24,10 +27,11 @@ def compute_token(key, run, event):
     return mix_bits(key + run * MULTIPLIER + event)
 
 
-def compute_size(token, mean_size):
+def compute_size(token, mean_size, trigger_type):
     if token % 64 == 0:
         return 0
-    return MIN_PAYLOAD_SIZE + (token >> 8) % (2 * (mean_size - MIN_PAYLOAD_SIZE))
+    factor = CALIBRATION_SIZE_FACTOR if trigger_type == CALIBRATION_TYPE else 1
+    return factor * (MIN_PAYLOAD_SIZE + (token >> 8) % (2 * (mean_size - MIN_PAYLOAD_SIZE)))
 
 
 def is_dropped(token, drop_modulus):
@@ -55,8 +59,8 @@ def compute_event_digest(fragment_digests, trigger_time):
     return shorten_digest(digest, trigger_time)
 
 
-def hash_trigger(event, trigger_time):
-    return compute_token(trigger_time, 0, event * MULTIPLIER)
+def hash_trigger(event, trigger_time, trigger_type):
+    return compute_token(trigger_time, trigger_type << 40, event * MULTIPLIER)
 
 
 def read_records(path):
@@ -76,14 +80,15 @@ def extend_ranges(ranges, run, event):
 def summarize_source(path):
     """Returns one readout incarnation. Its key and event ranges determine every digest."""
     incarnation = None
-    for kind, _, source, run, event, time, digest, unix_time in read_records(path):
+    for kind, _, source, run, event, time, digest, unix_time, _, type_id, _ in read_records(path):
         if kind == START:
             incarnation = {"source": source, "key": digest, "mean_size": event,
                            "drop_modulus": time, "start_unix_ns": unix_time,
                            "triggers": [], "fragments": []}
         elif kind == TRIGGER:
             seen = extend_ranges(incarnation["triggers"], run, event)
-            seen["time_hash"] = (seen.get("time_hash", 0) + hash_trigger(event, time)) & MASK
+            seen["time_hash"] = (seen.get("time_hash", 0)
+                                 + hash_trigger(event, time, type_id)) & MASK
             seen.setdefault("origin_unix_ns", unix_time - time)
             seen["origin_unix_ns"] = min(seen["origin_unix_ns"], unix_time - time)
         elif digest == compute_token(incarnation["key"], run, event):
@@ -94,21 +99,22 @@ def summarize_source(path):
 
 
 def collect_trigger_times(paths):
-    """Returns rows of run, event and time for the triggers that any source saw."""
-    return sorted({(run, event, time) for path in paths
-                   for kind, _, _, run, event, time, _, _ in read_records(path) if kind == TRIGGER})
+    """Returns rows of run, event, time and type for the triggers that any source saw."""
+    return sorted({(run, event, time, trigger_type) for path in paths
+                   for kind, _, _, run, event, time, *_, trigger_type, _ in read_records(path)
+                   if kind == TRIGGER})
 
 
 def collect_observed_latencies(source_paths, selection_paths):
     """Returns rows of run, event, filter, and nanoseconds from its trigger to its first verdict."""
     arrival_times = {}
     for path in source_paths if selection_paths else ():
-        for kind, _, _, run, event, _, _, unix_time in read_records(path):
+        for kind, _, _, run, event, _, _, unix_time, *_ in read_records(path):
             if kind == TRIGGER:
                 arrival_times[run, event] = min(arrival_times.get((run, event), MASK), unix_time)
     latencies = {}
     for path in selection_paths:
-        for kind, _, source, run, event, _, _, unix_time in read_records(path):
+        for kind, _, source, run, event, _, _, unix_time, *_ in read_records(path):
             if kind == START:
                 filter_index = source
             elif (run, event) in arrival_times:
@@ -118,13 +124,15 @@ def collect_observed_latencies(source_paths, selection_paths):
 
 
 def summarize_selection(path):
-    """Returns rows of run, event, filter, event digest, result, damaged source and modulus."""
+    """Returns rows of run, event, filter, event digest, result, damaged source, modulus,
+    luminosity block, trigger type and conditions.
+    """
     rows = []
     filter_index = accept_modulus = None
-    for kind, result, source, run, event, time, digest, _ in read_records(path):
+    for kind, result, source, run, event, time, digest, _, *context in read_records(path):
         if kind == START:
             filter_index, accept_modulus = source, event
         else:
             rows.append([run, event, filter_index, shorten_digest(digest, time), result, source,
-                         accept_modulus])
+                         accept_modulus, *context])
     return rows

@@ -4,6 +4,7 @@
 #include <isa-l/crc.h>
 #include <sys/syscall.h>
 #include <talvik/plugin.h>
+#include <talvik/selection.h>
 #include <unistd.h>
 
 #include <array>
@@ -14,7 +15,9 @@
 #include <deque>
 #include <filesystem>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <random>
+#include <set>
 #include <string>
 #include <system_error>
 #include <talvik/source.hpp>
@@ -37,9 +40,12 @@ constexpr uint8_t kResultHang = 6;
 constexpr uint64_t kEmptyDigest = 1;
 constexpr uint64_t kDamagedDigest = 2;
 
+constexpr std::array<const char*, 2> kPathNames = {"first", "second"};
 constexpr uint16_t kNoSource = 0xffff;
 constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
 constexpr uint32_t kMinPayloadSize = 16;
+constexpr uint16_t kCalibrationType = 2;
+constexpr uint32_t kCalibrationSizeFactor = 16;
 
 struct Record {
   Kind kind;
@@ -50,8 +56,11 @@ struct Record {
   int64_t trigger_time_ns;  // kStart: `drop_modulus`.
   uint64_t digest;          // kStart: the key. kFragment: the token. kVerdict: the event digest.
   int64_t unix_time_ns;
+  uint32_t luminosity_block = 0;  // kVerdict.
+  uint16_t trigger_type = 0;      // kTrigger and kVerdict.
+  uint16_t conditions = 0;        // kVerdict: 1 if those of its block were loaded, 2 if others.
 };
-static_assert(sizeof(Record) == 40);
+static_assert(sizeof(Record) == 48);
 
 uint64_t mix_bits(uint64_t value) {
   value = (value ^ (value >> 30)) * 0xbf58476d1ce4e5b9;
@@ -131,7 +140,7 @@ class Source {
     std::vector<Record> records;
     for (const talvik_trigger* trigger = triggers; trigger != triggers + count; ++trigger) {
       records.push_back({Kind::kTrigger, 0, source_, trigger->run, trigger->event, trigger->time_ns,
-                         0, unix_time_ns});
+                         0, unix_time_ns, 0, trigger->type});
       if (!is_multiple(compute_token(*trigger) >> 32, drop_modulus_)) pending_.push_back(*trigger);
     }
     file_.append_records(records.data(), records.size());
@@ -142,7 +151,9 @@ class Source {
     const talvik_trigger trigger = pending_.front();
     pending_.pop_front();
     const uint64_t token = compute_token(trigger);
-    *header = {0, compute_size(token), trigger.event, trigger.time_ns, trigger.run, source_, 0};
+    const uint32_t factor = trigger.type == kCalibrationType ? kCalibrationSizeFactor : 1;
+    *header = {
+        0, factor * compute_size(token), trigger.event, trigger.time_ns, trigger.run, source_, 0};
     fill_payload(reinterpret_cast<uint8_t*>(header + 1), header->payload_size, token);
     set_checksum_(header);
     file_.append_record({Kind::kFragment, 0, source_, trigger.run, trigger.event, trigger.time_ns,
@@ -185,7 +196,11 @@ class FrontEnd {
  public:
   FrontEnd(const talvik_source_context& context, const nlohmann::json& parameters)
       : source_(context.source, context, parameters),
-        link_(parameters, history::HardwareLink::Channel::kTriggers) {}
+        link_(parameters, history::HardwareLink::Channel::kTriggers) {
+    for (size_t index = 0; index < context.type_size_count; ++index) {
+      answered_types_.insert(context.type_sizes[index].trigger_type);
+    }
+  }
 
   int apply_transition(const talvik_transition& transition) {
     if (std::exchange(run_, transition.run) != transition.run) receive_triggers();
@@ -194,8 +209,10 @@ class FrontEnd {
 
   size_t read_fragments(const talvik_fragment_batch& batch) {
     for (const Record& record : receive_triggers()) {
-      const talvik_trigger trigger{record.event, record.trigger_time_ns, record.run};
-      if (record.run == run_) source_.add_triggers(&trigger, 1);
+      const talvik_trigger trigger{record.event, record.trigger_time_ns, record.run,
+                                   record.trigger_type};
+      if (record.run == run_ && (answered_types_.empty() || answered_types_.contains(trigger.type)))
+        source_.add_triggers(&trigger, 1);
     }
     return talvik::fill_batch(batch,
                               [this](auto* header) { return source_.read_fragment(header); });
@@ -212,6 +229,7 @@ class FrontEnd {
 
   Source source_;
   history::HardwareLink link_;
+  std::set<uint16_t> answered_types_;  // Empty means all.
   uint32_t run_ = 0;
 };
 
@@ -232,6 +250,10 @@ uint64_t compute_fragment_digest(const talvik_fragment& fragment) {
 class Selection {
  public:
   Selection(const talvik_plugin_context& context, const nlohmann::json& parameters)
+      : Selection(context.node_index, parameters) {}
+  Selection(const talvik_selection_context& context, const nlohmann::json& parameters)
+      : Selection(context.filter_index, parameters) {}
+  Selection(uint32_t filter_index, const nlohmann::json& parameters)
       : accept_modulus_(parameters.value("accept_modulus", 10U)),
         error_modulus_(parameters.value("error_modulus", 0U)),
         crash_modulus_(parameters.value("crash_modulus", 0U)),
@@ -240,8 +262,15 @@ class Selection {
         sleep_time_(parameters.value("sleep_us", 0U)),
         sleep_spread_us_(parameters.value("sleep_spread_us", 0U)),
         file_(parameters, "selection") {
-    file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(context.node_index), 0,
-                         accept_modulus_, 0, 0, read_unix_time_ns()});
+    file_.append_record({Kind::kStart, 0, static_cast<uint16_t>(filter_index), 0, accept_modulus_,
+                         0, 0, read_unix_time_ns()});
+  }
+
+  int load_conditions(talvik_conditions& conditions) {
+    loaded_block_ = {conditions.run, conditions.luminosity_block};
+    std::snprintf(conditions.version, sizeof conditions.version, "%u.%u", conditions.run,
+                  conditions.luminosity_block);
+    return TALVIK_OK;
   }
 
   int select_event(const talvik_event& event, uint64_t* paths) {
@@ -255,8 +284,11 @@ class Selection {
       digest = (digest + fragment_digest) * kMultiplier;
     }
     const uint8_t result = compute_result(digest);
+    const bool has_own_conditions = loaded_block_ == std::pair(event.run, event.luminosity_block);
+    const uint16_t conditions = has_own_conditions ? 1 : loaded_block_ ? 2 : 0;
     file_.append_record({Kind::kVerdict, result, damaged_source, event.run, event.event,
-                         event.trigger_time_ns, digest, read_unix_time_ns()});
+                         event.trigger_time_ns, digest, read_unix_time_ns(), event.luminosity_block,
+                         event.trigger_type, conditions});
     std::this_thread::sleep_for(
         sleep_time_ + std::chrono::microseconds(mix_bits(digest + 6) % (sleep_spread_us_ + 1)));
     if (is_multiple(mix_bits(digest + 4), slow_modulus_)) {
@@ -284,6 +316,7 @@ class Selection {
   uint32_t slow_modulus_;
   std::chrono::microseconds sleep_time_;
   uint32_t sleep_spread_us_;
+  std::optional<std::pair<uint32_t, uint32_t>> loaded_block_;  // With its run.
   RecordFile file_;
 };
 
@@ -321,13 +354,12 @@ const talvik_source_plugin* talvik_get_source_plugin() {
 }
 
 const talvik_selection_plugin* talvik_get_selection_plugin() {
-  static const std::array<const char*, 2> path_names = {"first", "second"};
   static const talvik_selection_plugin plugin = {
       TALVIK_ABI_VERSION,
       "history",
       "1",
-      path_names.size(),
-      path_names.data(),
+      kPathNames.size(),
+      kPathNames.data(),
       create_instance<Selection>,
       destroy_instance<Selection>,
       [](void* instance, const talvik_event* event, uint64_t* paths) {
@@ -337,6 +369,28 @@ const talvik_selection_plugin* talvik_get_selection_plugin() {
 }
 
 #ifdef HISTORY_HARDWARE
+const talvik_selection_plugin_v2* talvik_get_selection_plugin_v2() {
+  static const talvik_selection_plugin_v2 plugin = {
+      .abi_version = TALVIK_ABI_VERSION_2,
+      .struct_size = sizeof plugin,
+      .name = "history",
+      .version = "1",
+      .create = create_instance<Selection>,
+      .destroy = destroy_instance<Selection>,
+      .select =
+          [](void* instance, const talvik_event* event, talvik_selection_output* output) {
+            return static_cast<Selection*>(instance)->select_event(*event, output->path_bits);
+          },
+      .path_count = kPathNames.size(),
+      .path_names = kPathNames.data(),
+      .reinitialize_after_fork = [](void*, char*, size_t) -> int { return TALVIK_OK; },
+      .load_conditions =
+          [](void* instance, talvik_conditions* conditions, char*, size_t) {
+            return static_cast<Selection*>(instance)->load_conditions(*conditions);
+          }};
+  return &plugin;
+}
+
 const talvik_source_plugin_v2* talvik_get_source_plugin_v2() {
   static const talvik_source_plugin_v2 plugin = {
       .abi_version = TALVIK_ABI_VERSION_2,

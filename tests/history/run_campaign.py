@@ -228,7 +228,9 @@ def execute_schedule(scenario, directory, crash_time, loses_log):
         if "hardware" in scenario:
             stack.enter_context(run_script(
                 "trigger_hardware.py", "--records", directory / "records", "--rate",
-                str(scenario["trigger"]["rate"]), stdout=subprocess.PIPE)).stdout.readline()
+                str(scenario["trigger"]["rate"]), "--type-fraction",
+                str(sum(row["fraction"] for row in scenario["trigger"].get("type", []))),
+                stdout=subprocess.PIPE)).stdout.readline()
         if "step" in scenario:
             return record_steps(scenario, directory)
         failures = crash_cluster(scenario, directory, crash_time) if crash_time else []

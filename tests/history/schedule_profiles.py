@@ -3,6 +3,7 @@
 import random
 
 from fault_schedule import FaultDrawer, format_time, parse_quantity
+from plugin_records import CALIBRATION_SIZE_FACTOR, CALIBRATION_TYPE, FORWARD_TYPE
 from step_schedule import add_retirements, apply_steps
 
 NETWORK_ACTIONS = ("partition", "throttle")
@@ -171,6 +172,53 @@ class ProfileDrawer(FaultDrawer):
             {"name": name, "prescale": self.random.choice(prescales)}
             for name, prescales in (("first", [1, 2]), ("second", [0, 3]))]
         self.add_incidents(self.draw_readout_outage, 1)
+
+    def draw_source_failure(self):
+        """A source fails for longer than its timeout, and another fault meets the recovery."""
+        readout = f"readout:{self.random.choice([1, 2, 3, 9])}"
+        action = self.random.choice(["kill", "restart", "pause", "misnumber_fragments"])
+        keys = {"fraction": 1} if action == "misnumber_fragments" else {}
+        target = self.random.choice(["manager:leader", "trigger:0", "filter:busiest"])
+        return [(0, self.create_fault(action, readout, 1.2, 2.5, **keys)),
+                (self.random.uniform(0.8, 2.5), self.create_fault("restart", target, longest=0.3))]
+
+    def apply_source_failure(self):
+        """Physics can go on without one of the readouts 1 to 3."""
+        self.keep_faults(0.2)
+        self.choose_address_count()
+        self.scenario["manager"]["source_timeout"] = "1s"
+        self.scenario["fragments"]["group"] = [{"sources": "1-3", "required": False}]
+        self.add_incidents(self.draw_source_failure, self.duration / 3)
+
+    def draw_stall(self):
+        target = self.random.choice(["manager", "etcd", "filter", "storage", "filter:0-7"])
+        return [(0, self.create_fault(self.random.choice(["pause", "restart"]), target, 0.5, 1.2))]
+
+    def apply_backlog(self):
+        """Stalls, after which fresh events overtake the old ones across many luminosity blocks."""
+        self.keep_faults(0.15)
+        self.choose_address_count()
+        self.scenario["cluster"]["filters"] = 16
+        self.scenario["trigger"].update(rate=1000, luminosity_block="250ms")
+        self.scenario["readout"] = {"buffer_time": "8s"}
+        self.scenario["selection"].update(slots=8, worker_start="fork")
+        self.scenario["selection"]["parameters"].update(sleep_us=60_000, sleep_spread_us=40_000)
+        self.add_incidents(self.draw_stall, self.duration / 3)
+
+    def apply_trigger_types(self):
+        """Readouts 1 and 2 answer only some trigger types. Type 2 is rare, large and limited."""
+        self.keep_faults(0.6)
+        self.choose_address_count()
+        self.scenario["trigger"]["type"] = [
+            {"id": FORWARD_TYPE, "fraction": 0.18},
+            {"id": CALIBRATION_TYPE, "fraction": 0.02, "max_in_flight": self.random.choice([1, 4])}]
+        fragments = self.scenario["fragments"]
+        fragments["type"] = [{"id": CALIBRATION_TYPE,
+                              "max_size": CALIBRATION_SIZE_FACTOR * fragments["max_size"]}]
+        fragments["group"] = [
+            {"sources": "1", "trigger_types": [FORWARD_TYPE, CALIBRATION_TYPE], "required": False},
+            {"sources": "2", "trigger_types": [0, CALIBRATION_TYPE]}]
+        self.add_incidents(self.draw_source_failure, 1)
 
     def apply_transfer(self):
         """Transfers prune each luminosity block during the faults, and are killed at random."""

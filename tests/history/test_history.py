@@ -14,7 +14,7 @@ from check_history import check_history, format_result
 from check_luminosity import check_good_blocks
 from check_reports import check_outcome_table, check_report
 from fault_schedule import draw_scenario
-from history_model import LOST, MASKED
+from history_model import LOST, MASKED, SOURCE_DOWN, SOURCE_MASK, SOURCE_UNMASK
 from kernel_features import require_network_features
 from run_campaign import SOURCE_DIRECTORY, check_scenario, load_history
 from run_campaign import read_outcome_table, read_report
@@ -47,15 +47,16 @@ def test_random_faults_keep_every_promise(seed, tmp_path):
 
 
 @pytest.mark.parametrize("profile", ["trigger_disk", "path_stall", "options", "luminosity",
-                                     "destination_outage"])
+                                     "destination_outage", "source_failure"])
 def test_profile_keeps_every_promise(profile, tmp_path):
     check_fault_scenario(apply_profile(draw_scenario(3, 1, 4), profile), tmp_path)
 
 
 @pytest.fixture(scope="module")
 def hardware_run(tmp_path_factory):
-    """The directory and history of a run with trigger hardware, a transfer, and restarts."""
+    """The directory and history of a run with hardware, trigger types, a transfer and restarts."""
     scenario = {**apply_profile(draw_scenario(5, 1, 4), "transfer"), "hardware": {}}
+    apply_profile(scenario, "trigger_types")
     scenario.pop("network", None)
     scenario["cluster"].update(readouts=4, filters=2)
     scenario["fault"] = [
@@ -69,10 +70,21 @@ def test_hardware_and_transfer_keep_every_promise(hardware_run):
     history = hardware_run[1]
     assert_no_violation(history)
     assert history.statistics["hardware_triggers"] and history.statistics["transferred_copies"]
+    assert history.statistics["typed_triggers"] and history.statistics["verdicts_with_conditions"]
+
+
+def increment_column(rows, index):
+    for row in rows:
+        row[index] += 1
+
+
+def remove_conditions(nodes):
+    for entry in (entry for node in nodes for entry in node["ledger"]):
+        entry["records"] = [row for row in entry["records"] if row["type"] != "conditions"]
 
 
 @pytest.mark.parametrize("check, member, plant_defect", [
-    ("one_outcome", "hardware_triggers", lambda rows: rows.append((1, rows[-1][1] + 1, 10**10))),
+    ("one_outcome", "hardware_triggers", lambda rows: rows.append((1, rows[-1][1] + 1, 10**10, 0))),
     ("hardware", "hardware_triggers", lambda rows: rows.clear()),
     ("hardware", "hardware_runs", lambda rows: rows[0].update(dead_time=10**10)),
     ("hardware", "hardware_runs", lambda rows: rows[0]["boundaries"][3].update(dead_time=10**10)),
@@ -83,6 +95,13 @@ def test_hardware_and_transfer_keep_every_promise(hardware_run):
      lambda rows: rows[0]["quality"].update(selection_errors=10**5)),
     ("block_quality", "stream_headers",
      lambda rows: [row["paths"][0].update(prescale=7) for row in rows]),
+    ("contexts", "verdicts", lambda rows: increment_column(rows, -3)),
+    ("contexts", "verdicts", lambda rows: increment_column(rows, -2)),
+    ("contexts", "transferred_events", lambda rows: rows[0]["context"].update(trigger_type=9)),
+    ("conditions", "verdicts", lambda rows: increment_column(rows[:1], -1)),
+    ("conditions", "storage", remove_conditions),
+    ("conditions", "transferred_events",
+     lambda rows: rows[0]["context"].update(conditions_version="other")),
     ("transfer", "transferred_events", lambda rows: rows.pop(0)),
     ("transfer", "transferred_events", lambda rows: rows.append(rows[0])),
     ("stored_events", "transferred_events", lambda rows: rows[0].update(digest=0))])
@@ -233,9 +252,13 @@ class Tamperer:
         self.summary["errors"].append("run-000001/block-000000.tvt: invalid record at offset=0")
 
     def tamper_late_run_clock(self):
-        for incarnation in self.summary["incarnations"]:
-            for seen in incarnation["triggers"]:
-                seen["origin_unix_ns"] += 600_000_000
+        """The client hears of the start when the clock truly starts, however loaded the host is."""
+        rows = [seen for row in self.summary["incarnations"] for seen in row["triggers"]]
+        status = max((row for row in self.client_records if row["type"] == "status"),
+                     key=lambda row: row["body"]["sequence"])
+        status["received_unix_s"] = min(seen["origin_unix_ns"] for seen in rows) / 1e9
+        for seen in rows:
+            seen["origin_unix_ns"] += 300_000_000
 
     def tamper_outage_as_pause(self):
         self.list_records("luminosity_block")[0]["paused_time"] += 10**11
@@ -263,6 +286,27 @@ class Tamperer:
     def tamper_unrequested_mask(self):
         self.entry["records"].append({"type": "source_change", "run": 2, "source": 4, "kind": 3,
                                       "event": 0})
+
+    def add_source_changes(self, *kinds):
+        """Adds them for a source and events that no outcome has."""
+        self.entry["records"] += [{"type": "source_change", "run": 1, "source": 4, "kind": kind,
+                                   "event": 2**60} for kind in kinds]
+
+    def tamper_mask_of_required_source(self):
+        self.add_source_changes(SOURCE_DOWN, SOURCE_MASK)
+
+    def tamper_unrequested_unmask(self):
+        self.add_source_changes(SOURCE_UNMASK)
+
+    def tamper_unrequested_resync(self):
+        self.ledger[-1]["records"].append({"type": "resync", "run": 1, "counter_origin": None})
+
+    def tamper_triggers_without_readout(self):
+        self.faults.append({"action": "kill", "nodes": ["readout:0", "readout:1"], "run": 1,
+                            "start_s": -2, "end_s": 10})
+
+    def tamper_stored_luminosity_block(self):
+        self.event["context"]["block"] += 1
 
     def tamper_unrequested_prune(self):
         self.tamper_pruned_run_with_files()
@@ -382,6 +426,9 @@ EXPECTED_CHECKS = {
     "kept_event_also_rejected": "one_outcome", "unrequested_menu": "menus",
     "prune_without_receipt": "receipts", "receipt_of_unknown_destination": "receipts",
     "count_without_live_time": "durable_luminosity", "revoked_vetoes": "durable_luminosity",
+    "mask_of_required_source": "masks", "unrequested_unmask": "masks",
+    "unrequested_resync": "recovery", "triggers_without_readout": "holds",
+    "stored_luminosity_block": "contexts",
     "verdict_of_other_menu": "verdicts", "counted_losing_attempt": "path_counts"}
 
 
@@ -400,7 +447,8 @@ def test_parallel_check_equals_serial_check(overloaded_run):
     assert (parallel.violations, parallel.statistics) == (serial.violations, serial.statistics)
 
 
-@pytest.mark.parametrize("member", ["accepted", "late", "dead_time_fraction", "latency_ms"])
+@pytest.mark.parametrize("member", ["accepted", "late", "dead_time_fraction", "latency_ms",
+                                    "recorded_fraction"])
 def test_checker_rejects_tampered_report(overloaded_run, member):
     history = check_history(*load_history(overloaded_run[0]))
     report = read_report(overloaded_run[0] / "report.json")

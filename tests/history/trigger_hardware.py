@@ -7,6 +7,7 @@ and each run's counters to hardware.runs: the final ones, and those at each bloc
 """
 
 import argparse
+import bisect
 import collections
 import contextlib
 import json
@@ -18,12 +19,12 @@ import struct
 import time
 from pathlib import Path
 
-from plugin_records import RECORD, TRIGGER
+from plugin_records import CALIBRATION_TYPE, FORWARD_TYPE, RECORD, TRIGGER
 
 Write = collections.namedtuple(
     "Write", "token sequence kind run_id run credit_limit acknowledged_end block_time time "
-    "dead_time vetoed")
-WRITE = struct.Struct("<7Q3qQ")
+    "dead_time vetoed calibration_first_event calibration_credit")
+WRITE = struct.Struct("<7Q3q3Q")
 START, JOIN, PAUSE, RESUME, RESYNC, STOP = range(1, 7)
 HOLD = 64
 OK, FAILED, NO_RUN = 0, -1, 2
@@ -31,8 +32,11 @@ MAX_RECORD_COUNT = 8192
 
 
 class Hardware:
-    def __init__(self, directory, rate):
+    def __init__(self, directory, rate, type_fraction):
         self.rate = rate
+        self.type_fraction = type_fraction
+        self.calibration_events = []
+        self.calibration_first_event = self.calibration_credit = 0
         self.trigger_log = (directory / "hardware.triggers").open("ab", buffering=0)
         self.run_log = (directory / "hardware.runs").open("a", buffering=1)
         self.records = collections.deque()
@@ -49,6 +53,17 @@ class Hardware:
 
     def draw_interval(self):
         return 25 + round(random.expovariate(self.rate) * 1e9)
+
+    def draw_type(self):
+        """Returns the type of `next_event`. A tenth of the special triggers are calibrations."""
+        if random.random() >= self.type_fraction:
+            return 0
+        events = self.calibration_events
+        used_credit = len(events) - bisect.bisect_left(events, self.calibration_first_event)
+        if random.random() >= 0.1 or used_credit >= self.calibration_credit:
+            return FORWARD_TYPE
+        events.append(self.next_event)
+        return CALIBRATION_TYPE
 
     def can_fire(self):
         return self.mode == RESUME and self.next_event < self.credit_limit
@@ -71,9 +86,11 @@ class Hardware:
         while self.offer_time < now:
             self.advance_time(self.offer_time)
             if self.can_fire():
-                rows.append(RECORD.pack(TRIGGER, 0, 0, self.run, self.next_event, self.time, 0, 0))
+                trigger_type = self.draw_type()
+                rows.append(RECORD.pack(TRIGGER, 0, 0, self.run, self.next_event, self.time, 0, 0,
+                                        0, trigger_type, 0))
                 if len(self.records) < MAX_RECORD_COUNT:
-                    self.records.append((self.next_event, self.time))
+                    self.records.append((self.next_event, self.time, trigger_type))
                 self.next_event += 1
             elif self.mode != PAUSE:
                 self.vetoed += 1
@@ -90,6 +107,7 @@ class Hardware:
         self.origin = time.monotonic_ns() - self.time
         self.offer_time = self.time + self.draw_interval()
         self.records.clear()
+        self.calibration_events.clear()
         self.block_time, self.start_time, self.boundaries = write.block_time, write.time, []
 
     def apply_write(self, write):
@@ -107,6 +125,8 @@ class Hardware:
                                   "start_time": self.start_time, **self.get_counters()}),
                       file=self.run_log)
         self.credit_limit = write.credit_limit
+        self.calibration_first_event = write.calibration_first_event
+        self.calibration_credit = write.calibration_credit
         while self.records and self.records[0][0] < write.acknowledged_end:
             self.records.popleft()
         return OK
@@ -115,7 +135,7 @@ class Hardware:
         write = Write(*WRITE.unpack(data))
         result = self.apply_write(write)
         return struct.pack(
-            f"<Q4q{3 + 2 * len(self.records)}Q", write.sequence, result, self.time,
+            f"<Q4q{3 + 3 * len(self.records)}Q", write.sequence, result, self.time,
             time.monotonic_ns() - self.origin, self.dead_time, self.next_event, self.vetoed,
             len(self.records), *(value for record in self.records for value in record))
 
@@ -175,11 +195,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--records", type=Path, required=True, help="the record_directory")
     parser.add_argument("--rate", type=float, required=True, help="offered triggers per second")
+    parser.add_argument("--type-fraction", type=float, default=0,
+                        help="of the triggers that have the type 1 or 2")
     parser.add_argument("--address", default="127.0.0.1", help="on which --port listens")
     parser.add_argument("--port", type=int, help="for the trigger; front ends use the next one")
     arguments = parser.parse_args()
     arguments.records.mkdir(exist_ok=True)
-    hardware = Hardware(arguments.records, arguments.rate)
+    hardware = Hardware(arguments.records, arguments.rate, arguments.type_fraction)
     os.chdir(arguments.records)
     register_listeners = [socket.create_server("hardware.socket", family=socket.AF_UNIX)]
     trigger_listeners = []

@@ -20,12 +20,14 @@ struct Write {
   int64_t luminosity_block_ns;
   int64_t initial_time_ns, initial_dead_time_ns;
   uint64_t initial_vetoed_count;
+  uint64_t calibration_first_event, calibration_credit;
 };
 
 struct Reply {
   struct Record {
     uint64_t event;
     int64_t time_ns;
+    uint64_t type;
   };
   uint64_t sequence;
   int64_t result, time_ns, clock_ns, dead_time_ns;
@@ -62,6 +64,11 @@ class Trigger {
   void set_credit_limit(uint64_t limit, int64_t now_ns) {
     write_.credit_limit = limit;
     exchange_messages(now_ns);
+  }
+
+  // Only one type has a limit.
+  void set_type_credit(uint64_t first_event, uint32_t count) {
+    type_credit_ = {first_event, count};
   }
 
   int read_counters(talvik_trigger_counters* counters, int64_t now_ns) {
@@ -102,6 +109,7 @@ class Trigger {
     if (is_reply_pending_ || now_ns < next_write_ns_) return;
     next_write_ns_ = now_ns + kWriteIntervalNs;
     is_reply_pending_ = true;
+    std::tie(write_.calibration_first_event, write_.calibration_credit) = type_credit_;
     link_.send_bytes(&write_, sizeof write_);
   }
 
@@ -112,7 +120,7 @@ class Trigger {
       Reply::Record record{};
       std::memcpy(&record, records + index * sizeof record, sizeof record);
       if (record.event >= write_.acknowledged_end)
-        records_.push_back({record.event, record.time_ns});
+        records_.push_back({record.event, record.time_ns, static_cast<uint16_t>(record.type)});
     }
     write_.acknowledged_end = std::max(write_.acknowledged_end, reply_.next_event);
     const int64_t block = reply_.time_ns / write_.luminosity_block_ns;
@@ -133,6 +141,7 @@ class Trigger {
   int64_t corruption_end_ns_ = 0;
   bool is_reply_pending_ = false;
   Write write_{};
+  std::pair<uint64_t, uint64_t> type_credit_;
   Reply reply_{};
   int64_t next_write_ns_ = 0;
   int result_ = TALVIK_PENDING;
@@ -155,22 +164,30 @@ void* create_trigger(const talvik_trigger_context* context, char* error, size_t 
 
 const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2() {
   static const talvik_trigger_plugin_v2 plugin = {
-      TALVIK_ABI_VERSION_2,
-      sizeof plugin,
-      "history",
-      "1",
-      create_trigger,
-      [](void* instance) { delete &get_trigger(instance); },
-      [](void* instance, const talvik_trigger_transition* transition, int64_t now_ns, char*,
-         size_t) { return get_trigger(instance).apply_transition(*transition, now_ns); },
-      [](void* instance, uint64_t limit, int64_t now_ns) {
-        get_trigger(instance).set_credit_limit(limit, now_ns);
-      },
-      [](void* instance, talvik_trigger_counters* counters, int64_t now_ns) {
-        return get_trigger(instance).read_counters(counters, now_ns);
-      },
-      [](void* instance, talvik_trigger_record* records, size_t capacity) {
-        return get_trigger(instance).read_records(records, capacity);
-      }};
+      .abi_version = TALVIK_ABI_VERSION_2,
+      .struct_size = sizeof plugin,
+      .name = "history",
+      .version = "1",
+      .create = create_trigger,
+      .destroy = [](void* instance) { delete &get_trigger(instance); },
+      .apply_transition =
+          [](void* instance, const talvik_trigger_transition* transition, int64_t now_ns, char*,
+             size_t) { return get_trigger(instance).apply_transition(*transition, now_ns); },
+      .set_credit_limit =
+          [](void* instance, uint64_t limit, int64_t now_ns) {
+            get_trigger(instance).set_credit_limit(limit, now_ns);
+          },
+      .read_counters =
+          [](void* instance, talvik_trigger_counters* counters, int64_t now_ns) {
+            return get_trigger(instance).read_counters(counters, now_ns);
+          },
+      .read_records =
+          [](void* instance, talvik_trigger_record* records, size_t capacity) {
+            return get_trigger(instance).read_records(records, capacity);
+          },
+      .set_type_credit =
+          [](void* instance, uint16_t, uint64_t first_event, uint32_t count, int64_t) {
+            get_trigger(instance).set_type_credit(first_event, count);
+          }};
   return &plugin;
 }

@@ -58,7 +58,7 @@ bool EventChecker::is_masked(SourceId source, EventNumber event) const {
 
 SourceSet EventChecker::get_desynchronized_sources() const {
   if (hardware_ == nullptr) return 0;
-  SourceSet sources = hardware_->faulty_sources;
+  SourceSet sources = hardware_->faulty_sources | runs_.back().outvoted_sources;
   for (const auto& [source, event] : hardware_->get_run(get_run()).missed_triggers) {
     sources |= get_bit(source);
   }
@@ -348,6 +348,7 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
                        "unjustified loss: run={} event={} lacks source={} with reason={}",
                        outcome.run, event, range.source, static_cast<int>(range.reason));
   }
+  if (is_tie) runs_.back().outvoted_sources |= missing_sources;
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
     simulator_.require(contains(masked_sources, source) == is_masked(source, event),
                        "wrong mask: run={} event={} source={}", outcome.run, event, source);

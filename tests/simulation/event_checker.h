@@ -53,6 +53,7 @@ struct RunHistory {
   uint64_t incomplete_count = 0;
   SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
   SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
+  SourceSet outvoted_sources = 0;   ///< Their right stamp had no majority in some event.
   bool has_lost_record = false;     ///< The trigger's disk was replaced.
   bool has_damaged_record = false;  ///< The whole time of a damaged chunk counts as dead.
   EventNumber reserved_end = 0;

@@ -255,6 +255,14 @@ talvik_plant_race_bug(early_type_credit roles/trigger/trigger.cpp
 talvik_plant_race_bug(mixed_luminosity_blocks roles/manager/menu_schedule.cpp
   "get_luminosity_block(event) + 1" "get_luminosity_block(event) + 2"
   RecordConditionsOfEachFilterAcrossFailover "wrong conditions")
+# The manager masks a failed source that physics needs.
+talvik_plant_bug(masked_required_source roles/manager/source_recovery.cpp
+  "return !group.policy.required &&" "return"
+  "unjustified mask")
+# The trigger uses up the credit of a dead readout.
+talvik_plant_bug(ignored_hold roles/trigger/trigger.cpp
+  "return hold ? 0 : limit" "return limit"
+  "late hold")
 
 # Like talvik_plant_race_bug, for RelayTransport and the tests in tests/aggregator.
 function(talvik_plant_relay_bug name original replacement race expected)
