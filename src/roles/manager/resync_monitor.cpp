@@ -42,7 +42,10 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
 // commit in any order, and those before a reset may commit after it.
 void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   const EventNumber end_event = outcome.get_events().end;
-  const EventNumber origin = ledger_.trigger.counter_origin;
+  // Without its trigger record, an event whose stamps have no majority lacks the healthy sources
+  // too.
+  const EventNumber origin =
+      std::max(ledger_.trigger.counter_origin, ledger_.trigger.lost_record_end);
   if (end_event <= origin) return;
   std::vector<MissingRange> ranges = outcome.missing;
   std::ranges::sort(ranges, std::greater(), &MissingRange::first_index);
