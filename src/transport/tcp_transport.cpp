@@ -383,6 +383,14 @@ void TcpTransport::disconnect(NodeId peer) {
   if (Connection* connection = find_connection(peer)) connection->close();
 }
 
+void TcpTransport::probe_listener(NodeId peer, Time now) {
+  const auto address = resolver_.find_address(admission_.get_members().at(peer).endpoint, now);
+  if (!address) return;
+  listener_probes_.erase(peer);
+  listener_probes_.try_emplace(peer, loop_, start_connection(local_address_, *address, config_.tcp),
+                               [this, peer] { disconnect(peer); });
+}
+
 void TcpTransport::resume_receive(NodeId peer) {
   if (Connection* connection = find_connection(peer)) resumed_.push_back(connection);
 }

@@ -10,6 +10,7 @@
 #include "transport/host_resolver.h"
 #include "transport/io_thread.h"
 #include "transport/link_meter.h"
+#include "transport/listener_probe.h"
 #include "transport/operation_timer.h"
 #include "transport/sockets.h"
 #include "wire/load_meter.h"
@@ -39,6 +40,7 @@ class TcpTransport final : public Transport {
   void send_frame(NodeId peer, MessageType type, ByteView body,
                   std::span<const ByteView> payload) override;
   void disconnect(NodeId peer) override;
+  void probe_listener(NodeId peer, Time now) override;
   void resume_receive(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override;
   void read_load_counters(LoadCounters& counters) const override;
@@ -102,6 +104,7 @@ class TcpTransport final : public Transport {
   uint32_t last_serial_ = 0;
   std::unordered_map<int, std::unique_ptr<Connection>> connections_;  // By descriptor.
   std::vector<DialQueue> dial_queues_;                                // By the role of the peers.
+  std::map<NodeId, ListenerProbe> listener_probes_;                   // The latest of each peer.
   size_t handshake_count_ = 0;
   Time handshake_check_time_;
   bool has_lost_manager_ = false;

@@ -60,6 +60,8 @@ class Transport {
                           std::span<const ByteView> payload) = 0;
   /// Closes the connection to `peer`; Node::handle_disconnect follows.
   virtual void disconnect(NodeId peer) = 0;
+  /// Asks the machine of `peer` whether that node still listens, and closes the connection if not.
+  virtual void probe_listener(NodeId /*peer*/, Time /*now*/) {}
   /// Repeats the Node::get_payload_target call that returned PayloadTarget::kDefer.
   virtual void resume_receive(NodeId peer) = 0;
   /// The number of connections closed because of a malformed, oversized or unauthenticated frame.

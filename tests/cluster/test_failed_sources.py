@@ -1,8 +1,14 @@
 """A failed source holds the trigger or is masked, and the run recovers without an operator."""
 
 import bisect
+import contextlib
+import ctypes
+import functools
 import json
+import os
 import signal
+import socket
+from pathlib import Path
 
 import pytest
 
@@ -14,6 +20,7 @@ from test_shift_history import get_resource
 # The credit lasts for minutes, so that it is not what stops the trigger.
 SETTINGS = {"manager.source_timeout": "3s", "readout.buffer_size": "100MB"}
 OPTIONAL_GROUP = {"fragments.group": [{"name": "muon", "sources": "1-2", "required": False}]}
+SYS_PIDFD_GETFD = 438
 HOLD_STEPS = [("trigger_held", "readout:1"), ("trigger_released", "readout:1")]
 
 
@@ -40,15 +47,33 @@ def wait_for_metric(cluster, line):
     wait_until(lambda: line in request_from_active_manager(cluster, "/metrics"))
 
 
-@pytest.mark.parametrize("signal_number, settings", [
-    (signal.SIGKILL, {"trigger.silence_timeout": "1h", "restart.policy": "never"}),
-    (signal.SIGSTOP, {})], ids=["killed", "silent"])
-def test_stop_hardware_before_the_credit_is_used(cluster, detector, signal_number, settings):
-    cluster.up({**detector.start(), **SETTINGS, **settings, "manager.source_timeout": "1h"})
+def duplicate_connections(process_id):
+    """Yields a duplicate of each TCP connection of the process, so that its exit closes none."""
+    process = os.pidfd_open(process_id)
+    with open(process, "rb"):
+        for path in Path(f"/proc/{process_id}/fd").iterdir():
+            if not path.is_socket():
+                continue
+            descriptor = ctypes.CDLL(None).syscall(SYS_PIDFD_GETFD, process, int(path.name), 0)
+            if descriptor < 0:
+                pytest.skip("pidfd_getfd is not permitted")
+            with socket.socket(fileno=descriptor) as duplicate, contextlib.suppress(OSError):
+                duplicate.getpeername()  # Fails for a listener.
+                yield duplicate.detach()
+
+
+@pytest.mark.parametrize("fault", ["kill", "power_loss", "silence"])
+def test_stop_hardware_before_the_credit_is_used(cluster, detector, request, fault):
+    cluster.up({**detector.start(), **SETTINGS, "manager.source_timeout": "1h",
+                "restart.policy": "never",
+                "trigger.silence_timeout": None if fault == "silence" else "1h"})
     cluster.control("start")
     before = cluster.wait_for_status(lambda status: status["rejected"] > 0
                                      and status["trigger"]["credit"])
-    cluster.signal_node("readout:1", signal_number)
+    if fault == "power_loss":
+        for descriptor in duplicate_connections(cluster.find_node("readout:1")):
+            request.addfinalizer(functools.partial(os.close, descriptor))
+    cluster.signal_node("readout:1", signal.SIGSTOP if fault == "silence" else signal.SIGKILL)
     held = cluster.wait_for_status(lambda status: status["busy_cause"] == "readout:1")
     held = wait_for_vetoes(cluster, held, 100)
     assert held["triggered"] - before["triggered"] < before["trigger"]["credit"] / 2

@@ -14,6 +14,7 @@ class ForwardingTransport : public Transport {
     network_.send_frame(peer, type, body, payload);
   }
   void disconnect(NodeId peer) override { network_.disconnect(peer); }
+  void probe_listener(NodeId peer, Time now) override { network_.probe_listener(peer, now); }
   void resume_receive(NodeId peer) override { network_.resume_receive(peer); }
   uint64_t get_malformed_frame_count() const override {
     return network_.get_malformed_frame_count();

@@ -10,6 +10,9 @@ namespace {
 constexpr Duration kSilenceTimeout = 500ms;
 // A heartbeat of a readout, or a check by this process, that is this late is overdue.
 constexpr Duration kOverdueMargin = 50ms;
+// Between two probes of one overdue readout, and of any readouts.
+constexpr Duration kProbeInterval = 30ms;
+constexpr Duration kProbeSpacing = 2ms;
 constexpr EventNumber kMaxBatchEvents = 65536;
 constexpr EventNumber kNoMaskEnd = UINT64_MAX;
 // Limits the announcements to 10,000 a second, whatever the number of readouts
@@ -89,7 +92,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   Link& link = links_[source];
   link.credit_time = now;
   link.credit_listening_time = get_listening_time(now);
-  link.is_probed = link.is_unresponsive = false;
+  link.is_unresponsive = false;
   link.limit = credit.limit;
   link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
   link.released_below = credit.released_below.value_or(UINT64_MAX);
@@ -116,7 +119,7 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_ev
   std::optional<Hold> hold;
   size_t unresponsive_count = 0;
   for (size_t source = 0; source < links_.size(); ++source) {
-    check_link(source);
+    check_link(source, now);
     const Link& link = links_[source];
     // A readout that is down without a failure is not part of this run.
     if (link.mask_end > next_event || !(link.failure || (link.is_unresponsive && !link.down)))
@@ -137,16 +140,16 @@ Duration Broadcaster::get_listening_time(Time now) const {
   return listening_time_ + std::min(now - check_time_, settings_.tick + kOverdueMargin);
 }
 
-// A machine that has lost power closes no connection. It resets one only when a message arrives,
-// and a readout whose triggers come from hardware gets none but the probe.
-void Broadcaster::check_link(SourceId source) {
+void Broadcaster::check_link(SourceId source, Time now) {
   Link& link = links_[source];
   if (!link.limit) return;
   const Duration silence = listening_time_ - link.credit_listening_time;
   link.is_unresponsive |= !link.connected || silence > settings_.silence_timeout;
-  if (silence > get_credit_heartbeat_interval(links_.size()) + kOverdueMargin &&
-      !std::exchange(link.is_probed, true)) {
-    send_query(source);
+  if (!link.is_unresponsive && now >= std::max(probe_time_, link.probe_time) &&
+      silence > get_credit_heartbeat_interval(links_.size()) + kOverdueMargin) {
+    probe_time_ = now + kProbeSpacing;
+    link.probe_time = now + kProbeInterval;
+    transport_.probe_listener({Role::kReadout, source}, now);
   }
 }
 

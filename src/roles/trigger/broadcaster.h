@@ -67,13 +67,13 @@ class Broadcaster {
     EventNumber released_below = UINT64_MAX;
     Time credit_time;
     Duration credit_listening_time{};
-    bool is_probed = false;        // It has been queried because its next credit is overdue.
+    Time probe_time;               // The earliest for its next probe.
     bool is_unresponsive = false;  // Until its next credit.
     std::optional<FailedSource> failure;
   };
 
   Duration get_listening_time(Time now) const;
-  void check_link(SourceId source);
+  void check_link(SourceId source, Time now);
   void send_query(SourceId source);
   void send_triggers_to(SourceId source);
   void send_batch(SourceId source, EventInterval events);
@@ -83,6 +83,7 @@ class Broadcaster {
   const TriggerWindow& triggers_;
   std::vector<Link> links_;
   TriggerBatch query_;  // Its run is 0 until the readouts are queried.
+  Time probe_time_;     // The earliest for the next probe of any readout.
   Time check_time_;
   Duration listening_time_{};  // A clock that stops while this process stalls, at `check_time_`.
   EventNumber sendable_end_ = 0;

@@ -13,6 +13,13 @@ constexpr Duration kMaxDiagnosisAge = 1s;
 // A working readout grants new credit within this time after a restart or a resync.
 constexpr Duration kCreditTimeout = 2s;
 
+// A saturated readout delays its credit too.
+BusyCause explain_hold(BusyCause cause, BusyCause bottleneck) {
+  const bool is_saturation =
+      bottleneck.reason == BusyCause::kReadoutCpu || bottleneck.reason == BusyCause::kReadoutLink;
+  return is_saturation && bottleneck.index == cause.index ? bottleneck : cause;
+}
+
 }  // namespace
 
 void BusyCauseFinder::begin_run(bool is_late, Time now) {
@@ -46,7 +53,8 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
   awaits_readouts_ &= (lacks_credit || may_be_reconnecting) && recovery_time < kCreditTimeout;
   if (awaits_readouts_) return outage_cause_;
   outage_cause_ = {};
-  if (evidence.hold) return evidence.hold->cause;
+  if (evidence.hold)
+    return explain_hold(evidence.hold->cause, evidence.manager.get_status().bottleneck);
   if (evidence.sync_time > kSlowSyncTime) return {BusyCause::kTriggerDisk, 0};
   if (lacks_credit) return {BusyCause::kReadout, *evidence.credit.source};
   return evidence.manager.get_status().bottleneck;

@@ -226,7 +226,7 @@ talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
 # Only the manager that found the desynchronized source knows why the trigger is held.
 talvik_plant_race_bug(forgotten_hold roles/manager/source_recovery.cpp
   "if (failure.is_held_until_resync()) failures" "if (false) failures"
-  HoldTriggerBetweenResyncsOfBrokenFrontEnd "unheld trigger")
+  HoldTriggerBetweenResyncsOfBrokenFrontEnd "wrong steps")
 # A hold outlasts the stop of its run.
 talvik_plant_race_bug(hold_after_stop ledger/ledger_state.cpp
   "failure.response == SourceFailure::kHold" "failure.response == SourceFailure::kNone"
@@ -238,11 +238,11 @@ talvik_plant_race_bug(unmask_in_pause roles/manager/source_recovery.cpp
 # The limit of a group counts only the masks of the same step.
 talvik_plant_race_bug(uncounted_masks roles/manager/source_recovery.cpp
   "ledger_.get_masked_sources(SourceMask::kOpen - 1)" "{}"
-  HoldTriggerBeyondMaskLimitOfGroup "unheld trigger")
+  HoldTriggerBeyondMaskLimitOfGroup "unjustified mask")
 # The manager ends a mask that an operator has taken over.
 talvik_plant_race_bug(overridden_operator roles/manager/command_queue.cpp
   "SourceFailure{ledger_.run, source}" "ledger_.get_source_failure(source)"
-  KeepMaskOfOperator "wrong steps")
+  KeepMaskOfOperator "unjustified unmask")
 # A masked source counts as healthy whatever its stamps are.
 talvik_plant_race_bug(unverified_unmask roles/readout/fragment_sampler.cpp
   "Duration(header.trigger_time_ns) == stamp" "true"

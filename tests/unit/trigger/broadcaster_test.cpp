@@ -13,13 +13,13 @@ class BroadcasterTest : public testing::Test, public Transport {
   void send_frame(NodeId /*peer*/, MessageType /*type*/, ByteView body,
                   std::span<const ByteView> /*payload*/) override {
     const TriggerBatch batch = decode<TriggerBatch>(body).value_or(TriggerBatch{});
-    query_count += batch.query ? 1 : 0;
     if (batch.query) return;
     ++batch_count;
     skipped_count = batch.first_event - delivered_count;
     delivered_count += batch.times.count;
   }
   void disconnect(NodeId /*peer*/) override {}
+  void probe_listener(NodeId /*peer*/, Time /*now*/) override { ++probe_count; }
   void resume_receive(NodeId /*peer*/) override {}
   uint64_t get_malformed_frame_count() const override { return 0; }
 
@@ -42,7 +42,7 @@ class BroadcasterTest : public testing::Test, public Transport {
   TriggerWindow triggers;
   TriggerSettings settings{.source_count = 1, .tick = 20ms, .silence_timeout = 600ms};
   Broadcaster broadcaster{settings, *this, triggers};
-  uint64_t query_count = 0;
+  uint64_t probe_count = 0;
   uint64_t batch_count = 0;
   uint64_t delivered_count = 0;
   uint64_t skipped_count = 0;
@@ -84,7 +84,7 @@ TEST_F(BroadcasterTest, announce_nothing_to_a_hardware_fed_readout) {
   EXPECT_EQ(broadcaster.get_limit().end_event, 20);
 }
 
-TEST_F(BroadcasterTest, probe_a_readout_once_when_its_heartbeat_is_overdue) {
+TEST_F(BroadcasterTest, probe_a_readout_while_its_heartbeat_is_overdue) {
   Time now;
   const auto check_for = [&](Duration duration) {
     for (const Time end_time = now + duration; now < end_time; now += 1ms)
@@ -92,13 +92,12 @@ TEST_F(BroadcasterTest, probe_a_readout_once_when_its_heartbeat_is_overdue) {
   };
   broadcaster.handle_connect(0);
   broadcaster.handle_credit(0, {.run = 1, .limit = 20, .needs_triggers = false}, now);
-  query_count = 0;
   check_for(90ms);
-  EXPECT_EQ(query_count, 0);
+  EXPECT_EQ(probe_count, 0);
   check_for(60ms);
-  EXPECT_EQ(query_count, 1);
+  EXPECT_EQ(probe_count, 2);
 
-  // The probe meets a reset. A new connection alone does not end the hold.
+  // The probe is refused. A new connection alone does not end the hold.
   broadcaster.handle_disconnect(0);
   EXPECT_TRUE(broadcaster.check_readouts(0, now));
   broadcaster.handle_connect(0);
