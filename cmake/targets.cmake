@@ -6,6 +6,8 @@ function(talvik_add_library name)
   target_include_directories(talvik_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)
   target_link_libraries(talvik_${name} PUBLIC ${ARGN})
+  # With -fPIC alone, GCC inlines no function that has external linkage.
+  target_compile_options(talvik_${name} PRIVATE -fno-semantic-interposition -fno-plt)
   set_property(GLOBAL APPEND PROPERTY TALVIK_LIBRARIES talvik_${name})
 endfunction()
 

@@ -196,6 +196,7 @@ class TcpTransport::Connection final : public FrameHandler {
       // The process may have stalled before its read. With the time from before that, a run time in
       // the message would put this node's run clock ahead. An I/O thread has read it earlier.
       if (thread_ == nullptr) now_ = get_monotonic_time();
+      owner_.find_peer(peer_)->message_time = now_;
       return owner_.node_->handle_message({peer_, header.type, body, header.payload_size}, now_);
     }
     Bytes reply;
@@ -467,6 +468,7 @@ bool TcpTransport::has_datagrams(NodeId peer) const {
 }
 
 void TcpTransport::handle_datagram(const Frame& frame, ByteView payload, Time now) {
+  find_peer(frame.peer)->message_time = now;
   // An echo that overtakes a frame means a stalled connection, so it must not overtake one that a
   // busy node has merely not read yet.
   if (frame.type == MessageType::kPullProbe || frame.type == MessageType::kPullEcho) {
@@ -545,10 +547,12 @@ Time TcpTransport::send_keepalive(Time now) {
   const size_t readout_count = count_nodes(Role::kReadout);
   if (self_.role != Role::kFilter || readout_count == 0) return kNever;
   if (now < keepalive_time_) return keepalive_time_;
-  send_frame({Role::kReadout, static_cast<uint16_t>(++keepalive_turn_ % readout_count)},
-             MessageType::kKeepalive, encode(Keepalive{}), {});
+  const NodeId readout{Role::kReadout, static_cast<uint16_t>(++keepalive_turn_ % readout_count)};
   const Duration period =
       std::max<Duration>(kMinKeepalivePeriod, kKeepaliveSpacing * count_nodes(Role::kFilter));
+  // A recent response proves as much, and a busy readout is spared the wake-up.
+  if (now >= find_peer(readout)->message_time + period / 8)
+    send_frame(readout, MessageType::kKeepalive, encode(Keepalive{}), {});
   return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);
 }
 

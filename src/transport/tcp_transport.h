@@ -63,6 +63,7 @@ class TcpTransport final : public Transport {
     // The unanswered dials. A retry replaces only the latest, so a slow path still connects.
     Connection* first_dial = nullptr;
     Connection* latest_dial = nullptr;
+    Time message_time;  // Of the last message received.
   };
 
   size_t count_nodes(Role role) const { return peers_.at(static_cast<size_t>(role)).size(); }

@@ -58,6 +58,7 @@ std::optional<std::vector<Duration>> unpack_times(const PackedTimes& packed) {
   const size_t bit_count = 8 * packed.bits.size();
   const uint64_t low_mask = (uint64_t{1} << packed.low_bit_count) - 1;
   std::vector<Duration> times;
+  times.reserve(std::min<size_t>(packed.count, bit_count + 1));
   if (packed.count > 0) times.emplace_back(packed.first_ns);
   for (size_t position = 0; times.size() < packed.count;) {
     uint64_t high_bits = 0;
