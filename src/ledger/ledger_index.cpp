@@ -42,6 +42,15 @@ Uncertainty estimate_uncertainty(const RunIndex& run, const TriggerInterval& blo
   return uncertainty;
 }
 
+std::vector<MissingCount> list_missing_counts(const std::map<SourceId, uint64_t>& event_counts) {
+  std::vector<MissingCount> counts;
+  for (const auto& [source, event_count] : event_counts) {
+    if (event_count > 0) counts.push_back({source, event_count});
+  }
+  return counts;
+}
+
+/// For a run summary of version 1, whose sources all answered every trigger.
 std::vector<MissingCount> count_masked_events(const RunIndex& run, const TriggerInterval& block) {
   std::map<SourceId, uint64_t> event_counts;
   for (const SourceOutage& outage : run.outages) {
@@ -49,11 +58,7 @@ std::vector<MissingCount> count_masked_events(const RunIndex& run, const Trigger
     event_counts[outage.source] +=
         count_common_events({outage.first_event, outage.end_event}, block);
   }
-  std::vector<MissingCount> counts;
-  for (const auto& [source, event_count] : event_counts) {
-    if (event_count > 0) counts.push_back({source, event_count});
-  }
-  return counts;
+  return list_missing_counts(event_counts);
 }
 
 void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& outages) {
@@ -156,11 +161,16 @@ void LedgerIndexBuilder::add_record(const BlockOutcome& outcome) {
   run->counts.reassigned += outcome.assignment_count > 1 ? outcome.event_count : 0;
   run->counts.payload_bytes += outcome.payload_bytes;
   unclosed_events_.push_back(outcome.get_events());
+  std::vector<SourceId> masked_sources;
   for (const MissingRange& range : outcome.missing) {
-    if (range.reason == MissingReason::kMasked) continue;
+    if (range.reason == MissingReason::kMasked) {
+      masked_sources.push_back(range.source);
+      continue;
+    }
     const EventNumber first = outcome.first_event + range.first_index;
     unclosed_missing_[range.source].push_back({first, first + range.count});
   }
+  if (!masked_sources.empty()) unclosed_masked_[masked_sources].push_back(outcome.get_events());
 }
 
 void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
@@ -169,7 +179,10 @@ void LedgerIndexBuilder::add_record(const RejectedEvents& rejected) {
   for (const RejectedRange& range : rejected.unpack_ranges()) {
     const uint64_t event_count = range.events.end - range.events.first;
     run->counts.rejected += event_count;
-    if (!rejected.masked_sources.empty()) run->masked_rejected_count += event_count;
+    if (!rejected.masked_sources.empty()) {
+      run->masked_rejected_count += event_count;
+      unclosed_masked_[rejected.masked_sources].push_back(range.events);
+    }
     run->counts.reassigned += range.assignment_count > 1 ? event_count : 0;
     unclosed_events_.push_back(range.events);
   }
@@ -212,6 +225,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_path_counts_.clear();
   unclosed_conditions_.clear();
   unclosed_missing_.clear();
+  unclosed_masked_.clear();
   if (start.run != 1) return;
   index_.runs.back().actions = initial_index_.actions;
   index_.runs.back().notices = initial_index_.notices;
@@ -240,9 +254,19 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
   run->block_qualities.push_back(
       {close_intervals(unclosed_errors_, block.interval),
        recorded ? recorded.mapped() : estimate_uncertainty(*run, block.interval),
-       count_masked_events(*run, block.interval), !recorded.empty(),
+       close_masked_events(block.interval), !recorded.empty(),
        std::move(unclosed_conditions_[block.interval.luminosity_block])});
   unclosed_conditions_.erase(block.interval.luminosity_block);
+}
+
+std::vector<MissingCount> LedgerIndexBuilder::close_masked_events(const TriggerInterval& block) {
+  std::map<SourceId, uint64_t> event_counts;
+  for (auto& [sources, intervals] : unclosed_masked_) {
+    const uint64_t event_count = close_intervals(intervals, block);
+    for (const SourceId source : sources) event_counts[source] += event_count;
+  }
+  std::erase_if(unclosed_masked_, [](const auto& entry) { return entry.second.empty(); });
+  return list_missing_counts(event_counts);
 }
 
 void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {

@@ -145,6 +145,7 @@ class LedgerIndexBuilder {
   void add_record(const Resync& /*resync*/) {}
   void add_record(const SourceFailure& /*failure*/) {}
 
+  std::vector<MissingCount> close_masked_events(const TriggerInterval& block);
   /// Returns null if there is no such run. Otherwise records that the current entry changes it.
   RunIndex* update_run(RunNumber run);
   /// Returns the index that lists the actions and notices of `run`, or null.
@@ -164,6 +165,7 @@ class LedgerIndexBuilder {
   std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;   // By luminosity block.
   std::map<uint32_t, std::vector<std::string>> unclosed_conditions_;  // By luminosity block.
   std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;
+  std::map<std::vector<SourceId>, std::vector<EventInterval>> unclosed_masked_;  // By their masks.
   std::vector<SourceOutage> inherited_outages_;  ///< Those with which the next run starts.
 };
 

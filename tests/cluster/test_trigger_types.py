@@ -49,6 +49,26 @@ def test_take_generated_types(cluster):
     assert check_sizes(talvik.Run(cluster.data_directory, 1), sizes) == set(sizes)
 
 
+def test_mask_a_source_only_for_its_types(cluster):
+    cluster.up({"trigger.type": [{"id": 1, "fraction": 0.3}], "selection.accept_fraction": 0.5,
+                "fragments.group": [{"sources": "3", "trigger_types": [1]}]})
+    cluster.control("mask", "readout:3")
+    cluster.control("start")
+    cluster.wait_for_events(500)
+    status = stop_run(cluster)
+    cluster.down()
+    cluster.audit()
+    run = talvik.Run(cluster.data_directory, 1)
+    assert {(event.trigger_type, event.outcome, *event.missing_sources) for event in run} == {
+        (0, talvik.Outcome.ACCEPTED), (1, talvik.Outcome.INCOMPLETE, 3)}
+    assert status["recorded_fraction"] == pytest.approx(
+        np.mean(run.load_outcomes()["trigger_type"] == 0)
+        * status["triggered"] / (status["triggered"] + status["vetoed"]))
+    blocks = run.load_luminosity_blocks(max_missing=0.7)
+    flags = blocks["quality_flags"][blocks["end_event"] - blocks["first_event"] > 50]
+    assert len(flags) > 0 and not (flags & talvik.QualityFlag.MISSING_SOURCES).any()
+
+
 def test_give_a_released_source_only_its_types(cluster):
     library = find_plugin("modulo0_plugins")
     report = cluster.run({"fragments.plugin": library, "selection.plugin": library,

@@ -350,7 +350,12 @@ void EventChecker::check_verdict(const BlockOutcome& outcome, uint32_t index) {
   }
   if (is_tie) runs_.back().outvoted_sources |= missing_sources;
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
-    simulator_.require(contains(masked_sources, source) == is_masked(source, event),
+    const std::optional<TriggerType> type = get_event(outcome.run, event).trigger_type;
+    const bool is_answered = workload_.answers_type(source, type.value_or(0));
+    const bool may_be_answered = is_answered || !type || may_lack_type(outcome.run);
+    simulator_.require(contains(masked_sources, source)
+                           ? is_masked(source, event) && may_be_answered
+                           : !is_masked(source, event) || !is_answered,
                        "wrong mask: run={} event={} source={}", outcome.run, event, source);
   }
 

@@ -70,6 +70,16 @@ TEST_P(TriggerTypeRace, CompleteOtherTypesWhenPartialSourceDies) {
   EXPECT_LE(finish_test().incomplete_count, kMaxCalibrationsInFlight);
 }
 
+TEST_P(TriggerTypeRace, CompleteOtherTypesWhilePartialSourceIsMasked) {
+  start_typed_cluster(GetParam() % 2 == 0, {.accept_fraction = 1});
+  execute_command(*cluster, {Command::kMask, kCalibrationReadout});
+  wait_for_events(1000);
+  const RunHistory& run = finish_test();
+  EXPECT_GT(run.incomplete_count, 0);
+  EXPECT_LE(run.incomplete_count,
+            std::ranges::count(run.events, kCalibrationType, &EventHistory::trigger_type));
+}
+
 TEST_P(TriggerTypeRace, TestSilentPartialSourceWithItsOwnType) {
   start_typed_cluster();
   get_hardware().faulty_sources = 1U << kCalibrationReadout.index;

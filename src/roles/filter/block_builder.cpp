@@ -71,7 +71,7 @@ bool BlockBuilder::add_empty_fragments(std::span<const TriggerType> types,
   for (size_t source = 0; source < std::min<size_t>(answered_types.size(), get_source_count());
        ++source) {
     if (!answered_types[source].is_partial()) continue;
-    for (uint32_t index = next_indices_[source]; index < events_.count; ++index) {
+    for (uint32_t index = 0; index < events_.count; ++index) {
       if (trigger_times_[index] >= 0ns &&
           !answered_types[source].contains(get_trigger_type(types, index))) {
         unanswered.emplace_back(source, index);

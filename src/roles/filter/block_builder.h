@@ -34,7 +34,8 @@ class BlockBuilder {
   size_t get_allocated_bytes() const { return allocated_bytes_; }
 
   /// Resolves each event to an empty fragment for the sources that do not answer its type in
-  /// `types`. `answered_types` is indexed by source. Returns false if event memory is exhausted.
+  /// `types`, even if they are masked. `answered_types` is indexed by source. Returns false if
+  /// event memory is exhausted.
   [[nodiscard]] bool add_empty_fragments(std::span<const TriggerType> types,
                                          std::span<const AnsweredTypes> answered_types);
   /// Returns room for a response, or null if event memory is exhausted.

@@ -41,6 +41,21 @@ std::vector<MissingRange> slice_missing_ranges(const std::vector<MissingRange>& 
   return parts;
 }
 
+// A masked source has a fragment only in the events that it does not answer.
+std::vector<std::vector<SourceId>> list_exempt_sources(const Assignment& assignment,
+                                                       BlockBuilder& builder) {
+  std::vector<std::vector<SourceId>> sources;
+  for (const SourceId source : assignment.masked_sources) {
+    if (source >= builder.get_source_count()) continue;
+    for (uint32_t index = 0; index < assignment.events.count; ++index) {
+      if (builder.get_fragment(source, index).empty()) continue;
+      sources.resize(assignment.events.count);
+      sources[index].push_back(source);
+    }
+  }
+  return sources;
+}
+
 void add_conditions(std::vector<ReportedConditions>& conditions, const Assignment& assignment,
                     const Verdict& verdict) {
   const std::string& version = verdict.conditions_version;
@@ -67,12 +82,14 @@ void BlockSelector::add_block(const std::shared_ptr<Attempt>& attempt, Time now)
   const AttemptId id = attempt->assignment.attempt;
   SelectionJob job;
   BlockOutcome built = attempt->builder->finish(job);
-  Block& block = blocks_[id] = {.attempt = attempt,
-                                .build_end_time = now,
-                                .missing = std::move(built.missing),
-                                .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
-                                .stages = std::vector(job.event_count, EventStage::kUnselected),
-                                .held_count = job.event_count};
+  Block& block =
+      blocks_[id] = {.attempt = attempt,
+                     .build_end_time = now,
+                     .missing = std::move(built.missing),
+                     .exempt_sources = list_exempt_sources(attempt->assignment, *attempt->builder),
+                     .payload_sizes = sum_payload_sizes(job, pool_.get_event_memory()),
+                     .stages = std::vector(job.event_count, EventStage::kUnselected),
+                     .held_count = job.event_count};
   get_progress(block).build = {
       now - attempt->start_time,
       attempt->phase == Attempt::kPulling ? now - attempt->phase_time : 0ns,
@@ -189,11 +206,13 @@ void BlockSelector::handle_results(Block& block, std::span<const EventResult> re
       ProgressReport& progress = get_progress(block);
       progress.rejected.push_back({index, block.payload_sizes[index], verdict.fired_paths});
       add_conditions(progress.conditions, assignment, verdict);
+      if (progress.exempt_sources.empty()) progress.exempt_sources = block.exempt_sources;
       sender_.handle_verdict(block.attempt->start_time, now);
       end_event(block, index);
     } else {
-      const int flags = (assignment.masked_sources.empty() ? 0 : kEventIncomplete) |
-                        (verdict.error ? kEventSelectionError : 0);
+      const bool is_complete = assignment.masked_sources == block.get_exempt_sources(index);
+      const int flags =
+          (is_complete ? 0 : kEventIncomplete) | (verdict.error ? kEventSelectionError : 0);
       sample_event(block, index, flags, paths, now);
       const PathView high_paths = get_high_paths(paths);
       keep_event(block,
@@ -283,7 +302,7 @@ Time BlockSelector::advance(Time now) {
   return std::min(deadline, check_stall(now));
 }
 
-// Each batch takes consecutive events.
+// Each batch takes consecutive events that lack the same masked sources.
 void BlockSelector::write_batches(Block& block, Time now) {
   std::vector<UnwrittenEvent>& events = block.unwritten_events;
   std::ranges::sort(events, {}, &KeptEvent::index);
@@ -298,13 +317,15 @@ void BlockSelector::write_batches(Block& block, Time now) {
     std::vector<PathList> fired_paths;
     std::vector<Bytes> trailers;
     std::vector<ReportedConditions> conditions;
+    std::vector<SourceId> exempt_sources = block.get_exempt_sources(first_index);
     size_t output_bytes = 0;
     for (; event != events.end() && event->index == first_index + outcome.event_count; ++event) {
       const uint64_t payload_bytes = outcome.payload_bytes + block.payload_sizes[event->index];
       const uint64_t header_bytes = outcome.event_count * source_count * sizeof(FragmentHeader);
       if (outcome.event_count > 0 &&
           (payload_bytes + header_bytes > kMaxBatchBytes || outcome.event_count >= max_count ||
-           output_bytes > kMaxBatchOutputBytes)) {
+           output_bytes > kMaxBatchOutputBytes ||
+           block.get_exempt_sources(event->index) != exempt_sources)) {
         break;
       }
       outcome.payload_bytes = payload_bytes;
@@ -326,7 +347,8 @@ void BlockSelector::write_batches(Block& block, Time now) {
                        .attempt = attempt.assignment.attempt,
                        .menu_id = attempt.menu->id,
                        .fired_paths = std::move(fired_paths),
-                       .conditions = std::move(conditions)},
+                       .conditions = std::move(conditions),
+                       .exempt_sources = std::move(exempt_sources)},
                       std::move(trailers), now);
   }
   events.clear();

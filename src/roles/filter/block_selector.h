@@ -45,15 +45,20 @@ class BlockSelector {
     std::shared_ptr<Attempt> attempt;
     Time build_end_time;
     std::vector<MissingRange> missing;
-    std::vector<uint32_t> payload_sizes;  // By event.
-    std::vector<uint32_t> product_sizes;  // By event; empty until one has products.
-    std::vector<EventStage> stages;       // By event.
-    uint32_t held_count = 0;              // The events that have not ended.
-    SelectionJob unsubmitted;             // Its events wait for memory for their products.
+    std::vector<std::vector<SourceId>> exempt_sources;  // See ProgressReport.
+    std::vector<uint32_t> payload_sizes;                // By event.
+    std::vector<uint32_t> product_sizes;                // By event; empty until one has products.
+    std::vector<EventStage> stages;                     // By event.
+    uint32_t held_count = 0;                            // The events that have not ended.
+    SelectionJob unsubmitted;  // Its events wait for memory for their products.
     SelectionPool::JobId job = 0;
     uint32_t pool_count = 0;  // The events that the pool has not returned.
     std::vector<UnwrittenEvent> unwritten_events;
     std::vector<uint32_t> abandoned_indices;
+
+    std::vector<SourceId> get_exempt_sources(uint32_t index) const {
+      return exempt_sources.empty() ? std::vector<SourceId>() : exempt_sources[index];
+    }
   };
 
   ProgressReport& get_progress(const Block& block) {

@@ -16,13 +16,20 @@ bool can_merge_ranges(const RejectedRange& first, const RejectedRange& second) {
 
 void OutcomeQueue::add_rejected(const ProgressReport& report, const RejectedEvent& event,
                                 uint16_t filter, uint16_t assignment_count, Time now) {
+  std::span<const SourceId> exempt_sources;
+  if (event.index < report.exempt_sources.size())
+    exempt_sources = report.exempt_sources[event.index];
   auto group = std::ranges::find_if(rejected_, [&](const RejectedGroup& candidate) {
     return candidate.trigger_incarnation == report.trigger_incarnation &&
-           candidate.masked_sources == report.masked_sources && candidate.menu_id == report.menu_id;
+           candidate.masked_sources == report.masked_sources &&
+           candidate.menu_id == report.menu_id &&
+           std::ranges::equal(candidate.exempt_sources, exempt_sources);
   });
   if (group == rejected_.end()) {
-    group = rejected_.insert(group,
-                             {report.trigger_incarnation, report.masked_sources, report.menu_id});
+    group = rejected_.insert(group, {report.trigger_incarnation,
+                                     report.masked_sources,
+                                     report.menu_id,
+                                     {exempt_sources.begin(), exempt_sources.end()}});
   }
   const EventNumber number = report.events.first + event.index;
   std::deque<Rejected>& outcomes = group->outcomes;
@@ -75,7 +82,9 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
   const auto unsorted = group.outcomes.begin() + group.sorted_count;
   std::ranges::sort(unsorted, group.outcomes.end(), {}, get_first_event);
   std::ranges::inplace_merge(group.outcomes, unsorted, {}, get_first_event);
-  RejectedEvents record{.run = ledger_.run, .masked_sources = group.masked_sources};
+  RejectedEvents record{.run = ledger_.run};
+  std::ranges::set_difference(group.masked_sources, group.exempt_sources,
+                              std::back_inserter(record.masked_sources));
   std::vector<RejectedRange> ranges;
   auto outcome = group.outcomes.begin();
   for (; outcome != group.outcomes.end() && collected_bytes_ < max_bytes; ++outcome) {
@@ -155,12 +164,13 @@ bool OutcomeQueue::is_committable(const OutcomeReport& report) const {
     const StorageState node = ledger_.get_storage(outcome.storage_nodes[copy]);
     if (!node.up || node.incarnation != report.storage_incarnations[copy]) return false;
   }
-  std::vector<SourceId> masked_sources;
+  std::vector<SourceId> masked_sources = report.exempt_sources;
   for (const MissingRange& missing : outcome.missing) {
     // The source has returned, so a further attempt may find its fragments.
     if (missing.reason == MissingReason::kDown && !ledger_.is_down(missing.source)) return false;
     if (missing.reason == MissingReason::kMasked) masked_sources.push_back(missing.source);
   }
+  std::ranges::sort(masked_sources);
   return is_current(outcome.get_events(), report.trigger_incarnation, masked_sources,
                     report.menu_id);
 }

@@ -44,6 +44,7 @@ class OutcomeQueue {
     uint64_t trigger_incarnation = 0;
     std::vector<SourceId> masked_sources;
     uint64_t menu_id = 0;
+    std::vector<SourceId> exempt_sources;
     std::deque<Rejected> outcomes;
     ptrdiff_t sorted_count = 0;  // The first outcomes, which earlier entries had no room for.
   };

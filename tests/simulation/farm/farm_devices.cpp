@@ -1,5 +1,6 @@
 #include "simulation/farm/farm_devices.h"
 
+#include "config/trigger_types.h"
 #include "random_draws.h"
 #include "simulation/zeroed_memory.h"
 
@@ -29,11 +30,15 @@ class Source final : public FragmentSource {
       : context_(context),
         process_(process),
         source_(process.get_id().index),
-        max_payload_size_(context.config.nodes.at(process.get_id()).max_payload_size),
-        sizes_(get_source_sizes(context.config.fragments, source_)),
-        source_factors_(sizes_.distribution, sizes_.sigma),
         event_factors_(Distribution::kLognormal, context.config.scenario.fragments.event_sigma),
-        random_(combine_seeds(~context.config.scenario.seed, source_)) {}
+        random_(combine_seeds(~context.config.scenario.seed, source_)) {
+    for (const auto& [id, sizes] : list_type_sizes(context.config, source_)) {
+      size_models_.push_back({id,
+                              sizes,
+                              {sizes.distribution, sizes.sigma},
+                              get_max_payload_size(context.config, source_, sizes)});
+    }
+  }
 
   SourceProperties get_properties() const override { return {.has_flow_control = true}; }
 
@@ -46,7 +51,7 @@ class Source final : public FragmentSource {
     const talvik_trigger trigger = pending_.front();
     pending_.pop_front();
     context_.timeline.get_event(trigger.event).trigger_time = Duration(trigger.time_ns);
-    *fragment = {.payload_size = draw_size(trigger.event),
+    *fragment = {.payload_size = draw_size(trigger.event, trigger.type),
                  .event = trigger.event,
                  .trigger_time_ns = trigger.time_ns,
                  .run = trigger.run,
@@ -56,23 +61,30 @@ class Source final : public FragmentSource {
   }
 
  private:
-  uint32_t draw_size(EventNumber event) {
-    if (random_.draw_uniform() < sizes_.empty_fraction) return 0;
+  struct SizeModel {
+    TriggerType type;
+    FragmentSizes sizes;
+    FactorDistribution factors;
+    uint32_t max_size;
+  };
+
+  uint32_t draw_size(EventNumber event, TriggerType type) {
+    const auto match = std::ranges::find(size_models_, type, &SizeModel::type);
+    const SizeModel& model = match != size_models_.end() ? *match : size_models_.front();
+    if (random_.draw_uniform() < model.sizes.empty_fraction) return 0;
     Random event_random = create_event_random(context_.config, event);
     const EventClass* event_class = draw_event_class(context_.config, event_random);
-    const double size = static_cast<double>(sizes_.mean_size) *
-                        source_factors_.draw_factor(random_) *
+    const double size = static_cast<double>(model.sizes.mean_size) *
+                        model.factors.draw_factor(random_) *
                         event_factors_.draw_factor(event_random) *
                         (event_class != nullptr ? event_class->size_multiplier : 1);
-    return static_cast<uint32_t>(std::min<double>(size, max_payload_size_));
+    return static_cast<uint32_t>(std::min<double>(size, model.max_size));
   }
 
   const FarmContext& context_;
   Process& process_;
   SourceId source_;
-  uint32_t max_payload_size_;
-  FragmentSizes sizes_;
-  FactorDistribution source_factors_;
+  std::vector<SizeModel> size_models_;
   FactorDistribution event_factors_;
   Random random_;
   std::deque<talvik_trigger> pending_;
