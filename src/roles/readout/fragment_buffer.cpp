@@ -12,8 +12,6 @@ constexpr size_t kBatchSize = 256;
 /// Bounds the time that a flood of fragments can take from the requests.
 constexpr size_t kMaxFragmentsPerRead = 4096;
 constexpr double kMeanSizeWindow = 256;
-constexpr size_t kMaxConflictingBytes = 64 << 20;
-constexpr size_t kMaxConflictsPerEvent = 4;
 /// The most missed triggers that are kept while an event before them is pending.
 constexpr uint64_t kMaxMissedTriggers = 1 << 20;
 /// So many consecutive fragments show whether a source is synchronized.
@@ -24,8 +22,6 @@ const FragmentHeader& get_header(ByteView fragment) {
 }
 
 Duration get_stamp(ByteView fragment) { return Duration(get_header(fragment).trigger_time_ns); }
-
-uint64_t count_events(EventNumber first, EventNumber end) { return end - std::min(first, end); }
 
 }  // namespace
 
@@ -40,17 +36,15 @@ FragmentBuffer::FragmentBuffer(const BufferSettings& settings, FragmentSource& s
       run_(run),
       index_(first_event),
       timeouts_(settings.source_timeout, settings.gap_timeout, first_event),
+      limits_(settings_, properties_, pool, first_event),
+      gaps_(first_event),
       mean_size_(kMeanSizeWindow),
       resolved_below_(first_event),
-      capacity_end_(first_event),
-      accepted_below_(first_event),
-      credit_limit_(first_event),
       announced_(first_event) {
   if (contents) {
     index_ = std::move(contents->index);
     mean_size_ = contents->mean_size;
-    conflicting_fragments_ = std::move(contents->conflicting_fragments);
-    conflicting_bytes_ = contents->conflicting_bytes;
+    conflicts_ = std::move(contents->conflicts);
   }
   resolve_below(first_event);
 }
@@ -70,8 +64,7 @@ size_t FragmentBuffer::discard_from(EventNumber event) {
 }
 
 FragmentBuffer::Contents FragmentBuffer::take_contents() {
-  return {std::exchange(index_, FragmentIndex(0)), mean_size_,
-          std::exchange(conflicting_fragments_, {}), std::exchange(conflicting_bytes_, 0)};
+  return {std::exchange(index_, FragmentIndex(0)), mean_size_, std::exchange(conflicts_, {})};
 }
 
 FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
@@ -86,7 +79,7 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
   if (properties_.needs_triggers && event >= announced_.get_end_event())
     return {FragmentLookup::kPending};
   if (stamp && get_stamp(fragment) != *stamp) {
-    const ByteView other = find_conflicting_fragment(event, *stamp);
+    const ByteView other = conflicts_.find_fragment(event, *stamp);
     if (!other.empty()) return {FragmentLookup::kHeld, other};
     if (!has_stamp_expired(event)) return {FragmentLookup::kPending};
   }
@@ -112,7 +105,7 @@ size_t FragmentBuffer::add_triggers(std::span<const talvik_trigger> triggers, Ti
     if (is_partial && is_answered) last_answered_trigger_ = answered.emplace_back(trigger);
     const ByteView early = early_count_ > 0 ? index_.find_fragment(trigger.event) : ByteView{};
     if (early.empty()) continue;
-    const ByteView other = find_conflicting_fragment(trigger.event, stamp);
+    const ByteView other = conflicts_.find_fragment(trigger.event, stamp);
     if (verify_fragment(other.empty() ? early : other)) {
       timeouts_.mark_overtaken(trigger.event);
     } else {
@@ -138,7 +131,7 @@ bool FragmentBuffer::skip_to(EventNumber event) {
   if ((may_arrive || resolved_below_ < first_missed) &&
       event - resolved_below_ <= kMaxMissedTriggers) {
     while (announced_.get_end_event() < event) announced_.add_trigger(AnnouncedTriggers::kMissed);
-    expected_gap_end_ = std::max(expected_gap_end_, event);
+    gaps_.expect_below(event);
     timeouts_.mark_triggered(event, 0);
     // The source may answer none of them, so they must not wait for `source_timeout`.
     if (may_arrive) timeouts_.mark_overtaken(event);
@@ -172,7 +165,7 @@ void FragmentBuffer::mark_requested(EventNumber end_event, Time now) {
 }
 
 void FragmentBuffer::expect_gaps(Time now) {
-  if (!properties_.needs_triggers) expected_gap_time_ = now + 2 * settings_.source_timeout;
+  if (!properties_.needs_triggers) gaps_.open_period(now + 2 * settings_.source_timeout);
 }
 
 void FragmentBuffer::set_excluded(bool is_excluded, Time now) {
@@ -184,10 +177,10 @@ void FragmentBuffer::set_excluded(bool is_excluded, Time now) {
 FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration> run_time,
                                                           Time now) {
   timeouts_.advance_clock(!is_full_, now);
-  is_gap_expected_ = now < expected_gap_time_;
+  is_gap_expected_ = expects_gaps(now);
   if (is_gap_expected_) {
-    expected_gap_end_ =
-        std::max({accepted_below_, timeouts_.get_triggered_end(), index_.get_end_event()});
+    gaps_.set_expected_end(std::max(
+        {limits_.get_accepted_end(), timeouts_.get_triggered_end(), index_.get_end_event()}));
   }
   ReadResult result;
   std::array<FragmentHeader*, kBatchSize> fragments{};
@@ -227,7 +220,7 @@ void FragmentBuffer::release_events(std::span<const EventInterval> events, Time 
 EventNumber FragmentBuffer::get_plausible_end() const {
   const uint64_t max_count =
       std::min(settings_.max_held_events, pool_.get_capacity_bytes() / sizeof(FragmentHeader));
-  return accepted_below_ + (is_gap_expected_ ? max_count : 0);
+  return limits_.get_accepted_end() + (is_gap_expected_ ? max_count : 0);
 }
 
 // Returns the number of discarded fragments.
@@ -321,22 +314,9 @@ bool FragmentBuffer::verify_fragment(ByteView fragment) {
 
 bool FragmentBuffer::store_conflicting_fragment(ByteView fragment) {
   const EventNumber event = get_header(fragment).event;
-  if (conflicting_bytes_ >= kMaxConflictingBytes ||
-      conflicting_fragments_.count(event) >= kMaxConflictsPerEvent ||
-      !find_conflicting_fragment(event, get_stamp(fragment)).empty()) {
-    return false;
-  }
+  if (!conflicts_.add_fragment(event, get_stamp(fragment), fragment)) return false;
   record_delivery(event, false);
-  conflicting_fragments_.emplace(event, Bytes(fragment.begin(), fragment.end()));
-  conflicting_bytes_ += fragment.size();
   return true;
-}
-
-ByteView FragmentBuffer::find_conflicting_fragment(EventNumber event, Duration stamp) const {
-  for (auto [entry, end] = conflicting_fragments_.equal_range(event); entry != end; ++entry) {
-    if (get_stamp(entry->second) == stamp) return entry->second;
-  }
-  return {};
 }
 
 void FragmentBuffer::record_delivery(EventNumber event, bool is_verified) {
@@ -355,24 +335,20 @@ void FragmentBuffer::remove_fragments(EventInterval events) {
     early_count_ -= event >= resolved_below_ ? 1 : 0;
     highest_released_fragment_ = std::max(highest_released_fragment_, event);
   });
-  auto entry = conflicting_fragments_.lower_bound(events.first);
-  while (entry != conflicting_fragments_.end() && entry->first < events.end) {
-    conflicting_bytes_ -= entry->second.size();
-    entry = conflicting_fragments_.erase(entry);
-  }
+  conflicts_.remove_fragments(events.first, events.end);
 }
 
 // An expected gap must not make a required source count as silent.
 uint64_t FragmentBuffer::count_expected_fragments(EventNumber first, EventNumber end) const {
-  if (!is_excluded_) first = std::max(first, expected_gap_end_);
+  if (!is_excluded_) first = std::max(first, gaps_.get_expected_end());
   return count_events(first, end) - announced_.count_unanswered(first, end);
 }
 
 void FragmentBuffer::start_timeouts(EventNumber end_event, Time now) {
   const EventNumber first = std::max(timeouts_.get_triggered_end(), index_.get_end_event());
   timeouts_.advance_clock(!is_full_, now);
-  if (end_event > credit_limit_) expect_gaps(now);
-  if (now < expected_gap_time_) expected_gap_end_ = std::max(expected_gap_end_, end_event);
+  if (end_event > get_credit_limit()) expect_gaps(now);
+  if (expects_gaps(now)) gaps_.expect_below(end_event);
   timeouts_.mark_triggered(end_event, count_expected_fragments(first, end_event));
 }
 
@@ -385,7 +361,7 @@ void FragmentBuffer::find_overtaken_events() {
   if (source_position <= timeouts_.get_overtaken_end()) return;
   // An expected gap may be longer than all requests, which then show no trigger beyond it.
   timeouts_.mark_overtaken(
-      std::min({timeouts_.get_triggered_end(), source_position, expected_gap_end_}));
+      std::min({timeouts_.get_triggered_end(), source_position, gaps_.get_expected_end()}));
   EventNumber end = std::min(timeouts_.get_triggered_end(), source_position + 1);
   while (end > lowest && index_.find_fragment(end - 1).empty()) --end;
   timeouts_.mark_overtaken(end > lowest ? end - 1 : std::min(lowest, source_position));
@@ -432,16 +408,9 @@ void FragmentBuffer::free_memory_for_request(Time now) {
 }
 
 void FragmentBuffer::expire_below(EventNumber event) {
-  EventNumber end = std::min(event, expected_gap_end_);
-  while (end > resolved_below_ && !index_.find_fragment(end - 1).empty()) --end;
-  if (end > resolved_below_) gap_end_ = end;
-  // The trigger does not wait for the start of a source that is masked at that moment.
-  if (!properties_.needs_triggers && initial_gap_end_ == resolved_below_ &&
-      event > resolved_below_) {
-    while (initial_gap_end_ < std::min(event, accepted_below_) &&
-           index_.find_fragment(initial_gap_end_).empty())
-      ++initial_gap_end_;
-    gap_end_ = std::max(gap_end_, initial_gap_end_);
+  gaps_.add_losses(index_, resolved_below_, event);
+  if (!properties_.needs_triggers && event > resolved_below_) {
+    gaps_.add_initial_losses(index_, resolved_below_, std::min(event, limits_.get_accepted_end()));
   }
   resolve_below(event);
 }
@@ -459,7 +428,7 @@ void FragmentBuffer::resolve_below(EventNumber event) {
     const AnnouncedTriggers::Kind kind = announced_.get_kind(resolved_below_);
     if (kind == AnnouncedTriggers::kUnanswered ||
         (kind == AnnouncedTriggers::kMissed && properties_.needs_triggers)) {
-      if (initial_gap_end_ == resolved_below_) ++initial_gap_end_;
+      gaps_.skip_event(resolved_below_);
       event = std::max(event, resolved_below_ + 1);
     }
     event = std::min(released_.find_unreleased(std::max(event, resolved_below_)), end);
@@ -475,38 +444,11 @@ void FragmentBuffer::resolve_below(EventNumber event) {
 }
 
 void FragmentBuffer::update_limits() {
-  pool_.compact_chunks(index_, resolved_below_ < capacity_end_);
+  pool_.compact_chunks(index_, resolved_below_ < get_capacity_end());
   is_full_ = pool_.get_free_slot_count() == 0;
-  // Any `max_count` of the events with credit may have a fragment of the maximum size.
-  const uint64_t reserved_slot_count =
-      settings_.large_fragments.max_count *
-      (pool_.count_needed_slots(pool_.get_max_fragment_size()) - 1);
-  const uint64_t slot_count = count_events(pool_.get_spilled_slot_count() + reserved_slot_count,
-                                           pool_.get_free_slot_count());
-  // The limit at which no further slot is needed.
-  const EventNumber base_limit =
-      resolved_below_ + early_count_ + announced_.count_unanswered(resolved_below_, UINT64_MAX);
-  const auto raise_limit = [&](EventNumber& limit, uint64_t event_count) {
-    event_count =
-        std::min(event_count, count_events(index_.get_count(), settings_.max_held_events));
-    limit = std::max(limit, base_limit + event_count);
-  };
-  raise_limit(capacity_end_, slot_count);
-  raise_limit(accepted_below_, slot_count);
-  if (properties_.has_flow_control && mean_size_.has_samples()) {
-    const auto free_bytes = static_cast<double>(slot_count * pool_.get_slot_size());
-    raise_limit(accepted_below_, static_cast<uint64_t>(free_bytes / mean_size_.get_value()));
-  }
-  if (properties_.needs_triggers) {
-    // Only credit brings the triggers of the requested events, so a slot that spilling has freed
-    // counts for them. They have fired already.
-    const uint64_t free_count = std::min(pool_.get_free_slot_count(), settings_.max_held_events);
-    accepted_below_ = std::max(accepted_below_, std::min(requested_end_, base_limit + free_count));
-  }
-  const uint64_t unread_count = count_events(base_limit, accepted_below_);
-  credit_limit_ =
-      std::max(credit_limit_,
-               accepted_below_ - count_events(properties_.max_unread_fragments, unread_count));
+  const uint64_t unanswered_count = announced_.count_unanswered(resolved_below_, UINT64_MAX);
+  limits_.raise_limits({resolved_below_ + early_count_ + unanswered_count, index_.get_count(),
+                        requested_end_, mean_size_});
 }
 
 }  // namespace talvik

@@ -2,34 +2,16 @@
 
 #include <array>
 
-#include "base/moving_average.h"
-#include "config/cluster_config.h"
-#include "format/trigger_type.h"
-#include "plugin/interface/fragment_source.h"
 #include "roles/readout/announced_triggers.h"
-#include "roles/readout/chunk_pool.h"
+#include "roles/readout/conflicting_fragments.h"
+#include "roles/readout/credit_limits.h"
+#include "roles/readout/expected_gaps.h"
 #include "roles/readout/fragment_store.h"
 #include "roles/readout/fragment_timeouts.h"
 #include "roles/readout/released_events.h"
 #include "roles/readout/source_position.h"
 
 namespace talvik {
-
-struct BufferSettings {
-  SourceId source = 0;
-  uint32_t max_payload_size = 0;
-  uint64_t max_held_events = UINT32_MAX;
-  Duration source_timeout{};
-  Duration gap_timeout{};
-  AnsweredTypes answered_types;
-  LargeFragments large_fragments;
-
-  /// The memory that the credit for one event stands for.
-  size_t get_slot_size() const {
-    return get_fragment_size(large_fragments.max_count > 0 ? large_fragments.threshold_size
-                                                           : max_payload_size);
-  }
-};
 
 /// The fragments of one source in one run. Each event is pending, then held or lost, then released.
 /// A fragment is stored when it arrives, in any order, whether or not its trigger is known. The
@@ -47,8 +29,7 @@ class FragmentBuffer {
   struct Contents {
     FragmentIndex index;
     MovingAverage mean_size;
-    std::multimap<EventNumber, Bytes> conflicting_fragments;
-    size_t conflicting_bytes = 0;
+    ConflictingFragments conflicts;
   };
 
   /// Starts at `first_event`; lower events are lost unless `contents` has them. With a `run` of 0
@@ -67,14 +48,9 @@ class FragmentBuffer {
   }
   /// Each lower event is held, lost or released.
   EventNumber get_resolved_below() const { return resolved_below_; }
-  /// After the highest lost event that precedes all fragments, or to which expect_gaps applies. 0
-  /// if there is none.
-  EventNumber get_gap_end() const { return gap_end_; }
-  /// There is room for each lower event, whatever its size. It never decreases.
-  EventNumber get_capacity_end() const { return capacity_end_; }
-  /// The lower events may be triggered: their fragments survive even if the readout is paused now.
-  /// It never decreases.
-  EventNumber get_credit_limit() const { return credit_limit_; }
+  EventNumber get_gap_end() const { return gaps_.get_gap_end(); }
+  EventNumber get_capacity_end() const { return limits_.get_capacity_end(); }
+  EventNumber get_credit_limit() const { return limits_.get_credit_limit(); }
   /// True if an event that is known to have been triggered is pending.
   bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
   bool is_full() const { return is_full_; }
@@ -110,7 +86,7 @@ class FragmentBuffer {
   /// Records that a hardware trigger has fired, or may soon fire, events for which this buffer
   /// granted no credit. Their loss is a gap, like that of a missed announcement.
   void expect_gaps(Time now);
-  bool expects_gaps(Time now) const { return now < expected_gap_time_; }
+  bool expects_gaps(Time now) const { return gaps_.is_period_open(now); }
   /// Records whether the source is down or masked, so that the trigger ignores its credit.
   void set_excluded(bool is_excluded, Time now);
   /// Takes the fragments that are ready, then marks the events whose timeout has passed as lost.
@@ -131,7 +107,6 @@ class FragmentBuffer {
   bool store_fragment(MutableByteView fragment, bool is_in_pool);
   bool verify_fragment(ByteView fragment);
   bool store_conflicting_fragment(ByteView fragment);
-  ByteView find_conflicting_fragment(EventNumber event, Duration stamp) const;
   void record_delivery(EventNumber event, bool is_verified);
   void remove_fragments(EventInterval events);
   uint64_t count_expected_fragments(EventNumber first, EventNumber end) const;
@@ -152,24 +127,20 @@ class FragmentBuffer {
   const ReleasedEvents& released_;
   RunNumber run_;
   FragmentIndex index_;
+  ConflictingFragments conflicts_;
   FragmentTimeouts timeouts_;
+  CreditLimits limits_;
+  ExpectedGaps gaps_;
   MovingAverage mean_size_;
   SourcePosition position_;
   std::optional<EventNumber> final_event_;  // The last trigger, while no further one fires.
 
   EventNumber resolved_below_;
   size_t early_count_ = 0;  // Of the held fragments from `resolved_below_` on.
-  EventNumber capacity_end_;
-  EventNumber accepted_below_;  // Like `credit_limit_`, without the limit on unread fragments.
-  EventNumber credit_limit_;
   EventNumber requested_end_ = 0;
   EventNumber stamp_requested_end_ = 0;
   EventNumber stamp_expired_end_ = 0;  // The wait for a lower stamp timed out in a full buffer.
-  EventNumber initial_gap_end_ = resolved_below_;  // No lower event got a fragment.
-  EventNumber gap_end_ = 0;
-  EventNumber expected_gap_end_ = 0;  // It follows the credit until `expected_gap_time_`.
-  Time expected_gap_time_;
-  bool is_gap_expected_ = false;  // As of the current read.
+  bool is_gap_expected_ = false;       // As of the current read.
   bool is_excluded_ = false;
   bool is_closed_ = run_ == 0;
   bool is_full_ = false;
@@ -185,9 +156,6 @@ class FragmentBuffer {
   // The event numbers of the latest fragments. One wild number does not raise their minimum.
   std::array<EventNumber, 3> recent_events_{};
   EventNumber highest_released_fragment_ = 0;
-  // Without the trigger's stamp, only a filter can choose between two fragments of one event.
-  std::multimap<EventNumber, Bytes> conflicting_fragments_;
-  size_t conflicting_bytes_ = 0;
 };
 
 }  // namespace talvik
