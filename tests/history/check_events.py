@@ -108,6 +108,8 @@ def check_event(history, produced, event, verdicts, copies):
     subject = f"run={run.number} event={event}"
     fragments = produced.get_fragments(event)
     masks = history.list_masks(run.number, event)
+    # A mask applies to a source that does not answer the event only if the type is unknown.
+    masks += [{source for source in mask if run.answers_event(source, event)} for mask in masks]
     if not masks[-1] <= outcome.missing.keys():
         history.report("masks", f"{subject} ignores the mask of sources={masks[-1]}")
     attempts = []

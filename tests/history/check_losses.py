@@ -114,11 +114,14 @@ class SourceLosses:
             commit_time = math.inf
         if reason == DOWN and not self.is_recorded_down(event, block["sequence"]):
             return None
+        is_answered = self.run.answers_event(self.source, event)
+        if not is_answered and not self.run.is_declared_lost(event):
+            return None
         if reason == MASKED:
             is_masked = self.source in self.history.list_masks(self.run.number, event)[-1]
             return "mask" if is_masked else None
-        if not self.run.answers_event(self.source, event):
-            return "lost_type" if self.run.is_declared_lost(event) else None
+        if not is_answered:
+            return "lost_type"
         if has_fragment_fault(self.history, self.run, self.source, trigger_time):
             return "fragment_fault"
         if reason in (CORRUPT, DESYNCHRONIZED):
