@@ -22,6 +22,7 @@ have the same solution. The rate limit is not stored. A new manager waits the mi
 
 A fixed interval would cost a broken front end's run 5% dead time forever. Giving up after three attempts
 would need an operator after the repair. So the interval grows by 4, up to 1,024 s: 9 resyncs in the first hour.
+Since such a source [holds the trigger](failed-sources.md), the cap is 64 s: the wait is now dead time.
 
 The planted bug `stale_resync_evidence` survived my first test. Valid fragments after the reset cleared the
 false evidence within the interval. Only in a pause does it cause a second resync, so the test now pauses.
@@ -39,6 +40,8 @@ work. The target is 0.2 s of dead time and 0.3 s of incomplete events at 100 kHz
 
 The runs at 100 kHz miss the target on an overloaded host, where most events missed the latency limit too.
 Six more on 3 cores did not hold the rate, and ended before any resync. None has been made on an idle host.
+Three later runs at 100 kHz and 250 B, with a raised priority, met it: 54 to 58 ms of dead time, and 0.14 to 0.16 s of
+incomplete events.
 
 ## The recorded fraction
 
