@@ -76,6 +76,7 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
   network_.on_send = [this](const Message& message) {
     checker_.check_message(message);
     if (const auto status = message.decode_as<TriggerStatus>()) {
+      is_trigger_driving_ = status->run_time.has_value();
       simulator_.require(
           status->reading_error.empty() || (hardware_ && hardware_->has_misbehaved()),
           "false alarm: {}", status->reading_error);
@@ -167,6 +168,7 @@ void Cluster::stop_node(NodeId node, StopMode mode) {
   network_.handle_stop(node, mode != StopMode::kKill);
   if (node.role == Role::kReadout) checker_.get_events().observe_readout_stop(node.index);
   if (node == kTriggerId) checker_.get_events().observe_trigger_stop();
+  is_trigger_driving_ &= node != kTriggerId;
   if (mode == StopMode::kKill) return;
 
   host.process.reset_clock();
@@ -205,7 +207,7 @@ void Cluster::probe_readout(NodeId readout) {
 void Cluster::sample_outages() {
   const bool is_trigger_impaired =
       !get_process(kTriggerId).is_responsive() || !get_process(get_leader()).is_responsive() ||
-      network_.is_impaired(kTriggerId, get_leader()) ||
+      network_.is_impaired(kTriggerId, get_leader()) || !is_trigger_driving_ ||
       (hardware_ && hardware_->loss_probability + hardware_->late_probability > 0);
   for (SourceId source = 0; source < config_.cluster.readouts; ++source) {
     const NodeId readout{Role::kReadout, source};

@@ -76,6 +76,7 @@ class Cluster {
   std::unique_ptr<TriggerHardware> hardware_;
   std::vector<NodeId> nodes_;
   std::map<NodeId, std::unique_ptr<Host>> hosts_;
+  bool is_trigger_driving_ = false;  // Its present process has taken over the run.
   uint64_t request_count_ = 0;
   std::set<uint64_t> pending_requests_;
 };

@@ -28,13 +28,7 @@ void stop_run(Cluster& cluster) {
   }
 }
 
-void restore_all_nodes(Cluster& cluster) {
-  for (const NodeId node : cluster.get_nodes()) {
-    if (node.role == Role::kReadout &&
-        cluster.get_checker().get_events().is_masked(node.index, UINT64_MAX - 1)) {
-      execute_command(cluster, {Command::kUnmask, node});
-    }
-  }
+void undrain_filters(Cluster& cluster) {
   wait_until(cluster, "a manager is active",
              [&] { return cluster.get_status(cluster.get_leader()).active; });
   const std::vector<FilterReport> filters = cluster.get_status(cluster.get_leader()).filters;
@@ -42,6 +36,16 @@ void restore_all_nodes(Cluster& cluster) {
     if (!filters[index].draining) continue;
     execute_command(cluster, {Command::kUndrain, {Role::kFilter, static_cast<uint16_t>(index)}});
   }
+}
+
+void restore_all_nodes(Cluster& cluster) {
+  for (const NodeId node : cluster.get_nodes()) {
+    if (node.role == Role::kReadout &&
+        cluster.get_checker().get_events().is_masked(node.index, UINT64_MAX - 1)) {
+      execute_command(cluster, {Command::kUnmask, node});
+    }
+  }
+  undrain_filters(cluster);
 }
 
 // The trigger may be much faster than the workload, so a large backlog needs more than
@@ -154,6 +158,7 @@ void start_run(Cluster& cluster) {
 void check_unattended_recovery(Cluster& cluster) {
   wait_until(cluster, "the pending commands are answered",
              [&] { return !cluster.has_pending_commands(); });
+  undrain_filters(cluster);
   LedgerChecker& checker = cluster.get_checker();
   const RunNumber number = checker.get_events().get_run();
   const RunHistory& run = cluster.get_run();
