@@ -26,6 +26,7 @@ enum class MessageType : uint16_t {
   kStorageStatus,
   kLedgerEntries,
   kRelocationRequest,
+  kWriteQueueHeartbeat = 34,
   kProgressReport = 40,
   kHeldBlock,
   kSelectionRequest,

@@ -41,6 +41,24 @@ struct WriteCreditReturn {
   TALVIK_FIELDS(batch_id)
 };
 
+/// Returns kIncomplete if the batch of `outcome` has events that were not selected, or kAccepted.
+inline WriteCreditRequest::Kind get_batch_kind(const BlockOutcome& outcome) {
+  const bool is_selected = std::ranges::all_of(outcome.missing, [](const MissingRange& range) {
+    return range.reason == MissingReason::kMasked;
+  });
+  return is_selected ? WriteCreditRequest::kAccepted : WriteCreditRequest::kIncomplete;
+}
+
+/// Storage to each filter whose incomplete events wait for credit, at a third of
+/// kStorageSilenceTimeout. They may wait for minutes at a healthy node.
+struct WriteQueueHeartbeat {
+  static constexpr MessageType kType = MessageType::kWriteQueueHeartbeat;
+  TALVIK_FIELDS()
+};
+
+/// A filter reports a node as blocking if a batch waits for it, and it is silent for this time.
+inline constexpr Duration kStorageSilenceTimeout = 1s;
+
 /// The lifetime of BatchWriteResult::standing_credit_bytes.
 inline constexpr Duration kStandingCreditLifetime = 100ms;
 

@@ -38,7 +38,7 @@ std::string describe_value(const T& value) {
   } else if constexpr (Structure<T>) {
     value.visit_fields(
         [&](const auto&... fields) { ((text += " " + describe_value(fields)), ...); });
-    return "{" + text.substr(1) + "}";
+    return "{" + text.erase(0, 1) + "}";
   } else if constexpr (std::ranges::range<T>) {
     for (size_t index = 0; index < std::min(value.size(), kMaxElementCount); ++index) {
       text += (index == 0 ? "" : " ") + describe_value(value[index]);
@@ -77,9 +77,9 @@ std::string describe_message(const Message& message) {
                     CensusRequest, WitnessRequest, CensusResult, HeldBlock, SelectionRequest,
                     SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement,
                     BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
-                    BatchWriteResult, StorageStatus, LedgerEntries, RelocationRequest,
-                    LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest,
-                    CopyResponse>(message));
+                    WriteQueueHeartbeat, BatchWriteResult, StorageStatus, LedgerEntries,
+                    RelocationRequest, LedgerFileRequest, LedgerFileResponse, FetchRequest,
+                    FetchResponse, CopyRequest, CopyResponse>(message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

@@ -18,8 +18,6 @@ constexpr Duration kMinWriteTimeout = 15ms;
 constexpr Duration kTimeoutPerByte = 5ns;
 constexpr Duration kInitialWriteTime = 15ms;
 constexpr double kWriteTimeWindow = 16;
-// A node that a batch waits for is reported as blocking once it has answered nothing for this time.
-constexpr Duration kSilenceTimeout = 1s;
 
 }  // namespace
 
@@ -57,6 +55,8 @@ bool BatchReplicator::handle_message(const Frame& frame, Time now) {
   const uint16_t node = frame.peer.index;
   return dispatch_message<WriteCredit>(
              frame, [&](const auto& credit) { handle_credit(node, credit, now); }) ||
+         dispatch_message<WriteQueueHeartbeat>(
+             frame, [&](const auto&) { connected_nodes_[node].heartbeat_time = now; }) ||
          dispatch_message<BatchWriteResult>(
              frame, [&](const auto& result) { handle_result(node, result, now); });
 }
@@ -258,8 +258,9 @@ size_t BatchReplicator::count_in_domain(uint16_t node, const NodeList& nodes) co
 std::optional<uint16_t> BatchReplicator::find_silent_node(Time now) const {
   for (const auto& [batch_id, batch] : batches_) {
     for (const Write& write : batch.writes) {
-      const Time wait_start = std::max(write.time, connected_nodes_.at(write.node).answer_time);
-      if (write.is_waiting() && now - wait_start > kSilenceTimeout) return write.node;
+      const StorageNode& node = connected_nodes_.at(write.node);
+      const Time wait_start = std::max({write.time, node.answer_time, node.heartbeat_time});
+      if (write.is_waiting() && now - wait_start > kStorageSilenceTimeout) return write.node;
     }
   }
   return std::nullopt;

@@ -63,6 +63,7 @@ class BatchReplicator {
   struct StorageNode {
     uint64_t standing_credit_bytes = 0;
     Time answer_time;
+    Time heartbeat_time;
     std::map<uint64_t, uint64_t> unacknowledged_sizes;  // By batch id.
     uint64_t unacknowledged_bytes = 0;
   };

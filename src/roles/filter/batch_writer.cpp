@@ -51,12 +51,8 @@ void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeRepo
   batch.header.checksum = compute_header_checksum(batch.header);
   TALVIK_ASSERT(batch.header.size <= kMaxPayloadSize, "event={} has a batch of size={}",
                 outcome.first_event, batch.header.size);
-  const bool is_selected = std::ranges::all_of(outcome.missing, [](const MissingRange& range) {
-    return range.reason == MissingReason::kMasked;
-  });
-  replicator_.add_batch(
-      {outcome.run, outcome.first_event, batch_id}, batch.parts,
-      is_selected ? WriteCreditRequest::kAccepted : WriteCreditRequest::kIncomplete, now);
+  replicator_.add_batch({outcome.run, outcome.first_event, batch_id}, batch.parts,
+                        get_batch_kind(outcome), now);
 }
 
 void BatchWriter::cancel_batches(AttemptId attempt) {

@@ -17,6 +17,11 @@ constexpr Duration kIncompleteQueueTime = 20ms;
 /// Likewise for accepted events, under `max_write_rate`.
 constexpr Duration kAcceptedQueueTime = 100ms;
 constexpr double kAssumedWriteRate = 200e6;
+/// Incomplete events get at least this fraction of `max_write_rate`. Beyond that, they may take
+/// only this fraction of its token bucket.
+constexpr int kIncompleteShareDivisor = 10;
+/// A node delays its grants by this fraction of its used tokens, so that all use theirs evenly.
+constexpr int kDeficitDelayDivisor = 128;
 /// Nodes that predict less than this count as equally fast, so their disks fill evenly.
 constexpr Duration kFastWriteLatency = 8ms;
 constexpr int kGrantDelayDivisor = 8;
@@ -73,10 +78,11 @@ uint32_t CreditIssuer::get_standing_credit(Duration sync_time) const {
 
 // The link and the disk work at the same time, so the slower one decides.
 Duration CreditIssuer::predict_time(uint64_t size_bytes, Time now) const {
+  const Duration charged_time =
+      get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_);
   return std::max(
       link_rate_.predict_time(unreceived_bytes_ + size_bytes, now) + write_state_.sync_time,
-      write_state_.latency +
-          get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_));
+      write_state_.latency + std::max(charged_time - write_state_.rate_limit.get_balance(), 0ns));
 }
 
 Duration CreditIssuer::get_grant_delay(const Credit& credit, Time now) const {
@@ -91,6 +97,38 @@ Duration CreditIssuer::get_grant_delay(const Credit& credit, Time now) const {
   return write_state_.has_alternatives ? std::min(time / kGrantDelayDivisor, kMaxGrantDelay) : 0ns;
 }
 
+Time CreditIssuer::get_grant_time(const Credit& credit, Time now) const {
+  const WriteRateLimit::State& limit = write_state_.rate_limit;
+  const Duration deficit =
+      limit.deficit +
+      get_transfer_time(unreceived_bytes_ + write_state_.queued_bytes, max_write_rate_);
+  Time time = credit.time + get_grant_delay(credit, now);
+  if (write_state_.has_alternatives)
+    time += std::min(deficit, limit.capacity) / kDeficitDelayDivisor;
+  if (credit.kind != WriteCreditRequest::kIncomplete) return time;
+  const Duration max_deficit =
+      std::max(limit.capacity / kIncompleteShareDivisor, kIncompleteQueueTime);
+  return std::max(time, std::min(now + deficit - max_deficit, incomplete_share_time_));
+}
+
+Time CreditIssuer::send_heartbeats(Time now) {
+  const bool has_requests = !requests_[WriteCreditRequest::kIncomplete].empty();
+  if (has_requests && now < heartbeat_time_) return heartbeat_time_;
+  heartbeat_time_ = now + kStorageSilenceTimeout / 3;
+  if (!has_requests) return kNever;
+  // A node whose disk hangs must count as silent.
+  if (write_state_.latency - write_state_.rate_limit.get_wait_time() > kStorageSilenceTimeout)
+    return heartbeat_time_;
+  std::optional<uint16_t> previous_filter;
+  for (const auto& [key, credit] : credits_) {
+    if (credit.kind == WriteCreditRequest::kIncomplete && credit.state == Credit::kRequested &&
+        std::exchange(previous_filter, key.first) != key.first) {
+      transport_.send({Role::kFilter, key.first}, WriteQueueHeartbeat{});
+    }
+  }
+  return heartbeat_time_;
+}
+
 Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
   write_state_ = state;
   while (const Credit* credit = find_first(grants_, Credit::kGranted)) {
@@ -100,9 +138,8 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
   Time wake_time = kNever;
   for (std::deque<Key>& queue : requests_) {
     while (Credit* credit = find_first(queue, Credit::kRequested)) {
-      const Duration delay = get_grant_delay(*credit, now);
-      if (now < credit->time + delay) {
-        wake_time = std::min(wake_time, credit->time + delay);
+      if (const Time grant_time = get_grant_time(*credit, now); now < grant_time) {
+        wake_time = std::min(wake_time, grant_time);
         break;
       }
       if (!has_capacity(*credit)) {
@@ -111,13 +148,17 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
         break;
       }
       set_state(*credit, Credit::kGranted);
+      if (credit->kind == WriteCreditRequest::kIncomplete) {
+        incomplete_share_time_ =
+            now + kIncompleteShareDivisor * get_transfer_time(credit->size_bytes, max_write_rate_);
+      }
       credit->time = now;
       credit->received_bytes = received_bytes_;
       grants_.push_back(queue.front());
       transport_.send({Role::kFilter, queue.front().first}, WriteCredit{queue.front().second});
     }
   }
-  return wake_time;
+  return std::min(wake_time, send_heartbeats(now));
 }
 
 CreditIssuer::Credit* CreditIssuer::find_first(std::deque<Key>& queue, Credit::State state) {
@@ -141,7 +182,8 @@ bool CreditIssuer::has_capacity(const Credit& credit) const {
 
 uint64_t CreditIssuer::get_limit_bytes() const {
   if (max_write_rate_ == 0) return limit_bytes_;
-  const Duration queue_time = std::max(kAcceptedQueueTime, 2 * write_state_.sync_time);
+  const Duration queue_time = std::max(kAcceptedQueueTime, 2 * write_state_.sync_time) +
+                              write_state_.rate_limit.get_balance();
   return std::min(limit_bytes_, static_cast<uint64_t>(to_seconds(queue_time) * max_write_rate_));
 }
 

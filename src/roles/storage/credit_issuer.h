@@ -5,6 +5,7 @@
 
 #include "config/storage_config.h"
 #include "roles/storage/peak_rate.h"
+#include "roles/storage/write_rate_limit.h"
 #include "wire/storage_messages.h"
 
 namespace talvik::storage {
@@ -16,6 +17,7 @@ namespace talvik::storage {
 /// A filter writes to the nodes that grant first. Each node delays a grant by an eighth of the time
 /// that it predicts for the batch, so those are the nodes that will sync it first. Incomplete
 /// events have a small limit of their own, so that a flood of them delays no accepted event much.
+/// Under `max_write_rate` they get what accepted events leave, and at least a tenth.
 class CreditIssuer {
  public:
   struct WriteState {
@@ -23,6 +25,7 @@ class CreditIssuer {
     Duration sync_time{};
     uint64_t queued_bytes = 0;
     bool has_alternatives = true;  ///< A batch can get all its copies without this node.
+    WriteRateLimit::State rate_limit;
   };
 
   CreditIssuer(const StorageConfig& config, Transport& transport);
@@ -57,6 +60,8 @@ class CreditIssuer {
   Credit* find_first(std::deque<Key>& queue, Credit::State state);
   Duration predict_time(uint64_t size_bytes, Time now) const;
   Duration get_grant_delay(const Credit& credit, Time now) const;
+  Time get_grant_time(const Credit& credit, Time now) const;
+  Time send_heartbeats(Time now);
   bool has_capacity(const Credit& credit) const;
   uint64_t get_limit_bytes() const;
   bool has_backlog() const;
@@ -70,6 +75,8 @@ class CreditIssuer {
   uint64_t received_bytes_ = 0;
   uint64_t unreceived_bytes_ = 0;  // Of the credits that are granted and not yet used.
   uint64_t incomplete_limit_bytes_;
+  Time incomplete_share_time_;  // From then on, incomplete events have had under their share.
+  Time heartbeat_time_;         // Of the next ones.
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;
   std::array<std::deque<Key>, WriteCreditRequest::kKindCount> requests_;

@@ -98,7 +98,7 @@ bool SegmentWriter::is_writable() const {
 }
 
 Duration SegmentWriter::predict_write_latency(Time now) const {
-  const Duration limit_wait = std::max(next_write_time_ - now, 0ns);
+  const Duration limit_wait = rate_limit_.get_state(now).get_wait_time();
   if (sync_start_time_ == kNever) return limit_wait + sync_time_;
   const Duration elapsed = now - sync_start_time_;
   return std::max(limit_wait, sync_time_ - elapsed) + std::max(sync_time_, elapsed);
@@ -116,13 +116,12 @@ void SegmentWriter::write_group(Time now) {
     if (group_bytes > 0 && group_bytes + write.buffer->size > config_.max_unsynced_size) break;
     group[write.segment_id].push_back({write.offset, write.buffer});
     group_bytes += write.buffer->size;
+    rate_limit_.charge_batch(write.buffer->size, now);
     ++submitted_count_;
   }
   submitted_bytes_ = group_bytes;
   sync_start_time_ = now;
   measurement_requested_ = false;
-  next_write_time_ = std::max(next_write_time_, now - kRateLimitBurst) +
-                     get_transfer_time(group_bytes, config_.max_write_rate);
   job_running_ = true;
   submit_job(
       queue_,
@@ -172,7 +171,8 @@ void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
 
 Time SegmentWriter::advance(Time now) {
   if (job_running_) return kNever;
-  const Time due_time = writes_.empty() ? next_probe_time_ : next_write_time_;
+  const Time due_time =
+      writes_.empty() ? next_probe_time_ : now + rate_limit_.get_state(now).get_wait_time();
   if (now < due_time) return due_time;
   if (writes_.empty()) {
     probe_disk(now);

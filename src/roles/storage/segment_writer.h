@@ -5,7 +5,7 @@
 
 #include "format/segment_file.h"
 #include "roles/storage/buffer_pool.h"
-#include "roles/storage/context.h"
+#include "roles/storage/write_rate_limit.h"
 
 namespace talvik::storage {
 
@@ -33,6 +33,7 @@ class SegmentWriter {
   Duration predict_write_latency(Time now) const;
   /// Of the latest group of writes.
   Duration get_sync_time() const { return sync_time_; }
+  const WriteRateLimit& get_rate_limit() const { return rate_limit_; }
   uint64_t get_queued_bytes() const { return unsynced_bytes_ - submitted_bytes_; }
   /// Makes the next probe sync a block, unless a write comes first. A node that filters avoid
   /// would otherwise never learn that its disk is fast again.
@@ -59,7 +60,7 @@ class SegmentWriter {
   bool measurement_requested_ = true;
   Duration sync_time_{};
   Time sync_start_time_ = kNever;  // Of the running job, if it writes.
-  Time next_write_time_;
+  WriteRateLimit rate_limit_{config_};
   Time next_probe_time_;
 };
 

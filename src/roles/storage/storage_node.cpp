@@ -180,7 +180,7 @@ class StorageNode final : public Node {
 
   CreditIssuer::WriteState get_write_state(Time now) const {
     return {writer_.predict_write_latency(now), writer_.get_sync_time(), writer_.get_queued_bytes(),
-            context_.peers.size() >= kCopyCount};
+            context_.peers.size() >= kCopyCount, writer_.get_rate_limit().get_state(now)};
   }
 
   bool handle(NodeId peer, const WriteCreditRequest& request, Time now) {

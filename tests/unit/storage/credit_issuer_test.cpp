@@ -116,5 +116,48 @@ TEST_F(CreditIssuerTest, delay_grant_by_what_the_rate_limit_charges_for_earlier_
   EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(1));
 }
 
+TEST_F(CreditIssuerTest, keep_the_tokens_for_accepted_events_except_for_a_tenth) {
+  CreditIssuer limited({.max_write_rate = 10 * kBatchSize}, transport);
+  const auto count_grants = [&](Duration deficit) {
+    limited.grant_credits({.has_alternatives = false, .rate_limit = {800ms, deficit}}, now);
+    const auto credits = transport.take_messages<WriteCredit>();
+    for (const WriteCredit& credit : credits) limited.release_credit(0, credit.batch_id);
+    return credits.size();
+  };
+  for (uint64_t batch_id = 0; batch_id < 9; ++batch_id) {
+    const auto kind =
+        batch_id < 5 ? WriteCreditRequest::kIncomplete : WriteCreditRequest::kAccepted;
+    ASSERT_TRUE(limited.handle_request(0, {batch_id, kBatchSize, kind}, now));
+  }
+  EXPECT_EQ(count_grants(300ms), 4 + 1);
+  now += 900ms;
+  EXPECT_EQ(count_grants(300ms), 0);
+  now += 101ms;
+  EXPECT_EQ(count_grants(300ms), 1);
+  EXPECT_EQ(count_grants(0ms), 1);
+}
+
+TEST_F(CreditIssuerTest, send_heartbeats_while_incomplete_events_wait_for_a_working_disk) {
+  request_credits(3, 500, WriteCreditRequest::kIncomplete);
+  for (const Duration latency : {2ms, 2ms, 5000ms}) {
+    issuer.grant_credits({latency}, now += kStorageSilenceTimeout / 2);
+    EXPECT_THAT(transport.take_messages<WriteQueueHeartbeat>(), SizeIs(latency == 2ms ? 1 : 0));
+  }
+}
+
+TEST(WriteRateLimitTest, pass_a_burst_after_idle_time_and_never_exceed_the_mean_rate) {
+  const StorageConfig config{.max_write_rate = 10 * kBatchSize};
+  WriteRateLimit limit(config);
+  const auto count_writes = [&](Time time) {
+    int count = 0;
+    for (; limit.get_state(time).get_wait_time() == 0ns; ++count)
+      limit.charge_batch(kBatchSize, time);
+    return count;
+  };
+  EXPECT_EQ(count_writes(Time(1h)), 1);
+  EXPECT_EQ(count_writes(Time(2h)), 9);
+  EXPECT_EQ(count_writes(Time(2h + 550ms)), 5);
+}
+
 }  // namespace
 }  // namespace talvik::storage
