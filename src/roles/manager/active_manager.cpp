@@ -211,7 +211,7 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
 void ActiveManager::update_progress(Time now) {
   clock_.update_fired_end(now);
   sources_.set_fired_end(std::max(clock_.get_fired_end(), ledger_.decided_below));
-  progress_ = sources_.get_progress(scheduler_.get_next_event(), trigger_.status, now);
+  progress_ = sources_.get_progress(scheduler_.get_fresh_event(), trigger_.status, now);
   const EventNumber storable_below = storage_.get_storable_below(progress_.mean_event_bytes, now);
   bottleneck_.set_storage_full(storable_below < progress_.available_below);
   progress_.available_below = std::min(progress_.available_below, storable_below);
@@ -260,8 +260,11 @@ void ActiveManager::run_periodic_checks(Time now) {
                                        : !storage_.is_congested(now);
   };
   scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
+  scheduler_.update_pressure(trigger_.status.busy_cause.has_value(),
+                             sources_.is_any_buffer_nearly_full(),
+                             storage_.get_storable_below(progress_.mean_event_bytes, now), now);
   bottleneck_.update_bottleneck(now);
-  quality_.update_exclusions(scheduler_.get_next_event(), now);
+  quality_.update_exclusions(scheduler_.get_fresh_event(), now);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
     previous_latency_ = std::exchange(latency_, {});
@@ -364,6 +367,7 @@ void ActiveManager::send_trigger_status(ManagerStatus status, Time now) {
 // Every node gets the status when the state changes, and otherwise in turn.
 void ActiveManager::broadcast_status(Time now) {
   ManagerStatus status = create_status(now);
+  clock_.release_overtaking_events(status.released);
   Bytes state;
   Encoder encoder(state);
   encoder.write(status.run);

@@ -53,6 +53,15 @@ std::optional<EventHolder> AttemptTracker::find_most_advanced_holder(EventNumber
   return latest;
 }
 
+void AttemptTracker::set_backlog_end(EventNumber event) {
+  backlog_end_ = event;
+  backlog_count_ = 0;
+  for (const std::vector<Attempt>& attempts : attempts_) {
+    for (const Attempt& attempt : attempts)
+      backlog_count_ += is_backlog(attempt) ? attempt.held_count : 0;
+  }
+}
+
 void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
   FilterPool::Load load = get_build_load(attempt, 1);
   load.block_count = 1;
@@ -68,6 +77,7 @@ void AttemptTracker::add_attempt(uint16_t filter, Attempt attempt) {
     attempt.assignment_count = std::max(attempt.assignment_count, event.assignment_count);
   }
   attempt.held_count = load.count_events();
+  if (is_backlog(attempt)) backlog_count_ += attempt.held_count;
   filters_.add_load(filter, load);
   attempts_.resize(filters_.get_size());
   attempts_[filter].push_back(std::move(attempt));
@@ -89,6 +99,7 @@ void AttemptTracker::advance_event(uint16_t filter, Attempt& attempt, uint32_t i
   filters_.add_load(filter, change);
   if (stage != EventStage::kEnded) return;
   --attempt.held_count;
+  if (is_backlog(attempt)) --backlog_count_;
   const EventNumber number = attempt.events.first + index;
   if (!attempt.is_stalled) deactivate_event(number);
   queue_event(number, orphans_, max_block_size);

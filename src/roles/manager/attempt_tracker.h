@@ -17,6 +17,7 @@ class AttemptTracker {
   struct Attempt : HeldBlock {
     Time start_time;
     bool is_hedge = false;
+    Duration initial_age{};  ///< Of its first event at `start_time`, or 0 for the backlog.
     Duration usual_build_time{};  ///< The longest mean of other builds while this one was late.
     bool is_stalled = false;
     uint16_t assignment_count = 0;  ///< The highest of its events.
@@ -41,6 +42,13 @@ class AttemptTracker {
   std::optional<EventHolder> find_most_advanced_holder(EventNumber event) const;
   RetryQueue& get_orphans() { return orphans_; }  ///< Their attempt has ended.
   RetryQueue& get_hedges() { return hedges_; }    ///< Their attempt is stalled.
+  /// The attempts that begin below this event work on the backlog.
+  EventNumber get_backlog_end() const { return backlog_end_; }
+  bool is_backlog(const Attempt& attempt) const { return attempt.events.first < backlog_end_; }
+  /// The events that they hold.
+  int64_t get_backlog_count() const { return backlog_count_; }
+  /// It visits every attempt.
+  void set_backlog_end(EventNumber event);
 
   void add_attempt(uint16_t filter, Attempt attempt);
   void mark_built(uint16_t filter, Attempt& attempt);
@@ -66,6 +74,8 @@ class AttemptTracker {
   std::vector<std::vector<Attempt>> attempts_;  // By filter.
   RetryQueue orphans_;
   RetryQueue hedges_;
+  EventNumber backlog_end_ = 0;
+  int64_t backlog_count_ = 0;
 };
 
 }  // namespace talvik

@@ -12,6 +12,8 @@ namespace {
 constexpr int64_t kMaxEventsPerCall = 256;
 // A backlog adds its age to the budget of a block, up to this.
 constexpr Duration kMaxBacklogBudget = 1s;
+// A deferral takes time in proportion to the number of filters.
+constexpr Duration kMinDeferralInterval = 5ms;
 
 }  // namespace
 
@@ -72,50 +74,90 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
         find_block(first, std::min({retry.end, first + size, clock_.get_fired_end()}));
     queue.erase(entry);
     if (events.get_end() < retry.end) queue.emplace(events.get_end(), retry);
-    send_assignment(*filter, events, is_hedge, now);
+    send_assignment(*filter, events, {{}, now, is_hedge});
     return true;
   }
   return false;
 }
 
-// Assigns one block from `next_event_` on. If it cannot, returns the time of the next try.
+// Assigns one block of events that have had no attempt. If it cannot, returns the time of the next
+// try.
 std::optional<Time> Scheduler::assign_new_block(Time now) {
-  const EventNumber available_below = available_times_.back().first;
-  next_event_ = std::max(next_event_, ledger_.decided_below);
-  while (!events_.get_event(next_event_).needs_attempt()) ++next_event_;
+  next_event_ = events_.find_unassigned(std::max(next_event_, ledger_.decided_below));
+  fresh_event_ = events_.find_unassigned(std::max(fresh_event_, next_event_));
   while (available_times_.size() > 1 && available_times_.front().first <= next_event_) {
     available_times_.pop_front();
   }
-  if (available_below <= next_event_ || !has_farm_credit()) return kNever;
+  defer_late_events(now);
+  using enum BacklogPolicy::Share;
+  const BacklogPolicy::Share share =
+      next_event_ < fresh_event_ ? backlog_.get_share(get_backlog_load()) : kNothing;
+  if (share >= kMinimum) return assign_block(next_event_, share, now);
+  const std::optional<Time> due_time = assign_block(fresh_event_, kAllCredit, now);
+  if (!due_time || share == kNothing) return due_time;
+  return std::min(due_time, assign_block(next_event_, share, now));
+}
+
+void Scheduler::defer_late_events(Time now) {
+  if (now < deferral_time_ + kMinDeferralInterval) return;
+  const auto limits = backlog_.get_age_limits(filters_.get_farm_costs());
+  const EventNumber available_below = available_times_.back().first;
+  if (!limits || available_below <= fresh_event_ ||
+      clock_.get_event_age(fresh_event_, now) <= limits->max_age) {
+    return;
+  }
+  const EventNumber first_fresh_event =
+      clock_.get_triggers().find_unfired_event(*clock_.get_upper_bound(now) - limits->fresh_age);
+  fresh_event_ = events_.find_unassigned(std::min(first_fresh_event, available_below));
+  attempts_.set_backlog_end(fresh_event_);
+  backlog_.handle_deferral(clock_.get_event_age(clock_.get_fired_end() - 1, now) <= limits->max_age,
+                           now);
+  deferral_time_ = now;
+}
+
+// Assigns one block from `first_event` on. If it cannot, returns the time of the next try.
+std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPolicy::Share share,
+                                            Time now) {
+  const EventNumber available_below = available_times_.back().first;
+  if (available_below <= first_event || !has_farm_credit()) return kNever;
   const std::optional<uint16_t> filter = filters_.choose_filter(std::nullopt, now);
   if (!filter) return kNever;
+  if (!backlog_.has_room(share, filters_.get_costs(*filter),
+                         filters_.get_filter(*filter).status.slot_count,
+                         filters_.estimate_free_slots(*filter, now))) {
+    return kNever;
+  }
 
-  // The wait for a block to fill comes out of its budget. A longer wait is a backlog, which larger
+  // The wait for a block to fill comes out of its budget. A longer wait is a queue, which larger
   // blocks clear faster.
   FarmModel& model = filters_.get_model();
-  const Time available_time = available_times_.front().second;
+  const bool is_backlog = first_event < fresh_event_;
+  const Time available_time =
+      std::ranges::upper_bound(available_times_, std::pair(first_event, kNever))->second;
   const Duration fill_timeout =
       std::min(config_.flush_timeout,
                config_.block_events > 0
                    ? Duration::max()
                    : model.get_fill_timeout(filters_.get_costs(*filter), ledger_.source_count));
   const Duration fill_time = std::min(now - available_time, fill_timeout);
-  const Duration backlog_time = std::min(now - available_time - fill_time, kMaxBacklogBudget);
-  const EventNumber full_end = next_event_ + get_block_size(*filter, backlog_time - fill_time, now);
-  if (available_below < std::min(full_end, find_boundary(next_event_)) &&
+  const Duration queue_time =
+      std::min(now - available_time - fill_time,
+               share == BacklogPolicy::kAllCredit ? kMaxBacklogBudget : 0ns);
+  const EventNumber full_end = first_event + get_block_size(*filter, queue_time - fill_time, now);
+  if (available_below < std::min(full_end, find_boundary(first_event)) &&
       fill_time < fill_timeout) {
     return available_time + fill_timeout;
   }
   const bool is_probe = config_.block_events == 0 && model.take_probe();
   const EventRange events =
-      find_block(next_event_, is_probe ? next_event_ + 1 : std::min(full_end, available_below));
-  send_assignment(*filter, events, false, now);
-  next_event_ = events.get_end();
+      find_block(first_event, is_probe ? first_event + 1 : std::min(full_end, available_below));
+  const Duration age = clock_.get_event_age(first_event, now);
+  send_assignment(*filter, events, {{}, now, false, is_backlog ? 0ns : age});
+  backlog_.handle_assignment(now);
   ++statistics_.block_count;
   statistics_.add_events(
       FarmStatistics::kAssignment, events.count,
-      (clock_.get_event_age(events.first, now) + clock_.get_event_age(next_event_ - 1, now)) *
-          (events.count / 2.0));
+      (age + clock_.get_event_age(events.get_end() - 1, now)) * (events.count / 2.0));
   return std::nullopt;
 }
 
@@ -157,7 +199,10 @@ EventRange Scheduler::find_block(EventNumber first_event, EventNumber max_end) {
   return events;
 }
 
-void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now) {
+// Fills in the HeldBlock of `attempt`.
+void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt attempt) {
+  const Time now = attempt.start_time;
+  const bool is_hedge = attempt.is_hedge;
   status_sender_.update_filter(filter, now);
   const FarmModel& model = filters_.get_model();
   Assignment assignment{.epoch = epoch_,
@@ -174,12 +219,11 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, bool is_hedg
                         .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
                         .luminosity_block = menus_.get_luminosity_block(events.first),
                         .trigger_types = clock_.get_triggers().get_types(events)};
-  add_attempt(filter,
-              {{ledger_.run, assignment.attempt, events, assignment.estimated_bytes, false,
-                std::vector(events.count, EventStage::kUnselected)},
-               now,
-               is_hedge},
-              model.get_report_interval());
+  static_cast<HeldBlock&>(attempt) = {
+      ledger_.run, assignment.attempt,
+      events,      assignment.estimated_bytes,
+      false,       std::vector(events.count, EventStage::kUnselected)};
+  add_attempt(filter, std::move(attempt), model.get_report_interval());
   assignment.report_policy.awaits_build = !filters_.get_filter(filter).costs ||
                                           !filters_.has_build_credit(filter) || !has_farm_credit();
   transport_.send({Role::kFilter, filter}, assignment);

@@ -28,7 +28,12 @@ class EventTable {
     return (*cached_page_)[event % kPageSize];
   }
 
+  /// Returns the first event from `event` on that has had no attempt, and has no outcome.
+  EventNumber find_unassigned(EventNumber event);
+
   void erase_below(EventNumber event);
+  /// Frees the state of decided events that have overtaken a backlog.
+  void erase_decided_pages();
 
  private:
   static constexpr size_t kPageSize = 2048;

@@ -1,5 +1,7 @@
 #include "roles/manager/release_sender.h"
 
+#include "roles/manager/backlog_policy.h"
+
 namespace talvik {
 namespace {
 
@@ -19,12 +21,19 @@ void ReleaseSender::handle_status(SourceId source, const ReadoutStatus& status) 
   Readout& readout = readouts_[source];
   readout.release_step = std::max((held_count + free_count) / kReleaseStepDivisor, free_count / 2);
   readout.needs_all_gaps = held_count > 2 * free_count;
+  // A source that is not started reports no capacity.
+  if (status.capacity_end > 0 && is_nearly_exhausted(held_count, free_count)) {
+    nearly_full_sources_.insert(source);
+  } else {
+    nearly_full_sources_.erase(source);
+  }
   update_due_count(source);
 }
 
 void ReleaseSender::discard_status(SourceId source) {
   readouts_[source].release_step.reset();
   due_counts_.erase(source);
+  nearly_full_sources_.erase(source);
 }
 
 void ReleaseSender::send_due_statuses(Transport& transport, const ManagerStatus& status,

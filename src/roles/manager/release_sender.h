@@ -15,6 +15,7 @@ class ReleaseSender {
   /// `status` is of the current run.
   void handle_status(SourceId source, const ReadoutStatus& status);
   void discard_status(SourceId source);
+  bool is_any_buffer_nearly_full() const { return !nearly_full_sources_.empty(); }
   /// Sends `status` to all readouts if `has_changed`, and otherwise to those that are due.
   /// `decided_count` events of its run have an outcome.
   void send_due_statuses(Transport& transport, const ManagerStatus& status, uint64_t decided_count,
@@ -31,6 +32,7 @@ class ReleaseSender {
 
   std::vector<Readout> readouts_;
   IndexedSet<uint64_t> due_counts_;
+  std::set<SourceId> nearly_full_sources_;
   int64_t turn_ = 0;  // The last one served. Turn T is that of readout T modulo their number.
 };
 

@@ -134,6 +134,9 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
       now);
   if (attempt == nullptr) return;
   if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
+  if (report.build && attempts_.is_backlog(*attempt))
+    backlog_.handle_backlog_build(report.incomplete_count > report.events.count / 2);
+  add_latency(*attempt, report.rejected.size(), now);
   attempts_.mark_built(filter, *attempt);
   for (const uint32_t index : report.storing_indices) {
     attempts_.advance_event(filter, *attempt, index, EventStage::kStoring);
@@ -149,10 +152,12 @@ void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) 
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
   statistics_.add_events(FarmStatistics::kStorage, events.count,
                          report.storage_time * static_cast<double>(events.count));
-  filters_.get_model().add_storage_time(std::max(report.storage_time, 0ns), now);
+  if (get_batch_kind(report.outcome) == WriteCreditRequest::kAccepted)
+    filters_.get_model().add_storage_time(std::max(report.storage_time, 0ns), now);
   add_outcomes(filter, std::move(report), attempt != nullptr && attempt->is_hedge, now);
   if (attempt == nullptr) return;
   stored_start_time_ = std::max(stored_start_time_, attempt->start_time);
+  add_latency(*attempt, events.count, now);
   attempts_.end_events(filter, *attempt, events);
   attempts_.erase_ended_attempts(filter);
 }
@@ -164,6 +169,31 @@ void Scheduler::handle_message(uint16_t filter, const BlockReturn& block_return,
   attempts_.end_events(filter, *attempt, block_return.events,
                        is_oversized ? (block_return.events.count + 1) / 2 : kMaxBlockEvents);
   attempts_.erase_ended_attempts(filter);
+}
+
+void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now) {
+  if (attempt.assignment_count > 1) return;
+  backlog_.add_outcomes(event_count, attempt.initial_age + (now - attempt.start_time),
+                        get_backlog_load());
+}
+
+BacklogPolicy::Load Scheduler::get_backlog_load() const {
+  return {attempts_.get_backlog_count(), filters_.get_total_load().count_events(),
+          filters_.get_usable_slot_count()};
+}
+
+void Scheduler::update_pressure(bool is_busy, bool is_nearly_full, EventNumber storable_below,
+                                Time now) {
+  const EventNumber fired_end = clock_.get_fired_end();
+  const uint64_t undecided_count = ledger_.count_undecided_below(fired_end);
+  // The gaps among fresh events close by themselves.
+  const size_t gap_count = std::ranges::count_if(
+      ledger_.get_release_state().undecided,
+      [this](EventInterval gap) { return gap.first < attempts_.get_backlog_end(); });
+  is_nearly_full |=
+      is_nearly_exhausted(gap_count, ReleaseState::kMaxGapCount - gap_count) ||
+      is_nearly_exhausted(undecided_count, EventInterval{fired_end, storable_below}.count_events());
+  backlog_.update_pressure({is_busy, is_nearly_full, undecided_count}, now);
 }
 
 void Scheduler::handle_disconnect(uint16_t filter) {
@@ -193,6 +223,7 @@ void Scheduler::handle_commit(const LedgerEntry& entry, Time now) {
     }
   }
   events_.erase_below(ledger_.decided_below);
+  events_.erase_decided_pages();
 }
 
 void Scheduler::reset_run() {
@@ -204,7 +235,9 @@ void Scheduler::reset_run() {
   available_times_.clear();
   early_reports_.clear();
   filters_.get_model().restart_event_rate();
-  next_event_ = ledger_.decided_below;
+  attempts_.set_backlog_end(0);
+  backlog_ = BacklogPolicy(config_.latency_limit);
+  next_event_ = fresh_event_ = ledger_.decided_below;
 }
 
 void Scheduler::collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end,

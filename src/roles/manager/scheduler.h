@@ -4,6 +4,7 @@
 
 #include "config/role_config.h"
 #include "roles/manager/attempt_tracker.h"
+#include "roles/manager/backlog_policy.h"
 #include "roles/manager/conditions_recorder.h"
 #include "roles/manager/filter_status_sender.h"
 #include "roles/manager/hedge_budget.h"
@@ -39,6 +40,9 @@ class Scheduler {
   /// Messages that were sent within the last `receive_delay` may still be on their way.
   void check_attempts(const std::function<bool(NodeId)>& is_responsive, Duration receive_delay,
                       Time now);
+  /// Call periodically. `is_nearly_full` is true if a readout buffer is. Storage has room for the
+  /// events below `storable_below`.
+  void update_pressure(bool is_busy, bool is_nearly_full, EventNumber storable_below, Time now);
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end, Time now);
   /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
@@ -47,6 +51,8 @@ class Scheduler {
   /// Each lower event has been assigned, or has an outcome.
   EventNumber get_next_event() const { return next_event_; }
   const ConditionsRecorder& get_conditions() const { return conditions_; }
+  /// Each lower event that has not been assigned is in the backlog.
+  EventNumber get_fresh_event() const { return fresh_event_; }
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }
@@ -68,6 +74,8 @@ class Scheduler {
   void add_early_outcomes(Time now);
   void add_attempt(uint16_t filter, Attempt attempt, Duration report_interval);
   void cancel_attempt(uint16_t filter, Attempt& attempt);
+  void add_latency(const Attempt& attempt, size_t event_count, Time now);
+  BacklogPolicy::Load get_backlog_load() const;
   void reset_run();
 
   // In attempt_checks.cpp.
@@ -84,11 +92,13 @@ class Scheduler {
   void track_available_events(EventNumber available_below, Time now);
   bool assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, Time now);
   std::optional<Time> assign_new_block(Time now);
+  void defer_late_events(Time now);
+  std::optional<Time> assign_block(EventNumber first_event, BacklogPolicy::Share share, Time now);
   bool has_farm_credit() const;
   uint32_t get_block_size(uint16_t filter, Duration extra_budget, Time now) const;
   EventNumber find_boundary(EventNumber event);
   EventRange find_block(EventNumber first_event, EventNumber max_end);
-  void send_assignment(uint16_t filter, EventRange events, bool is_hedge, Time now);
+  void send_assignment(uint16_t filter, EventRange events, Attempt attempt);
 
   const ManagerConfig& config_;
   Transport& transport_;
@@ -104,7 +114,10 @@ class Scheduler {
   OutcomeQueue outcomes_;
   FarmStatistics statistics_;
 
+  BacklogPolicy backlog_{config_.latency_limit};
   EventNumber next_event_;
+  EventNumber fresh_event_ = next_event_;
+  Time deferral_time_;  // When events last joined the backlog.
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;

@@ -29,6 +29,7 @@ class SourceMonitor {
   /// See ReleaseSender. Call it after each commit, and periodically.
   void send_due_statuses(Transport& transport, const ManagerStatus& status, bool has_changed,
                          Time now);
+  bool is_any_buffer_nearly_full() const { return releases_.is_any_buffer_nearly_full(); }
   void handle_disconnect(SourceId source);
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);

@@ -109,6 +109,7 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   if (result == ManagerFollower::kNewManager) run_.delivered_end = 0;
   broadcaster_.exclude_sources(status);
   triggers_.release_below(status.decided_below);
+  triggers_.release_overtaking_events(status.released);
   send_status(now);
   if (is_driving()) {
     update_progress(now);
@@ -273,7 +274,8 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
   const EventNumber recorded_end = run_.record.get_open_block().end_event;
   if (device_.is_software() && recorded_end > issued_end) {
     const EventNumber buffer_end =
-        manager_.get_status().decided_below + settings_.buffer_event_count;
+        recorded_end - manager_.get_status().released.count_unreleased_below(recorded_end) +
+        settings_.buffer_event_count;
     run_.extended_limit = std::max(
         run_.extended_limit, std::min(credit_limit + (recorded_end - issued_end), buffer_end));
   }

@@ -111,7 +111,7 @@ talvik_plant_race_bug(no_majority_stamp roles/filter/block_builder.cpp
   "if (first_stamp != header.trigger_time_ns &&" "if (false &&"
   ExcludeMinorityStampOfEventWithoutRecord "mixed fragments")
 # The manager releases the events that lie between decided ones.
-talvik_plant_bug(released_hole ledger/ledger_state.cpp
+talvik_plant_bug(released_hole ledger/event_intervals.cpp
   "released.undecided.push_back({released.below, decided.first})" "void()"
   "release before commit")
 # The manager commits a verdict whatever menu it cites.

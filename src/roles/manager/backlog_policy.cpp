@@ -1,0 +1,111 @@
+#include "roles/manager/backlog_policy.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+// These four are shares of the latency limit. The build and the commit are allowed this one.
+constexpr double kOverheadShare = 0.2;
+// With less time to wait, a block could not even fill.
+constexpr double kMinWaitShare = 0.2;
+// An outcome that is reported later than this is slow: the next one may miss the limit.
+constexpr double kSlowReportShare = 0.85;
+// A longer queue for a filter's slots would gain no throughput, and would delay fresh events.
+constexpr double kMaxQueueShare = 0.1;
+
+// With fewer free slots, the blocks of the backlog would be too small for their requests.
+constexpr double kMinFreeSlotShare = 0.5;
+constexpr int64_t kMinShareDivisor = 10;
+// A shortage is an overload if the backlog has not shrunk after work of this many latency limits.
+constexpr int kOverloadLimitCount = 4;
+// Busy comes and goes during an overload, so each sign of a shortage counts for this many.
+constexpr int kShortageLimitCount = 8;
+
+// The window settles where about this share of the outcomes is slow, beside those that are slow
+// without a backlog.
+constexpr double kToleratedSlowShare = 0.01;
+constexpr double kUsualShareWindow = 20'000;
+// The growth of the window for an outcome without latency, and its mean decrease for an outcome if
+// the tolerated share is slow.
+constexpr double kWindowIncrease = 0.25;
+constexpr double kWindowDecrease = 0.05;
+
+int64_t get_min_count(const BacklogPolicy::Load& load) {
+  return std::max({load.total_count, load.slot_count, kMinShareDivisor}) / kMinShareDivisor;
+}
+
+}  // namespace
+
+BacklogPolicy::BacklogPolicy(Duration latency_limit)
+    : latency_limit_(latency_limit), usual_slow_share_(kUsualShareWindow) {}
+
+// An event of `max_age` would be late after a selection of the mean time. The events that stay
+// fresh queue for a while longer, so they may have used only half of what a long selection leaves.
+std::optional<BacklogPolicy::AgeLimits> BacklogPolicy::get_age_limits(
+    const CostModel& costs) const {
+  const double limit_seconds = to_seconds(latency_limit_);
+  const double max_seconds = (1 - kOverheadShare) * limit_seconds - costs.get_selection_mean();
+  if (max_seconds < kMinWaitShare * limit_seconds) return std::nullopt;
+  return AgeLimits{
+      from_seconds(max_seconds),
+      from_seconds(std::max(max_seconds - 3 * costs.get_selection_deviation(), 0.0) / 2)};
+}
+
+// Incomplete events wait for storage alone. More of them in the filters would free no readout
+// buffer sooner, and would take the memory of the events that can.
+BacklogPolicy::Share BacklogPolicy::get_share(const Load& load) const {
+  if (!is_incomplete_ && shortage_.is_overload) return kAllCredit;
+  if (load.backlog_count < get_min_count(load)) return kMinimum;
+  if (!is_incomplete_ && (pressure_.is_busy || pressure_.is_nearly_full)) return kAllSlots;
+  const bool is_alone = !is_incomplete_ && load.backlog_count == load.total_count;
+  return is_alone || static_cast<double>(load.backlog_count) < window_ ? kFreeSlots : kNothing;
+}
+
+bool BacklogPolicy::has_room(Share share, const CostModel& costs, uint32_t slot_count,
+                             double free_slot_count) const {
+  const double free_share = free_slot_count / slot_count;
+  if (share == kFreeSlots) return free_share >= kMinFreeSlotShare;
+  return share != kAllSlots ||
+         -free_share * costs.get_selection_mean() < kMaxQueueShare * to_seconds(latency_limit_);
+}
+
+void BacklogPolicy::update_pressure(const Pressure& pressure, Time now) {
+  pressure_ = pressure;
+  if (pressure.is_busy || pressure.is_nearly_full) record_shortage(true, now);
+  shortage_.peak_count = std::max(shortage_.peak_count, pressure.undecided_count);
+  const bool has_recovered = shortage_.is_overload &&
+                             now > shortage_.severe_time + kShortageLimitCount * latency_limit_ &&
+                             pressure.undecided_count < shortage_.peak_count * 9 / 10;
+  if (has_recovered || now >= shortage_.end_time) shortage_ = {};
+}
+
+void BacklogPolicy::record_shortage(bool is_severe, Time now) {
+  shortage_.end_time = now + kShortageLimitCount * latency_limit_;
+  if (is_severe) shortage_.severe_time = now;
+  if (shortage_.working_time == 0ns) shortage_.initial_count = pressure_.undecided_count;
+  shortage_.is_overload |= shortage_.working_time >= kOverloadLimitCount * latency_limit_ &&
+                           !is_incomplete_ &&
+                           (is_severe || pressure_.undecided_count >= shortage_.initial_count);
+}
+
+void BacklogPolicy::handle_assignment(Time now) {
+  const Duration interval = now - std::exchange(assignment_time_, now);
+  if (now < shortage_.end_time) shortage_.working_time += std::min(interval, latency_limit_ / 2);
+}
+
+void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, const Load& load) {
+  const auto count = static_cast<double>(event_count);
+  const double headroom = 1 - to_seconds(latency) / (kSlowReportShare * to_seconds(latency_limit_));
+  if (load.backlog_count == 0 && shortage_.end_time == Time{})
+    usual_slow_share_.add_sample(headroom < 0 ? 1 : 0, count);
+  const double tolerated_share = kToleratedSlowShare + usual_slow_share_.get_value();
+  window_ +=
+      count * (headroom < 0 ? -kWindowDecrease / tolerated_share : kWindowIncrease * headroom);
+  // A window that is not in use is no evidence that the farm could bear it.
+  const auto min_count = static_cast<double>(get_min_count(load));
+  window_ =
+      std::clamp(window_, min_count, min_count + 1.5 * static_cast<double>(load.backlog_count));
+}
+
+}  // namespace talvik
