@@ -31,9 +31,9 @@ HEADER = (f"{'fault':24} {'at_s':>7} {'outage_s':>8} {'dead_s':>7} {'incomplete'
 LEGEND = f"""as_s is the incomplete events in seconds of triggers; they include the accepted events
 of a masked source. recovery_s runs from the return, or from the fault if none is given, until the
 events that are triggered are within 250 ms again: for {STABLE_STEP_COUNT * STEP_SECONDS:g} s, no
-{STEP_SECONDS} s has over {MAX_STEP_LATE_FRACTION:g} of them late, beside three times the fraction
-before the first fault. late_after is the late fraction from then to the next fault, and accepted is
-the same as counts of accepted events. No incomplete event counts as late."""
+{STEP_SECONDS} s has over {MAX_STEP_LATE_FRACTION:g} of them late, beside three times late_before
+(counted up to the same fraction). late_after is the late fraction from then to the next fault, and
+accepted is the same as counts of accepted events. No incomplete event counts as late."""
 
 
 @dataclass
@@ -127,18 +127,23 @@ def compute_fraction(flags: NDArray[Any]) -> float:
     return float(flags.sum() / max(flags.size, 1))
 
 
+def compute_usual_late_fraction(outcomes: Outcomes, first_fault: Fault) -> float:
+    end_seconds = first_fault.start_seconds - LEAD_SECONDS
+    return compute_fraction(outcomes.is_late[outcomes.find_events(end_seconds / 2, end_seconds)])
+
+
 def compute_costs(outcomes: Outcomes, faults: list[Fault]) -> list[Cost]:
     """Charges each fault with the events from LEAD_SECONDS before it, up to the next one's."""
     faults = sorted(faults, key=lambda fault: fault.start_seconds)
     starts = [max(fault.start_seconds - LEAD_SECONDS, 0) for fault in faults]
-    usual_fraction = compute_fraction(
-        outcomes.is_late[outcomes.find_events(starts[0] / 2, starts[0])])
+    max_late_fraction = MAX_STEP_LATE_FRACTION + 3 * min(
+        compute_usual_late_fraction(outcomes, faults[0]), MAX_STEP_LATE_FRACTION)
     costs = []
     for fault, start, end in zip(faults, starts, [*starts[1:], outcomes.end_seconds]):
         events = outcomes.find_events(start, end)
         incomplete_count = int(np.sum(outcomes.outcome[events] == INCOMPLETE))
         recovery_seconds = find_recovery_seconds(outcomes, fault.return_seconds, end,
-                                                 MAX_STEP_LATE_FRACTION + 3 * usual_fraction)
+                                                 max_late_fraction)
         later_events = outcomes.find_events(min(fault.return_seconds + recovery_seconds, end), end)
         is_late = outcomes.is_late[later_events]
         is_accepted_late = is_late[outcomes.outcome[later_events] == ACCEPTED]
@@ -150,7 +155,8 @@ def compute_costs(outcomes: Outcomes, faults: list[Fault]) -> list[Cost]:
 
 
 def print_costs(outcomes: Outcomes, costs: list[Cost]) -> None:
-    print(f"rate_hz={outcomes.rate_hz:.0f} dead_s={outcomes.dead_seconds:.3f} (from the ledger)")
+    print(f"rate_hz={outcomes.rate_hz:.0f} dead_s={outcomes.dead_seconds:.3f} (from the ledger)"
+          f" late_before={compute_usual_late_fraction(outcomes, costs[0].fault):.3%}")
     print(HEADER, *(cost.format_row() for cost in costs), sep="\n", flush=True)
 
 
