@@ -40,6 +40,12 @@ int64_t get_min_count(const BacklogPolicy::Load& load) {
 BacklogPolicy::BacklogPolicy(Duration latency_limit)
     : latency_limit_(latency_limit), usual_slow_share_(kUsualShareWindow) {}
 
+// Unlike a failover, the wait for the first outcome of a run is no stall.
+void BacklogPolicy::reset_run() {
+  *this = BacklogPolicy(latency_limit_);
+  outcome_time_ = kNever;
+}
+
 // An event of `max_age` would be late after a selection of the mean time. The events that stay
 // fresh queue for a while longer, so they may have used only half of what a long selection leaves.
 std::optional<BacklogPolicy::AgeLimits> BacklogPolicy::get_age_limits(
@@ -89,12 +95,24 @@ void BacklogPolicy::record_shortage(bool is_severe, Time now) {
                            (is_severe || pressure_.undecided_count >= shortage_.initial_count);
 }
 
+bool BacklogPolicy::is_stalled(Time now) const { return now - latency_limit_ / 4 > outcome_time_; }
+
+// A queue that has grown while the farm was working shows an overload. Only a stall leaves spare
+// capacity with which to put fresh events first.
+void BacklogPolicy::handle_deferral(const AgeLimits& limits, Duration newest_age, Time now) {
+  if (!std::exchange(shortage_.has_backlog, true))
+    shortage_.is_overload |= !is_stalled(now) && now > stall_end_time_ + latency_limit_;
+  record_shortage(newest_age > limits.max_age, now);
+}
+
 void BacklogPolicy::handle_assignment(Time now) {
   const Duration interval = now - std::exchange(assignment_time_, now);
   if (now < shortage_.end_time) shortage_.working_time += std::min(interval, latency_limit_ / 2);
 }
 
-void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, const Load& load) {
+void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, const Load& load, Time now) {
+  if (is_stalled(now)) stall_end_time_ = now;
+  outcome_time_ = now;
   const auto count = static_cast<double>(event_count);
   const double headroom = 1 - to_seconds(latency) / (kSlowReportShare * to_seconds(latency_limit_));
   if (load.backlog_count == 0 && shortage_.end_time == Time{})

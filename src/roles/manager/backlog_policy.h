@@ -41,6 +41,8 @@ class BacklogPolicy {
 
   explicit BacklogPolicy(Duration latency_limit);
 
+  void reset_run();
+
   /// Returns `std::nullopt` if the selection is so slow that no order would meet the limit.
   std::optional<AgeLimits> get_age_limits(const CostModel& costs) const;
   Share get_share(const Load& load) const;
@@ -51,15 +53,15 @@ class BacklogPolicy {
 
   /// Call it periodically.
   void update_pressure(const Pressure& pressure, Time now);
-  /// Events have joined the backlog. Without `has_fresh_events`, even the newest one has.
-  void handle_deferral(bool has_fresh_events, Time now) { record_shortage(!has_fresh_events, now); }
-  /// A block of either kind has been assigned for the first time.
+  /// Events have joined the backlog. The last trigger fired `newest_age` ago.
+  void handle_deferral(const AgeLimits& limits, Duration newest_age, Time now);
+  /// A block has been assigned for the first time.
   void handle_assignment(Time now);
   /// `is_incomplete` means that most events of this block of the backlog lack a fragment.
   void handle_backlog_build(bool is_incomplete) { is_incomplete_ = is_incomplete; }
   /// `event_count` outcomes were reported `latency` after their triggers, or after their assignment
   /// if they are of the backlog.
-  void add_outcomes(size_t event_count, Duration latency, const Load& load);
+  void add_outcomes(size_t event_count, Duration latency, const Load& load, Time now);
 
  private:
   // A time in which events keep joining the backlog, or pressure lasts.
@@ -69,14 +71,18 @@ class BacklogPolicy {
     uint64_t initial_count = 0;  // The undecided events when the work began.
     uint64_t peak_count = 0;
     Time severe_time;  // When the farm last had pressure, or no fresh event.
+    bool has_backlog = false;
     bool is_overload = false;
   };
 
+  bool is_stalled(Time now) const;
   void record_shortage(bool is_severe, Time now);
 
   Duration latency_limit_;
   Pressure pressure_;
   Time assignment_time_;
+  Time outcome_time_;
+  Time stall_end_time_;
   Shortage shortage_;
   bool is_incomplete_ = false;
   double window_ = 0;  // The events of the backlog that filters may hold.

@@ -110,8 +110,7 @@ void Scheduler::defer_late_events(Time now) {
       clock_.get_triggers().find_unfired_event(*clock_.get_upper_bound(now) - limits->fresh_age);
   fresh_event_ = events_.find_unassigned(std::min(first_fresh_event, available_below));
   attempts_.set_backlog_end(fresh_event_);
-  backlog_.handle_deferral(clock_.get_event_age(clock_.get_fired_end() - 1, now) <= limits->max_age,
-                           now);
+  backlog_.handle_deferral(*limits, clock_.get_event_age(clock_.get_fired_end() - 1, now), now);
   deferral_time_ = now;
 }
 
@@ -131,7 +130,6 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   // The wait for a block to fill comes out of its budget. A longer wait is a queue, which larger
   // blocks clear faster.
   FarmModel& model = filters_.get_model();
-  const bool is_backlog = first_event < fresh_event_;
   const Time available_time =
       std::ranges::upper_bound(available_times_, std::pair(first_event, kNever))->second;
   const Duration fill_timeout =
@@ -152,7 +150,8 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   const EventRange events =
       find_block(first_event, is_probe ? first_event + 1 : std::min(full_end, available_below));
   const Duration age = clock_.get_event_age(first_event, now);
-  send_assignment(*filter, events, {{}, now, false, is_backlog ? 0ns : age});
+  const Duration fresh_age = first_event < fresh_event_ ? 0ns : age;
+  send_assignment(*filter, events, {{}, now, false, fresh_age});
   backlog_.handle_assignment(now);
   ++statistics_.block_count;
   statistics_.add_events(

@@ -174,7 +174,7 @@ void Scheduler::handle_message(uint16_t filter, const BlockReturn& block_return,
 void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now) {
   if (attempt.assignment_count > 1) return;
   backlog_.add_outcomes(event_count, attempt.initial_age + (now - attempt.start_time),
-                        get_backlog_load());
+                        get_backlog_load(), now);
 }
 
 BacklogPolicy::Load Scheduler::get_backlog_load() const {
@@ -236,7 +236,7 @@ void Scheduler::reset_run() {
   early_reports_.clear();
   filters_.get_model().restart_event_rate();
   attempts_.set_backlog_end(0);
-  backlog_ = BacklogPolicy(config_.latency_limit);
+  backlog_.reset_run();
   next_event_ = fresh_event_ = ledger_.decided_below;
 }
 
