@@ -21,6 +21,7 @@ constexpr Duration kMaxManagerQueueDelay = 20ms;
 // One node is named if its utilization, or its queue, is this many times that of every other.
 constexpr double kUtilizationOutlierFactor = 1.25;
 constexpr double kQueueOutlierFactor = 2;
+constexpr double kStorageOutlierFactor = 4;
 
 }  // namespace
 
@@ -118,6 +119,8 @@ void BottleneckMonitor::measure_storage(double decay, Time now) {
     StorageNode& node = storage_nodes_[index];
     node.backlog =
         is_in_use ? decay * node.backlog + static_cast<double>(peer.status.unsynced_bytes) : 0;
+    const uint64_t lag = std::max(ledger_.position.sequence, sequence) - sequence;
+    node.ledger_lag = is_in_use ? decay * node.ledger_lag + static_cast<double>(lag + 1) : 0;
     if (std::exchange(node.archived_sequence, sequence) != sequence || !is_in_use ||
         sequence == ledger_.position.sequence) {
       node.sync_time = now;
@@ -341,12 +344,17 @@ BusyCause BottleneckMonitor::explain_slow_storage() const {
   if (const auto source = inputs_.quality.get_flooding_source())
     return {BusyCause::kMissingFragments, *source};
   PeakFinder backlog;
+  PeakFinder ledger_lag;
   for (size_t node = 0; node < storage_nodes_.size(); ++node) {
     if (measurement_time_ - storage_nodes_[node].sync_time > kSilenceTime)
       return {BusyCause::kStorage, static_cast<uint16_t>(node)};
     backlog.add_value(node, storage_nodes_[node].backlog);
+    ledger_lag.add_value(node, storage_nodes_[node].ledger_lag);
   }
-  return {BusyCause::kStorage, backlog.find_outlier(2 * kQueueOutlierFactor)};
+  // Behind a slow link a node has the smallest backlog of all, but the ledger reaches it late.
+  const uint16_t node = ledger_lag.find_outlier(kStorageOutlierFactor);
+  return {BusyCause::kStorage,
+          node != BusyCause::kNoIndex ? node : backlog.find_outlier(kStorageOutlierFactor)};
 }
 
 BusyCause BottleneckMonitor::find_stall_cause() const {

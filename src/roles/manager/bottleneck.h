@@ -63,6 +63,7 @@ class BottleneckMonitor {
   };
   struct StorageNode {
     double backlog = 0;
+    double ledger_lag = 0;  // In entries.
     uint64_t archived_sequence = 0;
     Time sync_time;  // When it last synced the ledger, or had nothing to sync.
   };
