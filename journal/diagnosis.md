@@ -66,6 +66,19 @@ of that, so we did not build them. One status for the API takes 0.74 ms, and eac
 would have hidden a command's effect from the client that sent it. Requests now wait for the next status and share
 it, and statuses are spaced to take 1% of the thread.
 
+## Throttles, and tests on a starved host
+
+Rows for throttled links, I/O errors, clock steps and each fragment fault found one wrong answer. With `storage:1`
+behind 1 Mbit/s, three of six runs charged the healthy `storage:0` with 0.1 to 1.7 s of 2.2 s. The rule named the node
+with the most unsynced bytes, and a node that receives almost nothing has the fewest. The lag of its ledger archive
+shows a slow link and a slow disk alike, so it is now compared first. One of six runs still charged 0.17 s wrongly.
+
+The table passed on two cores, but 13 of 41 rows failed there beside two busy loops at a load average of 350. Those
+diagnoses were true: the manager lacked a processor, and syncs took seconds. Part of that load was the test's own,
+because each poll started `talvik status`, at 23 ms of CPU. Retries or a wider margin would hide real errors. Instead
+two threads of the test measure the host's wake-ups and syncs, and only the measured time is discounted, from the
+reasons that it can cause. Without a stall the test is as strict as before.
+
 ## False alarms
 
 A manager that resumed after a pause saw reports that were all as old as the pause. It queued an alarm for each role,

@@ -136,11 +136,11 @@ class Cluster:
         result = self.call("status", "--json", "--nodes", "--config", self.config_path, check=False)
         return json.loads(result.stdout) if result.returncode == 0 else None
 
-    def wait_for_status(self, predicate):
+    def wait_for_status(self, predicate, get_status=None):
         def get_matching_status():
             for launcher in self._launchers[-1:]:
                 assert not launcher.poll(), self.output_path.read_text()
-            status = self.get_status()
+            status = (get_status or self.get_status)()
             return status if status and predicate(status) else None
         return wait_until(get_matching_status)
 

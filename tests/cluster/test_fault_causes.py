@@ -1,14 +1,17 @@
 """Injects every kind of fault, and checks the cause, the nodes named, and that the alarms clear."""
 
+import contextlib
 import dataclasses
+import http.client
 import json
 import re
 from collections.abc import Callable, Sequence
 
 import pytest
 
-from control_api import request_from_active_manager
+from control_api import OPENER, get_active_origin, request_from_active_manager
 from harness import BINARY, count_decided, create_fault, wait_until
+from stall_probe import probe_disk, probe_processor
 from test_udp_detector import stop_run
 
 # The buffers fill in under half a second. The standbys take over only in the rows that ask for it.
@@ -24,6 +27,9 @@ FAULT_SECONDS = 2
 MAX_HEALTHY_SHARE = 0.15
 LOAD_ALARMS = ("busy", "readout_lag")
 HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share the disk.
+# What a stall of the host itself causes: reasons of dead time, and messages of the alarm `stall`.
+PROCESSOR_SYMPTOMS = r"\w+_cpu|selection", "the processor of|a selection that does not return"
+DISK_SYMPTOMS = "trigger_disk|etcd", "delays the commit"
 
 
 @dataclasses.dataclass
@@ -48,13 +54,25 @@ class Observer:
     def __init__(self, cluster):
         self.cluster = cluster
         self.alarms = []
+        self.origin = None
+
+    def get_status(self):
+        """Avoids `talvik status`, because starting it for each poll would take half a core."""
+        if self.origin:
+            with (contextlib.suppress(OSError, http.client.HTTPException),
+                  OPENER.open(self.origin + "/v1/status?nodes=all", timeout=0.3) as response):
+                if "Talvik-Unconfirmed-Epoch" not in response.headers:
+                    return json.load(response)
+        status = self.cluster.get_status()
+        self.origin = status and get_active_origin(status)
+        return status
 
     def wait_for_status(self, predicate):
         def record_alarms(status):
             if status["state"] == "running":
                 self.alarms += status["alarms"]
             return predicate(status)
-        return self.cluster.wait_for_status(record_alarms)
+        return self.cluster.wait_for_status(record_alarms, self.get_status)
 
     def wait_for_dead_time(self, seconds=1.5):
         self.wait_for_status(
@@ -146,11 +164,34 @@ ROWS = {
                           create_faults("delay_fragments", "readout:2", delay="1s"),
                           alarm="readout_lag"),
     "late_responses": Row("readout_lag", "readout:2",
-                          create_faults("delay_responses", "readout:2", delay="150ms", length="3s"),
-                          {"readout.buffer_size": "30kB"}, alarm="readout_lag"),
+                          create_faults("delay_responses", "readout:2", delay="300ms", length="3s"),
+                          {"readout.buffer_size": "60kB"}, alarm="readout_lag"),
     "corrupt_fragments": Row("missing_fragments", "readout:2",
                              create_faults("corrupt_fragments", "readout:2", length="3s"),
                              {"storage.max_write_rate": "400kB/s"}, alarm="fragments_missing"),
+    # A source that delivers no valid fragment at all cannot be told from a late one.
+    **{action: Row("missing_fragments", "readout:2",
+                   create_faults(action, "readout:2", length="3s", fraction=0.7),
+                   {"storage.max_write_rate": "250kB/s"}, alarm="fragments_missing")
+       for action in ("drop_fragments", "misnumber_fragments")},
+    **{action: Row(None, "readout:2", create_faults(action, "readout:2"))
+       for action in ("duplicate_fragments", "reorder_fragments")},
+    "throttled_readout": Row(None, "readout:2",
+                             create_faults("throttle", "readout:2", rate="500kbit")),
+    "nearly_blocked_readout": Row("readout", "readout:2",
+                                  create_faults("throttle", "readout:2", rate="50kbit")),
+    "throttled_filter": Row(None, "filter:1",
+                            create_faults("throttle", "filter:1", rate="500kbit")),
+    "throttled_storage": Row("storage", "storage:1",
+                             create_faults("throttle", "storage:1", rate="1Mbit", length="3s"),
+                             {"selection.accept_fraction": 1}),
+    "trigger_io_error": Row("trigger_disk", "trigger:0", create_faults("io_error", "trigger"),
+                            alarm="trigger_disk_unwritable"),
+    "storage_io_error": Row("storage", "storage:1", create_faults("io_error", "storage:1"),
+                            alarm="disk_unwritable"),
+    "clock_steps": Row(None, faults=[
+        *create_faults("clock_step", "trigger", "readout:2", "storage:1", step="1h"),
+        *create_faults("clock_step", "manager", "filter:1", step="-1h")]),
     "small_buffer": Row("readout_buffer", "readout:2", inject=overload_and_pause, settings={
         "trigger.rate": "2kHz", "node": [{"target": "readout:2", "buffer_size": "20kB"}]}),
     "too_few_slots": Row("slots", settings=SLOW_SELECTION, inject=overload_and_pause),
@@ -174,11 +215,25 @@ def list_healthy_nodes(text, expected_nodes):
             if not re.fullmatch(expected_nodes, node)]
 
 
-def check_dead_time(row, expected_nodes, report):
+def discount_host_stalls(row, report, alarms, stall_seconds_by_symptoms):
+    """Returns the dead time that the measured stalls explain, and the alarms that they do not."""
+    host_seconds = 0
+    for (reasons, messages), stall_seconds in stall_seconds_by_symptoms.items():
+        host_seconds += min(stall_seconds, sum(
+            seconds for reason, seconds in report["dead_time_by_reason"].items()
+            if reason != row.reason and re.fullmatch(reasons, reason)))
+        if stall_seconds > FAULT_SECONDS:
+            alarms = [alarm for alarm in alarms
+                      if alarm["code"] != "stall" or not re.search(messages, alarm["message"])]
+    return host_seconds, alarms
+
+
+def check_dead_time(row, expected_nodes, report, host_seconds):
     causes = report["dead_time_by_cause"]
-    total = max(sum(causes.values()), 0 if row.reason else FAULT_SECONDS)
-    assert sum(seconds for cause, seconds in causes.items()
-               if list_healthy_nodes(cause, expected_nodes)) < MAX_HEALTHY_SHARE * total, causes
+    total = max(sum(causes.values()) - host_seconds, 0 if row.reason else FAULT_SECONDS)
+    healthy_seconds = sum(seconds for cause, seconds in causes.items()
+                          if list_healthy_nodes(cause, expected_nodes))
+    assert healthy_seconds - host_seconds < MAX_HEALTHY_SHARE * total, causes
     if not row.reason:
         return
     assert sum(seconds for cause, seconds in causes.items()
@@ -201,7 +256,7 @@ def observe_run(cluster, row, settings):
     # A replaced manager needs a moment to hand its notices to its successor.
     end_time = sum(float(fault["for"].rstrip("s")) for fault in row.faults[:1]) + (
         3 if row.reason else 5)
-    if any(fault["action"] == "partition" for fault in row.faults):
+    if any(fault["action"] in ("partition", "throttle") for fault in row.faults):
         # No client reaches the private network, so the log must show that the alarms clear.
         report = cluster.run({**settings, "trigger.duration": f"{end_time + 6}s"}, row.faults)
         kinds = {entry["code"]: entry["kind"] for entry in read_log(cluster)
@@ -236,11 +291,15 @@ def test_fault_is_charged_to_its_cause(cluster, request, name):
     if row.emulator_options is not None:
         settings |= request.getfixturevalue("detector").start(*row.emulator_options)
     cluster.environment["TALVIK_TEST_SWITCHES"] = str(cluster.directory)
-    report, alarms = observe_run(cluster, row, settings)
-    print(report["dead_time_by_cause"], report.get("dead_time_by_reason"))
-    log = read_log(cluster)
+    with probe_processor() as processor, probe_disk(cluster.directory / "probe") as disk:
+        report, alarms = observe_run(cluster, row, settings)
+    print(report["dead_time_by_cause"], report["dead_time_by_reason"],
+          f"host stalls: processor={processor.stall_seconds:.1f}s disk={disk.stall_seconds:.1f}s")
+    alarms += [entry for entry in read_log(cluster) if entry["kind"] == "alarm"]
+    host_seconds, alarms = discount_host_stalls(row, report, alarms, {
+        PROCESSOR_SYMPTOMS: processor.stall_seconds, DISK_SYMPTOMS: disk.stall_seconds})
     expected_nodes = row.expected_nodes
     if expected_nodes == "leader":
         expected_nodes = report["faults"][0]["nodes"][0]
-    check_alarms(row, expected_nodes, alarms + [entry for entry in log if entry["kind"] == "alarm"])
-    check_dead_time(row, expected_nodes, report)
+    check_alarms(row, expected_nodes, alarms)
+    check_dead_time(row, expected_nodes, report, host_seconds)
