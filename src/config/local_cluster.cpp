@@ -5,6 +5,7 @@
 
 #include "config/ipv4.h"
 #include "config/load.h"
+#include "config/preferred_filters.h"
 #include "config/sections.h"
 
 namespace talvik {
@@ -51,6 +52,27 @@ std::string format_hosts(const Config& scenario, const LocalDeployment& deployme
   return text;
 }
 
+// If the filters would together allocate more than `total_limit`, the preferred ones get at least
+// half of it.
+void limit_resident_memory(const Config& config, uint64_t total_limit,
+                           std::vector<std::string>& overrides) {
+  const uint16_t filter_count = config.cluster.filters;
+  uint64_t total_size = 0;
+  uint64_t preferred_count = 0;
+  for (uint16_t filter = 0; filter < filter_count; ++filter) {
+    total_size += get_resident_memory(config, filter);
+    preferred_count += is_preferred_filter(config, filter) ? 1 : 0;
+  }
+  if (total_size <= total_limit) return;
+  const uint64_t size = std::min(config.filter.resident_memory, total_limit / 2 / filter_count);
+  const uint64_t preferred_limit = (total_limit - size * (filter_count - preferred_count)) /
+                                   std::max<uint64_t>(preferred_count, 1);
+  overrides.push_back(fmt::format("filter.resident_memory={}", size));
+  overrides.push_back(
+      fmt::format("filter.preferred_resident_memory={}",
+                  std::min(config.filter.preferred_resident_memory, preferred_limit)));
+}
+
 }  // namespace
 
 size_t count_ports(const Config& config) {
@@ -70,10 +92,7 @@ Config resolve_local_cluster(const Config& scenario, const LocalDeployment& depl
         fmt::format("readout.total_buffer_limit={}",
                     std::min(*limit, scenario.readout.total_buffer_limit.value_or(*limit))));
   }
-  if (const uint64_t limit = deployment.total_resident_limit / scenario.cluster.filters;
-      limit < scenario.filter.resident_memory) {
-    overrides.push_back(fmt::format("filter.resident_memory={}", limit));
-  }
+  limit_resident_memory(scenario, deployment.total_resident_limit, overrides);
   Config config = parse_config(scenario.text, "cluster.toml", overrides);
   config.cluster.secret = scenario.cluster.secret;
   config.security.api_token = scenario.security.api_token;

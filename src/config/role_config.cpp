@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "config/preferred_filters.h"
 #include "config/sections.h"
 #include "format/fragment.h"
 
@@ -138,12 +139,20 @@ void read_filter(TableReader& table, Config& config) {
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     event_size += get_mean_payload_size(config, source);
   }
-  const double resident_size = std::max(
-      to_seconds(kResidentTime) * get_mean_byte_rate(config) / config.cluster.filters,
-      std::min(kResidentEventsPerSlot * config.selection.slots * event_size, kMaxSlotResidentSize));
-  filter.resident_memory =
-      static_cast<uint64_t>(std::min(resident_size, static_cast<double>(filter.memory)));
+  const auto get_resident_size = [&](uint16_t filter_count) {
+    const double size =
+        std::max(to_seconds(kResidentTime) * get_mean_byte_rate(config) / filter_count,
+                 std::min(kResidentEventsPerSlot * config.selection.slots * event_size,
+                          kMaxSlotResidentSize));
+    return static_cast<uint64_t>(std::min(size, static_cast<double>(filter.memory)));
+  };
+  filter.resident_memory = get_resident_size(config.cluster.filters);
   table.read_size("resident_memory", filter.resident_memory, 0, filter.memory);
+  filter.preferred_resident_memory =
+      table.contains("resident_memory")
+          ? filter.resident_memory
+          : get_resident_size(std::min(config.cluster.filters, kPreferredFilterCount));
+  table.read_size("preferred_resident_memory", filter.preferred_resident_memory, 0, filter.memory);
   table.read_duration("coalescing_interval", filter.coalescing_interval, 0s, 20ms);
   read_scheduling(table, filter.scheduling);
   table.read_boolean("shaping", filter.shaping);

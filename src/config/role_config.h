@@ -46,8 +46,9 @@ struct FilterConfig {
   /// The part of `memory` that is allocated at start. Default: the filter's share of 0.75 s of
   /// data.
   uint64_t resident_memory = 0;
-  Duration coalescing_interval{};  ///< As for the readout.
-  SchedulingConfig scheduling;     ///< The selection inherits it.
+  uint64_t preferred_resident_memory = 0;  ///< Replaces it for some (preferred_filters.h).
+  Duration coalescing_interval{};          ///< As for the readout.
+  SchedulingConfig scheduling;             ///< The selection inherits it.
   bool shaping = true;
 };
 

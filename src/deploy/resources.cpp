@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <fstream>
 
+#include "config/preferred_filters.h"
 #include "deploy/process_usage.h"
 #include "etcd/etcd_process.h"
 #include "plugin/selection/menu_setup.h"
@@ -63,7 +64,7 @@ void check_memory(const Config& config, const std::vector<NodeId>& nodes, uint64
   uint64_t process_bytes = 0;
   for (const NodeId node : nodes) {
     if (node.role == Role::kFilter) {
-      filter_bytes += config.filter.resident_memory + config.selection.slots * kSlotBytes;
+      filter_bytes += get_resident_memory(config, node.index) + config.selection.slots * kSlotBytes;
     }
     process_bytes +=
         kProcessBytes[static_cast<size_t>(node.role)] + count_sockets(config, node) * kSocketBytes;

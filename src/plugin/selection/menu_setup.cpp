@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "config/preferred_filters.h"
 #include "plugin/builtin_parameters.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/worker_process.h"
@@ -71,7 +72,7 @@ WorkerPoolSettings make_pool_settings(const Config& config, uint16_t filter) {
           .source_count = config.cluster.readouts,
           .filter_index = filter,
           .memory_size = config.filter.memory,
-          .resident_memory_size = config.filter.resident_memory,
+          .resident_memory_size = get_resident_memory(config, filter),
           .cache_directory = directory / "selections"};
 }
 

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/assert.h"
+#include "config/preferred_filters.h"
 
 namespace talvik {
 namespace {
@@ -10,10 +11,6 @@ namespace {
 constexpr Duration kIdleSilenceTimeout = 2 * kIdleStatusTimeout;
 // Bounds what a filter allocates for a small block, beside its fragments.
 constexpr int64_t kBlockMemoryOverhead = 16 << 10;
-
-// Neighbouring indices share machines and racks. Multiples of the golden ratio order the indices so
-// that the first few, however many, are evenly spaced.
-uint32_t get_spread_position(uint16_t index) { return index * 2'654'435'769U; }
 
 }  // namespace
 
