@@ -9,8 +9,8 @@ namespace {
 
 // A build is stalled after this multiple of the usual time.
 constexpr int kBuildTimeoutFactor = 4;
-// Bounds the backoff, and that multiple for a filter that is cut off from a readout.
-// They may include an outage, and such a filter completes no build that would correct them.
+// Bounds the backoff, and the build timeout of a filter that is cut off from a readout. They may
+// include an outage, and such a filter completes no build that would correct them.
 constexpr Duration kMaxExtraTime = 3s;
 
 }  // namespace
@@ -107,7 +107,7 @@ bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
     if (!is_responsive(*peer)) return false;
     extra_time = std::min(extra_time, kMaxExtraTime);
   }
-  return age > config_.hedge_timeout + extra_time;
+  return age > std::max(config_.hedge_timeout, extra_time);
 }
 
 // An event in the selection of a live filter is never stalled: it would take as long elsewhere,

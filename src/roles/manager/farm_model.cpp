@@ -11,8 +11,8 @@ namespace {
 constexpr double kTailFactor = 3;
 // Of the latency limit. A selection that leaves no time still gets blocks.
 constexpr double kMinBudgetShare = 0.04;
-// A cost is accepted up to this share: periodic reports of the manager's core, the round trip to
-// the filters of the latency limit, and requests of a transfer.
+// A cost is accepted up to this share: periodic reports of the manager's core, a delay of the
+// latency limit, and requests of a transfer.
 constexpr double kNegligibleShare = 0.1;
 // A transfer justifies blocks of this multiple of its own size, or more if their time fits the
 // budget even when it grows in proportion.
@@ -80,6 +80,8 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
         std::clamp(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0, limit_seconds_);
     // Requests and bytes are charged for the queue in proportion to their own times.
     request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
+    sustained_request_queue_seconds_.add_sample(
+        std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
   }
   if (event_count > 1 && costs.get_transfer_count() <= kMinOwnTransfers)
     first_event_seconds_.add_sample(std::max(seconds - single_event_seconds_.get_value(), 0.0) /
@@ -100,14 +102,15 @@ double FarmModel::get_queue_allowance() const {
   return std::max(mean_costs_.get_selection_mean(), kMinBuildQueueShare * limit_seconds_);
 }
 
-double FarmModel::get_report_queue_seconds() const {
-  return std::max(sustained_round_trip_seconds_.get_value() - kNegligibleShare * limit_seconds_,
-                  0.0);
+// A shorter delay is jitter, which fewer messages would not remove.
+double FarmModel::get_standing_queue(const RecentMinimum& sustained_seconds) const {
+  return std::max(sustained_seconds.get_value() - kNegligibleShare * limit_seconds_, 0.0);
 }
 
 Duration FarmModel::get_report_delay() const {
   return from_seconds(
-      std::min(kRetransmissionFactor * get_report_queue_seconds(), kTailFactor * limit_seconds_));
+      std::min(kRetransmissionFactor * get_standing_queue(sustained_round_trip_seconds_),
+               kTailFactor * limit_seconds_));
 }
 
 void FarmModel::add_selections(const SelectionTimes& times) {
@@ -181,8 +184,8 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
   return from_seconds(std::max(slack_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor *
-                          (request_queue_seconds_.get_value() + get_report_queue_seconds()));
+                      kTailFactor * (get_standing_queue(sustained_request_queue_seconds_) +
+                                     get_standing_queue(sustained_round_trip_seconds_)));
 }
 
 Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
@@ -214,8 +217,9 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // A backlog raises the budget, but a longer transfer only helps while its requests are a
   // noticeable part of it.
   const double transfer_budget =
-      std::min(to_seconds(budget), std::clamp(cost.fixed_seconds / kNegligibleShare,
-                                              limit_seconds_ / kTailFactor, limit_seconds_));
+      std::clamp(to_seconds(budget), kNegligibleShare * limit_seconds_,
+                 std::clamp(cost.fixed_seconds / kNegligibleShare, limit_seconds_ / kTailFactor,
+                            limit_seconds_));
   const double size = std::min(
       {1 + transfer_budget / transfer_seconds,
        std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),

@@ -69,12 +69,15 @@ class FarmModel {
   bool has_build_credit(int64_t block_count, int64_t event_count, size_t source_count) const;
 
  private:
+  // A queue counts only as it lasts, so a brief stall or the start of a run enlarges no block.
+  static constexpr Duration kQueueDoublingTime = 100ms;
+
   TransferCost get_transfer_cost(const CostModel& costs) const;
   double get_proven_size(const CostModel& costs, double transfer_budget, uint32_t slot_count,
                          double event_bytes) const;
   double get_reserved_seconds() const;
   double get_queue_allowance() const;
-  double get_report_queue_seconds() const;
+  double get_standing_queue(const RecentMinimum& sustained_seconds) const;
 
   double limit_seconds_;
   CostModel mean_costs_;
@@ -90,6 +93,7 @@ class FarmModel {
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
   BuildWindow build_window_;
   RecentMedian request_queue_seconds_;
+  RecentMinimum sustained_request_queue_seconds_{kQueueDoublingTime};
   MovingAverage first_event_seconds_;      // For each event, in the first transfers of a filter.
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
 
@@ -98,8 +102,7 @@ class FarmModel {
   MovingAverage commit_seconds_;
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
-  RecentMinimum sustained_round_trip_seconds_{
-      100ms};  // It ignores the burst at the start of a run.
+  RecentMinimum sustained_round_trip_seconds_{kQueueDoublingTime};
   double message_seconds_ = 0;
   Duration report_interval_;
 };

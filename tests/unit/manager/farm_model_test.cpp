@@ -91,6 +91,18 @@ TEST_F(FarmModelTest, enlarge_blocks_while_requests_queue_at_the_readouts) {
   EXPECT_GT(build_blocks(1, 80ms, 100us), 2 * size);
 }
 
+TEST_F(FarmModelTest, keep_the_block_size_under_jitter_and_after_a_brief_stall) {
+  add_selections({50ms, 110ms});
+  const uint32_t size = build_blocks(0, 3ms, 100us);
+  EXPECT_EQ(build_blocks(0, 25ms, 100us, kSlotCount, 100), size);
+  for (int index = 0; index < 100; ++index) {
+    pool.handle_progress(
+        0, {.events = {0, size}, .build = BuildTimes{150ms, 150ms, size * kEventBytes}}, 150ms,
+        now += 1ms);
+  }
+  EXPECT_EQ(compute_block_size(0), size);
+}
+
 TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
