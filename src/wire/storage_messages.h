@@ -59,8 +59,30 @@ struct WriteQueueHeartbeat {
 /// A filter reports a node as blocking if a batch waits for it, and it is silent for this time.
 inline constexpr Duration kStorageSilenceTimeout = 1s;
 
-/// The lifetime of BatchWriteResult::standing_credit_bytes.
+/// Nodes that predict a shorter write count as equally fast, so their disks fill evenly.
+inline constexpr Duration kFastWriteTime = 8ms;
 inline constexpr Duration kStandingCreditLifetime = 100ms;
+
+/// Lets a filter send accepted events without a WriteCreditRequest, for kStandingCreditLifetime.
+struct StandingCredit {
+  uint32_t size_bytes = 0;  ///< That may be unacknowledged at the node.
+  Duration write_time{};    ///< That the node predicts for a small batch.
+  TALVIK_FIELDS(size_bytes, write_time)
+};
+
+/// Filter to storage: asks for standing credit, ahead of any batch.
+struct CreditPoll {
+  static constexpr MessageType kType = get_storage_message_type(20);
+  Duration poll_time{};  ///< On the filter's clock.
+  TALVIK_FIELDS(poll_time)
+};
+
+struct CreditPollResult {
+  static constexpr MessageType kType = get_storage_message_type(21);
+  Duration poll_time{};
+  StandingCredit credit;
+  TALVIK_FIELDS(poll_time, credit)
+};
 
 /// Filter to storage. The payload is an event batch. A repeated write is stored once.
 struct BatchWrite {
@@ -76,9 +98,8 @@ struct BatchWriteResult {
   BatchKey key;
   bool synced = false;
   uint64_t incarnation = 0;
-  /// The filter may have this many unacknowledged bytes at the node without asking for credit.
-  uint32_t standing_credit_bytes = 0;
-  TALVIK_FIELDS(key, synced, incarnation, standing_credit_bytes)
+  StandingCredit credit;
+  TALVIK_FIELDS(key, synced, incarnation, credit)
 };
 
 /// Stored events of one run that the ledger places on the reporting node and on `other_holder`,

@@ -77,9 +77,10 @@ std::string describe_message(const Message& message) {
                     CensusRequest, WitnessRequest, CensusResult, HeldBlock, SelectionRequest,
                     SelectionStatus, DescriptionRequest, DescriptionResponse, MenuAnnouncement,
                     BlockReturn, BatchWrite, WriteCreditRequest, WriteCredit, WriteCreditReturn,
-                    WriteQueueHeartbeat, BatchWriteResult, StorageStatus, LedgerEntries,
-                    RelocationRequest, LedgerFileRequest, LedgerFileResponse, FetchRequest,
-                    FetchResponse, CopyRequest, CopyResponse>(message));
+                    CreditPoll, CreditPollResult, WriteQueueHeartbeat, BatchWriteResult,
+                    StorageStatus, LedgerEntries, RelocationRequest, LedgerFileRequest,
+                    LedgerFileResponse, FetchRequest, FetchResponse, CopyRequest, CopyResponse>(
+          message));
 }
 
 std::string describe_entry(const LedgerEntry& entry) {

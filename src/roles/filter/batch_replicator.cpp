@@ -39,6 +39,7 @@ void BatchReplicator::handle_connect(uint16_t node) {
 
 void BatchReplicator::handle_disconnect(uint16_t node) {
   connected_nodes_.erase(node);
+  standing_credits_.handle_disconnect(node);
   for (auto& [batch_id, batch] : batches_) {
     std::erase_if(batch.writes, [&](const Write& write) { return write.node == node; });
   }
@@ -56,7 +57,12 @@ bool BatchReplicator::handle_message(const Frame& frame, Time now) {
   return dispatch_message<WriteCredit>(
              frame, [&](const auto& credit) { handle_credit(node, credit, now); }) ||
          dispatch_message<WriteQueueHeartbeat>(
-             frame, [&](const auto&) { connected_nodes_[node].heartbeat_time = now; }) ||
+             frame, [&](const auto&) { connected_nodes_[node].answer_time = now; }) ||
+         dispatch_message<CreditPollResult>(frame,
+                                            [&](const auto& result) {
+                                              standing_credits_.handle_poll_result(node, result,
+                                                                                   now);
+                                            }) ||
          dispatch_message<BatchWriteResult>(
              frame, [&](const auto& result) { handle_result(node, result, now); });
 }
@@ -77,6 +83,12 @@ void BatchReplicator::cancel_batch(uint64_t batch_id) {
     if (write.state != Write::kRequested) continue;
     transport_.send({Role::kStorage, write.node}, WriteCreditReturn{batch_id});
   }
+}
+
+Time BatchReplicator::poll_credits(Time now) {
+  if (now >= standing_credits_.get_poll_time())
+    standing_credits_.poll_nodes(list_candidates({}), now);
+  return standing_credits_.get_poll_time();
 }
 
 Time BatchReplicator::advance(std::vector<StoredBatch>& stored, Time now) {
@@ -109,12 +121,8 @@ void BatchReplicator::handle_credit(uint16_t node, const WriteCredit& credit, Ti
 
 void BatchReplicator::handle_result(uint16_t node, const BatchWriteResult& result, Time now) {
   const uint64_t batch_id = result.key.batch_id;
-  StorageNode& state = connected_nodes_[node];
-  state.standing_credit_bytes = result.standing_credit_bytes;
-  state.answer_time = now;
-  if (const auto sent = state.unacknowledged_sizes.extract(batch_id)) {
-    state.unacknowledged_bytes -= sent.mapped();
-  }
+  connected_nodes_[node].answer_time = now;
+  standing_credits_.handle_write_result(node, result, now);
   const auto entry = batches_.find(batch_id);
   if (entry == batches_.end()) return;
   std::vector<Write>& writes = entry->second.writes;
@@ -156,14 +164,13 @@ void BatchReplicator::update_batch(Batch& batch, Time now) {
   const auto is_useless = [&](uint16_t node) {
     return copies.size() >= kCopyCount || count_in_domain(node, copies) > 0;
   };
-  NodeList candidates = copies.size() < kCopyCount ? list_candidates(batch) : NodeList{};
+  NodeList candidates = copies.size() < kCopyCount ? list_candidates(batch.writes) : NodeList{};
+  standing_credits_.rank_nodes(candidates, now);
   for (const uint16_t node : candidates) {
     if (is_useless(node)) continue;
     // To go on to another node with standing credit would keep the filter on one pair of nodes.
-    const StorageNode& state = connected_nodes_.at(node);
     if (batch.kind != WriteCreditRequest::kAccepted ||
-        now >= state.answer_time + kStandingCreditLifetime ||
-        state.unacknowledged_bytes + batch.size_bytes > state.standing_credit_bytes) {
+        !standing_credits_.has_credit(node, batch.size_bytes, now)) {
       break;
     }
     send_batch(batch, node, now);
@@ -172,7 +179,7 @@ void BatchReplicator::update_batch(Batch& batch, Time now) {
   std::erase_if(batch.writes, [&](const Write& write) {
     if (write.state == Write::kFailed) return now - write.time > kRetryDelay;
     if (write.state == Write::kSent && std::ranges::count(copies, write.node) == 0) {
-      connected_nodes_.at(write.node).standing_credit_bytes = 0;
+      standing_credits_.revoke_credit(write.node);
     }
     if (write.state != Write::kRequested || !is_useless(write.node)) return false;
     transport_.send({Role::kStorage, write.node}, WriteCreditReturn{batch.key.batch_id});
@@ -202,11 +209,11 @@ BatchReplicator::NodeList BatchReplicator::find_unexpired_copies(const Batch& ba
   return copies;
 }
 
-// Returns the usable nodes that `batch` has not tried, in random order.
-BatchReplicator::NodeList BatchReplicator::list_candidates(const Batch& batch) {
+// Returns the usable nodes that have none of `writes`, in random order.
+BatchReplicator::NodeList BatchReplicator::list_candidates(std::span<const Write> writes) {
   NodeList candidates;
   for (const uint16_t node : usable_nodes_) {
-    if (std::ranges::count(batch.writes, node, &Write::node) > 0) continue;
+    if (std::ranges::count(writes, node, &Write::node) > 0) continue;
     candidates.push_back(node);
     std::swap(candidates.back(), candidates[random_.draw_below(candidates.size())]);
   }
@@ -242,10 +249,7 @@ void BatchReplicator::request_credits(Batch& batch, NodeList candidates, size_t 
 }
 
 void BatchReplicator::send_batch(Batch& batch, uint16_t node, Time now) {
-  StorageNode& state = connected_nodes_.at(node);
-  if (state.unacknowledged_sizes.emplace(batch.key.batch_id, batch.size_bytes).second) {
-    state.unacknowledged_bytes += batch.size_bytes;
-  }
+  standing_credits_.handle_write(node, batch.key.batch_id, batch.size_bytes);
   batch.writes.push_back({node, Write::kSent, now});
   transport_.send({Role::kStorage, node}, BatchWrite{batch.key}, batch.parts);
 }
@@ -258,8 +262,7 @@ size_t BatchReplicator::count_in_domain(uint16_t node, const NodeList& nodes) co
 std::optional<uint16_t> BatchReplicator::find_silent_node(Time now) const {
   for (const auto& [batch_id, batch] : batches_) {
     for (const Write& write : batch.writes) {
-      const StorageNode& node = connected_nodes_.at(write.node);
-      const Time wait_start = std::max({write.time, node.answer_time, node.heartbeat_time});
+      const Time wait_start = std::max(write.time, connected_nodes_.at(write.node).answer_time);
       if (write.is_waiting() && now - wait_start > kStorageSilenceTimeout) return write.node;
     }
   }

@@ -5,7 +5,7 @@
 #include "base/moving_average.h"
 #include "base/random.h"
 #include "roles/common/failure_domains.h"
-#include "wire/storage_messages.h"
+#include "roles/filter/standing_credits.h"
 
 namespace talvik {
 
@@ -35,6 +35,8 @@ class BatchReplicator {
   void add_batch(const BatchKey& key, std::span<const ByteView> parts,
                  WriteCreditRequest::Kind kind, Time now);
   void cancel_batch(uint64_t batch_id);
+  /// Keeps standing credit ready for the next batch. Returns the time of the next call.
+  Time poll_credits(Time now);
   /// Appends to `stored` the batches that have two copies. Returns the time of the next call.
   Time advance(std::vector<StoredBatch>& stored, Time now);
 
@@ -61,11 +63,7 @@ class BatchReplicator {
     std::vector<Write> writes;  // At most one for each node.
   };
   struct StorageNode {
-    uint64_t standing_credit_bytes = 0;
-    Time answer_time;
-    Time heartbeat_time;
-    std::map<uint64_t, uint64_t> unacknowledged_sizes;  // By batch id.
-    uint64_t unacknowledged_bytes = 0;
+    Time answer_time;  // Of its last result or heartbeat.
   };
   using NodeList = std::vector<uint16_t>;
 
@@ -74,7 +72,7 @@ class BatchReplicator {
   void update_usable_nodes();
   void update_batch(Batch& batch, Time now);
   NodeList find_unexpired_copies(const Batch& batch, Time now) const;
-  NodeList list_candidates(const Batch& batch);
+  NodeList list_candidates(std::span<const Write> writes);
   void request_credits(Batch& batch, NodeList candidates, size_t copy_count, Time now);
   void send_batch(Batch& batch, uint16_t node, Time now);
   size_t count_in_domain(uint16_t node, const NodeList& nodes) const;
@@ -83,6 +81,7 @@ class BatchReplicator {
   FailureDomains domains_;
   Transport& transport_;
   Random random_;
+  StandingCredits standing_credits_{transport_};
   std::map<uint16_t, StorageNode> connected_nodes_;
   NodeList writable_nodes_;
   NodeList usable_nodes_;              // Connected and writable; sorted.

@@ -23,6 +23,8 @@ class BatchWriter {
   void handle_status(const ManagerStatus& status) {
     replicator_.set_writable_nodes(status.writable_storage);
   }
+  /// Keeps standing credit ready for the next batch. Returns the time of the next call.
+  Time poll_credits(Time now) { return replicator_.poll_credits(now); }
   /// Takes any message of a storage node. Returns false if it is malformed.
   [[nodiscard]] bool handle_message(const Frame& frame, Time now) {
     return replicator_.handle_message(frame, now);

@@ -81,6 +81,7 @@ Time Filter::advance(Time now) {
   const size_t ended_count = std::erase_if(
       attempts_, [](const auto& attempt) { return attempt->phase == Attempt::kEnded; });
   if (ended_count > 0 && unbuilt_count > 0) deadline = now;  // Memory is free.
+  if (!attempts_.empty()) deadline = std::min(deadline, writer_.poll_credits(now));
 
   if (now >= get_report_time(unbuilt_count)) {
     if (has_urgent_status(unbuilt_count) || is_status_stale(now)) send_status(now);
@@ -101,6 +102,7 @@ void Filter::handle_manager_status(NodeId peer, const ManagerStatus& status, Tim
   sender_.handle_status(status, now);
   puller_.handle_status(status);
   writer_.handle_status(status);
+  writer_.poll_credits(now);  // An idle filter measures the round trip without a queue.
   if (result == ManagerFollower::kNewManager) {
     menus_.send_status();
     send_status(now);

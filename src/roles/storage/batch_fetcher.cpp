@@ -43,7 +43,8 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   largest_size_ = std::max(largest_size_, arrival->header.size);
   next_request_time_ = std::max(next_request_time_, now - kRateLimitBurst) +
                        get_transfer_time(arrival->header.size, context_.config.repair_rate);
-  arrival->acknowledge = [](bool /*synced*/) {};  // StagingArea reports a lost placed batch.
+  arrival->acknowledge = [](bool /*synced*/, Time /*now*/) {
+  };  // StagingArea reports a lost placed batch.
   staging_.add_batch(std::move(*arrival), now);
   if (!staging_.place_batch(key, fetch.placement.sequence)) ++failure_count_;
 }

@@ -22,8 +22,6 @@ constexpr double kAssumedWriteRate = 200e6;
 constexpr int kIncompleteShareDivisor = 10;
 /// A node delays its grants by this fraction of its used tokens, so that all use theirs evenly.
 constexpr int kDeficitDelayDivisor = 128;
-/// Nodes that predict less than this count as equally fast, so their disks fill evenly.
-constexpr Duration kFastWriteLatency = 8ms;
 constexpr int kGrantDelayDivisor = 8;
 constexpr int kHedgeDelayFactor = 3;
 constexpr Duration kMaxGrantDelay = 50ms;
@@ -72,8 +70,11 @@ void CreditIssuer::handle_disconnect(uint16_t filter) {
   }
 }
 
-uint32_t CreditIssuer::get_standing_credit(Duration sync_time) const {
-  return sync_time <= kFastWriteLatency && !has_backlog() ? kStandingCreditBytes : 0;
+StandingCredit CreditIssuer::issue_standing_credit(const WriteState& state, Time now) {
+  write_state_ = state;
+  const auto size_bytes =
+      static_cast<uint32_t>(std::min<uint64_t>(kStandingCreditBytes, get_limit_bytes() / 4));
+  return {has_backlog() ? 0 : size_bytes, predict_time(0, now)};
 }
 
 // The link and the disk work at the same time, so the slower one decides.
@@ -87,7 +88,7 @@ Duration CreditIssuer::predict_time(uint64_t size_bytes, Time now) const {
 
 Duration CreditIssuer::get_grant_delay(const Credit& credit, Time now) const {
   const Duration time = predict_time(credit.size_bytes, now);
-  if (time <= kFastWriteLatency) return {};
+  if (time <= kFastWriteTime) return {};
   // If all of storage has a backlog, the late write ends within this time, and a hedge would only
   // add to the backlog.
   if (credit.kind == WriteCreditRequest::kHedge) {

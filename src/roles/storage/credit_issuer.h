@@ -38,8 +38,7 @@ class CreditIssuer {
   void release_credit(uint16_t filter, uint64_t batch_id);
   void handle_disconnect(uint16_t filter);
 
-  /// Returns BatchWriteResult::standing_credit_bytes.
-  uint32_t get_standing_credit(Duration sync_time) const;
+  StandingCredit issue_standing_credit(const WriteState& state, Time now);
   /// Sends the credits that are due, and returns the time of the next one.
   Time grant_credits(const WriteState& state, Time now);
 

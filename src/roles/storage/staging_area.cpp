@@ -90,7 +90,7 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
   const BatchHeader& header = arrival.header;
   const BatchKey key = get_key(header);
   if (!batches_.contains(key)) {
-    if (!writer_.is_writable()) return arrival.acknowledge(false);
+    if (!writer_.is_writable()) return arrival.acknowledge(false, now);
     const uint64_t segment_id = select_segment(arrival, now);
     Segment& segment = segments_.at(segment_id);
     const Location location{segment_id, {key.first_event, key.batch_id, segment.size, header.size}};
@@ -100,28 +100,31 @@ void StagingArea::add_batch(Arrival arrival, Time now) {
     segment.write_time = now;
     ++segment.unsynced_count;
     insert_batch(header, {.location = location});
-    writer_.add_write({segment_id, location.entry.offset, std::move(arrival.buffer),
-                       [=, this](bool synced, Time) { finish_write(key, location, synced); }});
+    writer_.add_write(
+        {segment_id, location.entry.offset, std::move(arrival.buffer),
+         [=, this](bool synced, Time time) { finish_write(key, location, synced, time); }});
   }
   Batch& batch = batches_.at(key);
   if (arrival.claim) {
     // A claim cannot protect a published copy, which the reconciler may be about to remove.
-    if (segments_.at(batch.location.segment_id).frozen) return arrival.acknowledge(false);
+    if (segments_.at(batch.location.segment_id).frozen) return arrival.acknowledge(false, now);
     std::erase_if(batch.claims,
                   [&](const auto& claim) { return claim.kept_node == arrival.claim->kept_node; });
     batch.claims.push_back(*arrival.claim);
   }
-  if (batch.synced) return arrival.acknowledge(true);
+  if (batch.synced) return arrival.acknowledge(true, now);
   batch.acknowledgements.push_back(std::move(arrival.acknowledge));
 }
 
-void StagingArea::finish_write(const BatchKey& key, const Location& location, bool synced) {
+void StagingArea::finish_write(const BatchKey& key, const Location& location, bool synced,
+                               Time now) {
   Segment& segment = segments_.at(location.segment_id);
   --segment.unsynced_count;
   segment.open &= synced;
   Batch& batch = batches_.at(key);  // Nothing else erases an unsynced batch.
   batch.synced = synced;
-  for (const auto& acknowledge : std::exchange(batch.acknowledgements, {})) acknowledge(synced);
+  for (const auto& acknowledge : std::exchange(batch.acknowledgements, {}))
+    acknowledge(synced, now);
   if (synced) {
     if (!may_be_placed(key)) resolved_sequence_.reset();
     return;

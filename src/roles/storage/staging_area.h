@@ -21,7 +21,7 @@ class StagingArea {
     std::shared_ptr<BufferPool::Buffer> buffer;  ///< Verified.
     bool from_peer = false;
     std::optional<CopyClaim> claim;
-    std::function<void(bool synced)> acknowledge;
+    std::function<void(bool synced, Time now)> acknowledge;
   };
   struct Location {
     uint64_t segment_id = 0;
@@ -62,7 +62,7 @@ class StagingArea {
     bool synced = false;
     bool recovered = false;
     std::vector<CopyClaim> claims;
-    std::vector<std::function<void(bool)>> acknowledgements;
+    std::vector<std::function<void(bool, Time)>> acknowledgements;
   };
   struct Segment {
     RunNumber run = 0;
@@ -83,7 +83,7 @@ class StagingArea {
   void load_segments();
   uint64_t select_segment(const Arrival& arrival, Time now);
   void insert_batch(const BatchHeader& header, Batch batch);
-  void finish_write(const BatchKey& key, const Location& location, bool synced);
+  void finish_write(const BatchKey& key, const Location& location, bool synced, Time now);
   void erase_batch(const BatchKey& key);
   bool may_be_placed(const BatchKey& key) const;
   void erase_losing_batches();

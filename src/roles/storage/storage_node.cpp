@@ -76,8 +76,9 @@ class StorageNode final : public Node {
       case Role::kManager:
         return route<ManagerStatus, WitnessRequest, LedgerEntries>(frame, now);
       case Role::kFilter:
-        return frame.payload_size > 0 ? route<BatchWrite>(frame, now)
-                                      : route<WriteCreditRequest, WriteCreditReturn>(frame, now);
+        return frame.payload_size > 0
+                   ? route<BatchWrite>(frame, now)
+                   : route<WriteCreditRequest, WriteCreditReturn, CreditPoll>(frame, now);
       case Role::kStorage:
         return route<LedgerFileRequest, LedgerFileResponse, FetchRequest, FetchResponse,
                      CopyRequest, CopyResponse, RunSummaryRequest, RunSummaryResponse>(frame, now);
@@ -192,20 +193,32 @@ class StorageNode final : public Node {
     writer_.request_measurement();
   }
 
+  StandingCredit issue_standing_credit(Time now) {
+    return is_writable() ? credits_.issue_standing_credit(get_write_state(now), now)
+                         : StandingCredit{};
+  }
+
+  void handle(NodeId peer, const CreditPoll& poll, Time now) {
+    context_.transport.send(peer, CreditPollResult{poll.poll_time, issue_standing_credit(now)});
+    if (get_write_state(now).has_alternatives &&
+        context_.follower.get_status().state == RunState::kRunning)
+      writer_.request_measurement();
+  }
+
   void handle(NodeId peer, const BatchWrite& write, Time now) {
     const BatchKey key = write.key;
-    const auto acknowledge = [this, peer, key](bool synced) {
+    const auto acknowledge = [this, peer, key](bool synced, Time time) {
       credits_.release_credit(peer.index, key.batch_id);
-      const uint32_t credit = synced ? credits_.get_standing_credit(writer_.get_sync_time()) : 0;
+      const StandingCredit credit = synced ? issue_standing_credit(time) : StandingCredit{};
       context_.transport.send(peer, BatchWriteResult{key, synced, context_.incarnation, credit});
     };
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, key);
-    if (!arrival) return acknowledge(false);
+    if (!arrival) return acknowledge(false, now);
     const EventInterval events{key.first_event, key.first_event + arrival->header.event_count};
     if (context_.ledger.is_decided(key.run, events)) {
       // No later outcome can cite this acknowledgement, and a winner is here or being restored.
       if (key.run != context_.ledger.run) ++other_run_message_count_;
-      return acknowledge(true);
+      return acknowledge(true, now);
     }
     const auto event_count = static_cast<double>(arrival->header.stored_count);
     mean_event_bytes_.add_sample(static_cast<double>(arrival->header.size) / event_count,
@@ -216,14 +229,14 @@ class StorageNode final : public Node {
   }
 
   void handle(NodeId peer, const CopyRequest& request, Time now) {
-    const auto acknowledge = [this, peer, request](bool synced) {
+    const auto acknowledge = [this, peer, request](bool synced, Time /*time*/) {
       context_.transport.send(
           peer, CopyResponse{request.key, request.term, synced, context_.incarnation});
     };
     std::optional<StagingArea::Arrival> arrival = take_batch(peer, request.key);
     if (!arrival || !is_writable() || !context_.is_registered() ||
         request.term != get_relocation_term(context_.ledger, peer.index)) {
-      return acknowledge(false);
+      return acknowledge(false, now);
     }
     arrival->claim = {peer.index, request.term};
     arrival->acknowledge = acknowledge;

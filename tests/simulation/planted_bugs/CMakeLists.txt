@@ -41,8 +41,8 @@ talvik_plant_bug(early_release roles/manager/active_manager.cpp
   "release before commit")
 # A storage node acknowledges a batch on arrival, so that only the other copy may be synced.
 talvik_plant_bug(one_copy roles/storage/staging_area.cpp
-  "if (batch.synced) return arrival.acknowledge(true)"
-  "if (batch.synced || context_.index == 0) return arrival.acknowledge(true)"
+  "if (batch.synced) return arrival.acknowledge(true, now)"
+  "if (batch.synced || context_.index == 0) return arrival.acknowledge(true, now)"
   "one copy")
 # A manager that finds a later epoch in the log writes over it.
 talvik_plant_bug(no_epoch_check roles/manager/log_replica.cpp

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "support/recording_transport.h"
 
 namespace talvik {
@@ -35,7 +37,15 @@ class BatchReplicatorTest : public testing::Test {
     for (const uint16_t node : senders) deliver_message(node, WriteCredit{key.batch_id});
   }
   void acknowledge_batch(uint16_t node, uint32_t standing_credit_bytes = 0) {
-    deliver_message(node, BatchWriteResult{key, true, 100U + node, standing_credit_bytes});
+    deliver_message(node, BatchWriteResult{key, true, 100U + node, {standing_credit_bytes}});
+  }
+  /// Nodes 0 and 3 predict 20 ms, and the others 40 ms.
+  void answer_polls(Duration round_trip) {
+    replicator.poll_credits(now);
+    const Duration poll_time = std::exchange(now, now + round_trip).time_since_epoch();
+    for (const uint16_t node : take_receivers<CreditPoll>())
+      deliver_message(node, CreditPollResult{poll_time, {1 << 20, node % 3 == 0 ? 20ms : 40ms}});
+    take_receivers<WriteCreditRequest>();
   }
   template <class Message>
   std::vector<uint16_t> take_receivers() {
@@ -133,6 +143,26 @@ TEST_F(BatchReplicatorTest, keep_asking_nodes_without_standing_credit) {
   take_receivers<WriteCreditRequest>();
   for (int count = 0; count < 20; ++count) add_batch();
   EXPECT_THAT(take_receivers<WriteCreditRequest>(), testing::IsSupersetOf({1, 3}));
+}
+
+TEST_F(BatchReplicatorTest, write_to_fastest_polled_nodes_without_request_on_long_path) {
+  answer_polls(10ms);
+  add_batch();
+  EXPECT_THAT(take_receivers<BatchWrite>(), UnorderedElementsAre(0, 3));
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), IsEmpty());
+  EXPECT_LT(replicator.poll_credits(now), now + kStandingCreditLifetime - 10ms);
+  now += kStandingCreditLifetime;
+  add_batch();
+  EXPECT_THAT(take_receivers<BatchWrite>(), IsEmpty());
+}
+
+TEST_F(BatchReplicatorTest, stop_polling_after_one_short_round_trip) {
+  answer_polls(60ms);
+  answer_polls(1ms);
+  add_batch();
+  EXPECT_THAT(take_receivers<WriteCreditRequest>(), SizeIs(4));
+  EXPECT_EQ(replicator.poll_credits(now += 1s), kNever);
+  EXPECT_THAT(take_receivers<CreditPoll>(), IsEmpty());
 }
 
 }  // namespace

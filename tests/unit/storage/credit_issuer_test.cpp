@@ -40,7 +40,7 @@ TEST_F(CreditIssuerTest, limit_bytes_until_acknowledgement_disconnection_or_expi
   request_credits(0, 40);
   request_credits(1, 40);
   EXPECT_THAT(grant_credits(), SizeIs(32));
-  EXPECT_EQ(issuer.get_standing_credit(2ms), 0);
+  EXPECT_EQ(issuer.issue_standing_credit({}, now).size_bytes, 0);
   issuer.use_credit(0, 0, kBatchSize, now);
   EXPECT_THAT(grant_credits(), IsEmpty());
   issuer.release_credit(0, 0);
@@ -83,7 +83,7 @@ TEST_F(CreditIssuerTest, limit_queue_time_under_a_rate_limit_unless_syncs_are_sl
 TEST_F(CreditIssuerTest, delay_grants_while_the_disk_is_slow) {
   request_credits(0, 1);
   EXPECT_THAT(grant_credits(800ms), IsEmpty());
-  EXPECT_EQ(issuer.get_standing_credit(800ms), 0);
+  EXPECT_EQ(issuer.issue_standing_credit({.latency = 800ms}, now).write_time, 800ms);
   ASSERT_EQ(wake_time, now + 50ms);
   now = wake_time;
   EXPECT_THAT(grant_credits(800ms), ElementsAre(0));
