@@ -15,7 +15,8 @@ namespace {
 constexpr int kDefaultNice = 5;
 constexpr int kMaxNice = 19;
 constexpr double kWeightRatioPerNiceStep = 1.25;
-// A pinned filter has as much work as all the readouts of its core, and gets as much weight.
+// A pinned filter has as much work as the dozen readouts of its core. With as much weight, it
+// would delay their responses to all other filters (journal/data-path-cost.md).
 constexpr int kPinnedFilterNice = 1;
 constexpr int kMinPinnedReadoutCount = 128;
 // Cores are reserved from this many filters per core on, and only if a quarter of them suffices.
@@ -63,18 +64,14 @@ HostScheduling::HostScheduling(const Config& config, const std::vector<NodeId>& 
   const auto filter_count = std::ranges::count(nodes, Role::kFilter, &NodeId::role);
   has_both_roles_ = readout_count > 0 && filter_count > 0;
   pins_by_default_ = has_both_roles_ && readout_count >= kMinPinnedReadoutCount &&
-                     filter_count <= std::ssize(cores_) && config.selection.slots == 1;
+                     filter_count <= std::ssize(cores_) && 2 * filter_count > std::ssize(cores_) &&
+                     config.selection.slots == 1;
   // Both roles move the same bytes. Processes compete only as far as they outnumber the cores.
   const double load_ratio = static_cast<double>(filter_count) /
                             static_cast<double>(std::max(readout_count, std::ssize(cores_)));
   const int step_count = has_both_roles_ ? count_nice_steps(load_ratio) : 0;
   readout_nice_ = std::max(kDefaultNice - step_count, 0);
   filter_nice_ = std::min(readout_nice_ + step_count, kMaxNice);
-  if (pins_by_default_ && readouts_.pin_to_core.value_or(true)) {
-    const double count_per_core =
-        static_cast<double>(readout_count) / static_cast<double>(cores_.size());
-    readout_nice_ = std::min(kPinnedFilterNice + count_nice_steps(count_per_core), kMaxNice);
-  }
   const auto reserved_count = readout_count + kManagerCoreCount;
   if (has_both_roles_ && load_ratio >= kMinLoadRatioForReservation &&
       reserved_count <= std::ssize(cores_) / kMaxReservedShareDivisor) {

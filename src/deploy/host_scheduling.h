@@ -24,7 +24,8 @@ struct ProcessScheduling {
 ///   filters, and gets a weight to match.
 /// - A few readouts wait behind the hundreds of filters that they wake, whatever their weight. Such
 ///   filters are kept off one core per readout, and off two more for the manager.
-/// - A host that they fill pins them, if each filter needs and can have one core. That halves the
+/// - A host that they fill pins them: each filter needs and can have one core, and most cores have
+///   a filter. That halves the
 ///   latency tail, but a pinned node cannot leave a core that other work takes. A core with
 ///   a large source gets fewer readouts, because each block waits for the busiest core.
 class HostScheduling {

@@ -23,7 +23,7 @@ ProcessScheduling get_scheduling(const Config& config, NodeId node) {
 
 TEST(HostScheduling, pin_readouts_and_filters_that_fill_the_host) {
   const Config config = create_large_cluster();
-  EXPECT_EQ(get_scheduling(config, kReadout), (ProcessScheduling{19, true, 5}));
+  EXPECT_EQ(get_scheduling(config, kReadout), (ProcessScheduling{5, true, 5}));
   EXPECT_EQ(get_scheduling(config, kFilter), (ProcessScheduling{1, true, 7}));
   EXPECT_EQ(get_scheduling(config, kTriggerId), ProcessScheduling{});
 }
@@ -38,6 +38,12 @@ TEST(HostScheduling, pin_fewer_readouts_to_the_core_of_a_large_source) {
   EXPECT_EQ(host.get_scheduling(kReadout).core, 2);
   EXPECT_LT(readout_counts[2], readout_counts[5] * 2 / 3);
   EXPECT_NEAR(readout_counts[5], readout_counts[7], 1);
+}
+
+TEST(HostScheduling, pin_no_node_if_most_cores_have_no_filter) {
+  const Config config = create_large_cluster("cluster.filters=1");
+  EXPECT_FALSE(get_scheduling(config, kReadout).core);
+  EXPECT_FALSE(get_scheduling(config, {Role::kFilter, 0}).core);
 }
 
 TEST(HostScheduling, leave_filter_with_many_slots_unpinned) {
