@@ -77,6 +77,15 @@ void set_delayed_acknowledgements(int socket, bool is_enabled) {
   set_option(socket, IPPROTO_TCP, TCP_QUICKACK, is_enabled ? 0 : 1);
 }
 
+std::optional<Duration> read_min_round_trip(int socket) {
+  tcp_info info{};
+  info.tcpi_min_rtt = UINT32_MAX;  // As the kernel reports it before the first sample.
+  socklen_t size = sizeof info;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
+  if (info.tcpi_min_rtt == UINT32_MAX) return std::nullopt;
+  return info.tcpi_min_rtt * 1us;
+}
+
 void set_peer_options(int socket, Role local, Role remote, size_t dialer_count) {
   const auto involves = [&](Role role) { return local == role || remote == role; };
   set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, get_user_timeout_ms(local, remote));

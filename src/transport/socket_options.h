@@ -16,6 +16,9 @@ void set_common_options(int socket, const TcpConfig& config);
 /// reset it.
 void set_delayed_acknowledgements(int socket, bool is_enabled);
 
+/// Returns the least round trip that the kernel has measured in the last 5 minutes, if any.
+std::optional<Duration> read_min_round_trip(int socket);
+
 /// Sets the options that depend on the roles at the two ends, and on the number of nodes that have
 /// the role of the dialer.
 void set_peer_options(int socket, Role local, Role remote, size_t dialer_count = 1);

@@ -297,6 +297,7 @@ class TcpTransport::Connection final : public FrameHandler {
       owner_.node_->handle_disconnect(peer_, now_);
     }
     peer.connection = this;
+    if (receives_fragments()) peer.round_trip = read_min_round_trip(socket_.get());
     if (dialed_) {
       set_delayed_acknowledgements(socket_.get(), false);  // The last Hello has no answer.
       owner_.get_dial_queue(peer_.role).handle_connect(peer_.index);
@@ -413,6 +414,10 @@ void TcpTransport::reset_datagram_path(NodeId peer) {
 DatagramFaults TcpTransport::get_datagram_faults() const {
   return datagrams_ ? datagrams_->get_faults()
                     : DatagramFaults{.is_port_unavailable = is_udp_port_unavailable_};
+}
+
+std::optional<Duration> TcpTransport::get_network_round_trip(NodeId peer) const {
+  return peers_.at(static_cast<size_t>(peer.role)).at(peer.index).round_trip;
 }
 
 void TcpTransport::send_datagrams(NodeId peer, MessageType type, ByteView body,
@@ -550,8 +555,11 @@ Time TcpTransport::send_keepalive(Time now) {
   const NodeId readout{Role::kReadout, static_cast<uint16_t>(++keepalive_turn_ % readout_count)};
   const Duration period =
       std::max<Duration>(kMinKeepalivePeriod, kKeepaliveSpacing * count_nodes(Role::kFilter));
+  Peer& peer = *find_peer(readout);
+  if (peer.connection != nullptr)
+    peer.round_trip = read_min_round_trip(peer.connection->get_socket());
   // A recent response proves as much, and a busy readout is spared the wake-up.
-  if (now >= find_peer(readout)->message_time + period / 8)
+  if (now >= peer.message_time + period / 8)
     send_frame(readout, MessageType::kKeepalive, encode(Keepalive{}), {});
   return keepalive_time_ = now + period / static_cast<int64_t>(readout_count);
 }

@@ -49,6 +49,7 @@ class TcpTransport final : public Transport {
   bool check_datagram_path(NodeId peer, Time now) override;
   void reset_datagram_path(NodeId peer) override;
   DatagramFaults get_datagram_faults() const override;
+  std::optional<Duration> get_network_round_trip(NodeId peer) const override;
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override;
   Duration get_message_cost() const override;
@@ -63,7 +64,8 @@ class TcpTransport final : public Transport {
     // The unanswered dials. A retry replaces only the latest, so a slow path still connects.
     Connection* first_dial = nullptr;
     Connection* latest_dial = nullptr;
-    Time message_time;  // Of the last message received.
+    std::optional<Duration> round_trip;  // To a readout; read again with each keepalive.
+    Time message_time;                   // Of the last message received.
   };
 
   size_t count_nodes(Role role) const { return peers_.at(static_cast<size_t>(role)).size(); }

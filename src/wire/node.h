@@ -80,6 +80,11 @@ class Transport {
   /// Makes check_datagram_path false until the path passes a new test.
   virtual void reset_datagram_path(NodeId /*peer*/) {}
   virtual DatagramFaults get_datagram_faults() const { return {}; }
+  /// The least round trip between the kernels of this filter and of the readout `peer`, if it is
+  /// known. Unlike a response time, it includes no wait for a processor.
+  virtual std::optional<Duration> get_network_round_trip(NodeId /*peer*/) const {
+    return std::nullopt;
+  }
   /// Sends a message beside the connection, after check_datagram_path or in answer to a datagram.
   /// Each datagram arrives as a Frame of its own, with the whole body and a part of the payload. It
   /// may be lost, duplicated or reordered, but does not outlive the connection.

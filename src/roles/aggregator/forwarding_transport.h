@@ -27,6 +27,9 @@ class ForwardingTransport : public Transport {
     return network_.check_datagram_path(peer, now);
   }
   void reset_datagram_path(NodeId peer) override { network_.reset_datagram_path(peer); }
+  std::optional<Duration> get_network_round_trip(NodeId peer) const override {
+    return network_.get_network_round_trip(peer);
+  }
   DatagramFaults get_datagram_faults() const override { return network_.get_datagram_faults(); }
   void send_datagrams(NodeId peer, MessageType type, ByteView body,
                       std::span<const ByteView> payload) override {

@@ -384,11 +384,11 @@ uint32_t FragmentPuller::get_max_awaited_bytes() const {
 // response, which it does not copy.
 bool FragmentPuller::choose_datagram(const SourcePull& pull, size_t expected_bytes, bool is_awaited,
                                      Time now) {
-  const Duration round_trip = window_.get_round_trip();
-  has_short_path_ =
-      round_trip > 0ns && round_trip < kMinDatagramRoundTrip * (has_short_path_ ? 4 : 1);
+  const Duration round_trip = std::min(
+      window_.get_round_trip(),
+      transport_.get_network_round_trip({Role::kReadout, pull.source}).value_or(Duration::max()));
   const bool is_path_eligible =
-      (round_trip > 0ns && !has_short_path_) || window_.has_recent_loss(now) || sample_bytes_ > 0;
+      round_trip >= kMinDatagramRoundTrip || window_.has_recent_loss(now) || sample_bytes_ > 0;
   const bool prefers_datagram =
       pull.response.size > 0 || expected_bytes <= max_datagram_response_ ||
       (is_path_eligible && (!is_awaited || expected_bytes <= get_max_awaited_bytes()));

@@ -91,8 +91,7 @@ class FragmentPuller final : private RequestTracker::Listener {
   uint16_t source_count_ = 0;  // Of the current run.
   std::optional<SourceId> blocking_source_ = 0;
   uint32_t waiting_count_ = 0;
-  size_t sample_bytes_ = 0;      // To be requested as datagrams, because only their losses show.
-  bool has_short_path_ = false;  // Busy processors lengthen the round trip, but not the path.
+  size_t sample_bytes_ = 0;  // To be requested as datagrams, because only their losses show.
   Duration traced_pause_{};
   Time next_log_time_;
 };

@@ -231,28 +231,17 @@ TEST(FragmentPullerTest, use_datagrams_after_connection_stalls) {
   EXPECT_LT(model.build_block(), 5ms);
 }
 
-TEST(FragmentPullerTest, leave_connection_only_if_round_trip_grows_beyond_processor_delays) {
-  PullModel model({.source_count = 2,
-                   .payload_size = 100'000,
-                   .block_events = 1,
-                   .link_bytes_per_second = 10e9,
-                   .queue_bytes = 64e6});
-  model.get_source(0).overwrites_references = true;
-  // Only a response on the connection is overwritten.
-  const auto uses_connection = [&](Duration round_trip) {
-    model.settings.round_trip = round_trip;
-    uint64_t discarded_count = 0;
-    for (int block = 0; block < 4; ++block) {
-      model.run_for(6s);
-      discarded_count = model.get_counters().discarded_fragments;
-      model.build_block();
-    }
-    return model.get_counters().discarded_fragments > discarded_count;
-  };
-  EXPECT_FALSE(uses_connection(500us));
-  EXPECT_TRUE(uses_connection(100us));
-  EXPECT_TRUE(uses_connection(500us));
-  EXPECT_FALSE(uses_connection(5ms));
+TEST(FragmentPullerTest, use_connection_on_short_path_although_processors_are_busy) {
+  for (const Duration network_round_trip : {Duration(50us), Duration(2ms)}) {
+    PullModel model({.source_count = 2,
+                     .payload_size = 100'000,
+                     .block_events = 1,
+                     .round_trip = 2ms,
+                     .network_round_trip = network_round_trip});
+    for (int block = 0; block < 10; ++block) model.build_block();
+    model.get_source(0).frame_delay = 25ms;
+    EXPECT_EQ(model.build_block() > 25ms, network_round_trip == 50us);
+  }
 }
 
 TEST(FragmentPullerTest, lose_no_fragment_to_memory_that_is_reused_during_a_send) {

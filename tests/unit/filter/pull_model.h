@@ -21,6 +21,7 @@ class PullModel {
     double link_bytes_per_second = 125e6;
     double queue_bytes = 1e6;
     Duration round_trip = 100us;
+    std::optional<Duration> network_round_trip;  ///< The rest of `round_trip` is processor delay.
     size_t part_size = 8900;
     double loss_probability = 0;  ///< Of each datagram, in both directions.
     double duplication_probability = 0;
@@ -98,6 +99,9 @@ class PullModel {
     void send_frame(NodeId peer, MessageType type, ByteView body,
                     std::span<const ByteView> payload) override;
     bool check_datagram_path(NodeId peer, Time now) override;
+    std::optional<Duration> get_network_round_trip(NodeId /*peer*/) const override {
+      return model_.settings.network_round_trip;
+    }
     void reset_datagram_path(NodeId peer) override { untested_paths_.insert(peer.index); }
     void send_datagrams(NodeId peer, MessageType type, ByteView body,
                         std::span<const ByteView> payload) override;

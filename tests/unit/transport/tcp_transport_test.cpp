@@ -491,6 +491,14 @@ TEST_F(TcpTransportTest, deliver_echo_after_a_frame_that_has_already_arrived) {
   EXPECT_EQ(dialer->bodies.back(), Bytes{3});
 }
 
+TEST_F(TcpTransportTest, report_network_round_trip_of_a_connected_readout) {
+  start_dialer();
+  EXPECT_FALSE(dialer->transport.get_network_round_trip(kListenerId));
+  start_listener();
+  wait_for_calls(1);
+  EXPECT_TRUE(dialer->transport.get_network_round_trip(kListenerId));
+}
+
 TEST_F(TcpTransportTest, report_unavailable_udp_port_and_use_tcp) {
   const FileDescriptor other_program(socket(AF_INET, SOCK_DGRAM, 0));
   const sockaddr_in address = resolve_endpoint(config.nodes.at(kListenerId).endpoint);
