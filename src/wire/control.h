@@ -141,7 +141,9 @@ struct ClusterStatus {
   Duration paused_time{};
   std::vector<DeadTime> dead_times;
   std::optional<BusyCause> busy_cause;
-  BusyCause bottleneck;         ///< What the oldest undecided event waits for.
+  BusyCause bottleneck;  ///< What the oldest undecided event waits for.
+  /// The late events that are being decided behind fresh ones. 0 in a stall or an overload.
+  uint64_t draining_event_count = 0;
   Duration oldest_event_age{};  ///< Of the oldest undecided event.
   Duration mean_latency{};      ///< Of the oldest event of each block committed in the last second.
   Duration max_latency{};       ///< Likewise.

@@ -259,6 +259,9 @@ void ActiveManager::run_periodic_checks(Time now) {
     return node.role == Role::kReadout ? sources_.has_recent_status(node.index, now)
                                        : !storage_.is_congested(now);
   };
+  if (ledger_.is_run_open() && !is_adopting_ &&
+      !sources_.is_in_contact(progress_.slowest_source, trigger_.status, now))
+    scheduler_.handle_source_outage(now);
   scheduler_.check_attempts(is_responsive, receive_delay_.get_delay(), now);
   scheduler_.update_pressure(trigger_.status.busy_cause.has_value(),
                              sources_.is_any_buffer_nearly_full(),

@@ -97,7 +97,7 @@ bool Scheduler::is_build_stalled(uint16_t filter, Attempt& attempt,
   const FilterPool::Filter& state = filters_.get_filter(filter);
   const Duration age = std::clamp(built_start_time_, state.report_send_time - config_.latency_limit,
                                   state.report_send_time) -
-                       attempt.start_time;
+                       std::max(attempt.start_time, source_outage_time_);
   attempt.usual_build_time =
       std::max({attempt.usual_build_time, filters_.get_farm_costs().get_build_time(),
                 filters_.get_costs(filter).get_build_time()});

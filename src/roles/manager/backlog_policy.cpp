@@ -63,7 +63,7 @@ std::optional<BacklogPolicy::AgeLimits> BacklogPolicy::get_age_limits(
 BacklogPolicy::Share BacklogPolicy::get_share(const Load& load) const {
   if (!is_incomplete_ && shortage_.is_overload) return kAllCredit;
   if (load.backlog_count < get_min_count(load)) return kMinimum;
-  if (!is_incomplete_ && (pressure_.is_busy || pressure_.is_nearly_full)) return kAllSlots;
+  if (!is_incomplete_ && is_oldest_first()) return kAllSlots;
   const bool is_alone = !is_incomplete_ && load.backlog_count == load.total_count;
   return is_alone || static_cast<double>(load.backlog_count) < window_ ? kFreeSlots : kNothing;
 }
@@ -99,10 +99,11 @@ bool BacklogPolicy::is_stalled(Time now) const { return now - latency_limit_ / 4
 
 // A queue that has grown while the farm was working shows an overload. Only a stall leaves spare
 // capacity with which to put fresh events first.
-void BacklogPolicy::handle_deferral(const AgeLimits& limits, Duration newest_age, Time now) {
+void BacklogPolicy::handle_deferral(Duration oldest_age, bool has_fresh_events, Time now) {
   if (!std::exchange(shortage_.has_backlog, true))
-    shortage_.is_overload |= !is_stalled(now) && now > stall_end_time_ + latency_limit_;
-  record_shortage(newest_age > limits.max_age, now);
+    shortage_.is_overload |=
+        !is_stalled(now) && now - oldest_age > stall_end_time_ + latency_limit_;
+  record_shortage(!has_fresh_events, now);
 }
 
 void BacklogPolicy::handle_assignment(Time now) {

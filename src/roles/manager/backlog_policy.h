@@ -45,6 +45,9 @@ class BacklogPolicy {
 
   /// Returns `std::nullopt` if the selection is so slow that no order would meet the limit.
   std::optional<AgeLimits> get_age_limits(const CostModel& costs) const;
+  bool is_oldest_first() const {
+    return shortage_.is_overload || pressure_.is_busy || pressure_.is_nearly_full;
+  }
   Share get_share(const Load& load) const;
   /// True if `share` allows a block for a filter with `costs`. A negative `free_slot_count` is its
   /// queue.
@@ -53,8 +56,9 @@ class BacklogPolicy {
 
   /// Call it periodically.
   void update_pressure(const Pressure& pressure, Time now);
-  /// Events have joined the backlog. The last trigger fired `newest_age` ago.
-  void handle_deferral(const AgeLimits& limits, Duration newest_age, Time now);
+  /// Events up to `oldest_age` have joined the backlog. Without `has_fresh_events`, even the last
+  /// trigger is late.
+  void handle_deferral(Duration oldest_age, bool has_fresh_events, Time now);
   /// A block has been assigned for the first time.
   void handle_assignment(Time now);
   /// `is_incomplete` means that most events of this block of the backlog lack a fragment.

@@ -102,15 +102,15 @@ void Scheduler::defer_late_events(Time now) {
   if (now < deferral_time_ + kMinDeferralInterval) return;
   const auto limits = backlog_.get_age_limits(filters_.get_farm_costs());
   const EventNumber available_below = available_times_.back().first;
-  if (!limits || available_below <= fresh_event_ ||
-      clock_.get_event_age(fresh_event_, now) <= limits->max_age) {
-    return;
-  }
+  if (!limits || available_below <= fresh_event_) return;
+  const Duration age = clock_.get_event_age(fresh_event_, now);
+  if (age <= limits->max_age) return;
   const EventNumber first_fresh_event =
       clock_.get_triggers().find_unfired_event(*clock_.get_upper_bound(now) - limits->fresh_age);
   fresh_event_ = events_.find_unassigned(std::min(first_fresh_event, available_below));
   attempts_.set_backlog_end(fresh_event_);
-  backlog_.handle_deferral(*limits, clock_.get_event_age(clock_.get_fired_end() - 1, now), now);
+  const Duration newest_age = clock_.get_event_age(clock_.get_fired_end() - 1, now);
+  backlog_.handle_deferral(age, newest_age <= limits->max_age, now);
   deferral_time_ = now;
 }
 

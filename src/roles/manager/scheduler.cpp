@@ -9,6 +9,8 @@ namespace talvik {
 namespace {
 
 constexpr int kAttemptCounterBits = 44;
+// At a tenth of a low `storage.max_write_rate`, batches of incomplete events are seconds apart.
+constexpr Duration kDrainTimeout = 5s;
 
 }  // namespace
 
@@ -129,10 +131,13 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   statistics_.add_events(FarmStatistics::kSlotWait, times.event_count, times.slot_wait);
   statistics_.add_events(FarmStatistics::kSelection, times.event_count, times.selection);
 
-  filters_.handle_progress(
-      filter, report, attempt != nullptr ? std::optional(now - attempt->start_time) : std::nullopt,
-      now);
-  if (attempt == nullptr) return;
+  if (attempt == nullptr) return filters_.handle_progress(filter, report, std::nullopt, now);
+  if (report.build && attempt->start_time < source_outage_time_) {
+    filters_.handle_progress(filter, {.events = report.events, .times = report.times}, std::nullopt,
+                             now);
+  } else {
+    filters_.handle_progress(filter, report, now - attempt->start_time, now);
+  }
   if (!attempt->is_built) built_start_time_ = std::max(built_start_time_, attempt->start_time);
   if (report.build && attempts_.is_backlog(*attempt))
     backlog_.handle_backlog_build(report.incomplete_count > report.events.count / 2);
@@ -172,6 +177,7 @@ void Scheduler::handle_message(uint16_t filter, const BlockReturn& block_return,
 }
 
 void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now) {
+  if (event_count > 0 && attempts_.is_backlog(attempt)) drain_time_ = now;
   if (attempt.assignment_count > 1) return;
   backlog_.add_outcomes(event_count, attempt.initial_age + (now - attempt.start_time),
                         get_backlog_load(), now);
@@ -180,6 +186,11 @@ void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now
 BacklogPolicy::Load Scheduler::get_backlog_load() const {
   return {attempts_.get_backlog_count(), filters_.get_total_load().count_events(),
           filters_.get_usable_slot_count()};
+}
+
+uint64_t Scheduler::count_draining_events(Time now) const {
+  if (backlog_.is_oldest_first() || now > drain_time_ + kDrainTimeout) return 0;
+  return ledger_.count_undecided_below(attempts_.get_backlog_end());
 }
 
 void Scheduler::update_pressure(bool is_busy, bool is_nearly_full, EventNumber storable_below,

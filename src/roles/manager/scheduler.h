@@ -43,6 +43,9 @@ class Scheduler {
   /// Call periodically. `is_nearly_full` is true if a readout buffer is. Storage has room for the
   /// events below `storable_below`.
   void update_pressure(bool is_busy, bool is_nearly_full, EventNumber storable_below, Time now);
+  /// Call periodically while a required readout is out of contact. No build can end then, so that
+  /// time is neither a filter's cost nor a reason for a hedge.
+  void handle_source_outage(Time now) { source_outage_time_ = now; }
   /// Moves to `records` the reported outcomes below `durable_end` that the committed state permits.
   void collect_outcomes(std::vector<LedgerRecord>& records, EventNumber durable_end, Time now);
   /// Cancels the attempts that reach beyond `event`, so that their events are assigned anew.
@@ -53,6 +56,8 @@ class Scheduler {
   const ConditionsRecorder& get_conditions() const { return conditions_; }
   /// Each lower event that has not been assigned is in the backlog.
   EventNumber get_fresh_event() const { return fresh_event_; }
+  /// See ClusterStatus::draining_event_count.
+  uint64_t count_draining_events(Time now) const;
   uint64_t get_hedge_count() const { return hedge_count_; }
   const FarmStatistics& get_statistics() const { return statistics_; }
   FilterStatusSender& get_status_sender() { return status_sender_; }
@@ -118,6 +123,8 @@ class Scheduler {
   EventNumber next_event_;
   EventNumber fresh_event_ = next_event_;
   Time deferral_time_;  // When events last joined the backlog.
+  Time drain_time_;     // When an event of the backlog last got an outcome.
+  Time source_outage_time_;
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;

@@ -109,6 +109,8 @@ void add_timing_metrics(const ClusterStatus& status, MetricSet& metrics) {
       .add_value(status.mean_latency);
   metrics.add_family("latency_max_seconds", "Largest latency of the last second.")
       .add_value(status.max_latency);
+  metrics.add_family("draining_events", "Late events that are being decided behind fresh ones.")
+      .add_value(status.draining_event_count);
   metrics.add_family("oldest_event_age_seconds", "Age of the oldest event without an outcome.")
       .add_value(status.oldest_event_age);
   metrics.add_family("commit_age_seconds", "Time since the last write to the outcome log.")

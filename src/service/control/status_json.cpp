@@ -168,6 +168,7 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("dead_times", status.dead_times);
   visit_cause("busy_cause", "busy_reason", status.busy_cause, visit);
   visit_cause("bottleneck", "bottleneck_reason", status.bottleneck, visit);
+  visit("draining_events", status.draining_event_count);
   visit("oldest_event_age_s", status.oldest_event_age);
   visit("mean_latency_s", status.mean_latency);
   visit("max_latency_s", status.max_latency);

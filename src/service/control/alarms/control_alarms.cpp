@@ -38,7 +38,9 @@ void check_outcome_log(AlarmList& alarms) {
 
 void check_progress(AlarmList& alarms) {
   const ClusterStatus& status = alarms.status;
-  if (status.oldest_event_age <= kStallTimeout || count_events_in_flight(status) == 0) return;
+  if (status.oldest_event_age <= kStallTimeout || count_events_in_flight(status) == 0 ||
+      status.draining_event_count > 0)
+    return;
   const Explanation explanation = explain_cause(status, status.bottleneck);
   alarms.findings.push_back(
       {Severity::kCritical, "stall", status.bottleneck.get_node(),
