@@ -24,6 +24,8 @@ void read_trigger(TableReader& table, Config& config);
 void read_trigger_type(TableReader& table, Config& config);
 void read_fragments(TableReader& table, Config& config);
 void read_selection(TableReader& table, Config& config);
+/// Reads [selection] without the keys of the workers.
+void read_selection_menu(TableReader& table, Config& config);
 /// Creates Config::nodes from the [[node]] and [[host]] tables of `root`.
 NodeTargets read_nodes(TableReader& root, Config& config);
 void read_readout(TableReader& table, Config& config);

@@ -68,13 +68,17 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
 
 }  // namespace
 
-void read_selection(TableReader& table, Config& config) {
+void read_selection_menu(TableReader& table, Config& config) {
   SelectionConfig& selection = config.selection;
   table.read_path("plugin", selection.plugin);
   table.read_json("parameters", selection.parameters);
-  read_workers(table, selection);
   table.read_tables("path", [&](auto& entry) { read_trigger_path(entry, selection.paths); });
   table.read_tables("stream", [&](auto& entry) { read_stream(entry, config); });
+}
+
+void read_selection(TableReader& table, Config& config) {
+  read_selection_menu(table, config);
+  read_workers(table, config.selection);
 }
 
 }  // namespace talvik

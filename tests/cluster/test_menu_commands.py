@@ -88,6 +88,7 @@ def test_keep_menu_after_refused_commands(cluster):
             ({"plugin": scripted, "parameters": {"create": "throw", "directory": "/dev/null"}},
              "no calibration file"),
             ({"plugin": find_plugin("future_abi_selection")}, "abi_version=99"),
+            ({"conditions_timeout": "1s"}, "belongs in the cluster file"),
             ({"slots": 4}, "belongs in the cluster file")]:
         result = configure(cluster, check=False, **keys)
         assert result.returncode != 0 and expected_text in result.stderr
