@@ -38,6 +38,15 @@ A second reading covered the code since release 0.1.0:
 The tests of the first four rows, and that of etcd's directory, fail on the earlier code. The syncs of
 the launcher and of `talvik credentials` have no test of their own.
 
+A third reading covered the code since 92b5397:
+
+| Assumption | Source | Result |
+|---|---|---|
+| An interface that has its address also has its speed | `speed_show` in `net/core/net-sysfs.c`; `bond_ethtool_get_link_ksettings` | The speed is unknown until the link is up, so a node that started at boot never measured its link. Reading it at each sample would spin on the RTNL lock in the event loop. `carrier_changes` takes no lock, and now decides when to read again. A bond that loses one of its links keeps its carrier, and so its old speed |
+| Two values of `st_dev` are two file systems | `btrfs_getattr` in `fs/btrfs/inode.c` | Each subvolume has its own, so pruning takes two subvolumes for two destinations. Not fixed in the code: two partitions of one disk have the same risk, and [transfer.md](../docs/transfer.md) now names both |
+
+The first has a test on a made-up sysfs directory.
+
 ## True, with a consequence
 
 | Assumption | Source | Result |
@@ -54,6 +63,7 @@ the launcher and of `talvik credentials` have no test of their own.
 | etcd refuses writes at its quota | `applierV3Capped` in `etcdserver/apply.go` | Also the write that would trim the log, because it puts `head`. The alarm stays until the next cold start. Not run |
 | A failed recovery of the trigger record can be repeated | `src/trigger/record_recovery.cpp` | The repetition finds the run's directory, and so forgets that the disk was new. The ledger's count still reveals a lost record |
 | The lineage needs no directory sync after each luminosity block | The same file | A power loss can bring back a lower `confirmed_block_count`, which only hides more of a superseded record |
+| ECONNREFUSED means that nothing listens | `icmp_err_convert` in `net/ipv4/icmp.c` | A firewall that rejects with "port unreachable" gives it too. The trigger then disconnects a readout that was only silent, which costs dead time until it redials |
 
 ## True
 
@@ -82,6 +92,12 @@ the launcher and of `talvik credentials` have no test of their own.
 | io_uring, which only `bench/pull_variants.cpp` uses: a receive with `MSG_WAITALL` is short only at a close or an error, and a multishot one ends without `IORING_CQE_F_MORE`, also at `ENOBUFS` | `io_recv` in `io_uring/net.c` |
 | A failed send posts a completion despite `IOSQE_CQE_SKIP_SUCCESS` | `req_set_fail` in `io_uring/io_uring.h` |
 | `io_uring_get_sqe` fails only on a full queue; 500 peers need at most 1,000 of the 1,024 entries | io_uring_get_sqe(3) |
+| `listen` resets `TCP_QUICKACK`, and a dialer that has cleared it delays the last ACK of the handshake | `inet_csk_listen_start`; `tcp_rcv_synsent_state_process` |
+| `getpeername` fails until the handshake has succeeded | `inet_getname` in `net/ipv4/af_inet.c` |
+| `UDP_SEGMENT` gives EIO only without checksum offload, on an IPsec route, or for UDP-Lite | `udp_send_skb` in `net/ipv4/udp.c` |
+| `SYNC_FILE_RANGE_WRITE` alone consumes no write error, and a reopened file still reports one that nobody has seen | `sync_file_range` in `fs/sync.c`; `errseq_sample` |
+| cpp-httplib serves descriptors above 1,023 | It answers 500 unless it is built with `CPPHTTPLIB_USE_POLL`. Debian's library imports `poll`, and not `select` |
+| The loader accepts a selection whose `$ORIGIN` is written out in an appended segment | Runs with libraries from bfd, gold, lld and mold that use exceptions and thread-local storage; also stripped with 2 MiB alignment, and with a read-only dynamic section and `DT_RPATH` |
 
 ## Read in `src/net`, with no change
 

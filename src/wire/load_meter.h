@@ -28,9 +28,6 @@ class LoadMeter {
 
   /// The share of the time, from 0 to 1, in which the busiest thread did not wait for input.
   double get_utilization() const { return utilization_; }
-  /// The share of the time in which the thread with the most CPU time ran. It is below the
-  /// utilization if the thread competes for a processor.
-  double get_cpu_utilization() const { return cpu_utilization_; }
   /// Of the busier direction.
   double get_link_utilization() const { return link_utilization_; }
   /// The mean time from the arrival of an input until the node handles it.

@@ -56,7 +56,7 @@ TEST_F(ReaderTest, read_stored_bytes_of_each_event_once) {
   EXPECT_FALSE(reader->read_event());
 }
 
-TEST_F(ReaderTest, read_all_events_with_one_node_gone) {
+TEST_F(ReaderTest, read_all_events_with_one_node_absent) {
   fs::remove_all(directory_ / "storage-0");
   EXPECT_EQ(read_run(), list_kept_events());
 }
@@ -154,7 +154,7 @@ TEST_F(ReaderTest, report_different_verdicts_of_changed_selection) {
   EXPECT_THROW(replay_events({.plugin = root_ / "missing.so"}), InputError);
 }
 
-TEST_F(ReaderTest, read_copy_after_original_is_gone) {
+TEST_F(ReaderTest, read_copy_after_original_is_deleted) {
   EXPECT_EQ(copy_run()["verified_events"], list_kept_events().size());
   fs::remove_all(directory_);
   directory_ = root_ / "copy";

@@ -75,7 +75,7 @@ TEST_F(DiagnosisTest, explain_lack_of_storage_pair) {
   EXPECT_THAT(diagnose().message, HasSubstr("storage:1 has a full or failing disk, and fewer"));
 }
 
-TEST_F(DiagnosisTest, distrust_outdated_reports) {
+TEST_F(DiagnosisTest, ignore_outdated_reports) {
   status_.trigger.age = 5s;
   EXPECT_EQ(diagnose().code, "trigger_unreachable");
   EXPECT_EQ(diagnose().severity, Severity::kCritical);

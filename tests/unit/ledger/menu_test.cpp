@@ -27,7 +27,7 @@ TEST(Prescales, keep_each_path_independently_with_its_fraction) {
   EXPECT_NEAR(both_count, 32'000, 700);
 }
 
-TEST(Prescales, parse_lists_as_people_type_them) {
+TEST(Prescales, parse_each_list_notation) {
   const std::vector<MenuPath> paths =
       parse_prescales(" jet=2.5, two words = 1e3\r\nmuon=0 tau=1\n");
   std::vector<std::pair<std::string, double>> pairs;

@@ -181,7 +181,7 @@ TEST_F(StorageNodeTest, write_batch_again_after_failed_sync) {
   expect_convergence();
 }
 
-TEST_F(StorageNodeTest, distrust_page_cache_of_previous_process) {
+TEST_F(StorageNodeTest, ignore_page_cache_of_previous_process) {
   ASSERT_TRUE(cluster.write_batch(0, {1, 1, 1}));
   cluster.get_disk(0).inject_fault = fail_operation("sync", kStagingDirectory);
   EXPECT_FALSE(cluster.write_batch(0, kKey));
