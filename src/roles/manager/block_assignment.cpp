@@ -18,7 +18,8 @@ constexpr Duration kMinDeferralInterval = 5ms;
 }  // namespace
 
 Time Scheduler::assign_blocks(EventNumber available_below, uint64_t event_bytes, Time now) {
-  if (event_bytes > 0) event_bytes_ = event_bytes;
+  // Early in a run, `event_bytes` lacks the readouts that have not reported a size.
+  event_bytes_ = std::max(event_bytes, filters_.get_model().get_built_event_bytes());
   if (!has_begun_assigning_ && clock_.get_fired_end() > ledger_.decided_below)
     add_early_outcomes(now);
   track_available_events(available_below, now);

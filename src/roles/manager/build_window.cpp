@@ -33,6 +33,7 @@ void BuildWindow::add_build(uint32_t event_count, Duration build_time, Load unbu
   }
   rate_ = std::max(rate_, rate);
   min_size_ = kCreditMargin * rate_ * base_seconds;
+  probed_size_ = std::min(probed_size_, rate_ * (base_seconds + max_queue_seconds_));
 }
 
 void BuildWindow::update_probe(Measurement measurement, bool was_full) {

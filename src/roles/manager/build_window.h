@@ -20,6 +20,9 @@ class BuildWindow {
     int64_t event_count = 0;
   };
 
+  /// No experiment lets builds queue for longer than `max_queue_seconds`.
+  explicit BuildWindow(double max_queue_seconds) : max_queue_seconds_(max_queue_seconds) {}
+
   /// A build of `event_count` events has taken `build_time`, and `unbuilt` still includes it.
   /// Without contention, an event stays in the window for `base_seconds`.
   void add_build(uint32_t event_count, Duration build_time, Load unbuilt, double base_seconds,
@@ -46,6 +49,7 @@ class BuildWindow {
 
   void update_probe(Measurement measurement, bool was_full);
 
+  double max_queue_seconds_;
   std::optional<Round> round_;
   double rate_ = 0;  // The recent peak of the events built per second.
   double min_size_ = 0;

@@ -21,6 +21,10 @@ struct TransferCost {
   double measured_bytes = 0;  ///< The size of the transfer behind these; 0 if there was none.
 
   double get_seconds(double byte_count) const { return fixed_seconds + byte_count * byte_seconds; }
+  /// The bytes that take at most `seconds`, even if the time grows in proportion to them.
+  double scale_bytes(double seconds) const {
+    return measured_bytes * seconds / std::max(get_seconds(measured_bytes), 1e-6);
+  }
 };
 
 /// What building and selecting cost one filter, learnt from its reports. All times are seconds.

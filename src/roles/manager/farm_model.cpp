@@ -42,6 +42,7 @@ constexpr Duration kMinReportInterval = 2ms;
 FarmModel::FarmModel(Duration latency_limit)
     : limit_seconds_(to_seconds(latency_limit)),
       event_rate_(std::max(1e3 * limit_seconds_, 1.0)),
+      build_window_(kTailFactor * limit_seconds_),
       first_event_seconds_(kSampleWindow),
       unqueued_report_seconds_(kSampleWindow),
       storage_seconds_(kSampleWindow),
@@ -64,6 +65,7 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
   if (2 * event_count > latest_block_size_) ++build_count_;
   const double seconds = to_seconds(times.transfer);
   const auto byte_count = static_cast<double>(times.byte_count);
+  event_bytes_.add_sample(std::min<double>(byte_count / event_count, kMaxPayloadSize));
   mean_costs_.add_build(times, seconds, event_count, now);
   if (times.has_transfer()) {
     if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
@@ -74,10 +76,9 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
   farm_cost_ = mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
   double unqueued_seconds = seconds;
   if (times.has_transfer() && farm_cost_.measured_bytes > 0) {
+    unqueued_seconds = std::min(seconds, get_transfer_cost(costs).get_seconds(byte_count));
     const double farm_seconds = farm_cost_.get_seconds(byte_count);
-    unqueued_seconds = std::min(seconds, farm_seconds);
-    const double queue_seconds =
-        std::clamp(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0, limit_seconds_);
+    const double queue_seconds = std::clamp(seconds - farm_seconds, 0.0, limit_seconds_);
     // Requests and bytes are charged for the queue in proportion to their own times.
     request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
     sustained_request_queue_seconds_.add_sample(
@@ -200,6 +201,7 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   const double min_size = std::max(std::min<double>(event_load / kBlockMessageLoad, slot_count),
                                    event_load / kMaxBlockMessageLoad);
   const TransferCost cost = get_transfer_cost(costs);
+  if (cost.measured_bytes == 0) return std::max(min_size, 2.0);
   const auto bytes = static_cast<double>(std::max<uint64_t>(event_bytes, 1));
   const double transfer_seconds = std::max(cost.byte_seconds * bytes, 1e-12);
   const double slot_seconds = costs.get_selection_mean() / slot_count;
@@ -214,12 +216,9 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // next filter wait longer for its own, and so frees more. An event beyond all slots waits for
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
-  // A backlog raises the budget, but a longer transfer only helps while its requests are a
-  // noticeable part of it.
+  // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
   const double transfer_budget =
-      std::clamp(to_seconds(budget), kNegligibleShare * limit_seconds_,
-                 std::clamp(cost.fixed_seconds / kNegligibleShare, limit_seconds_ / kTailFactor,
-                            limit_seconds_));
+      std::clamp(to_seconds(budget), kNegligibleShare * limit_seconds_, limit_seconds_);
   const double size = std::min(
       {1 + transfer_budget / transfer_seconds,
        std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),
@@ -234,18 +233,19 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
 // limit.
 double FarmModel::get_proven_size(const CostModel& costs, double transfer_budget,
                                   uint32_t slot_count, double event_bytes) const {
-  const auto extrapolate = [&](const TransferCost& cost) {
-    const double seconds = std::max(cost.get_seconds(cost.measured_bytes), 1e-6);
-    return std::max(kMaxExtrapolation, transfer_budget / kTailFactor / seconds) *
-           cost.measured_bytes / event_bytes;
-  };
-  const double size = std::max(extrapolate(get_transfer_cost(costs)),
-                               kMaxExtrapolation * farm_cost_.measured_bytes / event_bytes);
+  const TransferCost cost = get_transfer_cost(costs);
+  const double size =
+      std::max(cost.scale_bytes(transfer_budget),
+               kMaxExtrapolation * std::max(cost.measured_bytes, farm_cost_.measured_bytes)) /
+      event_bytes;
   if (costs.get_transfer_count() >= kMinOwnTransfers) return size;
-  return std::min(
-      size, std::max({limit_seconds_ / std::max(first_event_seconds_.get_value(), 1e-12),
-                      static_cast<double>(slot_count),
-                      extrapolate(costs.get_transfer_cost(single_event_seconds_.get_value()))}));
+  const TransferCost own_cost = costs.get_transfer_cost(single_event_seconds_.get_value());
+  const double own_bytes = std::min(
+      std::max(kMaxExtrapolation * own_cost.measured_bytes, own_cost.scale_bytes(transfer_budget)),
+      own_cost.scale_bytes(kCreditMargin * limit_seconds_));
+  return std::min(size,
+                  std::max({limit_seconds_ / std::max(first_event_seconds_.get_value(), 1e-12),
+                            static_cast<double>(slot_count), own_bytes / event_bytes}));
 }
 
 // The first probes may meet cold caches and connections, so they come more often.

@@ -39,6 +39,8 @@ class FarmModel {
   const CostModel& get_mean_costs() const { return mean_costs_; }
   /// Those of a filter that has not reported yet: the mean costs, without any transfer.
   const CostModel& get_initial_costs() const { return initial_costs_; }
+  /// The mean size of the events in recent builds.
+  uint64_t get_built_event_bytes() const { return static_cast<uint64_t>(event_bytes_.get_value()); }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
   /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;
@@ -91,6 +93,7 @@ class FarmModel {
   uint64_t block_count_ = 0;
   uint32_t latest_block_size_ = 0;
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
+  MovingAverage event_bytes_{kSampleWindow};
   BuildWindow build_window_;
   RecentMedian request_queue_seconds_;
   RecentMinimum sustained_request_queue_seconds_{kQueueDoublingTime};

@@ -120,10 +120,6 @@ void Scheduler::handle_message(uint16_t filter, const ProgressReport& report, Ti
   if (attempt != nullptr && attempt->events != report.events) return;
   add_outcomes(filter, report, attempt != nullptr && attempt->is_hedge, now);
   if (report.build) {
-    if (event_bytes_ == 0) {
-      event_bytes_ =
-          std::min<uint64_t>(report.build->byte_count / report.events.count, kMaxPayloadSize);
-    }
     statistics_.add_events(FarmStatistics::kBuild, report.events.count,
                            report.build->total * static_cast<double>(report.events.count));
   }

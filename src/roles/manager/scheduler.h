@@ -128,7 +128,7 @@ class Scheduler {
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
   std::deque<std::pair<EventNumber, Time>> available_times_;
-  uint64_t event_bytes_ = 0;  // From the first build, until the readouts report a size.
+  uint64_t event_bytes_ = 0;
   std::optional<Time> check_time_;
   Time stored_start_time_;  // Of the latest attempt that has stored a batch.
   Time built_start_time_;   // Of the latest attempt that is known to be built.

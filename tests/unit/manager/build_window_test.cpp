@@ -27,7 +27,7 @@ class BuildWindowTest : public testing::Test {
     return built_count / to_seconds(duration);
   }
 
-  BuildWindow window;
+  BuildWindow window{0.75};
   Time now;
 };
 
