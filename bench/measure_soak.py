@@ -11,6 +11,7 @@ The exit status is 1 if a column grows, a node restarts, or the transfer or the 
 
 import argparse
 import contextlib
+import math
 import re
 import shutil
 import statistics
@@ -29,7 +30,8 @@ ROLES = ["trigger", "readout", "manager", "filter", "storage", "etcd", "aggregat
 COLUMNS = [*ROLES, "transfer", *DISK_PATTERNS]
 # A column grows if its median in the last quarter exceeds that in the second quarter by both.
 MAX_GROWTH_FACTOR = 1.1
-MAX_GROWTH_MB = 10
+MAX_GROWTH_MB = {**dict.fromkeys(COLUMNS, 10.0), "records": math.inf,
+                 "etcd_disk": 200.0}  # Each of three members adds and deletes files of 64 MB.
 
 
 def sum_memory(processes: Iterable[Path]) -> int:
@@ -113,7 +115,7 @@ class Soak:
             early, late = (statistics.median(sample[column] for sample in part) for part in
                            (self.samples[count // 4:count // 2], self.samples[3 * count // 4:]))
             print(f"{column}: median {early:.0f} MB in the second quarter, {late:.0f} in the last")
-            if column != "records" and late > max(MAX_GROWTH_FACTOR * early, early + MAX_GROWTH_MB):
+            if late > max(MAX_GROWTH_FACTOR * early, early + MAX_GROWTH_MB[column]):
                 failures.append(f"{column} grows")
         return failures
 
