@@ -1,5 +1,6 @@
 #include "roles/manager/conditions_recorder.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/log.h"
@@ -15,14 +16,14 @@ void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> repo
   for (const ReportedConditions& conditions : reported) {
     if (known_.contains(conditions)) continue;
     const uint32_t block = conditions.luminosity_block;
-    const auto others =
-        std::ranges::equal_range(known_, block, {}, &ReportedConditions::luminosity_block);
-    if (std::ranges::distance(others) >= kMaxVersionsPerBlock) continue;
-    if (!others.empty()) {
+    const auto version_count =
+        std::ranges::count(known_, block, &ReportedConditions::luminosity_block);
+    if (version_count >= kMaxVersionsPerBlock) continue;
+    if (version_count > 0) {
       conflict_block_ = block;
       conflict_ = fmt::format(
           R"(filter:{} has loaded the conditions "{}" for luminosity block {}, and another worker "{}")",
-          filter, conditions.version, block, others.front().version);
+          filter, conditions.version, block, known_.lower_bound({block})->version);
       spdlog::warn("{}", conflict_);
     }
     known_.insert(conditions);
