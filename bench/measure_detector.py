@@ -28,6 +28,9 @@ READOUT_CRASH = '{{action="restart", target="readout:1", at="{0}s", for="2s"}}'
 # The readout closes no connection for 2 s, and then returns without its fragments.
 SILENT_CRASH = ('{{action="pause", target="readout:2", at="{0}s"}}, '
                 '{{action="restart", target="readout:2", at="{1}s"}}')
+# With 30 MB, a buffer holds 0.6 s of physics at 20 kHz, or 500 calibration fragments.
+CALIBRATION = ["readout.buffer_size=30MB", "selection.parameters.min_energy=1e9",
+               f"selection.plugin={EXAMPLE_BUILD}/libenergy_selection.so"]
 
 
 @dataclasses.dataclass
@@ -71,6 +74,13 @@ CASES = {
         {action="restart", target="etcd:leader", at="18s", for="1s", disk="empty"},
         {action="restart", target="trigger", at="20s", for="1s", disk="old"},
         {action="restart", target="trigger", at="24s", for="1s", disk="empty"}]"""]),
+    "calibration": Case(20e3, [*FOUR_SOURCES, *CALIBRATION],
+                        scenario=EXAMPLE_BUILD / "calibration.toml",
+                        emulator_options=("--calibration-rate", 20)),
+    "calibration_one_size": Case(20e3, [
+        *FOUR_SOURCES, *CALIBRATION, "fragments.max_size=60kB", "fragments.type=[]",
+        "trigger.type=[{id=1}, {id=2}, {id=3}, {id=4}]"],
+        scenario=EXAMPLE_BUILD / "calibration.toml", emulator_options=("--calibration-rate", 20)),
     "trigger_traffic": Case(100e3, [*FOUR_SOURCES, f"""fragments.group=[{{sources="4-399", \
         plugin="{REPOSITORY}/build/lib/libsilent_source.so", mean_size="8B", max_size="8B"}}]""",
                                     "cluster.readouts=400"]),
