@@ -43,6 +43,12 @@ Six more on 3 cores did not hold the rate, and ended before any resync. None has
 Three later runs at 100 kHz and 250 B, with a raised priority, met it: 54 to 58 ms of dead time, and 0.14 to 0.16 s of
 incomplete events.
 
+On 89 machines with 1,500 filters, two resyncs cost 0.31 and 0.23 s, although commits took 10 ms. The same rate and
+selection time with 60 filters on one host cost 56 ms. The manager sent the start and the end of the hold to every filter,
+which takes 150 ms each time and nearly fills its link, although only readouts use it. It no longer does, and the reset now
+shares an entry with the last trigger count. I have not shown that these messages were the cause. The manager's log
+therefore says what each resync waits for.
+
 ## The recorded fraction
 
 `accepted + rejected` is not the number of complete events: under a mask, the selection still rejects 99 in

@@ -318,7 +318,7 @@ void ActiveManager::write_entry(Time now) {
     // The entry that stops the run must carry the commit time of its last outcomes, if it can.
     const bool may_stop = clock_.get_upper_bound(commit_time_) || !trigger_.status.run_time;
     collect_trigger_records(ledger_, trigger_.status, may_stop, records);
-    collect_resync(ledger_, trigger_.status, sources_, run_time, records);
+    recovery_.collect_reset(trigger_.status, run_time, records);
     storage_.collect_records(records, now);
   }
   if (ledger_.is_run_open()) entry.previous_commit_time = clock_.get_upper_bound(commit_time_);
@@ -378,7 +378,6 @@ void ActiveManager::broadcast_status(Time now) {
   encoder.write(status.down_sources);
   encoder.write(status.masked_sources);
   encoder.write(status.writable_storage);
-  encoder.write(status.is_held_for_resync);
   const bool has_changed = state != broadcast_state_;
   sources_.send_due_statuses(transport_, status, has_changed, now);
   scheduler_.get_status_sender().set_status(status, has_changed, settings_.members.filter_count);

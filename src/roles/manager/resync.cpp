@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "roles/manager/trigger_reservations.h"
+
 namespace talvik {
 
 Notice create_recovery_notice(const LedgerState& ledger, Duration run_time, std::string code,
@@ -23,23 +25,26 @@ std::optional<EventNumber> find_counter_origin(const LedgerState& ledger,
   return is_current ? trigger.final_count : std::nullopt;
 }
 
-void collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
-                    const SourceMonitor& sources, Duration run_time,
-                    std::vector<LedgerRecord>& records) {
+std::optional<BusyCause> collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
+                                        const SourceMonitor& sources, Duration run_time,
+                                        std::vector<LedgerRecord>& records) {
   const std::optional<EventNumber> origin = find_counter_origin(ledger, trigger);
-  if (origin != ledger.reservation.issued_end) return;
+  if (!origin) return BusyCause::kHardware;
+  if (origin != get_durable_end(ledger, trigger)) return BusyCause::kTriggerDisk;
   for (SourceId source = 0; source < ledger.source_count; ++source) {
     const EventNumber awaited = ledger.find_undecided(sources.get_resolved_below(source)).first;
     const bool is_masked = std::ranges::any_of(ledger.masks, [&](const SourceMask& mask) {
       return mask.source == source && mask.events.first <= awaited && mask.events.end >= *origin;
     });
-    if (awaited < *origin && !is_masked && !ledger.is_down(source)) return;
+    if (awaited < *origin && !is_masked && !ledger.is_down(source))
+      return BusyCause{BusyCause::kReadout, source};
   }
   records.emplace_back(Resync{ledger.run, origin});
   records.emplace_back(create_recovery_notice(
       ledger, run_time, "counters_reset",
       fmt::format("resync {} resets the front ends' counters before event {}",
                   ledger.trigger.resync_count + 1, *origin)));
+  return std::nullopt;
 }
 
 }  // namespace talvik

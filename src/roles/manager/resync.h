@@ -18,9 +18,10 @@ std::optional<EventNumber> find_counter_origin(const LedgerState& ledger,
                                                const TriggerStatus& trigger);
 
 /// Adds the record that resets the counters, and its notice, once no readout waits for a fragment
-/// that the reset would destroy. The events need not be decided.
-void collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
-                    const SourceMonitor& sources, Duration run_time,
-                    std::vector<LedgerRecord>& records);
+/// that the reset would destroy. The events need not be decided. Until then, it returns what the
+/// requested resync waits for. Call it after collect_trigger_records.
+std::optional<BusyCause> collect_resync(const LedgerState& ledger, const TriggerStatus& trigger,
+                                        const SourceMonitor& sources, Duration run_time,
+                                        std::vector<LedgerRecord>& records);
 
 }  // namespace talvik

@@ -84,6 +84,7 @@ class SourceMonitor {
   const LedgerState& ledger_;
   std::vector<Source> sources_;
   ReleaseSender releases_;
+  bool is_held_for_resync_ = false;  // As of the last status.
   EventNumber fired_end_ = 0;
 
   // Each source is in one of these two: it has reported within the contact timeout, or not.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/log.h"
 #include "config/node_list.h"
 #include "roles/manager/resync.h"
 
@@ -52,6 +53,15 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
                               collect_masks(failures, step) || collect_holds(failures, step) ||
                               collect_releases(failures, step) || operator_unmask_.has_request();
   if (has_other_step || !collect_unmasks(recovered_sources, step)) unmask_.clear_request();
+}
+
+void SourceRecovery::collect_reset(const TriggerStatus& trigger, Duration run_time,
+                                   Records& records) {
+  if (!ledger_.trigger.is_resync_requested) return;
+  const std::optional<BusyCause> cause =
+      collect_resync(ledger_, trigger, sources_, run_time, records);
+  if (std::exchange(resync_wait_cause_, cause) != cause && cause)
+    spdlog::info("the resync waits for {}", format_busy_cause(*cause));
 }
 
 void SourceRecovery::fill_control(TriggerControl& control) const {

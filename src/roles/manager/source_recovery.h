@@ -24,6 +24,9 @@ class SourceRecovery {
   /// Adds the records and the notice of at most one step to `records`. Their entry must not decide
   /// events or have another SourceChange.
   void collect_step(const TriggerStatus& trigger, Duration run_time, Records& records, Time now);
+  /// Completes a requested resync if it can, and otherwise logs what that waits for. See
+  /// collect_resync.
+  void collect_reset(const TriggerStatus& trigger, Duration run_time, Records& records);
   /// Sets `failed_sources`, `mask_ends` and `unmask_id`.
   void fill_control(TriggerControl& control) const;
 
@@ -56,6 +59,7 @@ class SourceRecovery {
   const UnmaskHandshake& operator_unmask_;
   UnmaskHandshake unmask_{ledger_};
   ResyncMonitor resyncs_;
+  std::optional<BusyCause> resync_wait_cause_;  // The last one logged.
   std::map<SourceId, SourceProbation> probations_;
   std::map<SourceId, Time> down_times_;  // When each source last went down, or this epoch began.
 };

@@ -157,6 +157,9 @@ void Readout::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   answer_time_ = create_pacer().get_answer_time(status_time_, now);
   run_clock_.add_sample(status.run_time, now);
   fired_end_ = std::max(fired_end_, status.released.below);
+  // The resync must not wait until this node's bound of the run clock passes the last trigger.
+  if (status.is_held_for_resync && properties_.needs_triggers)
+    fired_end_ = std::max(fired_end_, status.fired_end);
   sample_fragment(status, now);
   const std::span<const EventInterval> new_events = released_.add_state(status.released);
   if (!has_position()) return;
