@@ -251,9 +251,9 @@ void LedgerState::apply(const SourceChange& change) {
 }
 
 void LedgerState::apply(const SourceFailure& failure) {
-  const auto [first, last] =
-      std::ranges::equal_range(source_failures, failure.source, {}, &SourceFailure::source);
-  const auto next = source_failures.erase(first, last);
+  std::erase_if(source_failures, [&](auto other) { return other.source == failure.source; });
+  const auto next =
+      std::ranges::lower_bound(source_failures, failure.source, {}, &SourceFailure::source);
   if (failure.response != SourceFailure::kNone) source_failures.insert(next, failure);
 }
 

@@ -35,6 +35,17 @@ def open_console(cluster, browser):
     browser.driver.execute_script("sessionStorage.token = arguments[0]", read_token(cluster))
 
 
+def test_show_that_a_failed_source_holds_the_trigger(cluster, browser):
+    cluster.up({"manager.source_timeout": "3s"})
+    cluster.control("start")
+    open_console(cluster, browser)
+    cluster.signal_node("readout:2", signal.SIGSTOP)
+    browser.wait_for_text("#run-state", "trigger held")
+    browser.wait_for_text("#alarms", "readout:2 down: the trigger is held")
+    cluster.signal_node("readout:2", signal.SIGCONT)
+    browser.wait_for_text("#run-state", "running")
+
+
 def test_shift_takes_a_run(cluster, browser):
     cluster.up()
     origin = get_active_origin(cluster.wait_for_status(bool))

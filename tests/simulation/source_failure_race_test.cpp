@@ -271,6 +271,18 @@ TEST_P(SourceFailureRace, UnmaskNoSourceThatStaysDesynchronized) {
   require_steps(steps);
 }
 
+TEST_P(SourceFailureRace, ResyncMaskedSourceAtLowRate) {
+  start_hardware({kOptionalGroup, "trigger.rate=3Hz"});
+  kill_and_wait_for_mask(kReadout1);
+  cluster->start_node(kReadout1);
+  simulator.run_for(200ms);
+  break_front_end();
+  for (int count = 0; count < 20; ++count) wait_for_events(1);
+  get_hardware().should_miss_trigger = nullptr;
+  EXPECT_FALSE(get_hardware_run().reset_events.empty());
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, DelayUnmaskOfSourceThatFailsAgain) {
   start_hardware({kOptionalGroup, "trigger.rate=200Hz"});
   kill_and_wait_for_mask(kReadout1);
@@ -299,7 +311,15 @@ TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothingValid) {
   };
   wait_for_steps(1);
   simulator.run_for(20ms);
-  require_hold(3s, 50);
+  const std::vector<int64_t>& times_ns = get_hardware_run().trigger_times_ns;
+  const size_t first_index = times_ns.size();
+  require_hold(3s, get_hardware().credit_margin == 0 ? 3 : UINT64_MAX);
+  // With the whole credit, a test lasts until a reading shows it, which may need a confirmation.
+  Duration test_time = -1s;
+  for (const int64_t time_ns : std::span(times_ns).subspan(first_index)) {
+    if (Duration(time_ns) > test_time + 950ms) test_time = Duration(time_ns);
+    EXPECT_LT(Duration(time_ns) - test_time, 40ms);
+  }
   get_faults().on_fragments = nullptr;
   simulator.run_for(1500ms);
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});

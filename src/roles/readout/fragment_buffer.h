@@ -53,6 +53,7 @@ class FragmentBuffer {
   EventNumber get_credit_limit() const { return limits_.get_credit_limit(); }
   /// True if an event that is known to have been triggered is pending.
   bool has_pending_events() const { return resolved_below_ < timeouts_.get_triggered_end(); }
+  const SourcePosition& get_position() const { return position_; }
   bool is_full() const { return is_full_; }
   bool is_source_silent() const { return is_source_silent_; }
   /// Unset if the source answers every type.

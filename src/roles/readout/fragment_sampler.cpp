@@ -18,7 +18,7 @@ void FragmentSampler::add_trigger(EventNumber event, Duration stamp, const Fragm
 }
 
 SampleResult FragmentSampler::get_result() const {
-  if (unverified_count_ >= kMinSampleCount) return SampleResult::kInvalid;
+  if (misnumbered_count_ >= kMinSampleCount) return SampleResult::kInvalid;
   return valid_count_ >= kMinSampleCount ? SampleResult::kValid : SampleResult::kUnknown;
 }
 
@@ -38,9 +38,14 @@ void FragmentSampler::check_sample(const FragmentBuffer& buffer) {
       last_corrupt_stamp_ = stamp;
     } else if (Duration(header.trigger_time_ns) == stamp) {
       ++valid_count_;
-      unverified_count_ = corrupt_count_ = 0;
+      unverified_count_ = misnumbered_count_ = corrupt_count_ = 0;
       return;
+    } else {
+      ++misnumbered_count_;
     }
+  } else if (buffer.get_position().find_recent_number(stamp.count()).value_or(*event_) != *event_) {
+    // At a low rate, the event is released before a lagging counter reaches its number.
+    ++misnumbered_count_;
   }
   // Events do not wait for a masked source, so a few are released before their fragments arrive.
   if (++unverified_count_ >= kMinSampleCount || state != FragmentLookup::kReleased)

@@ -45,8 +45,11 @@ std::vector<Bytes> SourcePosition::take_withheld_fragments(EventNumber next_even
 
 std::optional<EventNumber> SourcePosition::find_delivered_number(EventNumber event) const {
   if (triggers_.empty() || triggers_.back().event != event) return std::nullopt;
-  const auto* match =
-      std::ranges::find(recent_, triggers_.back().stamp_ns, &StampedEvent::stamp_ns);
+  return find_recent_number(triggers_.back().stamp_ns);
+}
+
+std::optional<EventNumber> SourcePosition::find_recent_number(int64_t stamp_ns) const {
+  const auto* match = std::ranges::find(recent_, stamp_ns, &StampedEvent::stamp_ns);
   return match != recent_.end() ? std::optional(match->event) : std::nullopt;
 }
 
