@@ -125,6 +125,7 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
   FragmentLocation* row = get_row(source);
   size_t bad_count = 0;
   bool follows_bad_fragment = false;
+  MutableByteView unused_memory = response;
   for (EventNumber event = events.first; event < events.get_end(); ++event) {
     const auto index = static_cast<uint32_t>(event - events_.first);
     const auto* header = reinterpret_cast<const FragmentHeader*>(response.data());
@@ -153,10 +154,13 @@ size_t BlockBuilder::add_response(SourceId source, EventRange events, MutableByt
       if (is_copy) mark_missing(source, location, MissingReason::kDesynchronized);
     } else {
       accept_fragment(location, *header, index);
+      unused_memory = {};
     }
     if (!is_framed) break;
     response = response.subspan(get_fragment_size(header->payload_size));
   }
+  // A bad fragment arrives up to three times, and the filter may have room for only one.
+  if (bad_count > 0) recycle_response(unused_memory);
   skip_resolved_events(source);
   return bad_count;
 }

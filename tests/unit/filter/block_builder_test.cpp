@@ -83,6 +83,15 @@ TEST(BlockBuilderTest, mark_fragment_corrupt_on_second_failure) {
   EXPECT_EQ(fixture.job.event_indices, (std::vector<uint32_t>{0, 1, 3}));
 }
 
+TEST(BlockBuilderTest, reuse_memory_of_response_without_valid_fragment) {
+  BuilderFixture fixture({}, std::vector(kEvents.count, 5ns));
+  fixture.is_copy = false;
+  fixture.add_response(1);
+  const size_t allocated_bytes = fixture.builder.get_allocated_bytes();
+  for (int repetition = 0; repetition < 100; ++repetition) EXPECT_EQ(fixture.add_response(1), 4);
+  EXPECT_EQ(fixture.builder.get_allocated_bytes(), allocated_bytes);
+}
+
 TEST(BlockBuilderTest, take_no_response_by_reference_as_evidence) {
   BuilderFixture fixture({}, std::vector(kEvents.count, 0ns));
   fixture.is_copy = false;
