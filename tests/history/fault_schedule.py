@@ -41,7 +41,7 @@ def format_time(seconds):
     return f"{round(seconds * 1000)}ms"
 
 
-class FaultDrawer:
+class FaultGenerator:
     """Each draw_* method returns the faults of one incident, without `at` and `run`."""
 
     def __init__(self, generator, cluster):
@@ -177,14 +177,14 @@ def draw_scenario(seed, run_count=2, duration=10):
         "storage": {"timeout": format_time(STORAGE_TIMEOUT_S),
                     "segment_size": generator.choice(["4MiB", "256MiB"])},
         "fault": []}
-    drawer = FaultDrawer(generator, cluster)
+    faults = FaultGenerator(generator, cluster)
     incident_rates = [0.5, 1, 2]
     if generator.random() < 0.5:
-        drawer.narrow_faults()
+        faults.narrow_faults()
         incident_rates = [2, 4]
     for run in range(1, run_count + 1):
         incident_count = round(duration * generator.choice(incident_rates))
-        scenario["fault"] += drawer.draw_run_faults(run, duration, incident_count)
+        scenario["fault"] += faults.draw_run_faults(run, duration, incident_count)
     slot_count = generator.choice([1, 4, 8])
     scenario["selection"].update(slots=slot_count,
                                  worker_start=generator.choice(["fork", "fork", "spawn"]))

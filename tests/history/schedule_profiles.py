@@ -2,14 +2,14 @@
 
 import random
 
-from fault_schedule import FaultDrawer, format_time, parse_quantity
+from fault_schedule import FaultGenerator, format_time, parse_quantity
 from plugin_records import CALIBRATION_SIZE_FACTOR, CALIBRATION_TYPE, FORWARD_TYPE
 from step_schedule import add_retirements, apply_steps
 
 NETWORK_ACTIONS = ("partition", "throttle")
 
 
-class ProfileDrawer(FaultDrawer):
+class ProfileGenerator(FaultGenerator):
     """Each apply_* method changes the configuration, and adds its own incidents."""
 
     def __init__(self, scenario, generator):
@@ -297,7 +297,7 @@ class ProfileDrawer(FaultDrawer):
         apply_steps(self.scenario, self.random, ["storage", "storage", "etcd", "trigger"])
 
 
-PROFILES = [name.removeprefix("apply_") for name in vars(ProfileDrawer)
+PROFILES = [name.removeprefix("apply_") for name in vars(ProfileGenerator)
             if name.startswith("apply_")]
 
 
@@ -305,5 +305,5 @@ def apply_profile(scenario, profile):
     """Modifies and returns `scenario`. The profile "mixed" is chosen by the seed."""
     seed = scenario["seed"]
     name = PROFILES[seed % len(PROFILES)] if profile == "mixed" else profile
-    getattr(ProfileDrawer(scenario, random.Random(f"{name}-{seed}")), f"apply_{name}")()
+    getattr(ProfileGenerator(scenario, random.Random(f"{name}-{seed}")), f"apply_{name}")()
     return scenario

@@ -9,7 +9,7 @@ from fault_schedule import SOURCE_TIMEOUT_S, STORAGE_TIMEOUT_S, format_time
 APPENDED_FILE_PATTERN = "**/*.tv[tl]"  # The trigger record, and ledger archives.
 
 
-class StepDrawer:
+class StepGenerator:
     """Each draw_* method returns (time_s, step) pairs."""
 
     def __init__(self, scenario, generator):
@@ -108,8 +108,8 @@ class StepDrawer:
 def apply_steps(scenario, generator, roles):
     """Replaces the faults of `scenario` by steps that replace the disks of `roles`."""
     scenario["cluster"].update(readouts=4, filters=2)
-    drawer = StepDrawer(scenario, generator)
-    scenario["trigger"]["luminosity_block"] = format_time(drawer.block_time)
+    steps = StepGenerator(scenario, generator)
+    scenario["trigger"]["luminosity_block"] = format_time(steps.block_time)
     scenario["storage"]["repair_rate"] = generator.choice(["2MB/s", "200MB/s"])
     selection = scenario["selection"]["parameters"]
     selection.update(hang_modulus=0, sleep_us=min(selection["sleep_us"], 1500))
@@ -117,13 +117,13 @@ def apply_steps(scenario, generator, roles):
     scenario["step"] = []
     for run in range(1, 3 * scenario["trigger"]["runs"] + 1):
         previous_time = 0
-        for time, step in drawer.draw_run(run, roles):
+        for time, step in steps.draw_run(run, roles):
             scenario["step"].append({"delay": format_time(time - previous_time), **step})
             previous_time = time
     if "storage" in roles:
         scenario["storage"]["scrub_interval"] = "500ms"
         scenario["step"].append({"action": "damage_files",
-                                 "nodes": [drawer.replaced_nodes["storage"]]})
+                                 "nodes": [steps.replaced_nodes["storage"]]})
 
 
 def add_retirements(scenario, generator):

@@ -194,7 +194,7 @@ class Tamperer:
     def tamper_short_run(self):
         self.summary["trigger_chunks"][-1]["end_time"] -= 1
 
-    def tamper_invented_record_loss(self):
+    def tamper_false_record_loss(self):
         self.entry["records"].append({"type": "trigger_restart", "run": 1, "is_record_lost": True,
                                       "recorded_end": 0, "known_end": 0, "possible_end": 0})
 
@@ -343,7 +343,7 @@ class Tamperer:
     def tamper_forked_archive(self):
         self.ledger[0]["hash"] ^= 1
 
-    def tamper_deposed_manager(self):
+    def tamper_replaced_manager(self):
         self.ledger[-1]["epoch"] = 0
 
     def tamper_commit_times(self):
@@ -406,7 +406,7 @@ EXPECTED_CHECKS = {
     "dropped_outcome": "one_outcome", "second_outcome": "one_outcome",
     "lost_trigger": "trigger_record", "trigger_time": "seen_triggers",
     "hidden_dead_time": "dead_time", "short_run": "run_length", "veto_count": "luminosity_blocks",
-    "forked_archive": "archives", "deposed_manager": "fencing",
+    "forked_archive": "archives", "replaced_manager": "fencing",
     "regenerated_fragments": "no_regeneration", "single_copy": "two_copies",
     "repeated_copy": "two_copies", "losing_attempt": "no_extra_copy",
     "mixed_event": "stored_events", "mixed_selection_input": "selection_input",
@@ -414,7 +414,7 @@ EXPECTED_CHECKS = {
     "unrecorded_mask": "real_loss", "reported_count": "reported_counts",
     "reported_outcome": "reported_outcomes",
     "revoked_outcome": "final_answers", "lost_command": "commands", "commit_times": "commit_times",
-    "ignored_mask": "masks", "invented_record_loss": "trigger_restarts",
+    "ignored_mask": "masks", "false_record_loss": "trigger_restarts",
     "late_count": "committed_count", "inexact_count": "committed_count",
     "commit_before_sync": "sync_before_commit", "ignored_prescale": "verdicts",
     "short_latency": "commit_times", "overlapping_chunks": "trigger_record",

@@ -77,9 +77,8 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
     checker_.check_message(message);
     if (const auto status = message.decode_as<TriggerStatus>()) {
       is_trigger_driving_ = status->run_time.has_value();
-      simulator_.require(
-          status->reading_error.empty() || (hardware_ && hardware_->has_misbehaved()),
-          "false alarm: {}", status->reading_error);
+      simulator_.require(status->reading_error.empty() || (hardware_ && hardware_->has_faulted()),
+                         "false alarm: {}", status->reading_error);
     }
     if (on_send) on_send(message);
   };

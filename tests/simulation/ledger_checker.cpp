@@ -42,7 +42,7 @@ void LedgerChecker::check_status(uint16_t manager, const ManagerStatus& status) 
                      "uncommitted status: manager={} announces sequence={}", manager,
                      status.position.sequence);
   events_.check_release(status.run, status.released);
-  if (status.trigger && !status.trigger->has_seen_start)
+  if (status.trigger && !status.trigger->has_seen_start && status.epoch > start_epoch_)
     events_.observe_lost_start_time(status.run);
 }
 
@@ -76,6 +76,7 @@ void LedgerChecker::check_commit(const LogWrite& write) {
     recovery_.check_record(entry, record);
     events_.check_record(record);
     storage_.check_record(record);
+    if (std::holds_alternative<RunStart>(record)) start_epoch_ = entry.epoch;
     if (const auto* action = std::get_if<OperatorAction>(&record)) {
       simulator_.require(request_ids_.insert(action->request_id).second,
                          "repeated command: request_id={}", action->request_id);

@@ -32,6 +32,7 @@ class LedgerChecker {
   StorageChecker storage_;
   RecoveryChecker recovery_;
   LogHead head_;
+  uint64_t start_epoch_ = 0;               // Of the latest RunStart.
   std::vector<uint64_t> chain_hashes_{0};  // By sequence number.
   std::vector<uint16_t> managers_{0};      // By epoch.
   std::set<uint64_t> request_ids_;

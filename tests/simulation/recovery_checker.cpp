@@ -89,7 +89,7 @@ void RecoveryChecker::check_trigger(EventNumber event, Duration firing_time) con
   const Duration failure_time = firing_time - kMaxHoldDelay - config_.trigger.lookahead;
   for (size_t index = 0; index < sources_.size(); ++index) {
     simulator_.require(
-        sources_[index].excused_time >= failure_time || events_.is_masked(index, event),
+        sources_[index].exempt_time >= failure_time || events_.is_masked(index, event),
         "late hold: event={} fired long after source={} had failed", event, index);
   }
 }

@@ -20,7 +20,7 @@ class RecoveryChecker {
 
   void observe_source(SourceId source, const Sample& sample);
   /// The trigger has received a credit of `source`.
-  void observe_credit(SourceId source) { sources_[source].excused_time = simulator_.get_time(); }
+  void observe_credit(SourceId source) { sources_[source].exempt_time = simulator_.get_time(); }
 
   /// Checks what a manager proposes against what was true when it did.
   void check_proposal(const LedgerEntry& entry) const;
@@ -36,7 +36,7 @@ class RecoveryChecker {
  private:
   struct Source {
     std::map<Duration, Duration> outages;  // End time and duration.
-    Duration excused_time{};  // The last time at which the trigger needed no hold for it.
+    Duration exempt_time{};  // The last time at which the trigger needed no hold for it.
     bool has_automatic_mask = false;
   };
 

@@ -44,8 +44,8 @@ class TriggerHardware::Device final : public TriggerDevice {
     if (!counters_) return TALVIK_PENDING;
     counters = *counters_;
     const PluginFaults& faults = hardware_.plugin_faults;
-    hardware_.has_misbehaved_ |= faults.on_counters || faults.on_records ||
-                                 faults.on_trigger_transition || hardware_.overrun_count > 0;
+    hardware_.has_faulted_ |= faults.on_counters || faults.on_records ||
+                              faults.on_trigger_transition || hardware_.overrun_count > 0;
     hardware_.has_corrupted_records_ |= faults.on_records != nullptr;
     int result = TALVIK_OK;
     call_if_set(faults.on_counters, counters, result);

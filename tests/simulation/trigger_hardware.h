@@ -86,7 +86,7 @@ class TriggerHardware {
   /// Forgets the run, its counters and records, and the fencing token.
   void lose_power();
   /// True if an injected fault may have broken the contract of talvik/trigger.h.
-  bool has_misbehaved() const { return has_misbehaved_; }
+  bool has_faulted() const { return has_faulted_; }
   bool has_corrupted_records() const { return has_corrupted_records_; }
   /// The triggers that the front end of `source` missed, from the last reset up to `event`.
   size_t count_missed_triggers(SourceId source, RunNumber run, EventNumber event) const;
@@ -137,7 +137,7 @@ class TriggerHardware {
   std::deque<talvik_trigger_record> records_;
   std::pair<uint64_t, uint64_t> last_write_;  // Its token and number.
   Duration ready_time_{};
-  bool has_misbehaved_ = false;
+  bool has_faulted_ = false;
   bool has_corrupted_records_ = false;
   RunNumber run_ = 0;
   uint64_t run_id_ = 0;

@@ -68,7 +68,7 @@ talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
   "return std::max(ledger.luminosity.end_event,"
   "reused number|unbalanced")
 # The live time of a luminosity block commits only when the block ends.
-talvik_plant_race_bug(forgotten_live_time roles/trigger/synced_record.cpp
+talvik_plant_race_bug(lost_live_time roles/trigger/synced_record.cpp
   "status.progress.push_back(blocks_.open)"
   "status.progress.emplace_back(blocks_.open).interval.dead_times = {{kTriggerId, get_open_block().end_time - get_open_block().start_time}}"
   KeepLiveTimeAndBoundariesOnEmptyDisk "wrong dead time")
@@ -131,7 +131,7 @@ talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
   "== kFragmentReleased" "== UINT16_MAX"
   BuildHedgeOfPartlyReleasedBlock "missing source")
 # A new manager takes every event after the first undecided one for undecided.
-talvik_plant_race_bug(forgotten_holes roles/manager/event_table.cpp
+talvik_plant_race_bug(lost_holes roles/manager/event_table.cpp
   "ledger_.find_undecided(event).first != event" "event < ledger_.decided_below"
   AdoptEventsAroundHolesAfterFailover "second outcome")
 # A readout keeps an exception until the release state has none.
@@ -176,7 +176,7 @@ talvik_plant_bug(repetition_by_reference roles/readout/request_server.cpp
   "message.needs_copy ?" "false ?"
   "unjustified loss")
 # A filter forgets its verdicts once it has sent them.
-talvik_plant_race_bug(forgotten_report roles/filter/report_sender.cpp
+talvik_plant_race_bug(lost_report roles/filter/report_sender.cpp
   "if (report.rejected.empty()) return" "return"
   RepeatUncommittedReportsToNewManager "lost report")
 # The manager takes its own receive delay for the silence of its filters.
@@ -196,7 +196,7 @@ talvik_plant_race_bug(latest_limit roles/trigger/device_driver.cpp
   "std::max(highest_limit_, limit.value_or(0))" "limit.value_or(0)"
   AcceptTriggersFiredUnderLoweredLimit "false alarm")
 # A restarted trigger knows only the limits that it has written itself.
-talvik_plant_race_bug(forgotten_limit roles/trigger/reading_checker.cpp
+talvik_plant_race_bug(lost_limit roles/trigger/reading_checker.cpp
   "is_limit_known_(!is_joining)" "is_limit_known_(is_joining || true)"
   AcceptTriggersFiredUnderLoweredLimit "false alarm")
 # The trigger reports an overrun, but lets the hardware go on.
@@ -224,7 +224,7 @@ talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
   "ledger_.trigger.is_resync_requested" "false"
   ResyncOnceAcrossFailover "excess resync")
 # Only the manager that found the desynchronized source knows why the trigger is held.
-talvik_plant_race_bug(forgotten_hold roles/manager/source_recovery.cpp
+talvik_plant_race_bug(lost_hold roles/manager/source_recovery.cpp
   "if (failure.is_held_until_resync()) failures" "if (false) failures"
   HoldTriggerBetweenResyncsOfBrokenFrontEnd "wrong steps")
 # A hold outlasts the stop of its run.
