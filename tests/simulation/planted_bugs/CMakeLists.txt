@@ -285,3 +285,20 @@ talvik_plant_relay_bug(relay_duplicate
 talvik_plant_relay_bug(relay_no_session_check
   " || channel->session != frame.session" ""
   DropFramesOfClosedConnection "stale message")
+# An overtaken event gets the menu of the fresh ones.
+talvik_plant_race_bug(newest_menu roles/manager/menu_schedule.cpp
+  "std::ranges::upper_bound(first_events, event)"
+  "std::ranges::upper_bound(first_events, std::max(event, ledger_.get_decided_end()))"
+  KeepOldPrescalesForOvertakenEvents "wrong verdict")
+# An overtaken event gets the mask of the fresh ones.
+talvik_plant_race_bug(newest_mask ledger/ledger_state.cpp
+  "mask.events.first <= event &&" "mask.events.first <= std::max(event, get_decided_end()) &&"
+  KeepOvertakenEventsCompleteUnderLaterMask "wrong mask")
+# A luminosity block closes once a later event is decided.
+talvik_plant_race_bug(overtaken_block roles/manager/trigger_reservations.cpp
+  "end_event > ledger.decided_below" "end_event > ledger.get_decided_end()"
+  CloseBlocksAndRunOnlyAfterOvertakenEvents "wrong luminosity block")
+# The trigger keeps the record of every event after the oldest undecided one.
+talvik_plant_race_bug(pinned_records roles/trigger/trigger.cpp
+  "triggers_.release_overtaking_events(status.released)" "void()"
+  FreeBuffersAndTriggerRecordsOfOvertakingEvents "pinned records")
