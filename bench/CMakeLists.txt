@@ -5,8 +5,6 @@ find_package(CLI11 REQUIRED)
 add_executable(plugin_benchmark plugin_benchmark.cpp)
 target_link_libraries(plugin_benchmark PRIVATE CLI11::CLI11 talvik_plugin)
 
-add_executable(selection_times selection_times.cpp)
-target_link_libraries(selection_times PRIVATE talvik_calorimeter talvik_plugin)
 
 add_library(cluster_benchmark STATIC emulation/cluster_benchmark.cpp emulation/emulated_nodes.cpp)
 target_include_directories(cluster_benchmark PUBLIC .)

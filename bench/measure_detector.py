@@ -94,6 +94,11 @@ def run_command(*arguments: object) -> str:
     return result.stdout
 
 
+def build_example() -> None:
+    run_command("cmake", "-S", EXAMPLE, "-B", EXAMPLE_BUILD, f"-DCMAKE_PREFIX_PATH={REPOSITORY}")
+    run_command("cmake", "--build", EXAMPLE_BUILD, "--parallel")
+
+
 @contextlib.contextmanager
 def run_emulator(case: Case, log_path: Path) -> Iterator[list[str]]:
     """Yields the arguments of `talvik run` or `talvik up` that take data from the emulator."""
@@ -174,8 +179,7 @@ def main() -> None:
     parser.add_argument("--rate", type=float, nargs="+", help="in Hz; one run for each")
     parser.add_argument("--set", action="append", default=[], metavar="TABLE.KEY=VALUE")
     options = parser.parse_args()
-    run_command("cmake", "-S", EXAMPLE, "-B", EXAMPLE_BUILD, f"-DCMAKE_PREFIX_PATH={REPOSITORY}")
-    run_command("cmake", "--build", EXAMPLE_BUILD, "--parallel")
+    build_example()
     for name in options.cases:
         for rate_hz in options.rate or [CASES[name].rate_hz]:
             case = dataclasses.replace(CASES[name], rate_hz=rate_hz,
