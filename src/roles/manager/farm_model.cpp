@@ -11,8 +11,8 @@ namespace {
 constexpr double kTailFactor = 3;
 // Of the latency limit. A selection that leaves no time still gets blocks.
 constexpr double kMinBudgetShare = 0.04;
-// A cost is accepted up to this share: periodic reports of the manager's core, a delay of the
-// latency limit, and requests of a transfer.
+// A cost is accepted up to this share: periodic reports of the manager's core, and a delay of the
+// latency limit.
 constexpr double kNegligibleShare = 0.1;
 // A transfer justifies blocks of this multiple of its own size, or more if their time fits the
 // budget even when it grows in proportion.
@@ -76,17 +76,18 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
   farm_cost_ = mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
   double unqueued_seconds = seconds;
   if (times.has_transfer() && farm_cost_.measured_bytes > 0) {
-    unqueued_seconds = std::min(seconds, get_transfer_cost(costs).get_seconds(byte_count));
     const double farm_seconds = farm_cost_.get_seconds(byte_count);
-    const double queue_seconds = std::clamp(seconds - farm_seconds, 0.0, limit_seconds_);
+    unqueued_seconds = std::min(seconds, farm_seconds);
+    const double queue_seconds = seconds - unqueued_seconds;
     // Requests and bytes are charged for the queue in proportion to their own times.
     request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
     sustained_request_queue_seconds_.add_sample(
         std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
   }
   if (event_count > 1 && costs.get_transfer_count() <= kMinOwnTransfers)
-    first_event_seconds_.add_sample(std::max(seconds - single_event_seconds_.get_value(), 0.0) /
-                                    event_count);
+    first_event_seconds_.add_sample(
+        std::max(subtract_common_queue(times) - single_event_seconds_.get_value(), 0.0) /
+        event_count);
   if (report_age) {
     unqueued_report_seconds_.add_sample(to_seconds(*report_age - times.total) + unqueued_seconds);
   }
@@ -185,8 +186,9 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
   const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
   return from_seconds(std::max(slack_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor * (get_standing_queue(sustained_request_queue_seconds_) +
-                                     get_standing_queue(sustained_round_trip_seconds_)));
+                      kTailFactor *
+                          (kCreditMargin * get_standing_queue(sustained_request_queue_seconds_) +
+                           get_standing_queue(sustained_round_trip_seconds_)));
 }
 
 Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
@@ -217,8 +219,7 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
   // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
-  const double transfer_budget =
-      std::clamp(to_seconds(budget), kNegligibleShare * limit_seconds_, limit_seconds_);
+  const double transfer_budget = std::min(to_seconds(budget), limit_seconds_);
   const double size = std::min(
       {1 + transfer_budget / transfer_seconds,
        std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),
