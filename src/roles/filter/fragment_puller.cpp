@@ -12,8 +12,6 @@ namespace {
 
 // Bounds the responses that an attempt requests outside the window.
 constexpr size_t kMaxAwaitedCount = 16;
-// After this many lost datagram requests in a row, the next one uses the connection.
-constexpr uint8_t kMaxLossCount = 4;
 // For an awaited source that is disconnected, or could not hold the request.
 constexpr Duration kRetryInterval = 10ms;
 // A response may exceed its expected size by this part, and then needs no second request.
@@ -151,6 +149,10 @@ bool FragmentPuller::is_connected(SourceId source) const {
   return source < sources_.size() && tracker_.is_connected(source);
 }
 
+bool FragmentPuller::is_straggler(SourceId source, Time now) {
+  return latency_.is_slow(source, window_.get_path().has_recent_event(PathEvent::kOverflow, now));
+}
+
 void FragmentPuller::handle_reachability_change() {
   blocking_source_.reset();
   for (size_t source = 0; source < sources_.size() && !blocking_source_; ++source) {
@@ -181,7 +183,7 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
-  if ((is_pending || latency_.is_slow(pull.source)) && progress.awaited_sources.empty())
+  if ((is_pending || is_straggler(pull.source, now)) && progress.awaited_sources.empty())
     progress.awaited_sources = {pull.source};
   add_unsent_pull(progress, std::move(pull));
   if (is_pending && request.may_wait) progress.retry_time = now + kRetryInterval;
@@ -209,7 +211,7 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
   const std::shared_ptr<Attempt> attempt = find_attempt(request);
   if (!attempt) return;
   SourcePull& pull = request.pull;
-  if (request.is_datagram && pull.loss_count == kMaxLossCount) {
+  if (request.is_datagram && pull.loss_count == kMaxDatagramFailureCount) {
     pull.needs_connection = true;
     transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.
   }
@@ -225,7 +227,7 @@ Time FragmentPuller::advance(Time now) {
   bool has_memory = true;
   waiting_count_ = 0;
   for (const std::shared_ptr<Attempt>& attempt : attempts_) {
-    if (attempt->phase == Attempt::kQueued) start_attempt(*attempt);
+    if (attempt->phase == Attempt::kQueued) start_attempt(*attempt, now);
     if (attempt->phase == Attempt::kEnded && attempt->builder && !attempt->builder->is_complete()) {
       attempt->pull.trace.start_wait({}, pause, now);
       record_build(*attempt, now);
@@ -273,7 +275,7 @@ void FragmentPuller::record_build(Attempt& attempt, Time now) {
       latency_.get_timeout() / 1us, pull_counters_.late_builds[cause]);
 }
 
-void FragmentPuller::start_attempt(Attempt& attempt) {
+void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
   BlockBuilder& builder = attempt.builder.emplace(attempt.assignment, source_count_, memory_);
   attempt.phase = Attempt::kProbing;
   if (!builder.has_table() ||
@@ -288,7 +290,7 @@ void FragmentPuller::start_attempt(Attempt& attempt) {
   progress.unrequested_count = source_count_;
   for (SourceId source = 0; source < source_count_; ++source) {
     const bool is_slow =
-        !is_connected(source) || !tracker_.is_reachable(source) || latency_.is_slow(source);
+        !is_connected(source) || !tracker_.is_reachable(source) || is_straggler(source, now);
     if (!is_slow || !is_unresolved(attempt, source)) continue;
     progress.awaited_sources.push_back(source);
     progress.unsent_pulls.push_back({source, attempt.assignment.events});

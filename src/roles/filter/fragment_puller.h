@@ -61,7 +61,8 @@ class FragmentPuller final : private RequestTracker::Listener {
 
   void abandon_down_sources(BlockBuilder& builder) const;
   bool is_connected(SourceId source) const;
-  void start_attempt(Attempt& attempt);
+  bool is_straggler(SourceId source, Time now);
+  void start_attempt(Attempt& attempt, Time now);
   bool reserve_memory(const Attempt& attempt) const;
   void request_minority_sources(Attempt& attempt);
   bool request_awaited_sources(const std::shared_ptr<Attempt>& attempt, Time now);

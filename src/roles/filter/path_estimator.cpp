@@ -7,15 +7,13 @@ namespace talvik {
 namespace {
 
 constexpr Duration kPeriod = 5s;
-// Any port queues this much.
-constexpr size_t kMaxUnloadedBytes = 32'000;
 constexpr int kUnloadedSampleCount = 8;
 
 }  // namespace
 
 PathEstimator::Mark PathEstimator::mark_request(size_t outstanding_bytes, Time now) {
   if (outstanding_bytes == 0) answered_send_time_ = now;
-  return {now, answered_send_time_, received_bytes_, outstanding_bytes < kMaxUnloadedBytes};
+  return {now, answered_send_time_, received_bytes_, outstanding_bytes < kMinQueueBytes};
 }
 
 void PathEstimator::add_response(const Mark& mark, Time first_byte_time, Time now) {
@@ -40,9 +38,17 @@ void PathEstimator::add_response(const Mark& mark, Time first_byte_time, Time no
   peak_rate_ = std::max(peak_rate_, rate);
 }
 
+void PathEstimator::record_event(PathEvent event, Time now) {
+  expiry_times_[static_cast<size_t>(event)] = now + kPeriod;
+}
+
+Time PathEstimator::get_event_time(PathEvent event) const {
+  return expiry_times_[static_cast<size_t>(event)] - kPeriod;
+}
+
 bool PathEstimator::has_queue() const {
   return outstanding_bytes_.get_value() >
-         peak_rate_ * to_seconds(unloaded_time_) + kMaxUnloadedBytes / 2.0;
+         peak_rate_ * to_seconds(unloaded_time_) + kMinQueueBytes / 2.0;
 }
 
 }  // namespace talvik

@@ -7,13 +7,12 @@
 namespace talvik {
 
 /// A token bucket for a filter's probes. A request is repeated only after the echo of a probe, so
-/// it limits both. Readouts that are merely slow get one probe for 64 responses, and 100 a second.
+/// it limits both. Readouts that are merely slow get 100 probes a second together.
 class ProbeBudget {
  public:
   explicit ProbeBudget(size_t capacity)
       : capacity_(static_cast<double>(capacity)), tokens_(capacity_) {}
 
-  void handle_response() { add_tokens(kTokensPerResponse); }
   /// An echo has revealed a loss. That pays for two probes, so the repair of a burst accelerates.
   void handle_useful_probe() { add_tokens(2); }
 
@@ -27,7 +26,6 @@ class ProbeBudget {
   }
 
  private:
-  static constexpr double kTokensPerResponse = 1.0 / 64;
   static constexpr double kTokensPerSecond = 100;
 
   void add_tokens(double count) { tokens_ = std::min(tokens_ + count, capacity_); }

@@ -8,7 +8,6 @@
 namespace talvik {
 namespace {
 
-constexpr size_t kMinSize = 32'000;
 constexpr size_t kInitialSize = 64'000;
 // In bytes per second. On a long path, the window skips the sizes below this rate.
 constexpr double kStartRate = 12.5e6;
@@ -18,11 +17,8 @@ constexpr size_t kResponsesPerLargeWindow = 32;
 constexpr size_t kGrowthDivisor = 20;
 // After congestion, only responses that met no queue enlarge the window for this long.
 constexpr Duration kHoldTime = 1s;
-constexpr Duration kLossLifetime = 5s;
 // A longer queue gains nothing. It delays the filter's other messages and the repair of a loss.
 constexpr Duration kMaxQueueDelay = 5ms;
-// The event loop has no finer timer.
-constexpr Duration kMinPacedRoundTrip = 1ms;
 constexpr int kBurstsPerWindow = 8;
 
 }  // namespace
@@ -35,8 +31,9 @@ uint32_t PullWindow::get_max_response_bytes(size_t source_count, Time now) const
   if (has_loss) source_count = kResponsesPerLargeWindow;
   // A window that is small without a loss is new, or waits for busy readouts, which must not get
   // more requests for that.
-  const size_t min_bytes =
-      has_loss || is_fixed_ ? std::min(size_ / kResponsesPerSmallWindow, kMinSize) : kInitialSize;
+  const size_t min_bytes = has_loss || is_fixed_
+                               ? std::min(size_ / kResponsesPerSmallWindow, kMinQueueBytes)
+                               : kInitialSize;
   const size_t bytes =
       std::max(size_ / std::min(source_count, kResponsesPerLargeWindow), min_bytes);
   return static_cast<uint32_t>(std::min<size_t>(bytes, INT32_MAX));
@@ -45,7 +42,7 @@ uint32_t PullWindow::get_max_response_bytes(size_t source_count, Time now) const
 std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time now) {
   const bool was_paced = std::exchange(is_paced_, pacing_time_ > now);
   if ((held_bytes_ > 0 && held_bytes_ + bytes > size_) || is_paced_) return std::nullopt;
-  if (!is_fixed_ && get_round_trip() >= kMinPacedRoundTrip) {
+  if (!is_fixed_ && path_.is_long()) {
     const auto get_send_time = [&](size_t size) {
       return from_seconds(to_seconds(get_round_trip()) * static_cast<double>(size) /
                           static_cast<double>(size_));
@@ -53,8 +50,9 @@ std::optional<PullWindow::Share> PullWindow::acquire_share(size_t bytes, Time no
     if (now != burst_start_) {
       // A burst makes up for a late timer, but not for idle time.
       const Duration lateness =
-          was_paced ? std::min(get_round_trip() / kBurstsPerWindow, kMinPacedRoundTrip) : 0ns;
-      pacing_time_ = std::max(pacing_time_, now - std::max(lateness, get_send_time(kMinSize)));
+          was_paced ? std::min(get_round_trip() / kBurstsPerWindow, kTimerResolution) : 0ns;
+      pacing_time_ =
+          std::max(pacing_time_, now - std::max(lateness, get_send_time(kMinQueueBytes)));
       burst_start_ = now;
     }
     pacing_time_ += get_send_time(std::min(bytes, size_));
@@ -82,29 +80,31 @@ void PullWindow::handle_arrival(Share& share, size_t bytes) {
 void PullWindow::handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now) {
   if (share.bytes == 0) return;
   path_.add_response(share.mark, first_byte_time, now);
-  const bool is_holding = now < congestion_time_ + kHoldTime;
+  const Time congestion_time = path_.get_event_time(PathEvent::kCongestion);
+  const bool is_holding = now < congestion_time + kHoldTime;
   if (is_fixed_ || !share.is_held || path_.count_bytes_since(share.mark) <= share.window_size / 2 ||
       now - share.mark.send_time >
           std::max(get_round_trip() + kMaxQueueDelay, 2 * path_.get_unloaded_time()) ||
-      (is_holding && (path_.has_queue() || share.mark.send_time < congestion_time_))) {
+      (is_holding && (path_.has_queue() || share.mark.send_time < congestion_time))) {
     return;
   }
   const auto start_size = static_cast<size_t>(kStartRate * to_seconds(get_round_trip()));
-  size_ = std::min(now < congestion_time_ + kLossLifetime ? size_ + bytes / kGrowthDivisor
-                                                          : std::max(size_ + bytes, start_size),
+  size_ = std::min(path_.has_recent_event(PathEvent::kCongestion, now)
+                       ? size_ + bytes / kGrowthDivisor
+                       : std::max(size_ + bytes, start_size),
                    kMaxSize);
 }
 
 void PullWindow::handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now) {
-  loss_expiry_ = now + kLossLifetime;
+  path_.record_event(PathEvent::kLoss, now);
   if (is_fixed_ || share.bytes == 0) return;
   if (!path_.has_queue()) {
     excess_lost_bytes_ = std::min(excess_lost_bytes_ + lost_bytes, size_);
     if (!is_burst && excess_lost_bytes_ < size_) return;
     path_.reset_unloaded_time();
   }
-  congestion_time_ = now;
-  const size_t floor = std::max(share.window_size / 2, kMinSize);
+  path_.record_event(PathEvent::kCongestion, now);
+  const size_t floor = std::max(share.window_size / 2, kMinQueueBytes);
   if (size_ > floor) size_ -= std::min(lost_bytes, size_ - floor);
 }
 

@@ -36,8 +36,8 @@ class PullWindow {
   /// The largest response to ask for. The window is spread over many sources, because the link of
   /// one may be much slower than the filter's. After a loss, responses are short bursts anyway.
   uint32_t get_max_response_bytes(size_t source_count, Time now) const;
-  /// True if there was a loss of any kind in the last few seconds.
-  bool has_recent_loss(Time now) const { return now < loss_expiry_; }
+  bool has_recent_loss(Time now) const { return path_.has_recent_event(PathEvent::kLoss, now); }
+  PathEstimator& get_path() { return path_; }
 
   /// Returns nothing if a request for about `bytes` has to wait, for a response or for
   /// get_pacing_time. An empty window has room for any response.
@@ -64,8 +64,6 @@ class PullWindow {
   Time pacing_time_;
   Time burst_start_;
   bool is_paced_ = false;  // The last call of acquire_share came before `pacing_time_`.
-  Time loss_expiry_;
-  Time congestion_time_ = Time::min();
 };
 
 }  // namespace talvik

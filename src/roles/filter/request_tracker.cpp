@@ -8,20 +8,13 @@
 namespace talvik {
 namespace {
 
-// Of the event loop.
-constexpr Duration kTimerResolution = 1ms;
 constexpr Duration kMaxProbeInterval = 100ms;
 // All filters together send one readout at most one useless probe in this time.
 constexpr Duration kFarmProbeInterval = 500us;
-// A readout serves its connections ahead of a backlog of datagrams, which grows with the farm. So a
-// datagram path counts as broken only after this many further probe intervals.
-constexpr int kBrokenPathIntervalCount = 4;
 // A channel is silent after this many unanswered probes, and this much longer than two responses
 // would take.
 constexpr uint32_t kSilenceProbeCount = 2;
 constexpr Duration kSilenceTime = 60ms;
-// For this long after a datagram has overtaken another, only an echo proves a loss.
-constexpr Duration kReorderingLifetime = 5s;
 
 Delivery get_delivery(bool is_datagram) {
   return is_datagram ? Delivery::kDatagram : Delivery::kCopy;
@@ -211,7 +204,6 @@ bool RequestTracker::handle_response(const Frame& frame, const FragmentResponse&
   } else if (!add_datagram(*entry, frame, response, now)) {
     return true;
   }
-  budget_.handle_response();
   listener_.handle_answer(remove_entry(link, entry - link.entries.data()), response, now);
   return true;
 }
@@ -226,13 +218,14 @@ bool RequestTracker::add_datagram(Entry& entry, const Frame& frame,
   remove_range(missing_ranges, {begin, end});
   const size_t remaining_size = count_bytes(missing_ranges, entry.requested_end);
   if (remaining_size == missing_size) return remaining_size == 0;
-  if (end < entry.received_end) reordering_expiry_ = now + kReorderingLifetime;
+  PathEstimator& path = window_.get_path();
+  if (end < entry.received_end) path.record_event(PathEvent::kReordering, now);
   entry.received_end = std::max(entry.received_end, end);
   if (end != std::min(entry.requested_end, response.total_size)) return remaining_size == 0;
   record_response_time(entry, response, now);
   if (remaining_size == 0) return true;
   // The last datagram has left a hole. An echo would confirm the loss, but takes a round trip.
-  if (now >= reordering_expiry_ && window_.get_round_trip() >= kTimerResolution) {
+  if (path.is_long() && !path.has_recent_event(PathEvent::kReordering, now)) {
     Link& link = links_[frame.peer.index];
     record_loss(link, entry, now);
     listener_.handle_lost_request(remove_entry(link, &entry - link.entries.data()));
@@ -273,7 +266,7 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     if (!request.is_datagram && frame.datagram && !is_waiting) {
       if (!link.echo_end_id) link.echo_end_id = next_id_;
       if (echo.id >= link.echo_end_id) {
-        latency_.handle_overflow();
+        window_.get_path().record_event(PathEvent::kOverflow, now);
         listener_.handle_stalled_connection();
       }
     }
@@ -306,7 +299,7 @@ void RequestTracker::record_loss(const Link& link, Entry& entry, Time now) {
   const bool is_burst = std::ranges::any_of(ranges, [&](PayloadRange range) {
     return std::min(range.end, entry.requested_end) > range.begin + 2 * link.part_size;
   });
-  if (is_burst) latency_.handle_overflow();
+  if (is_burst) window_.get_path().record_event(PathEvent::kOverflow, now);
   window_.handle_loss(share, count_bytes(ranges, entry.requested_end), is_burst, now);
 }
 
@@ -390,9 +383,10 @@ void RequestTracker::probe_source(SourceId source, Time now) {
   probe_channel(source, uses_datagram, now);
   link.next_probe_time = std::max(link.next_probe_time, now) + min_probe_interval_;
   const Channel& channel = link.channels[uses_datagram ? 1 : 0];
-  // On the connection, a probe reveals a readout that has restarted or closed it.
+  // On the connection, a probe reveals a readout that has restarted or closed it. A readout serves
+  // its connections ahead of a backlog of datagrams, which grows with the farm.
   if (uses_datagram && channel.is_silent &&
-      now >= channel.silence_time + kBrokenPathIntervalCount * min_probe_interval_) {
+      now >= channel.silence_time + kMaxDatagramFailureCount * min_probe_interval_) {
     transport_.send({Role::kReadout, source}, PullProbe{next_id_++});
   }
   const Duration max_interval = channel.is_silent

@@ -8,6 +8,10 @@
 
 namespace talvik {
 
+/// After this many unanswered datagram requests or probe intervals, the filter tries the
+/// connection.
+inline constexpr uint8_t kMaxDatagramFailureCount = 4;
+
 /// One request of an attempt to one source.
 struct PullRequest {
   std::weak_ptr<Attempt> attempt;
@@ -135,7 +139,6 @@ class RequestTracker {
   size_t request_count_ = 0;
   std::optional<Time> stall_time_;  // Of the first request in the window since the last response.
   Time deadline_ = kNever;
-  Time reordering_expiry_;
   Duration min_probe_interval_{};  // For one source, unless a probe finds a loss.
   Duration paused_time_{};
   bool is_check_deferred_ = false;

@@ -10,7 +10,6 @@ constexpr int kSlowFactor = 4;
 constexpr Duration kMinLag = 15ms;
 constexpr int kMedianStepDivisor = 16;
 constexpr double kTimeoutSampleCount = 64;
-constexpr size_t kOverflowSamplesPerSource = 256;
 constexpr size_t kSourcesPerStraggler = 8;
 constexpr Duration kMaxLagAllowance = 1s;
 
@@ -33,7 +32,6 @@ void SourceLatency::add_sample(SourceId source, Duration response_time, bool has
   late_count_ -= state.was_late ? 1 : 0;
   state.was_late = is_late(state);
   late_count_ += state.was_late ? 1 : 0;
-  if (overflow_sample_count_ > 0) --overflow_sample_count_;
   if (slowest_ && !is_late(sources_[*slowest_])) slowest_.reset();
   if (is_late(state) && (!slowest_ || get_lag(source) > get_lag(*slowest_))) slowest_ = source;
   if (has_waited) return;
@@ -55,13 +53,9 @@ Duration SourceLatency::get_timeout(SourceId source) const {
 
 Duration SourceLatency::get_late_time() const { return kSlowFactor * typical_time_ + kMinLag; }
 
-void SourceLatency::handle_overflow() {
-  overflow_sample_count_ = kOverflowSamplesPerSource * sources_.size();
-}
-
-bool SourceLatency::is_slow(SourceId source) const {
+bool SourceLatency::is_slow(SourceId source, bool has_recent_overflow) const {
   const bool has_shared_queue =
-      overflow_sample_count_ > 0 &&
+      has_recent_overflow &&
       late_count_ > std::max<size_t>(sources_.size() / kSourcesPerStraggler, 1);
   return sources_[source].wait_history != 0 || (is_late(sources_[source]) && !has_shared_queue);
 }

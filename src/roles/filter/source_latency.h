@@ -17,11 +17,9 @@ class SourceLatency {
   /// that the request was already outstanding at the source's last sample, so one stall may delay
   /// both.
   void add_sample(SourceId source, Duration response_time, bool has_waited, bool overlaps = false);
-  /// A full queue has dropped a response.
-  void handle_overflow();
   /// Many sources that are late soon after an overflow are not slow: they share a full link, and
   /// requests outside the window would lengthen its queue.
-  bool is_slow(SourceId source) const;
+  bool is_slow(SourceId source, bool has_recent_overflow = false) const;
   Duration get_typical_time() const { return typical_time_; }
   /// The time that few responses exceed, apart from those of late sources.
   Duration get_timeout() const { return timeout_; }
@@ -47,8 +45,7 @@ class SourceLatency {
   bool is_late(const Source& source) const { return source.recent_time > get_late_time(); }
 
   std::vector<Source> sources_;
-  size_t late_count_ = 0;             // Of the sources with `was_late`.
-  size_t overflow_sample_count_ = 0;  // Until the last overflow expires.
+  size_t late_count_ = 0;  // Of the sources with `was_late`.
   std::optional<SourceId> slowest_;
   Duration typical_time_ = 5ms;
   MovingAverage mean_seconds_;

@@ -102,6 +102,17 @@ TEST(PullWindowTest, admit_request_while_interleaved_responses_are_incomplete) {
   EXPECT_FALSE(window.acquire_share(kResponseBytes, {}));
 }
 
+TEST(PathEstimatorTest, expire_each_kind_of_event_by_itself) {
+  PathEstimator path;
+  path.record_event(PathEvent::kOverflow, Time(1s));
+  EXPECT_FALSE(path.has_recent_event(PathEvent::kReordering, Time(1s)));
+  path.record_event(PathEvent::kReordering, Time(5s));
+  EXPECT_TRUE(path.has_recent_event(PathEvent::kOverflow, Time(5s)));
+  EXPECT_FALSE(path.has_recent_event(PathEvent::kOverflow, Time(7s)));
+  EXPECT_TRUE(path.has_recent_event(PathEvent::kReordering, Time(7s)));
+  EXPECT_EQ(path.get_event_time(PathEvent::kOverflow), Time(1s));
+}
+
 TEST(PullWindowTest, admit_one_oversized_response) {
   PullWindow window(10'000);
   PullWindow::Share share = window.acquire_share(1'000'000, {}).value();

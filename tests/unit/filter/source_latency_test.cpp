@@ -51,13 +51,11 @@ TEST_F(SourceLatencyTest, name_no_source_when_all_sources_are_slow) {
 }
 
 TEST_F(SourceLatencyTest, treat_few_but_not_many_late_sources_as_slow_after_an_overflow) {
-  latency.handle_overflow();
   for (int block = 0; block < 2; ++block) add_block(1ms, 92);
-  EXPECT_TRUE(latency.is_slow(99));
+  EXPECT_TRUE(latency.is_slow(99, true));
   for (int block = 0; block < 2; ++block) add_block(1ms, 80);
-  EXPECT_FALSE(latency.is_slow(99));
-  for (int block = 0; block < 300; ++block) add_block(1ms, 80);
-  EXPECT_TRUE(latency.is_slow(99));
+  EXPECT_FALSE(latency.is_slow(99, true));
+  EXPECT_TRUE(latency.is_slow(99, false));
 }
 
 }  // namespace
