@@ -69,13 +69,14 @@ A new manager must know which masks are its own, and why the trigger is held. Th
 step is a function of the committed state, and takes one entry. The backoffs are not stored, so a failover shortens them to 1 s.
 `SourceFailureRace` has the races, with six planted bugs.
 
-Random simulator seeds found four faults in my first version:
+Random simulator seeds found five faults in my first version:
 
 - `auto_mask_after` masked the last source. No trigger fired after that, so it was never unmasked.
 - When the trigger stops after each block, a lagging counter makes the block's last fragment *lost*, and not desynchronized.
   Only the last event was examined, so no resync came.
 - Without its trigger record, an event of two sources with different stamps lacks both. The healthy one was masked.
 - Lost samples of a masked source that had just returned started a resync, which could repair nothing.
+- A front end that missed many triggers went down, because its numbers had expired. A down source got no resync, so the hold never ended.
 
 ## The trigger's machine
 

@@ -283,6 +283,23 @@ TEST_P(SourceFailureRace, ResyncMaskedSourceAtLowRate) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, ResyncSourceThatWentDownByMissingTriggers) {
+  const bool is_required = GetParam() % 2 == 0;
+  start_hardware({fmt::format("fragments.required={}", is_required), "trigger.rate=300Hz"});
+  get_hardware().faulty_sources = 1U << 1;
+  get_hardware().should_miss_trigger = [](SourceId source, EventNumber) { return source == 1; };
+  wait_for_steps(1);
+  simulator.run_for(2s);
+  get_hardware().should_miss_trigger = nullptr;
+  wait_for_steps(3);
+  wait_for_steps(4);
+  wait_for_events(200);
+  finish_test();
+  require_steps({is_required ? "trigger_held readout:1" : "source_masked readout:1",
+                 "resync_requested readout:1", "counters_reset",
+                 is_required ? "trigger_released readout:1" : "source_unmasked readout:1"});
+}
+
 TEST_P(SourceFailureRace, DelayUnmaskOfSourceThatFailsAgain) {
   start_hardware({kOptionalGroup, "trigger.rate=200Hz"});
   kill_and_wait_for_mask(kReadout1);

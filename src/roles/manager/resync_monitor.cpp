@@ -1,6 +1,7 @@
 #include "roles/manager/resync_monitor.h"
 
 #include <algorithm>
+#include <set>
 
 namespace talvik {
 namespace {
@@ -15,6 +16,15 @@ constexpr uint32_t kMaxBackoffExponent = 3;
 Duration get_resync_interval(uint32_t resync_count) {
   const uint32_t exponent = std::clamp(resync_count, 1U, kMaxBackoffExponent + 1) - 1;
   return kMinResyncInterval * (1 << (2 * exponent));
+}
+
+// Without its trigger record, an event whose stamps have no majority lacks every source, the
+// healthy ones too.
+bool may_have_tied_stamps(const BlockOutcome& outcome, const LedgerState& ledger) {
+  if (outcome.first_event >= ledger.trigger.lost_record_end) return false;
+  std::set<SourceId> sources;
+  for (const MissingRange& range : outcome.missing) sources.insert(range.source);
+  return sources.size() == ledger.source_count;
 }
 
 }  // namespace
@@ -42,15 +52,12 @@ void ResyncMonitor::handle_commit(const LedgerEntry& entry, Time now) {
 // commit in any order, and those before a reset may commit after it.
 void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   const EventNumber end_event = outcome.get_events().end;
-  // Without its trigger record, an event whose stamps have no majority lacks the healthy sources
-  // too.
-  const EventNumber origin =
-      std::max(ledger_.trigger.counter_origin, ledger_.trigger.lost_record_end);
-  if (end_event <= origin) return;
+  const EventNumber origin = ledger_.trigger.counter_origin;
+  if (end_event <= origin || may_have_tied_stamps(outcome, ledger_)) return;
   std::vector<MissingRange> ranges = outcome.missing;
   std::ranges::sort(ranges, std::greater(), &MissingRange::first_index);
-  std::map<SourceId, uint32_t>
-      tail_indices;  // From this index on, the source has no valid fragment.
+  // From its index on, a source has no valid fragment.
+  std::map<SourceId, uint32_t> tail_indices;
   for (const MissingRange& range : ranges) {
     const auto tail = tail_indices.find(range.source);
     if (range.first_index + range.count <

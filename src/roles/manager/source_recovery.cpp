@@ -107,6 +107,7 @@ IndexList SourceRecovery::find_recovered_sources(const Step& step) {
     if (failure.response != SourceFailure::kMask) continue;
     // Without triggers, a source proves nothing.
     const bool is_healthy = ledger_.state == RunState::kRunning &&
+                            !ledger_.is_down(failure.source) &&
                             get_sample_result(failure.source, step) == SampleResult::kValid;
     if (probations_[failure.source].update_health(is_healthy, step.now))
       sources.push_back(failure.source);
@@ -117,7 +118,8 @@ IndexList SourceRecovery::find_recovered_sources(const Step& step) {
 // Returns kUnknown for a source with a fault that no sample shows and no resync repairs.
 SampleResult SourceRecovery::get_sample_result(SourceId source, const Step& step) const {
   const ReadoutStatus& status = sources_.get_peer(source).status;
-  const bool is_working = !ledger_.is_down(source) && status.health.level != SourceHealth::kError &&
+  const bool is_working = status.resync_count == ledger_.trigger.resync_count &&
+                          status.health.level != SourceHealth::kError &&
                           sources_.is_in_contact(source, step.trigger, step.now);
   return is_working ? status.sample_result : SampleResult::kUnknown;
 }
@@ -148,8 +150,9 @@ bool SourceRecovery::collect_resync_request(const Failures& failures, const Step
   for (const auto& [source, cause] : failures) {
     if (cause == SourceFailure::kDesynchronized) sources.push_back(source);
   }
+  // A source whose counter lags far enough goes down, because all its fragments are too late.
   for (const SourceFailure& failure : ledger_.source_failures) {
-    if (failure.response == SourceFailure::kMask &&
+    if ((failure.response == SourceFailure::kMask || ledger_.is_down(failure.source)) &&
         get_sample_result(failure.source, step) == SampleResult::kInvalid) {
       sources.push_back(failure.source);
     }

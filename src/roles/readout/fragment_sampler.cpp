@@ -29,7 +29,10 @@ bool FragmentSampler::is_source_corrupt(Duration duration) const {
 
 void FragmentSampler::check_sample(const FragmentBuffer& buffer) {
   const auto [state, fragment] = buffer.find_fragment(*event_);
-  if (state == FragmentLookup::kPending) return;
+  // The event may be released before a lagging counter reaches its number.
+  const bool is_lagging =
+      buffer.get_position().is_counter_lagging(*event_, awaited_stamp_->count());
+  if (state == FragmentLookup::kPending && !is_lagging) return;
   const Duration stamp = *std::exchange(awaited_stamp_, std::nullopt);
   if (state == FragmentLookup::kHeld) {
     const auto& header = *reinterpret_cast<const FragmentHeader*>(fragment.data());
@@ -43,8 +46,7 @@ void FragmentSampler::check_sample(const FragmentBuffer& buffer) {
     } else {
       ++misnumbered_count_;
     }
-  } else if (buffer.get_position().find_recent_number(stamp.count()).value_or(*event_) != *event_) {
-    // At a low rate, the event is released before a lagging counter reaches its number.
+  } else if (is_lagging) {
     ++misnumbered_count_;
   }
   // Events do not wait for a masked source, so a few are released before their fragments arrive.

@@ -191,7 +191,7 @@ bool Readout::has_unresolved_triggers() const {
 
 void Readout::sample_fragment(const ManagerStatus& status, Time now) {
   const bool is_masked = std::ranges::binary_search(status.masked_sources, settings_.source);
-  if (!is_masked) sampler_.reset_result();
+  if (!is_masked && !is_source_silent()) sampler_.reset_result();
   if (!has_position() || !controller_.is_started() || !status.last_stamp ||
       status.fired_end <= controller_.get_target().counter_origin) {
     return;

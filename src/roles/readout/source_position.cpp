@@ -45,12 +45,15 @@ std::vector<Bytes> SourcePosition::take_withheld_fragments(EventNumber next_even
 
 std::optional<EventNumber> SourcePosition::find_delivered_number(EventNumber event) const {
   if (triggers_.empty() || triggers_.back().event != event) return std::nullopt;
-  return find_recent_number(triggers_.back().stamp_ns);
+  const auto* match =
+      std::ranges::find(recent_, triggers_.back().stamp_ns, &StampedEvent::stamp_ns);
+  return match != recent_.end() ? std::optional(match->event) : std::nullopt;
 }
 
-std::optional<EventNumber> SourcePosition::find_recent_number(int64_t stamp_ns) const {
-  const auto* match = std::ranges::find(recent_, stamp_ns, &StampedEvent::stamp_ns);
-  return match != recent_.end() ? std::optional(match->event) : std::nullopt;
+bool SourcePosition::is_counter_lagging(EventNumber event, int64_t stamp_ns) const {
+  return std::ranges::any_of(recent_, [&](StampedEvent fragment) {
+    return fragment.event < event && fragment.stamp_ns >= stamp_ns;
+  });
 }
 
 EventNumber SourcePosition::find_lowest_event(int64_t stamp_ns) const {

@@ -31,8 +31,9 @@ class SourcePosition {
   /// Returns the number that the source gave to the fragment of `event`, if that is the latest
   /// trigger and its fragment is among the latest.
   std::optional<EventNumber> find_delivered_number(EventNumber event) const;
-  /// Returns the number of the fragment with `stamp_ns`, if that is among the latest.
-  std::optional<EventNumber> find_recent_number(int64_t stamp_ns) const;
+  /// True if a recent fragment has a number below `event`, although its stamp has reached
+  /// `stamp_ns`, which is that of `event`.
+  bool is_counter_lagging(EventNumber event, int64_t stamp_ns) const;
 
  private:
   struct StampedEvent {

@@ -221,7 +221,7 @@ talvik_plant_race_bug(stale_resync_evidence roles/manager/resync_monitor.cpp
   IgnoreOutcomesFromBeforeReset "excess resync")
 # The manager requests a resync while another one is in progress.
 talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
-  "ledger_.trigger.is_resync_requested" "false"
+  "ledger_.trigger.is_resync_requested ||" "false ||"
   ResyncOnceAcrossFailover "excess resync")
 # Only the manager that found the desynchronized source knows why the trigger is held.
 talvik_plant_race_bug(lost_hold roles/manager/source_recovery.cpp
