@@ -1,6 +1,5 @@
 #include "simulation/event_checker.h"
 
-#include "base/assert.h"
 #include "format/trigger_lineage.h"
 #include "plugin/trigger/schedule.h"
 
@@ -23,14 +22,15 @@ const FragmentHeader& get_header(ByteView bytes) {
 }
 
 // A later part of a response may begin within a fragment. Returns `part` from its first header on.
-ByteView skip_partial_fragment(SourceId source, const FragmentResponse& response, ByteView part) {
-  if (response.events.count == 1) return {};  // A range of any size may split a single fragment.
-  TALVIK_ASSERT(response.offset % alignof(FragmentHeader) == 0, "offset={}", response.offset);
-  for (; part.size() >= sizeof(FragmentHeader); part = part.subspan(alignof(FragmentHeader))) {
-    const FragmentHeader& header = get_header(part);
+Bytes skip_partial_fragment(SourceId source, const FragmentResponse& response, ByteView part) {
+  for (size_t offset = round_up(response.offset, alignof(FragmentHeader)) - response.offset;
+       offset + sizeof(FragmentHeader) <= part.size(); offset += alignof(FragmentHeader)) {
+    FragmentHeader header{};
+    std::memcpy(&header, &part[offset], sizeof header);
     if (header.run == response.run && header.source == source &&
         header.event - response.events.first < response.events.count) {
-      return part;
+      part = part.subspan(offset);
+      return {part.begin(), part.end()};
     }
   }
   return {};
@@ -223,8 +223,9 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
                                   ByteView payload) {
   if (response.run == get_run() && runs_.back().state == RunState::kStopped) return;
   EventNumber event = response.events.first;
+  Bytes aligned_part;
   if (response.offset > 0) {
-    payload = skip_partial_fragment(source, response, payload);
+    payload = aligned_part = skip_partial_fragment(source, response, payload);
     if (!payload.empty()) event = get_header(payload).event;
   }
   for (; payload.size() >= sizeof(FragmentHeader); ++event) {

@@ -167,6 +167,8 @@ void check_unattended_recovery(Cluster& cluster) {
     // The fragment faults of source 0 last for the whole run, so it need not prove healthy.
     if (checker.get_recovery().has_automatic_mask(source))
       return source == 0 && cluster.get_workload().fault_fraction > 0;
+    // A backlog may leave no credit for the only type that shows this source's counter.
+    if (!cluster.get_workload().answers_type(source, kForwardType)) return true;
     return checker.get_events().is_masked(source, UINT64_MAX - 1) || hardware == nullptr ||
            get_max_credit(cluster, source) < kMinCreditForResync ||
            !hardware->is_counter_wrong(source, number, UINT64_MAX);

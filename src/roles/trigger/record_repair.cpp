@@ -89,6 +89,17 @@ std::vector<TriggerChunk> restore_block(const TriggerProgress& committed,
   return chunks;
 }
 
+/// If `position` starts a block, returns the events of the previous one that may belong to it.
+uint64_t count_uncertain_events_before(RecordPosition position, const ChunksByBlock& chunks) {
+  const auto previous = chunks.find(position.luminosity_block - 1);
+  if (previous == chunks.end()) return 0;
+  uint64_t event_count = 0;
+  for (const TriggerChunk& chunk : previous->second) {
+    if (chunk.interval.end_time == position.time) event_count += chunk.uncertainty.event_count;
+  }
+  return event_count;
+}
+
 }  // namespace
 
 void repair_chunks(const PendingBlocks& committed, ChunksByBlock& chunks) {
@@ -108,15 +119,20 @@ void repair_chunks(const PendingBlocks& committed, ChunksByBlock& chunks) {
     for (TriggerChunk& chunk : block_chunks) {
       if (!may_follow(position, chunk)) continue;
       const RecordPosition start = get_start_position(chunk.interval);
-      const Uncertainty uncertainty{start.time - position.time, position.luminosity_block < block
-                                                                    ? start.event - position.event
-                                                                    : 0};
+      // Events without records are counted before the end of a block, although they may follow it.
+      const bool reaches_block_end =
+          position.luminosity_block < block ||
+          (chunk.ends_luminosity_block && chunk.interval.end_time == start.time);
+      const Uncertainty uncertainty{start.time - position.time,
+                                    reaches_block_end ? start.event - position.event : 0};
       // A gap across the start of a block hides where the block began.
       if (position.luminosity_block < block) chunk.uncertainty += uncertainty;
       while (position < start) {
         TriggerChunk gap = create_gap_chunk(chunk.run, position, start);
         add_dead_time(gap.interval.dead_times, kTriggerId, start.time - position.time);
         gap.uncertainty = uncertainty;
+        gap.uncertainty.event_count =
+            std::max(uncertainty.event_count, count_uncertain_events_before(position, chunks));
         position = get_chunk_end(chunks[position.luminosity_block].emplace_back(std::move(gap)));
       }
       position = get_chunk_end(chunks[block].emplace_back(std::move(chunk)));
