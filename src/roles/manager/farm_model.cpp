@@ -200,8 +200,11 @@ Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
                                  double free_slot_count, uint64_t event_bytes) const {
   const double event_load = 2 * event_rate_.get_value() * message_seconds_;
-  const double min_size = std::max(std::min<double>(event_load / kBlockMessageLoad, slot_count),
-                                   event_load / kMaxBlockMessageLoad);
+  // Each block also costs every readout a request, however cheap the manager's messages are.
+  const double cheap_size =
+      std::max(event_load / kBlockMessageLoad, event_rate_.get_value() / kNegligibleRequestRate);
+  const double min_size =
+      std::max(std::min<double>(cheap_size, slot_count), event_load / kMaxBlockMessageLoad);
   const TransferCost cost = get_transfer_cost(costs);
   if (cost.measured_bytes == 0) return std::max(min_size, 2.0);
   const auto bytes = static_cast<double>(std::max<uint64_t>(event_bytes, 1));

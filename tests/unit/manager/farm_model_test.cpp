@@ -106,15 +106,23 @@ TEST_F(FarmModelTest, keep_the_block_size_under_jitter_and_after_a_brief_stall) 
 TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
-  set_event_rate(100'000);
+  set_event_rate(50'000);
   model.set_message_cost(1us, 1500);
   EXPECT_LT(compute_block_size(0), kSlotCount);
   EXPECT_LT(model.get_report_interval(), 20ms);
-  model.set_message_cost(12us, 1500);
+  model.set_message_cost(24us, 750);
   EXPECT_EQ(compute_block_size(0), kSlotCount);
   EXPECT_GT(model.get_report_interval(), 150ms);
-  model.set_message_cost(100us, 1500);
+  model.set_message_cost(200us, 750);
   EXPECT_GT(compute_block_size(0), 20);
+}
+
+TEST_F(FarmModelTest, fill_the_slots_at_a_rate_whose_requests_would_load_the_readouts) {
+  add_selections({50ms, 110ms});
+  build_blocks(0, 1ms, 0ms);
+  set_event_rate(100'000);
+  model.set_message_cost(1us, 1500);
+  EXPECT_EQ(compute_block_size(0), kSlotCount);
 }
 
 TEST_F(FarmModelTest, limit_the_builds_of_the_farm_by_its_rate) {
