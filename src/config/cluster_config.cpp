@@ -49,6 +49,7 @@ void read_cluster(TableReader& table, Config& config) {
   table.read_integer("storage_nodes", cluster.storage_nodes, 2, 256);
   table.read_integer("managers", cluster.managers, 1, 9);
   table.read_integer("etcd_members", cluster.etcd_members, 1, 9);
+  if (cluster.filters >= kLargeFarmFilters) cluster.aggregators = kLargeFarmAggregators;
   table.read_integer("aggregators", cluster.aggregators, 0, cluster.filters);
   table.read_integer("racks", cluster.racks, 1, 256);
   table.read_value("name", cluster.name, parse_name);

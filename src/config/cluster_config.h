@@ -1,6 +1,7 @@
 // The [cluster], [security], [[host]], [[node]] and [restart] tables.
 #pragma once
 
+#include <algorithm>
 #include <filesystem>
 
 #include "config/node_selector.h"
@@ -9,6 +10,9 @@ namespace talvik {
 
 inline constexpr uint16_t kMaxReadouts = 4096;
 inline constexpr uint16_t kMaxFilters = 8192;
+/// A farm of at least kLargeFarmFilters has kLargeFarmAggregators by default.
+inline constexpr uint16_t kLargeFarmFilters = 1000;
+inline constexpr uint16_t kLargeFarmAggregators = 20;
 
 struct ClusterConfig {
   uint16_t readouts = 8;
@@ -17,9 +21,8 @@ struct ClusterConfig {
   uint16_t managers = 3;
   uint16_t etcd_members = 3;
   /// Each merges the messages between the manager and a group of filters, so that the manager has
-  /// at most 500 a second per group. Off, because they add processes and up to 8 ms per round trip;
-  /// use one per 100 to 150 filters if packets limit the manager's machine
-  /// (journal/aggregators.md).
+  /// at most 500 a second per group. They add up to 8 ms to a round trip, so only a large farm has
+  /// them by default (journal/aggregators.md).
   uint16_t aggregators = 0;
   /// Readouts and filters fill the racks in consecutive ranges; other roles go round-robin.
   uint16_t racks = 1;
@@ -29,9 +32,15 @@ struct ClusterConfig {
   std::string secret;  ///< Not a key: the contents of `security.secret_file`.
 };
 
-/// Returns the aggregator of `filter`. The filters form equal groups of consecutive indices.
+/// The aggregators take ranges of this many consecutive filters in turn. In a large farm it is
+/// constant, so adding filters changes no other filter's aggregator.
+inline int get_aggregator_range_size(const ClusterConfig& cluster) {
+  return std::min(cluster.filters / cluster.aggregators, 25);
+}
+
 inline NodeId get_aggregator(const ClusterConfig& cluster, uint16_t filter) {
-  return {Role::kAggregator, static_cast<uint16_t>(filter * cluster.aggregators / cluster.filters)};
+  return {Role::kAggregator,
+          static_cast<uint16_t>(filter / get_aggregator_range_size(cluster) % cluster.aggregators)};
 }
 
 /// A non-loopback address requires all three paths.

@@ -9,7 +9,7 @@ namespace {
 toml::table parse_without_members(const Config& config) {
   toml::table document = toml::parse(config.text);
   toml::table& cluster = *document.emplace<toml::table>("cluster").first->second.as_table();
-  for (const char* key : {"filters", "storage_nodes", "retired"}) cluster.erase(key);
+  for (const char* key : {"filters", "storage_nodes", "aggregators", "retired"}) cluster.erase(key);
   document.erase("host");
   return document;
 }
@@ -51,6 +51,12 @@ Membership get_membership(const Config& config) {
 }
 
 void check_membership_change(const Config& current, const Config& next) {
+  if (current.cluster.aggregators != next.cluster.aggregators) {
+    throw InputError(
+        fmt::format("a running cluster cannot change from {0} to {1} aggregators; set "
+                    "cluster.aggregators={0} until its next start",
+                    current.cluster.aggregators, next.cluster.aggregators));
+  }
   for (const auto& [node, settings] : next.nodes) {
     if (current.nodes.contains(node) || node.role == Role::kFilter || node.role == Role::kStorage)
       continue;

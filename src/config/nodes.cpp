@@ -114,10 +114,10 @@ class HostAssigner {
         if (!settings.data_directory.empty()) {
           table.fail("nodes", fmt::format("{} already has a host", format_node_id(node)));
         }
-        settings.data_directory =
-            host.data_directory / fmt::format("{}-{}", get_role_name(node.role), node.index);
+        settings.data_directory = host.data_directory / format_directory_name(node);
         settings.endpoint.host =
             host.address_per_node ? format_ipv4_address((*next_address)++) : host.address;
+        host_indices_[node] = host_count_;
         check_credentials(table, settings.endpoint.host, config_.security);
         const std::array ports = {
             &settings.endpoint.port,
@@ -128,9 +128,32 @@ class HostAssigner {
         }
       }
     }
+    ++host_count_;
+  }
+
+  /// Puts each aggregator that has no host on that of its first filter, at the lowest free port.
+  void add_unlisted_aggregators() {
+    for (NodeId id{Role::kAggregator}; id.index < config_.cluster.aggregators; ++id.index) {
+      NodeConfig& settings = config_.nodes.at(id);
+      if (!settings.data_directory.empty()) continue;
+      const NodeId filter{
+          Role::kFilter,
+          static_cast<uint16_t>(id.index * get_aggregator_range_size(config_.cluster))};
+      settings = config_.nodes.at(filter);
+      settings.data_directory.replace_filename(format_directory_name(id));
+      Endpoint& endpoint = settings.endpoint;
+      HostConfig& host = config_.hosts.at(host_indices_.at(filter));
+      host.nodes.push_back({NodeSelector::Kind::kIndices, id.role, {id.index}});
+      endpoint.port = host.base_port;
+      while (!used_ports_.emplace(endpoint.port, endpoint.host).second) ++endpoint.port;
+    }
   }
 
  private:
+  static std::string format_directory_name(NodeId node) {
+    return fmt::format("{}-{}", get_role_name(node.role), node.index);
+  }
+
   uint16_t reserve_port(const TableReader& table, const std::string& address, int port) {
     if (port > UINT16_MAX) table.fail("base_port", "the nodes need ports above 65535");
     if (!used_ports_.emplace(port, address).second) {
@@ -141,6 +164,8 @@ class HostAssigner {
 
   Config& config_;
   std::set<std::pair<int, std::string>> used_ports_;
+  std::map<NodeId, size_t> host_indices_;
+  size_t host_count_ = 0;
 };
 
 HostConfig create_default_host(const ClusterConfig& cluster) {
@@ -190,9 +215,10 @@ NodeTargets read_nodes(TableReader& root, Config& config) {
     root.inspect_table("cluster", [&](TableReader& table) { assigner.add_host(table, host); });
   }
   for (const auto& [node, settings] : config.nodes) {
-    if (!settings.data_directory.empty()) continue;
+    if (!settings.data_directory.empty() || node.role == Role::kAggregator) continue;
     root.fail("host", fmt::format("no [[host]] lists {}", format_node_id(node)));
   }
+  assigner.add_unlisted_aggregators();
   node_domains.merge(host_domains);
   assign_failure_domains(root, node_domains, config);
   return targets;

@@ -28,6 +28,7 @@ Duration get_coalescing_interval(const Config& config, Role role) {
 
 Config load_farm_config(const std::string& path, std::vector<std::string> overrides) {
   overrides.emplace_back(kSeparateAddresses);
+  overrides.emplace_back("cluster.aggregators=0");  // The simulator has no model of them.
   Config config = load_config(path, overrides);
   const BuiltinSelectionConfig& selection = config.scenario.selection;
   if (!config.selection.plugin.empty() || !config.fragments.plugin.empty() ||
