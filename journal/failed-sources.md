@@ -7,7 +7,7 @@ power loss of 2 s cost 171,000 incomplete events, each stored whole and twice. O
 sources, a readout that was killed for 2 s cost 185,386. A source that stayed down spoiled every event until a person
 masked it.
 
-All figures below are single runs from the emulator's trigger at 100 kHz, with fragments of 64 to 250 B. They ran at a
+Unless stated, the figures are single runs from the emulator's trigger at 100 kHz, with fragments of 64 to 250 B. They ran at a
 raised priority on a 32-core host whose load average was 100 to 320. Every audit was clean.
 
 ## When to stop for a silent readout
@@ -41,11 +41,25 @@ credits from 2,400 to 3,979 a second, and the trigger's machine from 62% to 66%.
 | Stop when the connection closes | 1,072 incomplete events instead of 185,386, and 2.07 s of dead time for an outage of 2 s. With 400 readouts at 10 kHz: 63 ms of triggers, and 2.03 s |
 | Keep the trigger's `TCP_USER_TIMEOUT` of 150 ms | A machine that stalls would count as dead. The trigger's end now has 1.5 s; the readout's end still closes early, and redials |
 | Repeat the query when a heartbeat is 50 ms late, to provoke the reset of a machine that has lost power | 0.45 s of triggers on 90 machines, where I expected 0.15 s |
-| Connect to the readout's port every 30 ms instead, and take a refusal for its death | Chosen. Tested with real processes whose connections stay open, but not timed on separate machines here |
+| Connect to the readout's port every 30 ms instead, and take a refusal for its death | Chosen: 0.39 s of triggers on 90 machines |
 
 I had assumed that the machine answers from the first instant. If it is silent for a while, the message on the old
 connection waits for TCP's backoff, about 225 and then 465 ms, which fits the 0.45 s. I have no packet trace to confirm it. A
 new connection has no backoff, and a paused process's kernel still accepts it.
+
+## Rejoining quickly
+
+On 90 machines, an outage of 2.72 s cost 3.27 s of dead time. My small fragments had hidden the cause: a readout allocated its
+whole buffer before it joined, and now the trigger waits for that. It allocates in a second thread instead, and waits for that thread
+only if no run needs it, or if its source pins the memory. The dead time for an outage of 2 s, at 20 kHz:
+
+| Buffer | Allocation first | In a second thread |
+|---|--:|--:|
+| 20 MB | 2.11 s | |
+| 200 MB | 2.78 s | 2.02 s |
+| 500 MB | 3.51 s | 2.02 and 2.03 s |
+
+With production's fragments of 2.5 kB at 100 kHz, it was 2.02 s twice. Allocating first with two threads only halved the time.
 
 ## Knowing that a source works again
 

@@ -8,6 +8,7 @@
 
 #include <csignal>
 #include <cstring>
+#include <future>
 #include <thread>
 
 #include "base/shared_memory.h"
@@ -83,10 +84,22 @@ class NodeProcess {
     const auto memory = SharedMemory::create_memory("talvik-fragments", node_.buffer_size);
     auto source = create_plugin_source(config_, id_.index);
     if (wrap_source) source = wrap_source(std::move(source), config_, id_.index);
-    memory.populate(node_.buffer_size - node_.reserve_size);
+    auto allocation = std::async(std::launch::async,
+                                 [&] { memory.populate(node_.buffer_size - node_.reserve_size); });
+    // Pages that a source has pinned could not become huge pages.
+    if (source->get_properties().registers_memory) allocation.get();
     if (config_.readout.zero_copy) transport_.enable_zero_copy(memory);
     Readout readout(ReadoutSettings(config_, id_.index), transport_, *source, memory.get_bytes());
     loop_.set_coalescing_interval(config_.readout.coalescing_interval);
+    // A run that holds its trigger for this readout does not wait for the allocation. Otherwise the
+    // readout reports only after it, so that the next run meets no page fault.
+    loop_.add_poller([&](Time) {
+      if (allocation.valid() && ((readout.has_manager() && !readout.is_needed_by_run()) ||
+                                 allocation.wait_for(0s) == std::future_status::ready)) {
+        allocation.get();
+      }
+      return kNever;
+    });
     std::optional<FileLock> run_lock;
     if (!paths_.run_lock.empty()) {
       run_lock.emplace(paths_.run_lock);

@@ -80,6 +80,7 @@ class Abi2Source final : public FragmentSource {
     const uint64_t max_unread = properties_.max_unread_fragments;
     return {.needs_triggers = plugin_.add_triggers != nullptr,
             .has_flow_control = properties_.has_flow_control != 0,
+            .registers_memory = plugin_.register_memory != nullptr,
             .max_unread_fragments = max_unread > 0 ? max_unread : UINT64_MAX,
             .descriptor = properties_.descriptor,
             .buffer_count = properties_.buffer_count,

@@ -11,6 +11,7 @@ namespace talvik {
 struct SourceProperties {
   bool needs_triggers = true;  ///< It has `add_triggers`.
   bool has_flow_control = false;
+  bool registers_memory = false;  ///< It has `register_memory`.
   uint64_t max_unread_fragments = UINT64_MAX;
   int descriptor = -1;
   size_t buffer_count = 1;

@@ -30,6 +30,7 @@ class Readout final : public Node, private FragmentStore {
   /// Otherwise the readout polls the source, or cannot read it now.
   bool is_waiting_for_source() const;
   void handle_source_input() { read_time_ = Time{}; }
+  bool has_manager() const { return manager_.is_connected(); }
   /// True if a run is open and the source is not masked.
   bool is_needed_by_run() const;
 
