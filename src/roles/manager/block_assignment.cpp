@@ -10,8 +10,6 @@ namespace {
 // After a stall, thousands of blocks are due. Sending them in one call would delay the next write
 // to the log, and could cost the manager its epoch.
 constexpr int64_t kMaxEventsPerCall = 256;
-// A backlog adds its age to the budget of a block, up to this.
-constexpr Duration kMaxBacklogBudget = 1s;
 // A deferral takes time in proportion to the number of filters.
 constexpr Duration kMinDeferralInterval = 5ms;
 
@@ -141,7 +139,7 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   const Duration fill_time = std::min(now - available_time, fill_timeout);
   const Duration queue_time =
       std::min(now - available_time - fill_time,
-               share == BacklogPolicy::kAllCredit ? kMaxBacklogBudget : 0ns);
+               share == BacklogPolicy::kAllCredit ? model.get_max_queue_time() : 0ns);
   const EventNumber full_end = first_event + get_block_size(*filter, queue_time - fill_time, now);
   if (available_below < std::min(full_end, find_boundary(first_event)) &&
       fill_time < fill_timeout) {

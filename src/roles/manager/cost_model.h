@@ -9,7 +9,7 @@ namespace talvik {
 
 /// The time over which a cost that is measured as a minimum may double.
 inline constexpr Duration kCostDoublingTime = 20s;
-/// The number of samples behind a mean of the whole farm.
+/// The number of samples behind a mean.
 inline constexpr int kSampleWindow = 32;
 /// Credits cover this multiple of the mean time that they must bridge.
 inline constexpr double kCreditMargin = 2;
@@ -53,15 +53,14 @@ class CostModel {
  private:
   static constexpr double kEventWindow = 512;
   static constexpr double kFirstVerdictMargin = 4;
-  static constexpr double kBuildWindow = 16;
 
   MovingAverage selection_seconds_{kEventWindow, to_seconds(kDefaultLatencyLimit) / 2};
   uint64_t selection_count_ = 0;
   double selection_margin_ = 1;
   MovingAverage capped_seconds_{kEventWindow};
   MovingAverage capped_square_seconds_{kEventWindow};
-  MovingAverage build_seconds_{kBuildWindow};
-  MovingAverage event_transfer_seconds_{kBuildWindow};
+  MovingAverage build_seconds_{kSampleWindow};
+  MovingAverage event_transfer_seconds_{kSampleWindow};
   RecentMinimum fastest_byte_seconds_{kCostDoublingTime};
   double fastest_byte_count_ = 0;
   uint32_t fastest_event_count_ = 0;

@@ -42,7 +42,7 @@ constexpr Duration kMinReportInterval = 2ms;
 FarmModel::FarmModel(Duration latency_limit)
     : limit_seconds_(to_seconds(latency_limit)),
       event_rate_(std::max(1e3 * limit_seconds_, 1.0)),
-      build_window_(kTailFactor * limit_seconds_),
+      build_window_(to_seconds(get_max_queue_time())),
       first_event_seconds_(kSampleWindow),
       unqueued_report_seconds_(kSampleWindow),
       storage_seconds_(kSampleWindow),
@@ -63,43 +63,45 @@ void FarmModel::add_build(const BuildTimes& times, uint32_t event_count, const C
                           std::optional<Duration> report_age, BuildWindow::Load unbuilt, Time now) {
   // While blocks still grow, further ones would only add requests.
   if (2 * event_count > latest_block_size_) ++build_count_;
-  const double seconds = to_seconds(times.transfer);
-  const auto byte_count = static_cast<double>(times.byte_count);
-  event_bytes_.add_sample(std::min<double>(byte_count / event_count, kMaxPayloadSize));
-  mean_costs_.add_build(times, seconds, event_count, now);
-  if (times.has_transfer()) {
-    if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
-    if (event_count == 1 || seconds < single_event_seconds_.get_value()) {
-      single_event_seconds_.add_sample(seconds, now);
-    }
-  }
-  farm_cost_ = mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
-  double unqueued_seconds = seconds;
-  if (times.has_transfer() && farm_cost_.measured_bytes > 0) {
-    const double farm_seconds = farm_cost_.get_seconds(byte_count);
-    unqueued_seconds = std::min(seconds, farm_seconds);
-    const double queue_seconds = seconds - unqueued_seconds;
-    // Requests and bytes are charged for the queue in proportion to their own times.
-    request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
-    sustained_request_queue_seconds_.add_sample(
-        std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
-  }
-  if (event_count > 1 && costs.get_transfer_count() <= kMinOwnTransfers)
-    first_event_seconds_.add_sample(
-        std::max(subtract_common_queue(times) - single_event_seconds_.get_value(), 0.0) /
-        event_count);
+  event_bytes_.add_sample(
+      std::min<double>(static_cast<double>(times.byte_count) / event_count, kMaxPayloadSize));
+  mean_costs_.add_build(times, to_seconds(times.transfer), event_count, now);
+  const double unqueued_seconds =
+      times.has_transfer() ? add_transfer(times, event_count, costs, now) : 0;
   if (report_age) {
     unqueued_report_seconds_.add_sample(to_seconds(*report_age - times.total) + unqueued_seconds);
   }
-  build_window_.add_build(
-      event_count, times.total, unbuilt,
-      std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_)) +
-          get_queue_allowance(),
-      now);
+  const double report_seconds =
+      std::max(unqueued_report_seconds_.get_value(), to_seconds(report_interval_));
+  build_window_.add_build(event_count, times.total, unbuilt, report_seconds + get_queue_allowance(),
+                          now);
 }
 
-// The selection keeps filters warm anyway, so building as many events as it holds needs no cold
-// one.
+// Returns the time of the transfer without its queue.
+double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
+                               const CostModel& costs, Time now) {
+  const double seconds = to_seconds(times.transfer);
+  if (event_count == 1) probe_seconds_ = {probe_seconds_[1], seconds};
+  if (event_count == 1 || seconds < single_event_seconds_.get_value()) {
+    single_event_seconds_.add_sample(seconds, now);
+  }
+  farm_cost_ = mean_costs_.get_transfer_cost(single_event_seconds_.get_value());
+  if (farm_cost_.measured_bytes == 0) return seconds;
+  if (event_count > 1 && costs.get_transfer_count() <= kMinOwnTransfers) {
+    first_event_seconds_.add_sample(
+        std::max(subtract_common_queue(times) - single_event_seconds_.get_value(), 0.0) /
+        event_count);
+  }
+  const double farm_seconds = farm_cost_.get_seconds(static_cast<double>(times.byte_count));
+  const double queue_seconds = std::max(seconds - farm_seconds, 0.0);
+  // Requests and bytes are charged for the queue in proportion to their own times.
+  request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
+  sustained_request_queue_seconds_.add_sample(
+      std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
+  return seconds - queue_seconds;
+}
+
+// A long selection keeps many filters warm, so as many builds need no cold filter.
 double FarmModel::get_queue_allowance() const {
   return std::max(mean_costs_.get_selection_mean(), kMinBuildQueueShare * limit_seconds_);
 }
@@ -109,10 +111,14 @@ double FarmModel::get_standing_queue(const RecentMinimum& sustained_seconds) con
   return std::max(sustained_seconds.get_value() - kNegligibleShare * limit_seconds_, 0.0);
 }
 
+Duration FarmModel::get_max_queue_time() const {
+  return from_seconds(kTailFactor * limit_seconds_);
+}
+
 Duration FarmModel::get_report_delay() const {
-  return from_seconds(
-      std::min(kRetransmissionFactor * get_standing_queue(sustained_round_trip_seconds_),
-               kTailFactor * limit_seconds_));
+  return std::min(
+      from_seconds(kRetransmissionFactor * get_standing_queue(sustained_round_trip_seconds_)),
+      get_max_queue_time());
 }
 
 void FarmModel::add_selections(const SelectionTimes& times) {
@@ -152,8 +158,7 @@ void FarmModel::add_round_trip(Duration time, Time now) {
 }
 
 // Reports that queue show a limit that the manager's processor time does not, such as its link.
-// Events that wait longer than the limit for the log gain nothing from early
-// reports.
+// Events that wait longer than the limit for the log gain nothing from early reports.
 void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_count) {
   message_seconds_ = to_seconds(message_cost);
   const double seconds =

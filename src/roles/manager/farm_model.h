@@ -44,6 +44,8 @@ class FarmModel {
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
   /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;
+  /// No longer queue enlarges a block, the build window or the allowance for a report.
+  Duration get_max_queue_time() const;
   /// How late a report may be because reports queue, and are lost, on their way to the manager.
   Duration get_report_delay() const;
   /// The least time between two reports of a filter, apart from one for each block.
@@ -74,6 +76,8 @@ class FarmModel {
   // A queue counts only as it lasts, so a brief stall or the start of a run enlarges no block.
   static constexpr Duration kQueueDoublingTime = 100ms;
 
+  double add_transfer(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
+                      Time now);
   TransferCost get_transfer_cost(const CostModel& costs) const;
   double get_proven_size(const CostModel& costs, double transfer_budget, uint32_t slot_count,
                          double event_bytes) const;

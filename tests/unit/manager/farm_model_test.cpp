@@ -143,6 +143,15 @@ TEST_F(FarmModelTest, measure_the_link_of_a_filter_that_joins_late) {
   EXPECT_LT(build_blocks(2, 1ms, 10ms, kSlotCount, 10), size / 4);
 }
 
+TEST_F(FarmModelTest, enlarge_blocks_under_a_backlog_although_every_transfer_met_contention) {
+  add_selections({50ms, 110ms});
+  for (const auto& [size, time] : {std::pair(1U, 25ms), {2, 46ms}, {5, 110ms}, {5, 110ms}}) {
+    pool.handle_progress(
+        0, {.events = {0, size}, .build = BuildTimes{time, time, size * kEventBytes}}, time, now);
+  }
+  EXPECT_GE(model.get_block_size(pool.get_costs(0), 1s, kSlotCount, 0, kEventBytes), 10);
+}
+
 TEST_F(FarmModelTest, allow_for_lost_reports_only_while_reports_queue) {
   model.add_round_trip(20ms, now);
   EXPECT_EQ(model.get_report_delay(), 0ns);

@@ -206,6 +206,16 @@ TEST_F(SchedulerTest, hedge_a_blocked_build_although_earlier_builds_took_seconds
   EXPECT_THAT(list_ranges(assign_below(8)), ElementsAre(EventRange{4, 4}));
 }
 
+TEST_F(SchedulerTest, ignore_an_event_size_that_lacks_most_readouts) {
+  connect_filter(0);
+  const Sent block = assign_below(4).at(0);
+  scheduler.handle_message(
+      0,
+      ProgressReport{1, block.attempt, block.events, 0, {}, BuildTimes{1ms, 1ms, 20 * kEventBytes}},
+      now);
+  EXPECT_EQ(assign_below(8).at(0).estimated_bytes, 20 * kEventBytes);
+}
+
 TEST_F(SchedulerTest, hedge_a_slow_build_once_a_later_one_overtakes_it) {
   connect_filter(0);
   reject_events(assign_below(4).at(0), {0, 1, 2, 3});
