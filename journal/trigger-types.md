@@ -110,5 +110,6 @@ Of the manager's 352, 249 are binary searches for the luminosity block of an ass
 
 - A wrong type that is listed is used as it is.
 - A partial front end that gets its triggers from hardware must count those of all types.
-- The storage budget plans with mean sizes, and reserves nothing for large events in flight.
-- `talvik.subscribe` lacks the type. So does the CSV of `talvik outcomes`, whose columns released scripts rely on.
+- The storage budget reserves the large fragments in flight on every node, since the last two nodes with space get them
+  all. That is up to N/2 times what N evenly filled nodes need. A large type without `max_in_flight` counts only through the mean size.
+- The CSV of `talvik outcomes` lacks the type, because released scripts rely on its columns.

@@ -84,4 +84,16 @@ LargeFragments find_large_fragments(const Config& config, SourceId source) {
   return large;
 }
 
+uint64_t sum_large_fragment_bytes(const Config& config) {
+  uint64_t bytes = 0;
+  for (SourceId source = 0; source < config.cluster.readouts; ++source) {
+    const uint32_t threshold_size = find_large_fragments(config, source).threshold_size;
+    for (const auto& [id, sizes] : list_type_sizes(config, source)) {
+      const uint64_t size = get_max_payload_size(config, source, sizes);
+      if (size > threshold_size) bytes += size * get_max_in_flight(config.trigger, id);
+    }
+  }
+  return bytes;
+}
+
 }  // namespace talvik

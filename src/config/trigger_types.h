@@ -15,5 +15,7 @@ uint32_t get_max_in_flight(const TriggerConfig& trigger, TriggerType type);
 /// Returns `sizes.max_size` if set, or else a size far in the tail of the distribution.
 uint32_t get_max_payload_size(const Config& config, SourceId source, const FragmentSizes& sizes);
 LargeFragments find_large_fragments(const Config& config, SourceId source);
+/// Returns the most payload bytes of large fragments that all readouts hold at a time.
+uint64_t sum_large_fragment_bytes(const Config& config);
 
 }  // namespace talvik

@@ -1,6 +1,7 @@
 #include "roles/manager/manager_settings.h"
 
 #include "config/membership.h"
+#include "config/trigger_types.h"
 #include "roles/manager/filter_status_sender.h"
 
 namespace talvik {
@@ -23,7 +24,8 @@ ManagerSettings::ManagerSettings(const Config& config)
       configuration_text(config.text),
       storage_timeout(config.storage.timeout),
       max_unsynced_size(config.storage.max_unsynced_size),
-      reserved_space(config.storage.reserved_space) {
+      reserved_space(config.storage.reserved_space),
+      large_fragment_bytes(sum_large_fragment_bytes(config)) {
   for (SourceId source = 0; source < source_count; ++source) {
     nominal_event_bytes += get_source_sizes(config.fragments, source).mean_size;
     source_groups.push_back(find_source_group(config.fragments, source));

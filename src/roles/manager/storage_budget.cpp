@@ -10,17 +10,23 @@ namespace {
 // A node keeps some slack for events above the mean size, hedged copies, indexes and the ledger.
 constexpr uint64_t kSlackCopyCount = 256;
 constexpr uint64_t kCapacityPerSlack = 8;
+// Any node may get a copy of every large fragment. This bound lets an empty node take triggers.
+constexpr uint64_t kCapacityPerLargeReserve = 2;
 
 }  // namespace
 
-StorageBudget::StorageBudget(uint64_t event_bytes, uint64_t reserved_space)
+StorageBudget::StorageBudget(uint64_t event_bytes, uint64_t large_fragment_bytes,
+                             uint64_t reserved_space)
     : copy_bytes_(event_bytes + event_bytes / 8 + kSegmentAlignment),
+      large_fragment_bytes_(large_fragment_bytes),
       reserved_space_(reserved_space) {}
 
 uint64_t StorageBudget::count_copies(const StorageStatus& node) const {
   const uint64_t free_bytes = node.free_bytes - std::min(node.free_bytes, reserved_space_);
+  const uint64_t capacity = free_bytes + node.stored_bytes;
   const uint64_t slack_bytes =
-      std::min(kSlackCopyCount * copy_bytes_, (free_bytes + node.stored_bytes) / kCapacityPerSlack);
+      std::min(kSlackCopyCount * copy_bytes_, capacity / kCapacityPerSlack) +
+      std::min(large_fragment_bytes_, capacity / kCapacityPerLargeReserve);
   return (free_bytes - std::min(free_bytes, slack_bytes)) / copy_bytes_;
 }
 

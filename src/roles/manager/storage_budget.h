@@ -10,8 +10,9 @@ namespace talvik {
 /// the nodes (docs/transfer.md).
 class StorageBudget {
  public:
-  /// `event_bytes` is the expected size of a whole event.
-  StorageBudget(uint64_t event_bytes, uint64_t reserved_space);
+  /// `event_bytes` is the expected size of a whole event. `large_fragment_bytes` may be in flight
+  /// besides, in events that are too rare to show in that size.
+  StorageBudget(uint64_t event_bytes, uint64_t large_fragment_bytes, uint64_t reserved_space);
 
   /// Returns the events of which one node can take a copy.
   uint64_t count_copies(const StorageStatus& node) const;
@@ -23,6 +24,7 @@ class StorageBudget {
 
  private:
   uint64_t copy_bytes_;
+  uint64_t large_fragment_bytes_;
   uint64_t reserved_space_;
   std::map<uint16_t, uint64_t> copies_by_domain_;
 };

@@ -99,7 +99,8 @@ StorageBudget StorageMonitor::create_budget(uint64_t mean_event_bytes) const {
   for (const StorageNode& node : nodes_) {
     if (node.connected) event_bytes = std::max(event_bytes, node.status.mean_event_bytes);
   }
-  return {std::min(event_bytes, kMaxFreeBytes), settings_.reserved_space};
+  return {std::min(event_bytes, kMaxFreeBytes), settings_.large_fragment_bytes,
+          settings_.reserved_space};
 }
 
 std::optional<StorageLimit> StorageMonitor::get_trigger_limit(uint64_t mean_event_bytes,
