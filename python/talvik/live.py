@@ -19,6 +19,7 @@ MAX_RATE_HZ = 1000
 _POLL_INTERVAL_S = 0.1
 _OUTAGE_TIMEOUT_S = 30
 _SAMPLE_HEADER = struct.Struct("<IQHHI")
+_SAMPLE_CONTEXT = struct.Struct("<IH")
 _FRAGMENT_HEADER = struct.Struct("<4xI8xq4xH2x")
 _INCOMPLETE_FLAG = 1
 _SELECTION_ERROR_FLAG = 2
@@ -33,6 +34,8 @@ class LiveEvent:
     outcome: Outcome
     selection_error: bool
     paths: list[str]
+    luminosity_block: int
+    trigger_type: int
     trigger_time_ns: int | None = None
     fragments: list[NDArray[np.uint8] | None] = field(default_factory=list, repr=False)
     """The payloads by source id, as read-only views; None for a missing source."""
@@ -94,8 +97,8 @@ class Subscription(Iterator[LiveEvent]):
         self._storage_urls = self._storage_urls or self._fetch_storage_urls()
         url = self._storage_urls[self._failure_count % len(self._storage_urls)]
         cursor = "" if self._cursor is None else f"&cursor={self._cursor}"
-        body = memoryview(self._client.fetch_body(
-            url, f"/v1/samples?rate={math.ceil(self._rate)}&count={int(self._budget)}{cursor}"))
+        query = f"context=true&rate={math.ceil(self._rate)}&count={int(self._budget)}{cursor}"
+        body = memoryview(self._client.fetch_body(url, f"/v1/samples?{query}"))
         (self._cursor,) = struct.unpack_from("<Q", body)
         body = body[8:]
         while body:
@@ -116,10 +119,11 @@ class Subscription(Iterator[LiveEvent]):
             outcome = Outcome.INCOMPLETE if flags & _INCOMPLETE_FLAG else Outcome.ACCEPTED
             event = LiveEvent(run, number, outcome if flags or path_indices else Outcome.REJECTED,
                               bool(flags & _SELECTION_ERROR_FLAG),
-                              [self._path_names[index] for index in path_indices])
+                              [self._path_names[index] for index in path_indices],
+                              *_SAMPLE_CONTEXT.unpack_from(data, size))
             _read_fragments(event, source_count, data[:size])
             self._events.append(event)
-        return data[size:]
+        return data[size + _SAMPLE_CONTEXT.size:]
 
 
 def subscribe(

@@ -30,7 +30,9 @@ struct EventSample {
   uint16_t source_count = 0;
   uint16_t flags = 0;           ///< As in KeptEvent. A rejected event has no flag and no path.
   std::vector<uint16_t> paths;  ///< The indices of the paths that kept it.
-  TALVIK_FIELDS(run, event, source_count, flags, paths)
+  uint32_t luminosity_block = 0;
+  uint16_t trigger_type = 0;
+  TALVIK_FIELDS(run, event, source_count, flags, paths, luminosity_block, trigger_type)
 };
 
 }  // namespace talvik

@@ -2,13 +2,15 @@
 
 import itertools
 import signal
+import struct
 import sys
 import time
+import urllib.request
 
 import pytest
 
 from control_api import get_active_node, get_active_origin
-from harness import BINARY
+from harness import BINARY, wait_until
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -21,7 +23,8 @@ def take_events(subscription, event_count):
 
 
 def test_samples_match_the_ledger_and_survive_failures(cluster):
-    cluster.up({"cluster.storage_nodes": 3, "selection.accept_fraction": 0.3})
+    cluster.up({"cluster.storage_nodes": 3, "selection.accept_fraction": 0.3,
+                "trigger.type": [{"id": 7, "fraction": 0.5}]})
     assert list(talvik.subscribe(cluster.data_directory, timeout=0.3)) == []
     start_time = time.monotonic()
     subscription = talvik.subscribe(cluster.data_directory, rate=100, timeout=120)
@@ -43,12 +46,32 @@ def test_samples_match_the_ledger_and_survive_failures(cluster):
     assert len({event.number for event in events}) == len(events)
     assert {event.outcome for event in events} == {talvik.Outcome.ACCEPTED, talvik.Outcome.REJECTED}
     stored_events = {event.number: event for event in talvik.Run(cluster.data_directory, 1)}
+    outcomes = talvik.Run(cluster.data_directory, 1).load_outcomes()
+    assert {event.trigger_type for event in events} == {0, 7}
     for event in events:
+        assert event.trigger_type == outcomes["trigger_type"][event.number]
+        assert event.luminosity_block == outcomes["luminosity_block"][event.number]
         assert (event.run, len(event.fragments), event.missing_sources) == (1, 4, [])
         assert (event.number in stored_events) == (event.outcome == talvik.Outcome.ACCEPTED)
         if stored := stored_events.get(event.number):
             assert (event.paths, event.trigger_time_ns) == (stored.paths, stored.trigger_time_ns)
             assert list(map(bytes, event.fragments)) == list(map(bytes, stored.fragments))
+
+
+def test_omit_the_context_unless_it_is_requested(cluster):
+    cluster.up({"selection.accept_fraction": 0})
+    cluster.control("start")
+    url = cluster.wait_for_events()["storage_urls"][0] + "/v1/samples?rate=100&count=1"
+
+    def fetch_body(query=""):
+        with urllib.request.urlopen(url + query) as response:
+            return response.read()
+
+    (cursor,) = struct.unpack("<Q", fetch_body())
+    sample = wait_until(lambda: fetch_body(f"&cursor={cursor}")[8:])
+    header = struct.Struct("<IQHHII")
+    run, _, source_count, flags, path_count, size = header.unpack_from(sample)
+    assert (run, source_count, flags, path_count, header.size + size) == (1, 4, 0, 0, len(sample))
 
 
 def test_subscription_uses_the_credentials(cluster):

@@ -241,10 +241,15 @@ void BlockSelector::add_selection_time(const Block& block, Duration selection_ti
 
 void BlockSelector::sample_event(Block& block, uint32_t index, uint16_t flags,
                                  const PathList& paths, Time now) {
-  const RunNumber run = block.attempt->assignment.run;
-  const EventNumber event = block.attempt->assignment.events.first + index;
-  if (!sampler_.is_requested(run, event, now)) return;
-  sampler_.send_sample({.run = run, .event = event, .flags = flags, .paths = paths},
+  const Assignment& assignment = block.attempt->assignment;
+  const EventNumber event = assignment.events.first + index;
+  if (!sampler_.is_requested(assignment.run, event, now)) return;
+  sampler_.send_sample({.run = assignment.run,
+                        .event = event,
+                        .flags = flags,
+                        .paths = paths,
+                        .luminosity_block = assignment.luminosity_block,
+                        .trigger_type = get_trigger_type(assignment.trigger_types, index)},
                        *block.attempt->builder, index);
 }
 

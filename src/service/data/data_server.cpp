@@ -128,6 +128,7 @@ class DataServer::Implementation {
                               : std::nullopt;
       const auto rate_hz = parse_parameter<uint32_t>(request.get_param_value("rate"), "rate");
       return samples.read_samples(cursor, get_parameter(request, "count"), rate_hz,
+                                  request.get_param_value("context") == "true",
                                   get_monotonic_time());
     });
   }

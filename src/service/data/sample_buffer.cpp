@@ -28,7 +28,7 @@ void SampleBuffer::discard_old_samples(Time now) {
 }
 
 Bytes SampleBuffer::read_samples(std::optional<uint64_t> cursor, size_t max_count, uint32_t rate_hz,
-                                 Time now) {
+                                 bool includes_context, Time now) {
   std::unique_lock lock(mutex_);
   if (rate_hz >= rate_hz_ || now >= rate_expiry_time_) {
     rate_hz_ = std::min(rate_hz, kMaxRateHz);
@@ -42,7 +42,9 @@ Bytes SampleBuffer::read_samples(std::optional<uint64_t> cursor, size_t max_coun
   const std::vector<Entry> entries(entries_.end() - static_cast<ptrdiff_t>(count), entries_.end());
   Bytes body = encode(next_sequence_);
   lock.unlock();
-  for (const Entry& entry : entries) Encoder(body).write_bytes(*entry.sample);
+  const size_t omitted_size = includes_context ? 0 : kContextSize;
+  for (const Entry& entry : entries)
+    Encoder(body).write_bytes(ByteView(*entry.sample).first(entry.sample->size() - omitted_size));
   return body;
 }
 

@@ -14,6 +14,8 @@ namespace talvik {
 class SampleBuffer {
  public:
   static constexpr uint32_t kMaxRateHz = 1000;
+  /// Of the luminosity block and the trigger type, with which an encoded sample ends.
+  static constexpr size_t kContextSize = 6;
 
   /// Sequence numbers start at `first_sequence`, which must differ at each start of the process.
   explicit SampleBuffer(uint64_t first_sequence) : next_sequence_(first_sequence) {}
@@ -21,7 +23,8 @@ class SampleBuffer {
   void add_sample(Bytes encoded_sample, Time now);
   /// Returns the body of GET /v1/samples: the next cursor, then the latest `max_count` samples from
   /// `cursor` on. It asks for `rate_hz` samples per second during the next few seconds.
-  Bytes read_samples(std::optional<uint64_t> cursor, size_t max_count, uint32_t rate_hz, Time now);
+  Bytes read_samples(std::optional<uint64_t> cursor, size_t max_count, uint32_t rate_hz,
+                     bool includes_context, Time now);
   /// The highest rate that a recent subscriber has asked for, or 0.
   uint32_t get_requested_rate(Time now) const;
 

@@ -105,8 +105,13 @@ void SampleCollector::request_samples(Time now) {
 void SampleCollector::add_sample(const EventSample& sample, const Bytes& fragments, Time now) {
   if (sample.run != run_ || !recent_events_.insert(sample.event).second) return;
   if (recent_events_.size() > kMaxRecentEventCount) recent_events_.erase(recent_events_.begin());
-  Bytes encoded = encode(sample);
-  Encoder(encoded).write(fragments);
+  Bytes encoded;
+  const auto write_fields = [&](const auto&... fields) { (Encoder(encoded).write(fields), ...); };
+  write_fields(sample.run, sample.event, sample.source_count, sample.flags, sample.paths,
+               fragments);
+  write_fields(sample.luminosity_block, sample.trigger_type);
+  static_assert(sizeof sample.luminosity_block + sizeof sample.trigger_type ==
+                SampleBuffer::kContextSize);
   sample_size_.add_sample(static_cast<double>(encoded.size()));
   buffer_.add_sample(std::move(encoded), now);
 }

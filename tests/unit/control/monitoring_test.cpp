@@ -48,7 +48,7 @@ class SampleCollectorTest : public testing::Test, private Node, private Transpor
     collector_.handle_connect(kFilter, now_);
     uint64_t sample_count = 0;
     for (const Time end = now_ + 20s; now_ < end; now_ += 50ms) {
-      if (sample_rate_hz > 0) buffer_.read_samples({}, 0, sample_rate_hz, now_);
+      if (sample_rate_hz > 0) buffer_.read_samples({}, 0, sample_rate_hz, false, now_);
       status_.decided_below += event_rate_hz / 20;
       EXPECT_TRUE(collector_.handle_message(
           {{Role::kManager}, ManagerStatus::kType, encode(status_)}, now_));
