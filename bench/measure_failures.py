@@ -173,14 +173,16 @@ def main() -> int:
         epilog="`failure_costs.py --help` explains the columns.",
     )
     parser.add_argument("groups", nargs="*", default=["machines"],
-                        help=f"machines (default), {', '.join(GROUPS)}, or a scenario with faults")
+                        help="machines (default) or one of its rows, such as readout_power_loss;"
+                        f" {', '.join(GROUPS)}; or a scenario file with faults")
     parser.add_argument("--rate", required=True, type=parse_rate, help="such as 8kHz")
     parser.add_argument("--scenario", default="scenarios/reference.toml", help="for the groups")
     parser.add_argument("--set", action="append", default=[], help="applies to every run")
     parser.add_argument("--binary", default="build/bin/talvik")
     arguments = parser.parse_args()
     filter_count = tomllib.loads(Path(arguments.scenario).read_text())["cluster"]["filters"]
-    groups = GROUPS | {"machines": list_machine_failures("partition", filter_count)}
+    machines = list_machine_failures("partition", filter_count)
+    groups = GROUPS | {"machines": machines} | {case.name: [case] for case in machines}
     for group in arguments.groups:
         if group not in groups and not Path(group).is_file():
             parser.error(f"{group} is neither a group nor a scenario file")
