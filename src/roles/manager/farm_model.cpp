@@ -92,10 +92,14 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
         std::max(subtract_common_queue(times) - single_event_seconds_.get_value(), 0.0) /
         event_count);
   }
-  const double farm_seconds = farm_cost_.get_seconds(static_cast<double>(times.byte_count));
+  const auto byte_count = static_cast<double>(times.byte_count);
+  const double farm_seconds = farm_cost_.get_seconds(byte_count);
   const double queue_seconds = std::max(seconds - farm_seconds, 0.0);
   // Requests and bytes are charged for the queue in proportion to their own times.
-  request_queue_seconds_.add_sample(queue_seconds * farm_cost_.fixed_seconds / farm_seconds);
+  const double request_share = farm_cost_.fixed_seconds / farm_seconds;
+  request_queue_seconds_.add_sample(request_share * queue_seconds);
+  request_jitter_seconds_.add_sample(
+      request_share * std::max(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0));
   sustained_request_queue_seconds_.add_sample(
       std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
   return seconds - queue_seconds;
@@ -190,10 +194,16 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
       costs.get_selection_mean() + kTailFactor * costs.get_selection_deviation();
   const double slack_seconds = limit_seconds_ - get_reserved_seconds() - tail_seconds -
                                kTailFactor * single_event_seconds_.get_value();
-  return from_seconds(std::max(slack_seconds / kTailFactor, kMinBudgetShare * limit_seconds_) +
-                      kTailFactor *
-                          (kCreditMargin * get_standing_queue(sustained_request_queue_seconds_) +
-                           get_standing_queue(sustained_round_trip_seconds_)));
+  // On a busy processor, the selection looks slower too, which alone would shrink the blocks. So
+  // any queue may take the slack beyond half of the limit. Only a standing one may take more.
+  const double spare_seconds = std::max(slack_seconds - limit_seconds_ / 2, 0.0);
+  const double seconds = slack_seconds / kTailFactor +
+                         std::min(kTailFactor * request_jitter_seconds_.get_value(), spare_seconds);
+  const double standing_seconds =
+      kCreditMargin * get_standing_queue(sustained_request_queue_seconds_) +
+      get_standing_queue(sustained_round_trip_seconds_);
+  return from_seconds(std::max(seconds, kMinBudgetShare * limit_seconds_) +
+                      kTailFactor * standing_seconds);
 }
 
 Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {

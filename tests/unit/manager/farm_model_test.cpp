@@ -103,6 +103,13 @@ TEST_F(FarmModelTest, keep_the_block_size_under_jitter_and_after_a_brief_stall) 
   EXPECT_EQ(compute_block_size(0), size);
 }
 
+TEST_F(FarmModelTest, keep_the_block_size_when_contention_slows_a_fast_selection) {
+  add_selections({300us});
+  const uint32_t size = build_blocks(0, 10ms, 300us, 1);
+  for (int index = 0; index < 10; ++index) add_selections({700us});
+  EXPECT_GE(build_blocks(0, 30ms, 900us, 1, 100), 0.9 * size);
+}
+
 TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
