@@ -49,6 +49,20 @@ which takes 150 ms each time and nearly fills its link, although only readouts u
 shares an entry with the last trigger count. I have not shown that these messages were the cause. The manager's log
 therefore says what each resync waits for.
 
+## Sources whose readout knows the stamps
+
+A small source with `add_triggers`, whose stamps stay wrong until a `RESYNC`, showed two faults at 500 Hz with a
+`source_timeout` of 2 s. Its readout discards such fragments, so no outcome says `desynchronized`.
+
+| The source answers | Before | After |
+|---|---|---|
+| Every type | No resync. It went down after about 1,280 incomplete events, and held the trigger until the run ended | 112 to 132 incomplete events, and 0.12 s of dead time |
+| 1% of the triggers | The resync waited 2.0 s for the discarded fragments | 0.13 s |
+
+The readout now reports any source whose fragments keep contradicting their triggers. Once the trigger has stopped, that
+source's last events wait only `gap_timeout`. A source that answers every type needs 64 wrong fragments in a row, and not 4.
+By arithmetic, one that misnumbers 70% at random would otherwise look desynchronized a quarter of the time, and no resync repairs that.
+
 ## The recorded fraction
 
 `accepted + rejected` is not the number of complete events: under a mask, the selection still rejects 99 in

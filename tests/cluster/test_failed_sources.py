@@ -161,6 +161,22 @@ def test_fail_source_that_stays_desynchronized(cluster, detector, settings, step
     cluster.audit()
 
 
+@pytest.mark.parametrize("settings", [{}, {
+    "trigger.type": [{"id": 1, "fraction": 0.2}],
+    "fragments.group": [{"sources": "1", "trigger_types": [1]}]}])
+def test_resync_source_with_add_triggers_before_its_timeout(cluster, settings):
+    cluster.up({**settings, "manager.source_timeout": "1h"},
+               [create_fault("misnumber_fragments", "readout:1", length="1s")])
+    cluster.control("start")
+    assert wait_for_steps(cluster, 2)[:2] == [("resync_requested", "readout:1"),
+                                              ("counters_reset", None)]
+    recovered = cluster.wait_for_events(1000)
+    cluster.wait_for_events()
+    assert stop_run(cluster)["incomplete"] == recovered["incomplete"] > 0
+    cluster.down()
+    cluster.audit()
+
+
 def test_lose_no_trigger_of_synthetic_sources_to_crash_of_trigger(cluster, detector):
     report = cluster.run(
         {**detector.start(rate_hz=2000), "fragments.plugin": None, "fragments.parameters": None,

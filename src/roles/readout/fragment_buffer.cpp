@@ -16,6 +16,8 @@ constexpr double kMeanSizeWindow = 256;
 constexpr uint64_t kMaxMissedTriggers = 1 << 20;
 /// So many consecutive fragments show whether a source is synchronized.
 constexpr int64_t kMinVerifiedCount = 4;
+/// A source that answers every trigger gives these soon, and scattered faults never do.
+constexpr int64_t kMinDesynchronizedCount = 64;
 
 const FragmentHeader& get_header(ByteView fragment) {
   return *reinterpret_cast<const FragmentHeader*>(fragment.data());
@@ -86,8 +88,13 @@ FragmentLookup FragmentBuffer::find_fragment(EventNumber event,
   return {FragmentLookup::kHeld, fragment};
 }
 
+bool FragmentBuffer::is_desynchronized() const {
+  const bool has_few_triggers = settings_.answered_types.is_partial() || is_source_silent_;
+  return -verified_count_ >= (has_few_triggers ? kMinVerifiedCount : kMinDesynchronizedCount);
+}
+
 SampleResult FragmentBuffer::get_verification_result() const {
-  if (verified_count_ <= -kMinVerifiedCount) return SampleResult::kInvalid;
+  if (is_desynchronized()) return SampleResult::kInvalid;
   return verified_count_ >= kMinVerifiedCount ? SampleResult::kValid : SampleResult::kUnknown;
 }
 
@@ -148,6 +155,7 @@ void FragmentBuffer::mark_triggered(EventNumber end_event, Time now) {
 }
 
 void FragmentBuffer::mark_last_trigger(EventNumber event, Duration stamp, bool is_final) {
+  has_trigger_stopped_ = is_final;
   if (properties_.needs_triggers) return;
   std::optional last = talvik_trigger{event, stamp.count()};
   if (needs_announcements()) {
@@ -369,6 +377,9 @@ void FragmentBuffer::find_overtaken_events() {
 
 // Once the fragment of the last trigger is here, the source has no further one to send.
 void FragmentBuffer::resolve_final_events() {
+  // Such a source's fragments are discarded, so none of them ends the wait for the last events.
+  if (has_trigger_stopped_ && is_desynchronized())
+    timeouts_.mark_overtaken(announced_.get_end_event());
   if (!final_event_) return;
   const std::optional<EventNumber> number = position_.find_delivered_number(*final_event_);
   if (!number) return;

@@ -60,6 +60,8 @@ class FragmentBuffer {
   std::optional<talvik_trigger> get_last_answered_trigger() const { return last_answered_trigger_; }
   /// Whether the latest fragments have agreed with their announced triggers.
   SampleResult get_verification_result() const;
+  /// True if enough of them have contradicted their triggers to justify a resync.
+  bool is_desynchronized() const;
   uint32_t get_mean_fragment_bytes() const { return static_cast<uint32_t>(mean_size_.get_value()); }
 
   /// With `stamp`, a fragment with that stamp is preferred, and is awaited until the event's
@@ -135,6 +137,7 @@ class FragmentBuffer {
   MovingAverage mean_size_;
   SourcePosition position_;
   std::optional<EventNumber> final_event_;  // The last trigger, while no further one fires.
+  bool has_trigger_stopped_ = false;
 
   EventNumber resolved_below_;
   size_t early_count_ = 0;  // Of the held fragments from `resolved_below_` on.

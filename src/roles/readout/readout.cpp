@@ -346,9 +346,10 @@ Time Readout::send_status_if_due(Time now) {
       {capacity_end, status_.capacity_end, status_time_}, buffer_->get_resolved_below(),
       std::max(fired_end_, server_.get_requested_end(run_)));
   const Time due_time = std::min({heartbeat_time, answer_time_, growth_time});
-  const SampleResult sample_result = settings_.answered_types.is_partial()
-                                         ? buffer_->get_verification_result()
-                                         : sampler_.get_result();
+  const SampleResult sample_result =
+      settings_.answered_types.is_partial() || buffer_->is_desynchronized()
+          ? buffer_->get_verification_result()
+          : sampler_.get_result();
   if (!is_status_due_ && now < due_time && status_.sample_result == sample_result &&
       status_.health == controller_.get_health() &&
       status_.is_source_silent == is_source_silent()) {
