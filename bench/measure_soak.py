@@ -5,8 +5,9 @@ Example:
     bench/measure_soak.py scenarios/production_farm.toml --rate 80000 --minutes 60
 
 The stream files of each pruned block are deleted from the destination, as after a copy to tape.
-The exit status is 1 if a column grows, a node restarts, or the transfer or the audit fails. Only
-`records`, the ledger and the trigger record, may grow, because a run keeps them until it retires.
+The exit status is 1 if a column grows, a node restarts, or the transfer or the audit fails. Two
+columns may grow: `logs`, which rotate, and `records`, the ledger and the trigger record, which a
+run keeps until it retires. Use a quiet host, because each stall raises a high-water mark.
 """
 
 import argparse
@@ -30,7 +31,7 @@ ROLES = ["trigger", "readout", "manager", "filter", "storage", "etcd", "aggregat
 COLUMNS = [*ROLES, "transfer", *DISK_PATTERNS]
 # A column grows if its median in the last quarter exceeds that in the second quarter by both.
 MAX_GROWTH_FACTOR = 1.1
-MAX_GROWTH_MB = {**dict.fromkeys(COLUMNS, 10.0), "records": math.inf,
+MAX_GROWTH_MB = {**dict.fromkeys(COLUMNS, 10.0), "records": math.inf, "logs": math.inf,
                  "etcd_disk": 200.0}  # Each of three members adds and deletes files of 64 MB.
 
 

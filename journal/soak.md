@@ -1,0 +1,50 @@
+# Do memory and disk use stay level?
+
+**Problem.** A fill lasts ten hours, and no run with transfer and pruning had lasted more than minutes.
+`bench/measure_soak.py` takes such a run across event 2^32. The destination would grow by 36 GB an hour, so the
+script deletes each block's stream files once the block is pruned. Deleting them earlier would make the transfer
+write the block again, because a receipt needs unchanged files.
+
+## An hour on a starved host
+
+```sh
+bench/measure_soak.py scenarios/production_farm.toml --rate 40000 --set cluster.filters=64 \
+    --set selection.extra_time=5ms --set fragments.mean_size=1000B
+```
+
+One run of 1950c6a, on 32 cores with a load average of 100 to 350 from other work. That cost 10% dead time, over 200
+failovers, latencies of 15 s, three selection timeouts and one repeated prune. All 129 million events had their
+outcome, and the audit was clean.
+
+| MB at minute | 2 | 11 | 18 | 27 | 35 | 41 | 50 | 59 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Trigger | 3 | 5 | 7 | 8 | 8 | 8 | 8 | 8 |
+| 4 readouts | 348 | 470 | 498 | 499 | 499 | 500 | 500 | 501 |
+| 3 managers | 23 | 42 | 51 | 56 | 58 | 61 | 62 | 65 |
+| 64 filters | 397 | 745 | 1,012 | 1,061 | 1,072 | 1,086 | 1,090 | 1,107 |
+| 4 storage nodes | 124 | 180 | 224 | 270 | 274 | 321 | 319 | 323 |
+| 3 etcd members | 164 | 196 | 211 | 222 | 211 | 247 | 212 | 239 |
+| Transfer | 136 | 202 | 280 | 317 | 333 | 350 | 354 | 356 |
+| Event files | 154 | 116 | 140 | 157 | 135 | 155 | 151 | 85 |
+| etcd's files | 388 | 388 | 580 | 580 | 580 | 580 | 580 | 580 |
+| Ledger and trigger record | 50 | 259 | 397 | 554 | 728 | 812 | 1,017 | 1,180 |
+
+The script's own test failed, for the storage nodes and the transfer. We first took that for a leak. But the
+memory rose in the minutes with stalls: from minute 41 to 50, 21 million events added 7 MB to Talvik's processes
+together. A backlog sets a high-water mark that pools and glibc keep. Of the transfer's 348 MB near the end, 213
+were in mappings such as its pool of at most 64 read buffers, and 120 in 29 malloc arenas. Of a storage node's 80 MB,
+56 were in 14 arenas. Both are bounded by the number of threads, so nothing was changed.
+
+## Growth with blocks and runs
+
+A leak for each luminosity block or run would be too slow for that hour, so two runs of eight minutes at 2 kHz
+exaggerated them.
+
+| Case | Managers, MB | Storage nodes | Transfer |
+|---|---|---|---|
+| 4,800 blocks of 100 ms, more than a fill has | 20 to 22 | 73 to 83 | 14 to 15 |
+| 90 runs, each retired | 18 to 21 | 32 to 35 | 6 to 6 |
+
+These are the medians of the second and the last quarter. A storage node indexes each block of the open run, at about
+1 kB. The managers grow for the first ten minutes of any run, the time that the console's plots hold. With retirement,
+the ledger and the trigger record stayed at 1 MB.
