@@ -300,8 +300,10 @@ class History:
 
     def list_fault_runs(self, fault):
         """Returns the runs that `fault` hits. A run lasts until the next one starts."""
+        if fault.get("run"):
+            return [fault["run"]]
         if "start_unix_s" not in fault:
-            return [fault["run"]] if fault.get("run") else list(self.runs)
+            return list(self.runs)
         starts = [run.start["unix_time_ns"] / 1e9 for run in self.runs.values()]
         return [number for number, start, end in zip(self.runs, starts, [*starts[1:], math.inf])
                 if start <= fault.get("end_unix_s", math.inf) and fault["start_unix_s"] <= end]

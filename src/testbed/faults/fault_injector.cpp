@@ -7,6 +7,7 @@
 
 #include "deploy/status_text.h"
 #include "service/control/client.h"
+#include "service/control/cluster_monitor.h"
 
 namespace talvik {
 namespace {
@@ -85,6 +86,7 @@ void FaultInjector::end_run(Time now) {
 nlohmann::json FaultInjector::format_records() const {
   nlohmann::json faults = nlohmann::json::array();
   for (const Record& record : records_) {
+    const Duration length = record.end_time.value_or(record.start_time) - record.start_time;
     nlohmann::json& fault = faults.emplace_back();
     fault = {{"run", record.run},
              {"action", get_action_name(record.fault.action)},
@@ -92,7 +94,9 @@ nlohmann::json FaultInjector::format_records() const {
              {"nodes", format_node_ids(record.targets.nodes)},
              {"scheduled_s", to_seconds(record.fault.at)},
              {"start_s", to_seconds(record.start_time)},
-             {"end_s", to_seconds(record.end_time.value_or(record.start_time))}};
+             {"end_s", to_seconds(record.start_time + length)},
+             {"start_unix_s", to_seconds(record.start_unix_time)},
+             {"end_unix_s", to_seconds(record.start_unix_time + length)}};
     if (!record.targets.peers.empty()) fault["peers"] = format_node_ids(record.targets.peers);
   }
   return faults;
@@ -134,8 +138,8 @@ void FaultInjector::poll_background_work(Time now) {
 }
 
 void FaultInjector::begin_fault(const FaultConfig& fault, FaultTargets targets, Time now) {
-  Record& record =
-      records_.emplace_back(Record{run_, fault, std::move(targets), now - start_time_});
+  Record& record = records_.emplace_back(
+      Record{run_, fault, std::move(targets), now - start_time_, get_unix_time()});
   if (is_testbed_action(fault.action)) {
     record.testbed_handle = testbed_.begin_fault(fault, record.targets.nodes, record.targets.peers);
   }

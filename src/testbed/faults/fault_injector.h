@@ -35,6 +35,7 @@ class FaultInjector {
     FaultConfig fault;
     FaultTargets targets;
     Duration start_time{};
+    Duration start_unix_time{};
     std::optional<Duration> end_time;
     Testbed::FaultHandle testbed_handle = 0;
   };
