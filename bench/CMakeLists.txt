@@ -30,3 +30,8 @@ target_link_libraries(builder_stage PRIVATE CLI11::CLI11 talvik_base)
 add_library(silent_source MODULE silent_source.cpp)
 target_include_directories(silent_source PRIVATE ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(silent_source PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
+
+add_library(slow_conditions MODULE slow_conditions.cpp)
+target_include_directories(slow_conditions PRIVATE ${PROJECT_SOURCE_DIR}/include)
+target_link_libraries(slow_conditions PRIVATE nlohmann_json::nlohmann_json)
+set_target_properties(slow_conditions PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)

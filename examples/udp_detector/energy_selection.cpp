@@ -1,6 +1,7 @@
 // A selection for the emulated detector. It keeps each calibration event, and each physics event
 // whose cells exceed the pedestal by the parameter "min_energy" on average. The pedestal depends on
 // the luminosity block, and comes from the file that the parameter "pedestals" names.
+#include <filesystem>
 #include <fstream>
 #include <nlohmann/json.hpp>
 #include <numeric>
@@ -19,6 +20,7 @@ constexpr std::array kPathNames{"energy", "calibration", "unknown_type"};
 struct Pedestal {
   std::string version;
   double value = 0;
+  std::filesystem::file_time_type write_time;  // Of the file, before it was read.
 };
 
 class EnergySelection {
@@ -34,6 +36,11 @@ class EnergySelection {
   std::string load_conditions(uint32_t run, uint32_t luminosity_block) {
     pedestal_ = &cache_.get_conditions(run, luminosity_block,
                                        [&] { return read_pedestal(luminosity_block); });
+    cache_.prefetch_conditions(
+        run, luminosity_block + 1, [=, this] { return read_pedestal(luminosity_block + 1); },
+        [this](const Pedestal& next) {
+          return next.write_time == std::filesystem::last_write_time(pedestal_path_);
+        });
     return pedestal_->version;
   }
 
@@ -53,9 +60,10 @@ class EnergySelection {
  private:
   // Each line has the first block for which it is valid, a version and a value.
   Pedestal read_pedestal(uint32_t luminosity_block) const {
+    Pedestal pedestal;
+    pedestal.write_time = std::filesystem::last_write_time(pedestal_path_);
     std::ifstream file(pedestal_path_);
     std::optional<Pedestal> result;
-    Pedestal pedestal;
     for (uint32_t first_block = 0; file >> first_block >> pedestal.version >> pedestal.value;) {
       if (first_block <= luminosity_block) result = pedestal;
     }

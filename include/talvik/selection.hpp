@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <functional>
+#include <future>
 #include <iterator>
 #include <list>
 #include <stdexcept>
@@ -44,20 +46,59 @@ class ConditionsCache {
   /// valid until the next call.
   template <class Loader>
   const Conditions& get_conditions(uint32_t run, uint32_t luminosity_block, const Loader& load) {
-    const std::pair key(run, luminosity_block);
-    const auto match = std::find_if(entries_.begin(), entries_.end(),
-                                    [&](const auto& entry) { return entry.first == key; });
-    if (match != entries_.end()) {
+    const Key key(run, luminosity_block);
+    if (const auto match = find_entry(key); match != entries_.end()) {
       entries_.splice(entries_.begin(), entries_, match);
     } else {
-      entries_.emplace_front(key, load());
+      if (!adopt_prefetch(key)) entries_.emplace_front(key, load());
       if (entries_.size() > Capacity) entries_.pop_back();
     }
     return entries_.front().second;
   }
 
+  /// Starts `load()` for a later block on another thread, so that no event waits for it.
+  /// get_conditions takes its result if `is_current(result)` then holds. If not, or if `load` has
+  /// thrown, it loads the block again. Does nothing while a prefetch runs, or for a block that does
+  /// not follow that of the last prefetch. The destructor waits for `load`, so declare the cache
+  /// after the members that `load` uses.
+  template <class Loader>
+  void prefetch_conditions(uint32_t run, uint32_t luminosity_block, Loader load,
+                           std::function<bool(const Conditions&)> is_current) {
+    const Key key(run, luminosity_block);
+    if (key <= prefetch_key_ || find_entry(key) != entries_.end()) return;
+    if (prefetch_.valid() &&
+        prefetch_.wait_for(std::chrono::seconds(0)) == std::future_status::timeout)
+      return;
+    prefetch_ = std::async(std::move(load));  // It is deferred if no thread can be created.
+    prefetch_key_ = key;
+    is_current_ = std::move(is_current);
+  }
+
  private:
-  std::list<std::pair<std::pair<uint32_t, uint32_t>, Conditions>> entries_;  // The latest first.
+  using Key = std::pair<uint32_t, uint32_t>;
+  using Entries = std::list<std::pair<Key, Conditions>>;
+
+  typename Entries::iterator find_entry(const Key& key) {
+    return std::find_if(entries_.begin(), entries_.end(),
+                        [&](const auto& entry) { return entry.first == key; });
+  }
+
+  bool adopt_prefetch(const Key& key) {
+    if (key != prefetch_key_ || !prefetch_.valid()) return false;
+    try {
+      Conditions conditions = prefetch_.get();
+      if (!is_current_(conditions)) return false;
+      entries_.emplace_front(key, std::move(conditions));
+      return true;
+    } catch (const std::exception&) {
+      return false;  // The conditions may have been published since.
+    }
+  }
+
+  Entries entries_;  // The latest first.
+  Key prefetch_key_;
+  std::function<bool(const Conditions&)> is_current_;
+  std::future<Conditions> prefetch_;
 };
 
 namespace detail {

@@ -93,5 +93,40 @@ TEST(ConditionsCache, evict_the_block_that_was_used_least_recently) {
   EXPECT_THAT(loads, ElementsAre(0, 1, 2, 1));
 }
 
+TEST(ConditionsCache, prefetch_one_block_without_blocking_the_caller) {
+  std::promise<int> database;
+  ConditionsCache<int> cache;
+  const auto is_current = [](int) { return true; };
+  const auto load = [] { return -1; };
+  cache.prefetch_conditions(
+      1, 8, [&] { return database.get_future().get(); }, is_current);
+  cache.prefetch_conditions(
+      1, 9, [] { return 9; }, is_current);
+  EXPECT_EQ(cache.get_conditions(1, 9, load), -1);
+  EXPECT_EQ(cache.get_conditions(2, 8, load), -1);
+  database.set_value(8);
+  EXPECT_EQ(cache.get_conditions(1, 8, load), 8);
+  EXPECT_EQ(cache.get_conditions(1, 8, load), 8);
+  cache.prefetch_conditions(
+      1, 3, [] { return 3; }, is_current);  // As for a backlog.
+  cache.prefetch_conditions(
+      2, 1, [] { return 1; }, is_current);
+  EXPECT_EQ(cache.get_conditions(1, 3, load), -1);
+  EXPECT_EQ(cache.get_conditions(2, 1, load), 1);
+}
+
+TEST(ConditionsCache, load_again_after_a_stale_or_failed_prefetch) {
+  ConditionsCache<int> cache;
+  int version = 1;
+  const auto is_current = [&](int loaded_version) { return loaded_version == version; };
+  cache.prefetch_conditions(
+      1, 1, [] { return 1; }, is_current);
+  version = 2;
+  EXPECT_EQ(cache.get_conditions(1, 1, [&] { return version; }), 2);
+  cache.prefetch_conditions(
+      1, 2, []() -> int { throw std::runtime_error("unpublished"); }, is_current);
+  EXPECT_EQ(cache.get_conditions(1, 2, [&] { return version; }), 2);
+}
+
 }  // namespace
 }  // namespace talvik
