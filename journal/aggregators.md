@@ -66,11 +66,9 @@ Only the first run had enough processor time. Its segments are near the 5,000 ba
 groups allow, and the ten aggregators took 0.9 cores together. No run shows a gain in the manager's CPU.
 
 When processes wait longer than 45 ms for a core, frames time out, echoes are late, and messages stay on
-the direct connections. Aggregators then gain nothing. Two pairs of starved runs at the same time, with 300
+the direct connections. Aggregators then gained nothing. Two pairs of starved runs at the same time, with 300
 filters at 20 kHz, had 7,100 and 3,300 segments a second with two aggregators, and 5,600 and 3,800
-without. The same must hold for a manager whose own backlog exceeds 45 ms: aggregators keep a manager from
-saturating, but do not rescue a saturated one. Leaving the manager's backlog out of the timeouts, as its
-hedging does, was not tried.
+without.
 
 ## On 84 machines
 
@@ -90,8 +88,42 @@ At 100 kHz they removed 60% of the packets of the manager's machine. Its tunnel 
 better when it is busier. At 137 kHz they removed only 14%: a sampled aggregator's machine was 17% idle, so most traffic
 presumably went back to the direct connections. The 60 s runs of the two designs were not alternated.
 
+## A saturated manager kept its filters direct
+
+In one run on 90 machines (a6b73cc), 95% of the events were late for 45 s, until a fault replaced the manager. The p99 then
+fell from about 600 to 220 ms. The filters' logs showed that they had left their aggregators in the first seconds, and had
+not returned. A probe had to come back within 22 ms, and the direct messages kept the manager's round trip above that. The
+state sustained itself. It probably explains the result at 137 kHz above too, which I had blamed on busy aggregators.
+
+A longer fixed deadline would keep filters on a slow aggregator. So a filter now probes both paths, and changes if the
+aggregator's is not much slower. For 2 s its timeout follows the measured round trip, until the others have changed too.
+`RelieveSaturatedManager` failed for all 32 seeds before that, and passes.
+
+## Where they run
+
+Single runs of 18 to 30 s at 100 kHz. Rows in one group had the same machines.
+
+| Group | Aggregators | Events per block | p50 / p99 / p99.9, ms | Write to etcd, ms | Manager's tunnel |
+|---|---|--:|---|--:|--:|
+| A | None | 8 | 196 / 386 / 526 | 19.8 | 85% |
+| A | None, and no report at a block's deadline | 8 | 189 / 276 / 338 | 11.3 | 71% |
+| A | None, on a manager with 25% steal | 11 | 310 / 520 / 617 | 40.9 | 76% |
+| A | 5, on machines of their own | 7.5 | 167 / 340 / 595 | 6.8 | 31% |
+| A | The same, with a fixed block size | 8 | 170 / 252 / 339 | | 38% |
+| B | None, with one report for each block | 8 | 214 / 299 / 349 | 22.6 | 74% |
+| C | 5, on machines of their own | 4.6 | 163 / 253 / 293 | 11.9 | 46% |
+| C | **20, on the filters' machines** | 8 | 185 / 247 / 274 | 10.1 | 48% |
+
+Without aggregators, an event crosses the manager's busy tunnel five times, which took about 65 ms in all. Even one report for each
+block left that thread above 70%. Aggregators need no machines of their own. They also had an effect that I had not foreseen: a
+cheaper manager chose smaller blocks, and so doubled the readouts' requests. The block size now has a floor for those.
+
+Datagrams between filters and manager would save the acknowledgements, about 45% of the packets, without further processes. They
+were not built: a full socket would turn the manager's overload into losses and repeats.
+
 ## Decision
 
-`cluster.aggregators` stays 0 by default. Both designs hold 100 kHz. Aggregators shorten its tail, but were worse at
-137 kHz on busy machines, and an operator has to give each a host and a port. The manual recommends them for a large farm.
-Aggregators on machines of their own were not tried.
+A farm of 1,000 filters or more has 20 aggregators by default, and the configuration puts each on a filter's host, so an
+operator places nothing. The number and the ranges of 25 filters are constant, so that adding filters moves no aggregator.
+Smaller farms, and `cluster.aggregators = 0`, keep the flat design. On one host, where a packet is cheap, aggregators only
+cost: two more cores for `production_farm`, and 9 ms of the median, in one pair of 10 s runs.
