@@ -51,6 +51,10 @@ class PathEstimator {
   /// The shortest recent time from a request to its first byte; 0 until the first response.
   Duration get_round_trip() const { return round_trip_; }
   Duration get_unloaded_time() const { return unloaded_time_; }
+  /// The bytes that the path delivers in `time` at its highest recent rate.
+  size_t get_capacity(Duration time) const {
+    return static_cast<size_t>(peak_rate_ * to_seconds(time));
+  }
   uint64_t count_bytes_since(const Mark& mark) const {
     return received_bytes_ - mark.received_bytes;
   }

@@ -14,7 +14,9 @@ constexpr double kStartRate = 12.5e6;
 constexpr size_t kMaxSize = 64 << 20;
 constexpr size_t kResponsesPerSmallWindow = 4;
 constexpr size_t kResponsesPerLargeWindow = 32;
-constexpr size_t kGrowthDivisor = 20;
+constexpr size_t kBytesPerRandomLoss = 20;
+// Of the growth factor: its value after congestion, and its rise in each round trip of growth.
+constexpr double kGrowthStep = 0.5 / kBytesPerRandomLoss;
 // After congestion, only responses that met no queue enlarge the window for this long.
 constexpr Duration kHoldTime = 1s;
 // A longer queue gains nothing. It delays the filter's other messages and the repair of a loss.
@@ -74,7 +76,7 @@ void PullWindow::handle_arrival(Share& share, size_t bytes) {
   share.held_bytes -= released_bytes;
   held_bytes_ -= released_bytes;
   path_.add_bytes(bytes);
-  excess_lost_bytes_ -= std::min(excess_lost_bytes_, bytes / kGrowthDivisor);
+  excess_lost_bytes_ -= std::min(excess_lost_bytes_, bytes / kBytesPerRandomLoss);
 }
 
 void PullWindow::handle_response(const Share& share, size_t bytes, Time first_byte_time, Time now) {
@@ -82,17 +84,19 @@ void PullWindow::handle_response(const Share& share, size_t bytes, Time first_by
   path_.add_response(share.mark, first_byte_time, now);
   const Time congestion_time = path_.get_event_time(PathEvent::kCongestion);
   const bool is_holding = now < congestion_time + kHoldTime;
+  const Duration max_time =
+      std::max(get_round_trip() + kMaxQueueDelay, 2 * path_.get_unloaded_time());
   if (is_fixed_ || !share.is_held || path_.count_bytes_since(share.mark) <= share.window_size / 2 ||
-      now - share.mark.send_time >
-          std::max(get_round_trip() + kMaxQueueDelay, 2 * path_.get_unloaded_time()) ||
+      now - share.mark.send_time > max_time || size_ > path_.get_capacity(max_time) ||
       (is_holding && (path_.has_queue() || share.mark.send_time < congestion_time))) {
     return;
   }
-  const auto start_size = static_cast<size_t>(kStartRate * to_seconds(get_round_trip()));
-  size_ = std::min(path_.has_recent_event(PathEvent::kCongestion, now)
-                       ? size_ + bytes / kGrowthDivisor
-                       : std::max(size_ + bytes, start_size),
-                   kMaxSize);
+  if (growth_factor_ == 1)
+    size_ = std::max(size_, static_cast<size_t>(kStartRate * to_seconds(get_round_trip())));
+  const auto byte_count = static_cast<double>(bytes);
+  size_ = std::min(size_ + static_cast<size_t>(growth_factor_ * byte_count), kMaxSize);
+  growth_factor_ =
+      std::min(growth_factor_ + kGrowthStep * byte_count / static_cast<double>(size_), 1.0);
 }
 
 void PullWindow::handle_loss(const Share& share, size_t lost_bytes, bool is_burst, Time now) {
@@ -104,6 +108,7 @@ void PullWindow::handle_loss(const Share& share, size_t lost_bytes, bool is_burs
     path_.reset_unloaded_time();
   }
   path_.record_event(PathEvent::kCongestion, now);
+  growth_factor_ = kGrowthStep;
   const size_t floor = std::max(share.window_size / 2, kMinQueueBytes);
   if (size_ > floor) size_ -= std::min(lost_bytes, size_ - floor);
 }

@@ -15,8 +15,9 @@ namespace talvik {
 /// responses never shrink it.
 ///
 /// A response enlarges the window if more than half a window arrived while it was outstanding, and
-/// it queued for at most 5 ms or the time of an unloaded request. It adds its own size. Within 5 s
-/// of congestion it adds a twentieth of that, and within 1 s only while the path has no queue.
+/// neither it nor a full window would queue for over 5 ms or the time of an unloaded request. It
+/// adds its own size. After congestion it adds a small part of that, which rises with each round
+/// trip, and within 1 s only while the path has no queue.
 class PullWindow {
  public:
   /// What one request takes of the window. A default-constructed share takes nothing.
@@ -58,6 +59,7 @@ class PullWindow {
  private:
   bool is_fixed_;
   size_t size_;
+  double growth_factor_ = 1;  // The part of a response that is added to the window.
   size_t held_bytes_ = 0;
   size_t excess_lost_bytes_ = 0;  // Lost without a queue, less a twentieth of the received bytes.
   PathEstimator path_;

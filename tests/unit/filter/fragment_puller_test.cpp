@@ -24,9 +24,10 @@ TEST(FragmentPullerTest, fill_link_with_few_drops_on_any_path) {
 }
 
 TEST(FragmentPullerTest, follow_shrinking_queue) {
-  PullModel model({.queue_bytes = 8e6});
+  PullModel model({.link_bytes_per_second = 250e6, .queue_bytes = 8e6});
   model.run_for(1s, 3);
   EXPECT_GT(model.get_puller().get_window().get_size(), 1'000'000);
+  model.settings.link_bytes_per_second = 125e6;
   model.settings.queue_bytes = 64e3;
   model.run_for(1s, 3);
   EXPECT_GT(model.run_for(2s, 3), 0.9);
@@ -38,6 +39,13 @@ TEST(FragmentPullerTest, keep_queue_of_slow_link_short) {
   EXPECT_GT(model.run_for(5s, 10), 0.9);
   EXPECT_EQ(model.drop_count, 0);
   EXPECT_LT(model.get_puller().get_latency().get_typical_time(), 15ms);
+}
+
+TEST(FragmentPullerTest, limit_window_of_cold_start_to_two_round_trips) {
+  PullModel model({.source_count = 28, .link_bytes_per_second = 30e6, .round_trip = 17ms});
+  model.run_for(1s, 20);
+  EXPECT_LT(model.get_puller().get_window().get_size(), 1'300'000);
+  EXPECT_EQ(model.drop_count, 0);
 }
 
 TEST(FragmentPullerTest, fill_long_path_within_50_ms_of_cold_start) {

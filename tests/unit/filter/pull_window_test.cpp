@@ -78,6 +78,15 @@ TEST_F(AdaptiveWindowTest, shrink_after_burst_of_losses_in_queue_that_others_fil
   EXPECT_EQ(window.get_size(), size - 4500);
 }
 
+TEST_F(AdaptiveWindowTest, grow_faster_with_each_round_trip_after_congestion) {
+  window.handle_loss(deliver_windows(4, kFastTransferTime), 4500, true, now);
+  const size_t size = window.get_size();
+  deliver_windows(2, kFastTransferTime);
+  EXPECT_LT(window.get_size(), size * 11 / 10);
+  deliver_windows(18, kFastTransferTime);
+  EXPECT_GT(window.get_size(), size * 3);
+}
+
 TEST_F(AdaptiveWindowTest, hold_size_for_one_second_after_congestion) {
   const PullWindow::Share share = deliver_windows(4, kSlowTransferTime);
   window.handle_loss(share, share.bytes, false, now);
