@@ -95,6 +95,7 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
   const auto byte_count = static_cast<double>(times.byte_count);
   const double farm_seconds = farm_cost_.get_seconds(byte_count);
   const double queue_seconds = std::max(seconds - farm_seconds, 0.0);
+  transfer_queue_seconds_.add_sample(queue_seconds);
   // Requests and bytes are charged for the queue in proportion to their own times.
   const double request_share = farm_cost_.fixed_seconds / farm_seconds;
   request_queue_seconds_.add_sample(request_share * queue_seconds);
@@ -208,8 +209,13 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
 
 Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count) const {
   const double request_count = static_cast<double>(source_count) + kRequestsPerAssignment;
-  return std::min(get_block_budget(costs) / 2,
-                  from_seconds(request_count / kNegligibleRequestRate));
+  const double seconds = request_count / kNegligibleRequestRate;
+  // Bytes queue at a shared link in proportion to the block size, so their wait replaces this one.
+  const double byte_queue_seconds =
+      transfer_queue_seconds_.get_value() - request_queue_seconds_.get_value();
+  return std::min(
+      get_block_budget(costs) / 2,
+      from_seconds(std::clamp(seconds - byte_queue_seconds, seconds / kTailFactor, seconds)));
 }
 
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,

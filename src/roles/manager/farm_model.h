@@ -99,8 +99,9 @@ class FarmModel {
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
   MovingAverage event_bytes_{kSampleWindow};
   BuildWindow build_window_;
-  RecentMedian request_queue_seconds_;   // Beyond the farm's fastest transfer.
-  RecentMedian request_jitter_seconds_;  // Beyond the filter's own.
+  RecentMedian request_queue_seconds_;                   // Beyond the farm's fastest transfer.
+  RecentMedian request_jitter_seconds_;                  // Beyond the filter's own.
+  MovingAverage transfer_queue_seconds_{kSampleWindow};  // Of requests and bytes together.
   RecentMinimum sustained_request_queue_seconds_{kQueueDoublingTime};
   MovingAverage first_event_seconds_;      // For each event, in the first transfers of a filter.
   MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
