@@ -233,7 +233,8 @@ Time FragmentPuller::advance(Time now) {
       record_build(*attempt, now);
     }
     if (!attempt->is_building()) continue;
-    attempt->phase_time += attempt->pull.trace.get_elapsed_time(BuildWait::kSlowSource, now);
+    if (!attempt->pull.awaits_shared_link)
+      attempt->phase_time += attempt->pull.trace.get_elapsed_time(BuildWait::kSlowSource, now);
     if (attempt->builder->is_complete()) request_minority_sources(*attempt);
     if (!request_awaited_sources(attempt, now) && has_capacity) {
       if (attempt->phase == Attempt::kProbing) {
@@ -241,7 +242,7 @@ Time FragmentPuller::advance(Time now) {
         has_memory = has_memory && reserve_memory(*attempt);
         if (has_memory) {
           attempt->phase = Attempt::kPulling;
-          attempt->phase_time = now;
+          attempt->phase_time = attempt->pull.awaits_shared_link ? attempt->start_time : now;
         }
       }
       if (attempt->phase == Attempt::kPulling) has_capacity = request_other_sources(attempt, now);
@@ -296,6 +297,8 @@ void FragmentPuller::start_attempt(Attempt& attempt, Time now) {
     progress.unsent_pulls.push_back({source, attempt.assignment.events});
     if (progress.awaited_sources.size() == kMaxAwaitedCount) break;
   }
+  progress.awaits_shared_link =
+      progress.awaited_sources.size() > latency_.get_max_straggler_count();
 }
 
 // True if the estimated remainder of `attempt` fits beside those of the attempts being pulled, or

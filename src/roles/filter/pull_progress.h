@@ -46,6 +46,8 @@ struct PullProgress {
   uint16_t source_stride = 1;      ///< Of the rotation; coprime to the number of sources.
   uint16_t unrequested_count = 0;  ///< The sources that the rotation has not reached.
   Time retry_time;                 ///< Of the unsent pulls of awaited sources.
+  /// So many sources were awaited at the start that their time is part of the transfer.
+  bool awaits_shared_link = false;
   BuildTrace trace;
 };
 

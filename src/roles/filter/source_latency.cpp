@@ -53,10 +53,12 @@ Duration SourceLatency::get_timeout(SourceId source) const {
 
 Duration SourceLatency::get_late_time() const { return kSlowFactor * typical_time_ + kMinLag; }
 
+size_t SourceLatency::get_max_straggler_count() const {
+  return std::max<size_t>(sources_.size() / kSourcesPerStraggler, 1);
+}
+
 bool SourceLatency::is_slow(SourceId source, bool has_recent_overflow) const {
-  const bool has_shared_queue =
-      has_recent_overflow &&
-      late_count_ > std::max<size_t>(sources_.size() / kSourcesPerStraggler, 1);
+  const bool has_shared_queue = has_recent_overflow && late_count_ > get_max_straggler_count();
   return sources_[source].wait_history != 0 || (is_late(sources_[source]) && !has_shared_queue);
 }
 

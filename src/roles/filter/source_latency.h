@@ -20,6 +20,8 @@ class SourceLatency {
   /// Many sources that are late soon after an overflow are not slow: they share a full link, and
   /// requests outside the window would lengthen its queue.
   bool is_slow(SourceId source, bool has_recent_overflow = false) const;
+  /// More late sources than this probably share a link.
+  size_t get_max_straggler_count() const;
   Duration get_typical_time() const { return typical_time_; }
   /// The time that few responses exceed, apart from those of late sources.
   Duration get_timeout() const { return timeout_; }
