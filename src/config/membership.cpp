@@ -45,6 +45,7 @@ Membership get_membership(const Config& config) {
   Membership members{.filter_count = config.cluster.filters,
                      .retired_nodes = {config.retired_nodes.begin(), config.retired_nodes.end()}};
   for (const auto& [node, settings] : config.nodes) {
+    if (node.role == Role::kFilter) members.filter_racks.push_back(settings.rack);
     if (node.role == Role::kStorage) members.storage_domains.push_back(settings.failure_domain);
   }
   return members;

@@ -44,6 +44,7 @@ struct Membership {
   uint16_t filter_count = 0;
   std::vector<uint16_t> storage_domains;  ///< The failure domain of each storage node.
   std::vector<NodeId> retired_nodes;      ///< Sorted.
+  std::vector<uint16_t> filter_racks;     ///< The rack of each filter.
   bool is_retired(NodeId node) const { return std::ranges::binary_search(retired_nodes, node); }
 };
 

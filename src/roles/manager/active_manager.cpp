@@ -44,7 +44,9 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       start_time_(now),
       adoption_end_(now + settings.get_announcement_time() + settings.hedge_timeout / 2),
       check_time_(now),
-      commit_time_(now) {}
+      commit_time_(now) {
+  scheduler_.get_filters().set_racks(settings_.members.filter_racks);
+}
 
 void ActiveManager::handle_connect(NodeId peer, Time now) {
   if (peer == kTriggerId) return send_trigger_status(create_status(now), now);
@@ -61,6 +63,7 @@ void ActiveManager::handle_disconnect(NodeId peer, Time /*now*/) {
 
 void ActiveManager::update_members(Time now) {
   scheduler_.get_filters().set_size(settings_.members.filter_count);
+  scheduler_.get_filters().set_racks(settings_.members.filter_racks);
   storage_.update_members(now);
 }
 

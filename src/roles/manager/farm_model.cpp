@@ -19,6 +19,8 @@ constexpr double kNegligibleShare = 0.1;
 constexpr double kMaxExtrapolation = 3;
 // With fewer transfers, all of a filter's own may have met contention, so the farm's count.
 constexpr uint64_t kMinOwnTransfers = 3;
+// A larger block saves little, and a few long builds leave some of the farm's links idle.
+constexpr double kEfficientBlockSize = 64;
 constexpr uint64_t kBlocksPerProbe = 128;
 // The farm starts with this many requests outstanding, and adds a block with each build.
 constexpr int64_t kInitialRequestCount = 8192;
@@ -243,7 +245,9 @@ double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32
   // the fastest of its own block.
   const double deviation = costs.get_selection_deviation();
   // A backlog raises the budget, but a transfer beyond the limit would save nothing more.
-  const double transfer_budget = std::min(to_seconds(budget), limit_seconds_);
+  const double transfer_budget =
+      std::min(to_seconds(budget), std::clamp(kEfficientBlockSize * transfer_seconds,
+                                              limit_seconds_ / kTailFactor, limit_seconds_));
   const double size = std::min(
       {1 + transfer_budget / transfer_seconds,
        std::max(get_proven_size(costs, transfer_budget, slot_count, bytes), 2.0),

@@ -41,6 +41,8 @@ class FarmModel {
   const CostModel& get_initial_costs() const { return initial_costs_; }
   /// The mean size of the events in recent builds.
   uint64_t get_built_event_bytes() const { return static_cast<uint64_t>(event_bytes_.get_value()); }
+  /// The mean time by which transfers outlast an uncontended one.
+  double get_transfer_queue_seconds() const { return transfer_queue_seconds_.get_value(); }
   Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
   /// The longest time that a batch took to store, less the time that has passed since.
   Duration get_storage_time(Time now) const;

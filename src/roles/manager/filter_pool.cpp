@@ -23,6 +23,16 @@ void FilterPool::set_size(size_t filter_count) {
   rankings_.resize(filter_count);
 }
 
+void FilterPool::set_racks(std::span<const uint16_t> racks) {
+  racks_.assign(racks.empty() ? 1 : std::ranges::max(racks) + 1, {});
+  for (size_t index = 0; index < filters_.size(); ++index) {
+    Ranking& ranking = rankings_[index];
+    ranking.rank.reset();
+    ranking.rack = index < racks.size() ? racks[index] : 0;
+    racks_[ranking.rack].unbuilt_event_count += modify_filter(index).load.unbuilt_event_count;
+  }
+}
+
 const CostModel& FilterPool::get_costs(uint16_t index) const {
   const std::optional<CostModel>& costs = filters_[index].costs;
   return costs ? *costs : model_.get_initial_costs();
@@ -110,6 +120,7 @@ void FilterPool::add_load(uint16_t index, const Load& change) {
     total_load_.*field += change.*field;
     TALVIK_ASSERT(load.*field >= 0, "filter={} returned a credit twice", index);
   }
+  racks_[rankings_[index].rack].unbuilt_event_count += change.unbuilt_event_count;
   busy_filter_count_ += load.block_count > 0 ? 1 : 0;
 }
 
@@ -153,6 +164,14 @@ double FilterPool::get_service_seconds(uint16_t index) const {
   return get_costs(index).get_selection_mean() + filters_[index].build_excess_seconds.get_value();
 }
 
+// The filters of a rack share its uplink, so the farm's queue is divided among the racks in
+// proportion to their unbuilt events.
+double FilterPool::get_uplink_seconds(const Rack& rack) const {
+  return model_.get_transfer_queue_seconds() *
+         static_cast<double>(rack.unbuilt_event_count * std::ssize(racks_)) /
+         static_cast<double>(total_load_.unbuilt_event_count + 1);
+}
+
 double FilterPool::estimate_free_slots(uint16_t index, Time now) const {
   const Filter& filter = filters_[index];
   const double slot_count = filter.status.slot_count;
@@ -166,13 +185,15 @@ void FilterPool::update_rankings() {
   for (const uint16_t index : modified_filters_) {
     const Filter& filter = filters_[index];
     Ranking& ranking = rankings_[index];
-    if (ranking.rank) ranks_[ranking.group].erase(*ranking.rank);
+    auto& ranks = racks_[ranking.rack].ranks;
+    if (ranking.rank) ranks[ranking.group].erase(*ranking.rank);
     usable_slot_count_ -= ranking.usable_slot_count;
     responsive_filter_count_ -= ranking.is_responsive ? 1 : 0;
     ranking = {.group = filter.load.block_count > 0 ? kBusy
                         : filter.costs              ? kIdle
                                                     : kUnused,
-               .is_responsive = filter.connected && !filter.is_silent};
+               .is_responsive = filter.connected && !filter.is_silent,
+               .rack = ranking.rack};
     responsive_filter_count_ += ranking.is_responsive ? 1 : 0;
     if (!filter.connected || filter.exclusions.any()) continue;
     usable_slot_count_ += ranking.usable_slot_count = filter.status.slot_count;
@@ -183,7 +204,7 @@ void FilterPool::update_rankings() {
             : 0;
     ranking.rank = {ranking.group == kUnused ? 0 : start_seconds + get_service_seconds(index),
                     get_spread_position(index), index};
-    ranks_[ranking.group].insert(*ranking.rank);
+    ranks[ranking.group].insert(*ranking.rank);
   }
   modified_filters_.clear();
 }
@@ -205,19 +226,24 @@ std::optional<uint16_t> FilterPool::choose_filter(std::optional<uint16_t> avoide
   update_rankings();
   std::optional<std::pair<double, uint16_t>> best;
   for (const Group group : {kIdle, kBusy, kUnused}) {
-    const std::optional<Rank> rank = find_best(ranks_[group], avoided, now);
-    if (!rank) continue;
-    const auto [end_seconds, position, index] = *rank;
-    double seconds = get_service_seconds(index);
-    // A filter's first build meets cold memory and connections.
-    if (group == kUnused) seconds += to_seconds(get_farm_costs().get_build_time()) / 2;
-    if (group == kBusy) {
-      // The end of its work is an estimate, whereas an idle filter has reported its own.
-      // Free slots are still better than an unused filter.
-      seconds = std::max(seconds, end_seconds - to_seconds(now.time_since_epoch())) +
-                get_costs(index).get_selection_deviation() * (best ? 1 : get_busy_share(index));
+    const bool has_idle_filter = best.has_value();
+    for (const Rack& rack : racks_) {
+      const std::optional<Rank> rank = find_best(rack.ranks[group], avoided, now);
+      if (!rank) continue;
+      const auto [end_seconds, position, index] = *rank;
+      double seconds = get_service_seconds(index);
+      // A filter's first build meets cold memory and connections.
+      if (group == kUnused) seconds += to_seconds(get_farm_costs().get_build_time()) / 2;
+      if (group == kBusy) {
+        // The end of its work is an estimate, whereas an idle filter has reported its own.
+        // Free slots are still better than an unused filter.
+        seconds = std::max(seconds, end_seconds - to_seconds(now.time_since_epoch())) +
+                  get_costs(index).get_selection_deviation() *
+                      (has_idle_filter ? 1 : get_busy_share(index));
+      }
+      seconds += get_uplink_seconds(rack);
+      if (!best || seconds < best->first) best = {seconds, index};
     }
-    if (!best || seconds < best->first) best = {seconds, index};
   }
   return best ? std::optional(best->second) : std::nullopt;
 }

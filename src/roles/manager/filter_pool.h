@@ -53,6 +53,8 @@ class FilterPool {
 
   /// `filter_count` must not decrease.
   void set_size(size_t filter_count);
+  /// `racks` has the rack of each filter. Any further filters are in rack 0.
+  void set_racks(std::span<const uint16_t> racks);
   size_t get_size() const { return filters_.size(); }
   const Filter& get_filter(uint16_t index) const { return filters_[index]; }
   /// The filter's own costs, or the farm's until it has reported.
@@ -102,6 +104,11 @@ class FilterPool {
     bool is_responsive = false;
     bool is_modified = false;  // The other members are out of date.
     uint32_t usable_slot_count = 0;
+    uint16_t rack = 0;
+  };
+  struct Rack {
+    std::array<std::set<Rank>, kGroupCount> ranks;
+    int64_t unbuilt_event_count = 0;
   };
 
   Filter& modify_filter(uint16_t index);
@@ -109,6 +116,7 @@ class FilterPool {
   double get_busy_share(uint16_t index) const;
   double get_work_seconds(uint16_t index) const;
   double get_service_seconds(uint16_t index) const;
+  double get_uplink_seconds(const Rack& rack) const;
   std::optional<Rank> find_best(const std::set<Rank>& ranks, std::optional<uint16_t> avoided,
                                 Time now);
 
@@ -118,7 +126,7 @@ class FilterPool {
   int64_t busy_filter_count_ = 0;
   int64_t usable_slot_count_ = 0;
   size_t responsive_filter_count_ = 0;
-  std::array<std::set<Rank>, kGroupCount> ranks_;
+  std::vector<Rack> racks_{1};
   std::vector<Ranking> rankings_;  // By filter.
   std::vector<uint16_t> modified_filters_;
 };

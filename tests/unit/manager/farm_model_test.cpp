@@ -159,6 +159,30 @@ TEST_F(FarmModelTest, enlarge_blocks_under_a_backlog_although_every_transfer_met
   EXPECT_GE(model.get_block_size(pool.get_costs(0), 1s, kSlotCount, 0, kEventBytes), 10);
 }
 
+TEST_F(FarmModelTest, shorten_fill_timeout_for_queue_of_bytes_but_not_of_requests) {
+  for (const bool has_byte_cost : {false, true}) {
+    pool = FilterPool(2);
+    add_selections({1ms});
+    build_blocks(0, has_byte_cost ? 0ms : 1ms, has_byte_cost ? 1ms : 0ms);
+    const Duration timeout = model.get_fill_timeout(pool.get_costs(0), 100);
+    build_blocks(0, has_byte_cost ? 0ms : 9ms, has_byte_cost ? 3ms : 0ms, kSlotCount, 60);
+    EXPECT_EQ(model.get_fill_timeout(pool.get_costs(0), 100) < timeout * 9 / 10, has_byte_cost);
+  }
+}
+
+TEST_F(FarmModelTest, prefer_rack_with_fewer_unbuilt_events_while_transfers_queue) {
+  add_selections({1ms});
+  build_blocks(0, 0ms, 1ms);
+  build_blocks(0, 0ms, 3ms, kSlotCount, 10);
+  pool.set_size(4);
+  for (const uint16_t filter : {2, 3}) pool.handle_status(filter, {.slot_count = kSlotCount}, now);
+  pool.add_load(0, {.block_count = 1, .unbuilt_block_count = 1, .unbuilt_event_count = 10});
+  pool.set_racks(std::array<uint16_t, 4>{0, 1, 0, 1});
+  EXPECT_EQ(pool.choose_filter(std::nullopt, now), 3);
+  pool.set_racks(std::array<uint16_t, 4>{1, 0, 0, 1});
+  EXPECT_EQ(pool.choose_filter(std::nullopt, now), 2);
+}
+
 TEST_F(FarmModelTest, allow_for_lost_reports_only_while_reports_queue) {
   model.add_round_trip(20ms, now);
   EXPECT_EQ(model.get_report_delay(), 0ns);
