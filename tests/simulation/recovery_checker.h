@@ -18,7 +18,7 @@ class RecoveryChecker {
 
   RecoveryChecker(Simulator& simulator, const Config& config, const EventChecker& events);
 
-  void observe_source(SourceId source, const Sample& sample);
+  void observe_source(SourceId index, const Sample& sample);
   /// The trigger has received a credit of `source`.
   void observe_credit(SourceId source) { sources_[source].exempt_time = simulator_.get_time(); }
 

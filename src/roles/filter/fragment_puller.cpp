@@ -211,6 +211,8 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
   const std::shared_ptr<Attempt> attempt = find_attempt(request);
   if (!attempt) return;
   SourcePull& pull = request.pull;
+  // No range says how much of a response its connection delivered before it closed.
+  if (!request.is_datagram && !discard_response(*attempt, pull)) return;
   if (request.is_datagram && pull.loss_count == kMaxDatagramFailureCount) {
     pull.needs_connection = true;
     transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.

@@ -23,6 +23,15 @@ TEST(FragmentPullerTest, fill_link_with_few_drops_on_any_path) {
   }
 }
 
+TEST(FragmentPullerTest, repeat_whole_response_after_connection_closes_within_it) {
+  PullModel model({.source_count = 2, .payload_size = 100'000, .network_round_trip = 20us});
+  model.run_for(1s, 1);
+  model.breaks_next_frame = true;
+  model.build_block();
+  EXPECT_FALSE(model.breaks_next_frame);
+  EXPECT_EQ(model.get_counters().discarded_fragments, 0);
+}
+
 TEST(FragmentPullerTest, follow_shrinking_queue) {
   PullModel model({.link_bytes_per_second = 250e6, .queue_bytes = 8e6});
   model.run_for(1s, 3);

@@ -78,6 +78,10 @@ void PullModel::Source::send_packet(Frame frame, ByteView payload) {
         const PayloadTarget target = bytes.empty() ? PayloadTarget{PayloadTarget::kDiscard}
                                                    : model.puller_.get_payload_target(frame);
         ASSERT_NE(target.action, PayloadTarget::kReject);
+        if (!frame.datagram && !bytes.empty() && std::exchange(model.breaks_next_frame, false)) {
+          model.puller_.handle_disconnect(frame.peer.index);
+          return model.puller_.handle_connect(frame.peer.index);
+        }
         if (target.action == PayloadTarget::kReceive) std::ranges::copy(bytes, target.buffer);
         ASSERT_TRUE(model.puller_.handle_response(frame, model.now_));
       });

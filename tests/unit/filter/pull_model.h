@@ -86,6 +86,8 @@ class PullModel {
   void pause_filter(Duration duration);
 
   Settings settings;
+  /// The connection closes within the payload of the next response on it, and opens again.
+  bool breaks_next_frame = false;
   size_t built_count = 0;
   size_t packet_count = 0;  ///< Toward the filter.
   size_t drop_count = 0;    ///< At the port.
