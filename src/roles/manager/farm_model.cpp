@@ -100,11 +100,16 @@ double FarmModel::add_transfer(const BuildTimes& times, uint32_t event_count,
   transfer_queue_seconds_.add_sample(queue_seconds);
   // Requests and bytes are charged for the queue in proportion to their own times.
   const double request_share = farm_cost_.fixed_seconds / farm_seconds;
-  request_queue_seconds_.add_sample(request_share * queue_seconds);
-  request_jitter_seconds_.add_sample(
-      request_share * std::max(seconds - get_transfer_cost(costs).get_seconds(byte_count), 0.0));
+  byte_queue_seconds_.add_sample((1 - request_share) * queue_seconds);
+  // A filter that is always slower than the farm's fastest gains nothing from a larger block.
+  const double own_seconds = get_transfer_cost(costs).get_seconds(byte_count);
+  request_queue_seconds_.add_sample(request_share *
+                                    std::clamp(seconds - own_seconds, 0.0, limit_seconds_));
+  // A single event has all the requests and few bytes. A longer queue than it meets is one of
+  // bytes, which larger blocks would lengthen.
+  const double standing_seconds = std::min(request_queue_seconds_.get_value(), get_probe_queue());
   sustained_request_queue_seconds_.add_sample(
-      std::max(request_queue_seconds_.get_value(), kMinBudgetShare * limit_seconds_), now);
+      std::max(standing_seconds, kMinBudgetShare * limit_seconds_), now);
   return seconds - queue_seconds;
 }
 
@@ -144,11 +149,14 @@ Duration FarmModel::get_storage_time(Time now) const {
   return std::max(storage_queue_end_time_ - now, 0ns);
 }
 
+double FarmModel::get_probe_queue() const {
+  return std::ranges::min(probe_seconds_) - single_event_seconds_.get_value();
+}
+
 double FarmModel::subtract_common_queue(const BuildTimes& times) const {
   const double seconds = to_seconds(times.transfer);
   if (farm_cost_.measured_bytes == 0) return seconds;
-  const double queue_seconds = std::ranges::min(probe_seconds_) - single_event_seconds_.get_value();
-  return std::min(seconds, std::max(seconds - queue_seconds,
+  return std::min(seconds, std::max(seconds - get_probe_queue(),
                                     farm_cost_.get_seconds(static_cast<double>(times.byte_count))));
 }
 
@@ -201,10 +209,9 @@ Duration FarmModel::get_block_budget(const CostModel& costs) const {
   // any queue may take the slack beyond half of the limit. Only a standing one may take more.
   const double spare_seconds = std::max(slack_seconds - limit_seconds_ / 2, 0.0);
   const double seconds = slack_seconds / kTailFactor +
-                         std::min(kTailFactor * request_jitter_seconds_.get_value(), spare_seconds);
-  const double standing_seconds =
-      kCreditMargin * get_standing_queue(sustained_request_queue_seconds_) +
-      get_standing_queue(sustained_round_trip_seconds_);
+                         std::min(kTailFactor * request_queue_seconds_.get_value(), spare_seconds);
+  const double standing_seconds = get_standing_queue(sustained_request_queue_seconds_) +
+                                  get_standing_queue(sustained_round_trip_seconds_);
   return from_seconds(std::max(seconds, kMinBudgetShare * limit_seconds_) +
                       kTailFactor * standing_seconds);
 }
@@ -213,11 +220,9 @@ Duration FarmModel::get_fill_timeout(const CostModel& costs, size_t source_count
   const double request_count = static_cast<double>(source_count) + kRequestsPerAssignment;
   const double seconds = request_count / kNegligibleRequestRate;
   // Bytes queue at a shared link in proportion to the block size, so their wait replaces this one.
-  const double byte_queue_seconds =
-      transfer_queue_seconds_.get_value() - request_queue_seconds_.get_value();
-  return std::min(
-      get_block_budget(costs) / 2,
-      from_seconds(std::clamp(seconds - byte_queue_seconds, seconds / kTailFactor, seconds)));
+  return std::min(get_block_budget(costs) / 2,
+                  from_seconds(std::clamp(seconds - byte_queue_seconds_.get_value(),
+                                          seconds / kTailFactor, seconds)));
 }
 
 double FarmModel::get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,

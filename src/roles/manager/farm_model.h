@@ -83,6 +83,7 @@ class FarmModel {
   TransferCost get_transfer_cost(const CostModel& costs) const;
   double get_proven_size(const CostModel& costs, double transfer_budget, uint32_t slot_count,
                          double event_bytes) const;
+  double get_probe_queue() const;
   double get_reserved_seconds() const;
   double get_queue_allowance() const;
   double get_standing_queue(const RecentMinimum& sustained_seconds) const;
@@ -101,8 +102,8 @@ class FarmModel {
   int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
   MovingAverage event_bytes_{kSampleWindow};
   BuildWindow build_window_;
-  RecentMedian request_queue_seconds_;                   // Beyond the farm's fastest transfer.
-  RecentMedian request_jitter_seconds_;                  // Beyond the filter's own.
+  RecentMedian request_queue_seconds_;
+  MovingAverage byte_queue_seconds_{kSampleWindow};
   MovingAverage transfer_queue_seconds_{kSampleWindow};  // Of requests and bytes together.
   RecentMinimum sustained_request_queue_seconds_{kQueueDoublingTime};
   MovingAverage first_event_seconds_;      // For each event, in the first transfers of a filter.

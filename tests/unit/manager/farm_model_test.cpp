@@ -110,6 +110,20 @@ TEST_F(FarmModelTest, keep_the_block_size_when_contention_slows_a_fast_selection
   EXPECT_GE(build_blocks(0, 30ms, 900us, 1, 100), 0.9 * size);
 }
 
+// One transfer that looks free makes every cost look like one of requests.
+TEST_F(FarmModelTest, keep_the_block_size_when_the_queue_grows_with_it) {
+  add_selections({50ms, 110ms});
+  build_blocks(0, 30ms, 0ms);
+  for (int index = 0; index < 2000; ++index) {
+    const uint32_t size = model.take_probe() ? 1 : compute_block_size(0);
+    const Duration time = 30ms + (size > 1 ? 80ms : 10ms) + size * 4ms;
+    pool.handle_progress(0,
+                         {.events = {0, size}, .build = BuildTimes{time, time, size * kEventBytes}},
+                         time, now += 1ms);
+    ASSERT_LE(size, kSlotCount);
+  }
+}
+
 TEST_F(FarmModelTest, send_fewer_messages_the_more_they_cost) {
   add_selections({50ms, 110ms});
   build_blocks(0, 1ms, 0ms);
