@@ -63,6 +63,10 @@ The readout now reports any source whose fragments keep contradicting their trig
 source's last events wait only `gap_timeout`. A source that answers every type needs 64 wrong fragments in a row, and not 4.
 By arithmetic, one that misnumbers 70% at random would otherwise look desynchronized a quarter of the time, and no resync repairs that.
 
+An optional source of a rare type that no resync repaired was never masked. Its fault took 3 s to show, and the complete events
+of other types counted as its recovery after 1 s, so it cost a resync every 3 s. Such a source now recovers only when its readout
+has verified fragments since the reset.
+
 ## The recorded fraction
 
 `accepted + rejected` is not the number of complete events: under a mask, the selection still rejects 99 in

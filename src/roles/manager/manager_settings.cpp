@@ -9,8 +9,11 @@ namespace {
 
 ManagerSettings::SourceGroup find_source_group(const FragmentsConfig& fragments, SourceId source) {
   const FragmentGroup* group = find_group(fragments, source);
-  if (group == nullptr) return {fragments.groups.size(), fragments.failure_policy};
-  return {static_cast<size_t>(group - fragments.groups.data()), group->failure_policy};
+  if (group == nullptr)
+    return {fragments.groups.size(), fragments.failure_policy,
+            fragments.types.answered.is_partial()};
+  return {static_cast<size_t>(group - fragments.groups.data()), group->failure_policy,
+          group->types.answered.is_partial()};
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ struct ManagerSettings : ManagerConfig {
   struct SourceGroup {
     size_t index = 0;  ///< The sources outside all groups share the highest.
     FailurePolicy policy;
+    bool is_partial = false;  ///< It answers only some trigger types.
   };
 
   ManagerSettings(const Config& config);

@@ -73,7 +73,8 @@ void ResyncMonitor::add_outcome(const BlockOutcome& outcome, Time now) {
   }
   for (auto element = suspects_.begin(); element != suspects_.end();) {
     auto& [source, suspect] = *element;
-    const bool is_cleared = end_event > suspect.first_event && !tail_indices.contains(source);
+    const bool is_cleared =
+        end_event > suspect.first_event && !tail_indices.contains(source) && is_verified_(source);
     if (is_cleared) suspect.desynchronized_count = 0;
     const bool has_recovered = is_cleared && now >= reset_time_ + kMinResyncInterval;
     element = has_recovered ? suspects_.erase(element) : std::next(element);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "config/node_selector.h"
@@ -12,8 +13,9 @@ namespace talvik {
 /// run's last resync has just ended.
 class ResyncMonitor {
  public:
-  /// `ledger` must outlive the monitor.
-  ResyncMonitor(const LedgerState& ledger, Time now) : ledger_(ledger), reset_time_(now) {}
+  /// `ledger` must outlive the monitor. Complete events clear a source only if `is_verified`.
+  ResyncMonitor(const LedgerState& ledger, std::function<bool(SourceId)> is_verified, Time now)
+      : ledger_(ledger), is_verified_(std::move(is_verified)), reset_time_(now) {}
 
   /// Call it after `entry` has been applied to the ledger.
   void handle_commit(const LedgerEntry& entry, Time now);
@@ -33,6 +35,7 @@ class ResyncMonitor {
   void add_outcome(const BlockOutcome& outcome, Time now);
 
   const LedgerState& ledger_;
+  std::function<bool(SourceId)> is_verified_;
   std::map<SourceId, Suspect> suspects_;
   Time reset_time_;
 };

@@ -22,7 +22,8 @@ SourceRecovery::SourceRecovery(const ManagerSettings& settings, const LedgerStat
       ledger_(ledger),
       sources_(sources),
       operator_unmask_(operator_unmask),
-      resyncs_(ledger, now) {
+      resyncs_(
+          ledger, [this](SourceId source) { return is_verified(source); }, now) {
   for (const SourceId source : ledger.down_sources) down_times_[source] = now;
 }
 
@@ -75,6 +76,14 @@ void SourceRecovery::fill_control(TriggerControl& control) const {
   for (const SourceFailure& failure : ledger_.source_failures) {
     if (failure.is_held_until_resync()) control.failed_sources.push_back({failure.source});
   }
+}
+
+// A complete event says nothing about a source that may not have answered it.
+bool SourceRecovery::is_verified(SourceId source) const {
+  if (!settings_.get_source_group(source).is_partial) return true;
+  const ReadoutStatus& status = sources_.get_peer(source).status;
+  return status.sample_result == SampleResult::kValid &&
+         status.resync_count == ledger_.trigger.resync_count;
 }
 
 SourceRecovery::Failures SourceRecovery::find_failures() const {

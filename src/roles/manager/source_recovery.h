@@ -43,6 +43,7 @@ class SourceRecovery {
   Failures find_failures() const;
   IndexList find_recovered_sources(const Step& step);
   SampleResult get_sample_result(SourceId source, const Step& step) const;
+  bool is_verified(SourceId source) const;
   bool may_mask(SourceId source, const IndexList& masked_sources, Time now) const;
   // Each returns true if it has begun or taken a step.
   bool collect_resync_request(const Failures& failures, const Step& step);

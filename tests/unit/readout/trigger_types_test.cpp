@@ -84,6 +84,17 @@ TEST(PartialSource, discard_fragments_of_other_types) {
   EXPECT_EQ(fixture.buffer.get_verification_result(), SampleResult::kValid);
 }
 
+TEST(PartialSource, is_not_silent_while_it_is_desynchronized) {
+  TypedBuffer fixture({{kRareType}});
+  fixture.announce_triggers(0, 1000);
+  for (EventNumber event = 1; event < 1000; event += kRareInterval)
+    ++fixture.source.add_fragment(event).trigger_time_ns;
+  fixture.run_for(2 * kSourceTimeout);
+  EXPECT_EQ(fixture.buffer.get_verification_result(), SampleResult::kInvalid);
+  EXPECT_EQ(fixture.buffer.get_resolved_below(), 1000);
+  EXPECT_FALSE(fixture.buffer.is_source_silent());
+}
+
 TEST(PartialSource, keep_pushed_fragments_of_missed_triggers) {
   TypedBuffer fixture({{kRareType}});
   fixture.source.add_fragment(1);
