@@ -119,6 +119,8 @@ void SegmentWriter::write_group(Time now) {
     rate_limit_.charge_batch(write.buffer->size, now);
     ++submitted_count_;
   }
+  has_directory_sync_ = std::ranges::any_of(
+      group, [](const auto& entry) { return entry.second.front().offset == kSegmentAlignment; });
   submitted_bytes_ = group_bytes;
   sync_start_time_ = now;
   measurement_requested_ = false;
@@ -153,6 +155,7 @@ void SegmentWriter::finish_job(std::optional<uint64_t> free_bytes, Time now) {
   const bool was_writable = is_writable();
   job_running_ = false;
   if (sync_start_time_ != kNever) sync_time_ = now - std::exchange(sync_start_time_, kNever);
+  if (std::exchange(has_directory_sync_, false)) sync_time_ /= 2;
   submitted_bytes_ = 0;
   failing_ = !free_bytes;
   free_bytes_ = free_bytes.value_or(free_bytes_);

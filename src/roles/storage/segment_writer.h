@@ -56,6 +56,7 @@ class SegmentWriter {
   uint64_t unsynced_bytes_ = 0;
   uint64_t free_bytes_ = 0;
   bool job_running_ = false;
+  bool has_directory_sync_ = false;  // The running job starts a segment, and so syncs twice.
   bool failing_ = true;
   bool measurement_requested_ = true;
   Duration sync_time_{};
