@@ -161,13 +161,13 @@ void BatchReplicator::update_usable_nodes() {
 
 void BatchReplicator::update_batch(Batch& batch, Time now) {
   NodeList copies = find_unexpired_copies(batch, now);
-  const auto is_useless = [&](uint16_t node) {
+  const auto is_redundant = [&](uint16_t node) {
     return copies.size() >= kCopyCount || count_in_domain(node, copies) > 0;
   };
   NodeList candidates = copies.size() < kCopyCount ? list_candidates(batch.writes) : NodeList{};
   standing_credits_.rank_nodes(candidates, now);
   for (const uint16_t node : candidates) {
-    if (is_useless(node)) continue;
+    if (is_redundant(node)) continue;
     // To go on to another node with standing credit would keep the filter on one pair of nodes.
     if (batch.kind != WriteCreditRequest::kAccepted ||
         !standing_credits_.has_credit(node, batch.size_bytes, now)) {
@@ -181,11 +181,11 @@ void BatchReplicator::update_batch(Batch& batch, Time now) {
     if (write.state == Write::kSent && std::ranges::count(copies, write.node) == 0) {
       standing_credits_.revoke_credit(write.node);
     }
-    if (write.state != Write::kRequested || !is_useless(write.node)) return false;
+    if (write.state != Write::kRequested || !is_redundant(write.node)) return false;
     transport_.send({Role::kStorage, write.node}, WriteCreditReturn{batch.key.batch_id});
     return true;
   });
-  std::erase_if(candidates, is_useless);
+  std::erase_if(candidates, is_redundant);
   if (!candidates.empty())
     request_credits(batch, std::move(candidates), kCopyCount - copies.size(), now);
 }

@@ -8,7 +8,9 @@
 namespace talvik {
 
 BatchWriter::BatchWriter(const Membership& members, Transport& transport, uint64_t seed)
-    : random_(seed), replicator_(FailureDomains(members), transport, random_.draw_bits()) {}
+    : random_(seed), replicator_(FailureDomains(members), transport, random_.draw_bits()) {
+  replicator_.set_filter_count(members.filter_count);
+}
 
 void BatchWriter::add_batch(const std::shared_ptr<Attempt>& attempt, OutcomeReport report,
                             std::vector<Bytes> trailers, Time now) {

@@ -17,6 +17,7 @@ class BatchWriter {
 
   void handle_membership(const Membership& members) {
     replicator_.set_domains(FailureDomains(members));
+    replicator_.set_filter_count(members.filter_count);
   }
   void handle_connect(uint16_t node) { replicator_.handle_connect(node); }
   void handle_disconnect(uint16_t node) { replicator_.handle_disconnect(node); }

@@ -9,6 +9,8 @@ namespace {
 
 // A shorter round trip is not worth the polls.
 constexpr Duration kLongRoundTrip = 3ms;
+// All filters together send a storage node at most one poll in this time.
+constexpr Duration kFarmPollInterval = 500us;
 
 }  // namespace
 
@@ -61,12 +63,17 @@ Time StandingCredits::get_poll_time() const {
 }
 
 void StandingCredits::poll_nodes(const NodeList& nodes, Time now) {
-  poll_time_ = now + kStandingCreditLifetime / 2;
+  const size_t poll_count = std::min<size_t>(nodes.size(), 2 * kCopyCount);
+  const Duration interval =
+      kFarmPollInterval *
+      static_cast<int64_t>(filter_count_ * poll_count / std::max<size_t>(nodes.size(), 1));
+  poll_time_ = now + std::max(interval, kStandingCreditLifetime / 2);
+  if (interval >= kStandingCreditLifetime) return;  // The credit would expire between two polls.
   NodeList polled_nodes = nodes;
   rank_nodes(polled_nodes, now);
   polled_nodes.resize(std::min<size_t>(nodes.size(), kCopyCount));
   for (const uint16_t node : nodes) {
-    if (polled_nodes.size() < 2 * kCopyCount && std::ranges::count(polled_nodes, node) == 0)
+    if (polled_nodes.size() < poll_count && std::ranges::count(polled_nodes, node) == 0)
       polled_nodes.push_back(node);
   }
   for (const uint16_t node : polled_nodes)

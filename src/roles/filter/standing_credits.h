@@ -17,6 +17,8 @@ class StandingCredits {
 
   explicit StandingCredits(Transport& transport) : transport_(transport) {}
 
+  /// Filters do not poll if they are too many for the storage nodes.
+  void set_filter_count(uint16_t count) { filter_count_ = count; }
   void handle_disconnect(uint16_t node) { nodes_.erase(node); }
   void handle_poll_result(uint16_t node, const CreditPollResult& result, Time now);
   void handle_write(uint16_t node, uint64_t batch_id, uint64_t size_bytes);
@@ -50,6 +52,7 @@ class StandingCredits {
   // The shortest of all polls, so that the queues of an overload cause no further ones.
   std::optional<Duration> min_round_trip_;
   Time poll_time_;
+  uint16_t filter_count_ = 1;
 };
 
 }  // namespace talvik

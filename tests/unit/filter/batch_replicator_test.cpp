@@ -156,6 +156,12 @@ TEST_F(BatchReplicatorTest, write_to_fastest_polled_nodes_without_request_on_lon
   EXPECT_THAT(take_receivers<BatchWrite>(), IsEmpty());
 }
 
+TEST_F(BatchReplicatorTest, send_no_poll_with_many_filters_per_node) {
+  replicator.set_filter_count(375);
+  replicator.poll_credits(now);
+  EXPECT_THAT(take_receivers<CreditPoll>(), IsEmpty());
+}
+
 TEST_F(BatchReplicatorTest, stop_polling_after_one_short_round_trip) {
   answer_polls(60ms);
   answer_polls(1ms);
