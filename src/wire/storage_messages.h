@@ -49,11 +49,13 @@ inline WriteCreditRequest::Kind get_batch_kind(const BlockOutcome& outcome) {
   return is_selected ? WriteCreditRequest::kAccepted : WriteCreditRequest::kIncomplete;
 }
 
-/// Storage to each filter whose incomplete events wait for credit, at a third of
-/// kStorageSilenceTimeout. They may wait for minutes at a healthy node.
+/// Storage to each filter whose incomplete events wait for credit. They may wait for minutes at a
+/// healthy node, so the interval grows with their wait.
 struct WriteQueueHeartbeat {
   static constexpr MessageType kType = MessageType::kWriteQueueHeartbeat;
-  TALVIK_FIELDS()
+  static constexpr Duration kMaxInterval = 10s;
+  Duration interval{};  ///< Until the next one.
+  TALVIK_FIELDS(interval)
 };
 
 /// A filter reports a node as blocking if a batch waits for it, and it is silent for this time.

@@ -57,7 +57,11 @@ bool BatchReplicator::handle_message(const Frame& frame, Time now) {
   return dispatch_message<WriteCredit>(
              frame, [&](const auto& credit) { handle_credit(node, credit, now); }) ||
          dispatch_message<WriteQueueHeartbeat>(
-             frame, [&](const auto&) { connected_nodes_[node].answer_time = now; }) ||
+             frame,
+             [&](const auto& heartbeat) {
+               connected_nodes_[node].next_heartbeat_time =
+                   now + std::clamp(heartbeat.interval, 0ns, WriteQueueHeartbeat::kMaxInterval);
+             }) ||
          dispatch_message<CreditPollResult>(frame,
                                             [&](const auto& result) {
                                               standing_credits_.handle_poll_result(node, result,
@@ -262,7 +266,10 @@ size_t BatchReplicator::count_in_domain(uint16_t node, const NodeList& nodes) co
 std::optional<uint16_t> BatchReplicator::find_silent_node(Time now) const {
   for (const auto& [batch_id, batch] : batches_) {
     for (const Write& write : batch.writes) {
-      const Time wait_start = std::max(write.time, connected_nodes_.at(write.node).answer_time);
+      const auto& node = connected_nodes_.at(write.node);
+      Time wait_start = std::max(write.time, node.answer_time);
+      if (batch.kind == WriteCreditRequest::kIncomplete && write.state == Write::kRequested)
+        wait_start = std::max(wait_start, node.next_heartbeat_time);
       if (write.is_waiting() && now - wait_start > kStorageSilenceTimeout) return write.node;
     }
   }

@@ -64,7 +64,8 @@ class BatchReplicator {
     std::vector<Write> writes;  // At most one for each node.
   };
   struct StorageNode {
-    Time answer_time;  // Of its last result or heartbeat.
+    Time answer_time;  // Of its last result.
+    Time next_heartbeat_time;
   };
   using NodeList = std::vector<uint16_t>;
 

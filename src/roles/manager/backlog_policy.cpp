@@ -14,8 +14,6 @@ constexpr double kSlowReportShare = 0.85;
 // A longer queue for a filter's slots would gain no throughput, and would delay fresh events.
 constexpr double kMaxQueueShare = 0.1;
 
-// With fewer free slots, the blocks of the backlog would be too small for their requests.
-constexpr double kMinFreeSlotShare = 0.5;
 constexpr int64_t kMinShareDivisor = 10;
 // A shortage is an overload if the backlog has not shrunk after work of this many latency limits.
 constexpr int kOverloadLimitCount = 4;
@@ -68,12 +66,12 @@ BacklogPolicy::Share BacklogPolicy::get_share(const Load& load) const {
   return is_alone || static_cast<double>(load.backlog_count) < window_ ? kFreeSlots : kNothing;
 }
 
-bool BacklogPolicy::has_room(Share share, const CostModel& costs, uint32_t slot_count,
-                             double free_slot_count) const {
-  const double free_share = free_slot_count / slot_count;
-  if (share == kFreeSlots) return free_share >= kMinFreeSlotShare;
-  return share != kAllSlots ||
-         -free_share * costs.get_selection_mean() < kMaxQueueShare * to_seconds(latency_limit_);
+// Waiting until a whole block fits would leave a large farm no spare capacity.
+bool BacklogPolicy::has_room(Share share, uint32_t block_size, const CostModel& costs,
+                             uint32_t slot_count, double free_slot_count) const {
+  if (share == kFreeSlots) return 2 * free_slot_count >= std::min(block_size, slot_count);
+  return share != kAllSlots || -free_slot_count / slot_count * costs.get_selection_mean() <
+                                   kMaxQueueShare * to_seconds(latency_limit_);
 }
 
 void BacklogPolicy::update_pressure(const Pressure& pressure, Time now) {
@@ -111,7 +109,8 @@ void BacklogPolicy::handle_assignment(Time now) {
   if (now < shortage_.end_time) shortage_.working_time += std::min(interval, latency_limit_ / 2);
 }
 
-void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, const Load& load, Time now) {
+void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, bool is_backlog,
+                                 const Load& load, Time now) {
   if (is_stalled(now)) stall_end_time_ = now;
   outcome_time_ = now;
   const auto count = static_cast<double>(event_count);
@@ -119,8 +118,9 @@ void BacklogPolicy::add_outcomes(size_t event_count, Duration latency, const Loa
   if (load.backlog_count == 0 && shortage_.end_time == Time{})
     usual_slow_share_.add_sample(headroom < 0 ? 1 : 0, count);
   const double tolerated_share = kToleratedSlowShare + usual_slow_share_.get_value();
-  window_ +=
-      count * (headroom < 0 ? -kWindowDecrease / tolerated_share : kWindowIncrease * headroom);
+  // Accepted events bypass the incomplete ones at storage, so their speed proves no spare capacity.
+  const double increase = is_incomplete_ && !is_backlog ? 0 : kWindowIncrease * headroom;
+  window_ += count * (headroom < 0 ? -kWindowDecrease / tolerated_share : increase);
   // A window that is not in use is no evidence that the farm could bear it.
   const auto min_count = static_cast<double>(get_min_count(load));
   window_ =

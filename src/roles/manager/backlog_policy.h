@@ -49,9 +49,9 @@ class BacklogPolicy {
     return shortage_.is_overload || pressure_.is_busy || pressure_.is_nearly_full;
   }
   Share get_share(const Load& load) const;
-  /// True if `share` allows a block for a filter with `costs`. A negative `free_slot_count` is its
-  /// queue.
-  bool has_room(Share share, const CostModel& costs, uint32_t slot_count,
+  /// True if `share` allows a block of `block_size` events for a filter with `costs`. A negative
+  /// `free_slot_count` is its queue.
+  bool has_room(Share share, uint32_t block_size, const CostModel& costs, uint32_t slot_count,
                 double free_slot_count) const;
 
   /// Call it periodically.
@@ -63,9 +63,10 @@ class BacklogPolicy {
   void handle_assignment(Time now);
   /// `is_incomplete` means that most events of this block of the backlog lack a fragment.
   void handle_backlog_build(bool is_incomplete) { is_incomplete_ = is_incomplete; }
-  /// `event_count` outcomes were reported `latency` after their triggers, or after their assignment
-  /// if they are of the backlog.
-  void add_outcomes(size_t event_count, Duration latency, const Load& load, Time now);
+  /// `event_count` outcomes were reported `latency` after their triggers, or with `is_backlog`
+  /// after their assignment.
+  void add_outcomes(size_t event_count, Duration latency, bool is_backlog, const Load& load,
+                    Time now);
 
  private:
   // A time in which events keep joining the backlog, or pressure lasts.

@@ -120,11 +120,6 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   if (available_below <= first_event || !has_farm_credit()) return kNever;
   const std::optional<uint16_t> filter = filters_.choose_filter(std::nullopt, now);
   if (!filter) return kNever;
-  if (!backlog_.has_room(share, filters_.get_costs(*filter),
-                         filters_.get_filter(*filter).status.slot_count,
-                         filters_.estimate_free_slots(*filter, now))) {
-    return kNever;
-  }
 
   // The wait for a block to fill comes out of its budget. A longer wait is a queue, which larger
   // blocks clear faster.
@@ -140,7 +135,13 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
   const Duration queue_time =
       std::min(now - available_time - fill_time,
                share == BacklogPolicy::kAllCredit ? model.get_max_queue_time() : 0ns);
-  const EventNumber full_end = first_event + get_block_size(*filter, queue_time - fill_time, now);
+  const uint32_t size = get_block_size(*filter, queue_time - fill_time, now);
+  if (!backlog_.has_room(share, size, filters_.get_costs(*filter),
+                         filters_.get_filter(*filter).status.slot_count,
+                         filters_.estimate_free_slots(*filter, now))) {
+    return kNever;
+  }
+  const EventNumber full_end = first_event + size;
   if (available_below < std::min(full_end, find_boundary(first_event)) &&
       fill_time < fill_timeout) {
     return available_time + fill_timeout;

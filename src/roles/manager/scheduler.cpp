@@ -176,7 +176,7 @@ void Scheduler::add_latency(const Attempt& attempt, size_t event_count, Time now
   if (event_count > 0 && attempts_.is_backlog(attempt)) drain_time_ = now;
   if (attempt.assignment_count > 1) return;
   backlog_.add_outcomes(event_count, attempt.initial_age + (now - attempt.start_time),
-                        get_backlog_load(), now);
+                        attempts_.is_backlog(attempt), get_backlog_load(), now);
 }
 
 BacklogPolicy::Load Scheduler::get_backlog_load() const {

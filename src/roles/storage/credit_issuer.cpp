@@ -25,6 +25,8 @@ constexpr int kDeficitDelayDivisor = 128;
 constexpr int kGrantDelayDivisor = 8;
 constexpr int kHedgeDelayFactor = 3;
 constexpr Duration kMaxGrantDelay = 50ms;
+constexpr Duration kFirstHeartbeatInterval = kStorageSilenceTimeout / 2;
+constexpr int kHeartbeatFactor = 4;
 /// Spares small batches the round trip of a request.
 constexpr uint32_t kStandingCreditBytes = 256 << 10;
 
@@ -46,6 +48,10 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
   const Key key{filter, request.batch_id};
   const Credit credit{request.size_bytes, request.kind, Credit::kRequested, now};
   if (credits_.try_emplace(key, credit).second) requests_.at(request.kind).push_back(key);
+  if (request.kind == WriteCreditRequest::kIncomplete &&
+      heartbeat_intervals_.emplace(filter, kFirstHeartbeatInterval).second) {
+    heartbeats_.emplace(now + kFirstHeartbeatInterval, filter);
+  }
   return true;
 }
 
@@ -64,6 +70,8 @@ void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
 }
 
 void CreditIssuer::handle_disconnect(uint16_t filter) {
+  if (heartbeat_intervals_.erase(filter) > 0)
+    std::erase_if(heartbeats_, [&](const auto& heartbeat) { return heartbeat.second == filter; });
   auto entry = credits_.lower_bound({filter, 0});
   while (entry != credits_.end() && entry->first.first == filter) {
     release_credit(filter, (entry++)->first.second);
@@ -112,22 +120,31 @@ Time CreditIssuer::get_grant_time(const Credit& credit, Time now) const {
   return std::max(time, std::min(now + deficit - max_deficit, incomplete_share_time_));
 }
 
+bool CreditIssuer::has_incomplete_request(uint16_t filter) const {
+  return std::any_of(credits_.lower_bound({filter, 0}), credits_.upper_bound({filter, UINT64_MAX}),
+                     [](const auto& entry) {
+                       return entry.second.kind == WriteCreditRequest::kIncomplete &&
+                              entry.second.state == Credit::kRequested;
+                     });
+}
+
 Time CreditIssuer::send_heartbeats(Time now) {
-  const bool has_requests = !requests_[WriteCreditRequest::kIncomplete].empty();
-  if (has_requests && now < heartbeat_time_) return heartbeat_time_;
-  heartbeat_time_ = now + kStorageSilenceTimeout / 3;
-  if (!has_requests) return kNever;
   // A node whose disk hangs must count as silent.
-  if (write_state_.latency - write_state_.rate_limit.get_wait_time() > kStorageSilenceTimeout)
-    return heartbeat_time_;
-  std::optional<uint16_t> previous_filter;
-  for (const auto& [key, credit] : credits_) {
-    if (credit.kind == WriteCreditRequest::kIncomplete && credit.state == Credit::kRequested &&
-        std::exchange(previous_filter, key.first) != key.first) {
-      transport_.send({Role::kFilter, key.first}, WriteQueueHeartbeat{});
+  const bool is_healthy =
+      write_state_.latency - write_state_.rate_limit.get_wait_time() <= kStorageSilenceTimeout;
+  while (!heartbeats_.empty() && heartbeats_.begin()->first <= now) {
+    const uint16_t filter = heartbeats_.extract(heartbeats_.begin()).mapped();
+    if (!has_incomplete_request(filter)) {
+      heartbeat_intervals_.erase(filter);
+      continue;
     }
+    Duration& interval = heartbeat_intervals_.at(filter);
+    interval = is_healthy ? std::min(kHeartbeatFactor * interval, WriteQueueHeartbeat::kMaxInterval)
+                          : kFirstHeartbeatInterval;
+    if (is_healthy) transport_.send({Role::kFilter, filter}, WriteQueueHeartbeat{interval});
+    heartbeats_.emplace(now + interval, filter);
   }
-  return heartbeat_time_;
+  return heartbeats_.empty() ? kNever : heartbeats_.begin()->first;
 }
 
 Time CreditIssuer::grant_credits(const WriteState& state, Time now) {

@@ -60,6 +60,7 @@ class CreditIssuer {
   Duration predict_time(uint64_t size_bytes, Time now) const;
   Duration get_grant_delay(const Credit& credit, Time now) const;
   Time get_grant_time(const Credit& credit, Time now) const;
+  bool has_incomplete_request(uint16_t filter) const;
   Time send_heartbeats(Time now);
   bool has_capacity(const Credit& credit) const;
   uint64_t get_limit_bytes() const;
@@ -75,7 +76,8 @@ class CreditIssuer {
   uint64_t unreceived_bytes_ = 0;  // Of the credits that are granted and not yet used.
   uint64_t incomplete_limit_bytes_;
   Time incomplete_share_time_;  // From then on, incomplete events have had under their share.
-  Time heartbeat_time_;         // Of the next ones.
+  std::multimap<Time, uint16_t> heartbeats_;          // The next one of each filter.
+  std::map<uint16_t, Duration> heartbeat_intervals_;  // Of the same filters.
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;
   std::array<std::deque<Key>, WriteCreditRequest::kKindCount> requests_;

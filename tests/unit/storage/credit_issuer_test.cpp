@@ -139,10 +139,17 @@ TEST_F(CreditIssuerTest, keep_the_tokens_for_accepted_events_except_for_a_tenth)
 
 TEST_F(CreditIssuerTest, send_heartbeats_while_incomplete_events_wait_for_a_working_disk) {
   request_credits(3, 500, WriteCreditRequest::kIncomplete);
-  for (const Duration latency : {2ms, 2ms, 5000ms}) {
-    issuer.grant_credits({latency}, now += kStorageSilenceTimeout / 2);
-    EXPECT_THAT(transport.take_messages<WriteQueueHeartbeat>(), SizeIs(latency == 2ms ? 1 : 0));
-  }
+  const auto list_intervals = [&](Duration elapsed, Duration latency = 2ms) {
+    issuer.grant_credits({latency}, now += elapsed);
+    std::vector<Duration> intervals;
+    for (const auto& heartbeat : transport.take_messages<WriteQueueHeartbeat>())
+      intervals.push_back(heartbeat.interval);
+    return intervals;
+  };
+  EXPECT_THAT(list_intervals(kStorageSilenceTimeout / 2), ElementsAre(2s));
+  EXPECT_THAT(list_intervals(1s), IsEmpty());
+  EXPECT_THAT(list_intervals(1s), ElementsAre(8s));
+  EXPECT_THAT(list_intervals(8s, 5s), IsEmpty());
 }
 
 TEST(WriteRateLimitTest, pass_a_burst_after_idle_time_and_never_exceed_the_mean_rate) {
