@@ -169,6 +169,7 @@ void FarmModel::add_commit_time(double seconds, Time now) {
 
 void FarmModel::add_round_trip(Duration time, Time now) {
   round_trip_seconds_.add_sample(std::min(to_seconds(time), limit_seconds_));
+  min_round_trip_seconds_.add_sample(to_seconds(time), now);
   sustained_round_trip_seconds_.add_sample(round_trip_seconds_.get_value(), now);
 }
 
@@ -178,8 +179,8 @@ void FarmModel::set_message_cost(Duration message_cost, int64_t busy_filter_coun
   message_seconds_ = to_seconds(message_cost);
   const double seconds =
       std::max({static_cast<double>(busy_filter_count) * message_seconds_ / kNegligibleShare,
-                round_trip_seconds_.get_value(), commit_seconds_.get_value() - limit_seconds_,
-                to_seconds(get_report_delay())});
+                round_trip_seconds_.get_value() - min_round_trip_seconds_.get_value(),
+                commit_seconds_.get_value() - limit_seconds_, to_seconds(get_report_delay())});
   report_interval_ = std::max(from_seconds(std::min(seconds, limit_seconds_)), kMinReportInterval);
 }
 

@@ -115,6 +115,7 @@ class FarmModel {
   MovingAverage round_trip_seconds_;
   RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
   RecentMinimum sustained_round_trip_seconds_{kQueueDoublingTime};
+  RecentMinimum min_round_trip_seconds_{kCostDoublingTime};
   double message_seconds_ = 0;
   Duration report_interval_;
 };

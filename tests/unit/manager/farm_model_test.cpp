@@ -197,6 +197,15 @@ TEST_F(FarmModelTest, prefer_rack_with_fewer_unbuilt_events_while_transfers_queu
   EXPECT_EQ(pool.choose_filter(std::nullopt, now), 2);
 }
 
+TEST_F(FarmModelTest, lengthen_report_interval_for_queue_but_not_for_distance) {
+  model.add_round_trip(20ms, now);
+  model.set_message_cost(10us, 2);
+  EXPECT_EQ(model.get_report_interval(), 2ms);
+  model.add_round_trip(28ms, now);
+  model.set_message_cost(10us, 2);
+  EXPECT_GT(model.get_report_interval(), 3ms);
+}
+
 TEST_F(FarmModelTest, allow_for_lost_reports_only_while_reports_queue) {
   model.add_round_trip(20ms, now);
   EXPECT_EQ(model.get_report_delay(), 0ns);
