@@ -37,7 +37,7 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   requested_.erase(request);
   if (!arrival) {
     fetch.is_absent_on_other_holder |=
-        response.is_conclusive && peer.index == fetch.placement.other_holder;
+        response.is_final && peer.index == fetch.placement.other_holder;
     return waiting_.push_front(std::move(fetch));
   }
   largest_size_ = std::max(largest_size_, arrival->header.size);

@@ -34,8 +34,8 @@ struct FetchResponse {
   BatchKey key;
   /// False if an empty payload shows no loss: the sender has not read its staging directory yet, or
   /// knows that the batch is pruned.
-  bool is_conclusive = true;
-  TALVIK_FIELDS(key, is_conclusive)
+  bool is_final = true;
+  TALVIK_FIELDS(key, is_final)
 };
 
 /// The surviving holder to the new one; the payload is the batch. The sender cites the result only

@@ -61,7 +61,7 @@ class RandomFaultRun {
       if (winners_.contains(key.first_event) || random_.draw_below(10) != 0) continue;
       std::vector<uint16_t> nodes;
       for (uint16_t node = 0; node < kNodeCount; ++node) {
-        if (cluster_.is_citable(node, key)) nodes.push_back(node);
+        if (cluster_.is_committable(node, key)) nodes.push_back(node);
       }
       if (nodes.size() < 2) {
         if (random_.draw_below(5) == 0) cluster_.send_write(draw_node(), key);

@@ -170,7 +170,7 @@ void StorageCluster::commit_outcome(const BatchKey& key, NodePair nodes) {
   holders_[key] = nodes;
 }
 
-bool StorageCluster::is_citable(uint16_t index, const BatchKey& key) const {
+bool StorageCluster::is_committable(uint16_t index, const BatchKey& key) const {
   const std::optional<BatchWriteResult> result = get_result(index, key);
   const StorageChange& change = hosts_[index]->change;
   return result && result->synced && change.up && result->incarnation == change.incarnation;

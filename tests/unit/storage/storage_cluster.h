@@ -45,7 +45,7 @@ class StorageCluster {
   /// Stops streaming the entries committed so far.
   void trim_log() { trimmed_sequence_ = position_.sequence; }
   /// False if the manager would refuse an outcome that cites this acknowledgement.
-  bool is_citable(uint16_t index, const BatchKey& key) const;
+  bool is_committable(uint16_t index, const BatchKey& key) const;
 
   void send_write(uint16_t index, const BatchKey& key, Bytes payload, uint16_t filter = 0);
   void send_write(uint16_t index, const BatchKey& key);

@@ -85,7 +85,7 @@ TEST_F(StorageNodeTest, acknowledge_only_after_sync) {
   cluster.run_for(1s);
   EXPECT_FALSE(cluster.get_result(0, kKey));
   cluster.stall_disks = false;
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_citable(0, kKey); }));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_committable(0, kKey); }));
 }
 
 TEST_F(StorageNodeTest, keep_batch_when_both_holders_lose_power) {
@@ -136,7 +136,7 @@ TEST_F(StorageNodeTest, refuse_damaged_or_mislabelled_batch) {
   for (const Bytes& payload : {damaged, extended, build_batch({1, 1000, 8}, 100), Bytes(3)}) {
     cluster.send_write(0, kKey, payload);
     ASSERT_TRUE(cluster.run_until([&] { return cluster.get_result(0, kKey).has_value(); }));
-    EXPECT_FALSE(cluster.is_citable(0, kKey));
+    EXPECT_FALSE(cluster.is_committable(0, kKey));
   }
   EXPECT_TRUE(
       cluster.run_until([&] { return cluster.get_status(0).counters.malformed_frames == 4; }));
@@ -156,7 +156,7 @@ TEST_F(StorageNodeTest, defer_writes_beyond_memory_limit) {
   cluster.send_write(0, kKey, build_batch(kKey, 3 * create_config().memory));
   cluster.stall_disks = false;
   for (const BatchKey& key : keys) {
-    EXPECT_TRUE(cluster.run_until([&] { return cluster.is_citable(0, key); }));
+    EXPECT_TRUE(cluster.run_until([&] { return cluster.is_committable(0, key); }));
   }
 }
 
@@ -533,12 +533,12 @@ TEST(StorageRateTest, limit_write_rate) {
   cluster.commit(RunStart{.run = 1});
   ASSERT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }));
   cluster.send_write(0, {1, 0, 1}, build_batch({1, 0, 1}, 100'000));
-  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_citable(0, {1, 0, 1}); }));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_committable(0, {1, 0, 1}); }));
   cluster.send_write(0, kKey);
   cluster.run_for(800ms);
-  EXPECT_FALSE(cluster.is_citable(0, kKey));
+  EXPECT_FALSE(cluster.is_committable(0, kKey));
   cluster.run_for(400ms);
-  EXPECT_TRUE(cluster.is_citable(0, kKey));
+  EXPECT_TRUE(cluster.is_committable(0, kKey));
 }
 
 }  // namespace
