@@ -30,6 +30,7 @@ class BacklogRace : public Race {
     for (const NodeId filter : kFilters) cluster->get_process(filter).resume();
     decide_fresh_events(0);
     EXPECT_FALSE(is_decided(backlog.end - 3)) << "oldest first: no event overtook the backlog";
+    EXPECT_GT(cluster->get_status(cluster->get_leader()).draining_event_count, 0);
     if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
   }
 

@@ -153,8 +153,11 @@ void Scheduler::handle_message(uint16_t filter, OutcomeReport report, Time now) 
   Attempt* attempt = attempts_.find_attempt(filter, report.attempt);
   statistics_.add_events(FarmStatistics::kStorage, events.count,
                          report.storage_time * static_cast<double>(events.count));
-  if (get_batch_kind(report.outcome) == WriteCreditRequest::kAccepted)
+  if (get_batch_kind(report.outcome) == WriteCreditRequest::kAccepted) {
     filters_.get_model().add_storage_time(std::max(report.storage_time, 0ns), now);
+  } else if (report.storage_time > config_.latency_limit) {
+    drain_time_ = now;
+  }
   add_outcomes(filter, std::move(report), attempt != nullptr && attempt->is_hedge, now);
   if (attempt == nullptr) return;
   stored_start_time_ = std::max(stored_start_time_, attempt->start_time);
@@ -185,8 +188,10 @@ BacklogPolicy::Load Scheduler::get_backlog_load() const {
 }
 
 uint64_t Scheduler::count_draining_events(Time now) const {
-  if (backlog_.is_oldest_first() || now > drain_time_ + kDrainTimeout) return 0;
-  return ledger_.count_undecided_below(attempts_.get_backlog_end());
+  const std::optional<Duration> run_time = clock_.get_upper_bound(now);
+  if (!run_time || backlog_.is_oldest_first() || now > drain_time_ + kDrainTimeout) return 0;
+  return ledger_.count_undecided_below(
+      clock_.get_triggers().find_unfired_event(*run_time - config_.latency_limit));
 }
 
 void Scheduler::update_pressure(bool is_busy, bool is_nearly_full, EventNumber storable_below,

@@ -113,6 +113,13 @@ TEST_F(DiagnosisTest, raise_stall_alarm) {
   EXPECT_EQ(diagnose().node, status_.bottleneck.get_node());
 }
 
+TEST_F(DiagnosisTest, raise_no_stall_alarm_while_a_backlog_drains) {
+  const std::string healthy_code = diagnose().code;
+  status_.oldest_event_age = 30s;
+  status_.draining_event_count = 500;
+  EXPECT_EQ(diagnose().code, healthy_code);
+}
+
 TEST_F(DiagnosisTest, order_alarms_by_severity) {
   status_.readouts[0].masked = true;
   status_.readouts[1].response_lag = 50ms;
