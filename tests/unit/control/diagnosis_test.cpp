@@ -114,7 +114,7 @@ TEST_F(DiagnosisTest, raise_stall_alarm) {
 }
 
 TEST_F(DiagnosisTest, raise_no_stall_alarm_while_a_backlog_drains) {
-  const std::string healthy_code = diagnose().code;
+  const std::string healthy_code(diagnose().code);
   status_.oldest_event_age = 30s;
   status_.draining_event_count = 500;
   EXPECT_EQ(diagnose().code, healthy_code);
