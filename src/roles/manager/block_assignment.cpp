@@ -10,8 +10,6 @@ namespace {
 // After a stall, thousands of blocks are due. Sending them in one call would delay the next write
 // to the log, and could cost the manager its epoch.
 constexpr int64_t kMaxEventsPerCall = 256;
-// A deferral takes time in proportion to the number of filters.
-constexpr Duration kMinDeferralInterval = 5ms;
 
 }  // namespace
 
@@ -98,7 +96,6 @@ std::optional<Time> Scheduler::assign_new_block(Time now) {
 }
 
 void Scheduler::defer_late_events(Time now) {
-  if (now < deferral_time_ + kMinDeferralInterval) return;
   const auto limits = backlog_.get_age_limits(filters_.get_farm_costs());
   const EventNumber available_below = available_times_.back().first;
   if (!limits || available_below <= fresh_event_) return;
@@ -110,7 +107,6 @@ void Scheduler::defer_late_events(Time now) {
   attempts_.set_backlog_end(fresh_event_);
   const Duration newest_age = clock_.get_event_age(clock_.get_fired_end() - 1, now);
   backlog_.handle_deferral(age, newest_age <= limits->max_age, now);
-  deferral_time_ = now;
 }
 
 // Assigns one block from `first_event` on. If it cannot, returns the time of the next try.

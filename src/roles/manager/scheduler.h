@@ -122,8 +122,7 @@ class Scheduler {
   BacklogPolicy backlog_{config_.latency_limit};
   EventNumber next_event_;
   EventNumber fresh_event_ = next_event_;
-  Time deferral_time_;  // When events last joined the backlog.
-  Time drain_time_;     // When an event of the backlog last got an outcome.
+  Time drain_time_;  // When an event of the backlog last got an outcome.
   Time source_outage_time_;
   AttemptId last_attempt_;
   // Each element is an `available_below` and the time at which it was first seen.
