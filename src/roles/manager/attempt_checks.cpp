@@ -54,8 +54,8 @@ Time Scheduler::check_filter(uint16_t index, const std::function<bool(NodeId)>& 
   // On an overloaded host, reports are as late as builds are slow.
   const Time silence_time =
       filter.contact_time + filter.report_interval +
-      std::max(config_.hedge_timeout,
-               std::min(filters_.get_farm_costs().get_build_time(), config_.latency_limit));
+      std::max(config_.hedge_timeout, std::min(2 * filters_.get_farm_costs().get_build_time(),
+                                               filters_.get_model().get_max_queue_time()));
   if (!filter.is_silent && processed_time > silence_time) {
     spdlog::info("filter={} is silent with event_count={}", index, filter.load.count_events());
     filters_.mark_silent(index);
