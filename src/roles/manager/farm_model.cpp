@@ -298,7 +298,10 @@ double FarmModel::get_slot_credits(const CostModel& costs, uint32_t slot_count) 
 
 bool FarmModel::fills_link(const CostModel& costs, int64_t unbuilt_bytes) const {
   const TransferCost cost = get_transfer_cost(costs);
-  const double idle_seconds = kCreditMargin * round_trip_seconds_.get_value();
+  // A block also holds its credit while it repairs losses. Each takes a round trip for the timeout,
+  // the probe and the repetition.
+  const double idle_seconds =
+      kCreditMargin * (round_trip_seconds_.get_value() + 3 * min_round_trip_seconds_.get_value());
   const auto bytes = static_cast<double>(unbuilt_bytes);
   return cost.measured_bytes == 0 ||
          std::max(cost.get_seconds(cost.measured_bytes) - round_trip_seconds_.get_value(), 0.0) *
