@@ -58,12 +58,15 @@ bool CreditIssuer::handle_request(uint16_t filter, const WriteCreditRequest& req
 void CreditIssuer::use_credit(uint16_t filter, uint64_t batch_id, uint64_t size_bytes, Time now) {
   Credit& credit = credits_.try_emplace({filter, batch_id}, Credit{size_bytes}).first->second;
   received_bytes_ += size_bytes;
-  if (credit.state == Credit::kGranted)
-    link_rate_.add_sample(received_bytes_ - credit.received_bytes, now - credit.time, now);
+  const auto expired = expired_credits_.extract({filter, batch_id});
+  const Credit& grant = expired && credit.state != Credit::kGranted ? expired.mapped() : credit;
+  if (grant.state == Credit::kGranted)
+    link_rate_.add_sample(received_bytes_ - grant.received_bytes, now - grant.time, now);
   set_state(credit, Credit::kUsed);
 }
 
 void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
+  expired_credits_.erase({filter, batch_id});
   if (auto entry = credits_.extract({filter, batch_id})) {
     set_state(entry.mapped(), Credit::kRequested);
   }
@@ -72,6 +75,7 @@ void CreditIssuer::release_credit(uint16_t filter, uint64_t batch_id) {
 void CreditIssuer::handle_disconnect(uint16_t filter) {
   if (heartbeat_intervals_.erase(filter) > 0)
     std::erase_if(heartbeats_, [&](const auto& heartbeat) { return heartbeat.second == filter; });
+  std::erase_if(expired_credits_, [&](const auto& entry) { return entry.first.first == filter; });
   auto entry = credits_.lower_bound({filter, 0});
   while (entry != credits_.end() && entry->first.first == filter) {
     release_credit(filter, (entry++)->first.second);
@@ -151,7 +155,9 @@ Time CreditIssuer::grant_credits(const WriteState& state, Time now) {
   write_state_ = state;
   while (const Credit* credit = find_first(grants_, Credit::kGranted)) {
     if (now < credit->time + kCreditLifetime) break;
+    const Credit expired = *credit;
     release_credit(grants_.front().first, grants_.front().second);
+    expired_credits_[grants_.front()] = expired;
   }
   Time wake_time = kNever;
   for (std::deque<Key>& queue : requests_) {

@@ -80,6 +80,7 @@ class CreditIssuer {
   std::map<uint16_t, Duration> heartbeat_intervals_;  // Of the same filters.
   std::array<uint64_t, WriteCreditRequest::kKindCount> granted_bytes_{};
   std::map<Key, Credit> credits_;
+  std::map<Key, Credit> expired_credits_;  // Their batches may still arrive, over a slow link.
   std::array<std::deque<Key>, WriteCreditRequest::kKindCount> requests_;
   std::deque<Key> grants_;
 };

@@ -24,7 +24,7 @@ class PeakRate {
 
  private:
   // A sample lasts this multiple of its own time, so a slower node is tried less often.
-  static constexpr int kLifetimeFactor = 32;
+  static constexpr int kLifetimeFactor = 128;
   static constexpr Duration kMaxLifetime = 30s;
 
   std::array<double, 4> rates_{};  // Bytes per second.

@@ -80,6 +80,17 @@ TEST_F(CreditIssuerTest, limit_queue_time_under_a_rate_limit_unless_syncs_are_sl
   EXPECT_THAT(transport.take_messages<WriteCredit>(), SizeIs(9));
 }
 
+TEST_F(CreditIssuerTest, measure_link_with_batch_that_outlasts_its_credit) {
+  request_credits(0, 1);
+  ASSERT_THAT(grant_credits(), SizeIs(1));
+  now += 200ms;
+  grant_credits();
+  issuer.use_credit(0, 0, kBatchSize, now);
+  request_credits(1, 1);
+  EXPECT_THAT(grant_credits(), IsEmpty());
+  EXPECT_GT(wake_time, now + 20ms);
+}
+
 TEST_F(CreditIssuerTest, delay_grants_while_the_disk_is_slow) {
   request_credits(0, 1);
   EXPECT_THAT(grant_credits(800ms), IsEmpty());
