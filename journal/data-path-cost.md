@@ -69,11 +69,27 @@ connection first. I did not measure this by itself.
 | 12, so that a core's readouts weigh as much as its filter | 11.8, 11.8, 12.4 | 948, 209, 768 |
 | 19 | | 430, 293, 327 |
 
-Family 25. I made 12 the default after the first column, which had much steal time, and took it back after the second.
+Family 25; the runs at nice 12 took 12 s and the others 7 s, which favours those. I made 12 the default after the first column, which had much steal time, and took it back after the second.
 The likely cause is that a filter that keeps its core delays twelve readouts, for which all other filters wait.
 
 The eight large sources shared cores 0 to 7 with twelve readouts each. Cores are now balanced by size; that was not
 measured alone.
+
+## Result: close to 0.75 of the roofline, but not rated
+
+6972bb8 on family 25, which also has the scheduler's new build window. No run at 0.75 or 0.85 had dead time.
+
+| Offered, of rooflines of 18.0, 17.9 and 17.2 GB/s | Run, s | p99.9, ms | Of accepted events, ms | Events per block |
+|--:|--:|---|---|---|
+| 0.75 | 60 | 299, 225, 261 | 348, 284, 322 | 103, 107, 93 |
+| 0.85 | 10 | 339, 258, 365 | 462, 285, 460 | 89, 88, 82 |
+
+Offered 1.5, it builds 0.83, 0.88 and 0.89 of the roofline after the first second. At 0.75 about nine cores are idle.
+The first second was late in all three runs, and so were a few others. Blocks shrink as the load rises, which raises it further.
+
+In the first second on family 26, the longest builds waited for windows of 7 to 14 MB, whose growth the limit of 5 ms
+had stopped. I therefore let TCP responses enlarge a window above 2 MB whatever their delay. It won 5 of 12 alternating
+pairs of 2 s runs, on a host whose speed varied widely, and was dropped. It deserves a quiet machine.
 
 ## Incast at an MTU of 1,500
 
@@ -97,6 +113,7 @@ at most 1.4%, and was not built.
 ## Constants
 
 The count of named constants in the puller's six classes went from 37 (38 with the rule on reordering) to 31.
+The faster growth after congestion then added one.
 `PathEstimator` now holds every observation of the path, with one lifetime instead of four. Three more were
 duplicates. That is tidier, but it is not a new model. I removed each of the following in the simulator, against the
 unit tests and seven scenarios of incast, an uplink and loss:
