@@ -15,8 +15,9 @@ constexpr double kSlowReportShare = 0.85;
 constexpr double kMaxQueueShare = 0.1;
 
 constexpr int64_t kMinShareDivisor = 10;
-// A shortage is an overload if the backlog has not shrunk after work of this many latency limits.
-constexpr int kOverloadLimitCount = 4;
+// A shortage after a stall is an overload if it lasts through work of this many latency limits.
+// Full buffers take over a second to regain room in a farm with little spare capacity.
+constexpr int kOverloadLimitCount = 16;
 // Busy comes and goes during an overload, so each sign of a shortage counts for this many.
 constexpr int kShortageLimitCount = 8;
 
