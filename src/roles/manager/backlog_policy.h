@@ -6,7 +6,7 @@ namespace talvik {
 
 /// True if a buffer, or a similar limit, has too little room left for a backlog to wait in it.
 constexpr bool is_nearly_exhausted(uint64_t used_count, uint64_t free_count) {
-  return used_count / 16 > free_count;
+  return used_count / 32 > free_count;
 }
 
 /// Decides how the farm is shared between *fresh* events, which can still meet the latency limit,
