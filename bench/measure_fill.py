@@ -51,7 +51,7 @@ def list_cases(count: int) -> list[Case]:
     """The missed trigger is first, because only then its time follows from its event number."""
     cases = [MISSED_TRIGGER, *itertools.islice(
         itertools.cycle(list_machine_failures("pause", FILTER_COUNT)), count - 2)]
-    cases.insert((count + 1) // 2, ROLLING_RESTART)
+    cases.insert(count // 2, ROLLING_RESTART)
     return cases
 
 

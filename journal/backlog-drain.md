@@ -64,7 +64,7 @@ Dead time does not depend on the order, because any commit frees the same memory
 ## A stall or an overload
 
 An overload needs large blocks, and gains nothing from reordering. My first version reordered for a second, and then looked at
-whether the backlog had shrunk. A saturated readout then had to make a second of fragments at once, counted as silent, and busy
+whether the backlog had shrunk. A saturated readout then counted as silent, probably because it had to catch up at once, and busy
 named the wrong reason for 6 to 37% of the dead time, against 1 to 7%.
 
 | Sign of an overload | Result in five seeds of that case |
