@@ -20,7 +20,7 @@ constexpr double kMaxExtrapolation = 3;
 // With fewer transfers, all of a filter's own may have met contention, so the farm's count.
 constexpr uint64_t kMinOwnTransfers = 3;
 // A larger block saves little, and a few long builds leave some of the farm's links idle.
-constexpr double kEfficientBlockSize = 64;
+constexpr double kEfficientBlockSize = 128;
 constexpr uint64_t kBlocksPerProbe = 128;
 // The farm starts with this many requests outstanding, and adds a block with each build.
 constexpr int64_t kInitialRequestCount = 8192;
