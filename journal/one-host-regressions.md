@@ -26,7 +26,7 @@ the readout busier. The manager then saw a saturated readout, and held blocks ba
 The last keeps the protection that the limit was added for; the simulator's `readout_cpu` overload still passes. The median
 stays above the 93 ms of 92b5397, which is the price of merged reports.
 
-## `thousand`: too many concurrent builds, still open
+## `thousand`: too many concurrent builds
 
 The limit on unbuilt blocks grows by one with each build, and the window in events allows builds of 500 ms. Within a second,
 over 100 filters build at once. Their blocks grow past the 32 MiB of resident memory, and the host takes a million page
@@ -66,5 +66,5 @@ Runs took 10 to 20 s. The middle column is from another machine, which lost 1 to
 gain; ec1d15e built 5.7 to 8.9 GB/s at 11 kHz on a quiet one. The socket rooflines were 13.2 and 12.5 GB/s.
 
 It ended the collapse, but the design allows no behaviour to depend on whether nodes share an address, so it was
-reverted. Without the count of hosts, one contended machine would throttle a whole farm. A next attempt should find the limit by
-measurement: add builds only while they raise the farm's rate of built bytes.
+reverted. Without the count of hosts, one contended machine would throttle a whole farm. [build-window.md](build-window.md) has the
+solution: add builds only while they raise the farm's rate of built bytes.

@@ -51,7 +51,8 @@ and 129,000 events were assigned in 200 ms. The share stayed at 0.85, with 13% a
 
 **A window from the build rate, always on.** It worked in the simulator. On real machines, builds were slow for
 reasons local to a filter, and any window that takes such time for a queue limits itself
-([whole-farm.md](whole-farm.md)). So the tight window applies only while a readout reports its own saturation.
+([whole-farm.md](whole-farm.md)). So the tight window applied only while a readout reported its own saturation,
+until [an experiment](build-window.md) could tell the two apart.
 
 **Any queue in the round trip enlarges blocks.** The burst of messages at the start of a run made blocks of 12
 on 8 slots, and 4,665 late events at 100 kHz instead of 1,269. A queue now counts only above a tenth of the limit, and
