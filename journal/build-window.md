@@ -94,10 +94,12 @@ the limit, and only as it lasts: blocks of 4, and 163 / 298 ms. After a stall of
 
 ## Left
 
-- The scheduler has more named constants, not fewer: 24 at 92b5397, 33 at 5989814, and 34 now. That counts `constexpr` in the
+- The scheduler has hardly fewer named constants: 25 at 92b5397, 35 at 5989814, and 34 now. That counts `constexpr` in the
   manager's `scheduler`, `block_assignment`, `attempt_checks`, `farm_model`, `cost_model`, `filter_pool`, `hedge_budget` and `build_window`.
 - Packed (S) builds more under overload (4.7 kHz against 4.2), but is slower near its capacity: at 4 kHz with a pause of 300 ms, the median is
   465 ms against 184. A filter's own fastest transfer includes contention there, so its blocks are too small. Blocks of `reference` also
   still shrink under overload, from about 100 events to 85. An experiment on the block size, like that on the window, is the next thing to try.
 - The block size assumes that a filter's slots become free at even intervals. With selections of nearly equal length they do not, and generated
   farm 3038 waits for slots at half its load.
+- `slow_manager` has a longer tail. In 8 s runs on a busy host, p50 / p99.9 were 189 / 330 ms at 5989814. They are now 187 / 558 ms without
+  aggregators, with 0.25% assigned twice, and 204 / 518 ms with them. The cause is not known.
