@@ -45,6 +45,12 @@ exaggerated them.
 | 4,800 blocks of 100 ms, more than a fill has | 20 to 22 | 73 to 83 | 14 to 15 |
 | 90 runs, each retired | 18 to 21 | 32 to 35 | 6 to 6 |
 
-These are the medians of the second and the last quarter. A storage node indexes each block of the open run, at about
-1 kB. The managers grow for the first ten minutes of any run, the time that the console's plots hold. With retirement,
-the ledger and the trigger record stayed at 1 MB.
+These are the medians of the second and the last quarter. With retirement, the ledger and the trigger record
+stayed at 1 MB.
+
+We dismissed the storage nodes' 10 MB until a run of 45 minutes with blocks of 1 s and no dead time. Its managers
+stayed at 25 MB from minute 20 on, but its storage nodes went from 45 MB at minute 14 to 63. Each prune's check
+copied the run's whole index, on any of 16 HTTP threads, and each thread's arena kept that much. The check now reads
+the index in place. Side by side with blocks of 100 ms, four nodes grew by 39 MB over 3,500 blocks before that change,
+and by 20 MB after it. The remaining 1.4 kB for each block and node is presumably the open run's index itself: 5 MB in a fill.
+With such short blocks the script still reports it as growth.

@@ -5,6 +5,12 @@
 namespace talvik {
 
 RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
+  RunIndex index = load_index(ledger, run);
+  ledger.set_retention(index);
+  return index;
+}
+
+const RunIndex& RunIndexReader::load_index(const Ledger& ledger, RunNumber run) {
   ledger.check_run_exists(run);
   std::optional<RunIndex> index = ledger.read_stored_summary(run);
   if (!index && ledger.is_retired(run)) {
@@ -12,11 +18,10 @@ RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
         fmt::format("run={} is retired, and no storage node has its summary", run));
   }
   const bool lacks_quality = index && index->block_qualities.empty() && !ledger.is_retired(run);
-  if (!index && previous_run_.start.run == run) index = previous_run_;
+  if (!index && previous_run_.start.run == run) return previous_run_;
   if (!index) finish_previous_run(ledger, run - 1);
-  if (!index || lacks_quality) index = build_index(ledger, run);
-  ledger.set_retention(*index);
-  return std::move(*index);
+  if (!index || lacks_quality) return build_index(ledger, run);
+  return stored_run_ = std::move(*index);
 }
 
 void RunIndexReader::finish_previous_run(const Ledger& ledger, RunNumber run) {

@@ -251,7 +251,7 @@ class DataServer::Implementation {
     };
     if (run <= ledger.get_summary().run) {
       const auto lock = lock_index_reader();
-      const RunIndex index = index_reader_.read_index(ledger, run);
+      const RunIndex& index = index_reader_.load_index(ledger, run);
       if (index.state == RunState::kStopped ||
           get_block("end_block") <= index.luminosity_blocks.size()) {
         return encode_recorded_blocks(
@@ -269,7 +269,7 @@ class DataServer::Implementation {
     const uint64_t sequence = summary.position.sequence;
     if (summary.run == 0 || std::exchange(indexed_sequence_, sequence) == sequence) return;
     const std::lock_guard lock(index_mutex_);
-    index_reader_.read_index(ledger, summary.run);
+    index_reader_.load_index(ledger, summary.run);
   }
 
   /// After a restart, indexing a long run takes minutes. Queries must not hold every thread
