@@ -77,7 +77,8 @@ The table passed on two cores, but 13 of 41 rows failed there beside two busy lo
 diagnoses were true: the manager lacked a processor, and syncs took seconds. Part of that load was the test's own,
 because each poll started `talvik status`, at 23 ms of CPU. Retries or a wider margin would hide real errors. Instead
 two threads of the test measure the host's wake-ups and syncs, and only the measured time is discounted, from the
-reasons that it can cause. Without a stall the test is as strict as before.
+reasons that it can cause. Without a stall the test is as strict as before. All 42 rows then passed on two cores at a
+load average of 125. The load of 350 was not repeated.
 
 ## False alarms
 
