@@ -89,7 +89,7 @@ class TriggerHardware {
   bool has_faulted() const { return has_faulted_; }
   bool has_corrupted_records() const { return has_corrupted_records_; }
   /// The triggers that the front end of `source` missed, from the last reset up to `event`.
-  size_t count_missed_triggers(SourceId source, RunNumber run, EventNumber event) const;
+  size_t count_missed_triggers(SourceId source, RunNumber number, EventNumber event) const;
   bool is_counter_wrong(SourceId source, RunNumber run, EventNumber event) const {
     return count_missed_triggers(source, run, event) > 0;
   }

@@ -17,7 +17,7 @@ class AttemptTracker {
   struct Attempt : HeldBlock {
     Time start_time;
     bool is_hedge = false;
-    Duration initial_age{};  ///< Of its first event at `start_time`, or 0 for the backlog.
+    Duration initial_age{};       ///< Of its first event at `start_time`, or 0 for the backlog.
     Duration usual_build_time{};  ///< The longest mean of other builds while this one was late.
     bool is_stalled = false;
     uint16_t assignment_count = 0;  ///< The highest of its events.
