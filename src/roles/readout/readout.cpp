@@ -218,6 +218,8 @@ void Readout::handle_query(const TriggerBatch& query, Time now) {
   deferred_query_.reset();
   if (has_unresolved_triggers()) {
     deferred_query_ = query;
+    // No release may come before the new credit, so a full buffer must make room itself.
+    buffer_->mark_requested(triggers_.get_end_event(), now);
   } else {
     apply_query(query, now);
   }
