@@ -227,3 +227,25 @@ All nodes share one host, so a killed process's connections close at once. A hos
 closes nothing, and costs what the rows for a cut-off node show.
 [testing.md](../docs/testing.md) and [history-check.md](../docs/history-check.md) describe how the outcomes are
 checked under these faults, and [journal/failure-costs.md](failure-costs.md) has the misses.
+
+## A whole fill
+
+The benchmark above printed eight columns, none of which was the time until new events are timely. `bench/failure_costs.py` now
+computes that, the dead time and the incomplete events from any finished run, so it also serves separate machines. The ledger has dead
+time only for each luminosity block, so it sums the gaps between triggers. In the run below, the rows add up to 9.90 s, and the ledger to 9.88 s.
+My first rule for a recovery tolerated three times the late fraction before the first fault. A baseline of 95% then made
+every recovery 0 s, so the tolerance is now capped at 4%.
+
+`bench/measure_fill.py` at 2552c5e, 600 s each, with clean audits. Other work kept all 32 cores busy.
+
+| Sources | Late before the first failure | Dead time; limit 30.1 s | Incomplete; limit 2.5 s | Recorded | Rows within their limits |
+|--:|--:|--:|--:|--:|--:|
+| 400 | 99.98% | 37.5 s | 3.0 s | 93.3% | 0 of 30 |
+| 16 | 0 | 9.9 s | 0.77 s | 98.2% | 30 of 30 |
+
+The first run had a load average of 450 to 620, and builds of 370 ms. It shows that the outcomes, the transfer and the pruning
+survive ten minutes of failures in an overload, but not what a failure costs. It remains to be repeated on an idle machine.
+
+`production_filters.toml` at 1 kHz with 7.6 MB/s for each storage node, as real processes with 400 readouts: a readout that was cut off for
+1.9 s and returned empty cost 1.2 s of dead time and 0.68 s of triggers. In a second run, 1.2% of the events were late before the failure, on
+that loaded machine, and 0.5% during the drain. The slowest accepted event of the drain took 321 ms.
