@@ -127,3 +127,7 @@ A farm of 1,000 filters or more has 20 aggregators by default, and the configura
 operator places nothing. The number and the ranges of 25 filters are constant, so that adding filters moves no aggregator.
 Smaller farms, and `cluster.aggregators = 0`, keep the flat design. On one host, where a packet is cheap, aggregators only
 cost: two more cores for `production_farm`, and 9 ms of the median, in one pair of 10 s runs.
+
+Three runs of 60 s with that default (2552c5e) had a p99 of 238, 236 and 406 ms, and the manager's tunnel at 44 to 57%. At 137 kHz
+on the same machines, its packets tripled and the tunnel was 82% busy, so most filters had gone direct again; the p99 was 628 ms, against 404 ms
+for the flat design on other machines. Aggregators on the filters' two cores are probably too slow there. That was not traced.

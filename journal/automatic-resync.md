@@ -47,7 +47,8 @@ On 89 machines with 1,500 filters, two resyncs cost 0.31 and 0.23 s, although co
 selection time with 60 filters on one host cost 56 ms. The manager sent the start and the end of the hold to every filter,
 which takes 150 ms each time and nearly fills its link, although only readouts use it. It no longer does, and the reset now
 shares an entry with the last trigger count. I have not shown that these messages were the cause. The manager's log
-therefore says what each resync waits for.
+therefore says what each resync waits for. The next resync on 84 machines (3447061) cost 0.18 s, of which that log charged 0.14 s to
+the wait for the hardware.
 
 ## Sources whose readout knows the stamps
 

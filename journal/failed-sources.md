@@ -51,7 +51,8 @@ new connection has no backoff, and a paused process's kernel still accepts it.
 
 On 90 machines, an outage of 2.72 s cost 3.27 s of dead time. My small fragments had hidden the cause: a readout allocated its
 whole buffer before it joined, and now the trigger waits for that. It allocates in a second thread instead, and waits for that thread
-only if no run needs it, or if its source pins the memory. The dead time for an outage of 2 s, at 20 kHz:
+only if no run needs it, or if its source pins the memory. On 84 machines, outages of 2.73 and 2.78 s then cost 2.88 and 2.67 s.
+On one host, the dead time for an outage of 2 s, at 20 kHz:
 
 | Buffer | Allocation first | In a second thread |
 |---|--:|--:|

@@ -393,3 +393,40 @@ What the logs show:
 On 250 machines, 400 sources of 200 B at 100 kHz had 3.1% dead time in 20 s and no failover. A sampled filter machine was 22%
 idle. The busiest thread was the tunnel's, at 68% on the manager's machine and 54% on the trigger's; their own main threads took
 36% and 29%. Blocks had 39 events, so this does not show the manager's load with blocks of 8.
+
+## 362 machines
+
+The 820 machines were to run only once, so the [fix for their failovers](needless-failovers.md) was tried on 362. Above 256, the
+tunnel opens its paths in the same slow way.
+
+| Commit | Offered | Dead time | Events per block | Mean build, ms | p50 / p99, ms |
+|---|---|--:|--:|--:|---|
+| 5989814 | 1 MB at 25 kHz | 0 | 17 | 118 | 314 / 615 |
+| 3e7aa08, on the same machines | 1 MB at 25 kHz | 0.12% | 88; mostly 118, the limit of memory | 504 | 1,205 / 2,568 |
+| 3e7aa08 | 160 kB at 100 kHz | 0.2%, nearly all at one readout machine with 22% steal | 36 | 222 | 626 / 1,587 |
+| 4a38e56, on slower machines | 1 MB at 25 kHz | Unknown | About 14 | 236 | 405 / 1,759 until the report |
+
+The second row found a loop that no simulation had shown. Ten filters share a machine's link, so a larger block queues longer. The
+new build model took that for a queue of requests, and enlarged the blocks further ([build-window.md](build-window.md)).
+
+The last row shows only that the loop is gone. I had given the run a fixed time, connecting took 48 s instead of 13, and the next
+run's start stopped the nodes after about 37 s, before the audit. Its figures are from a temporary trace of the manager. So I do not know whether
+the present scheduler is as good there as that of 5989814; its tail in this run was three times as long.
+
+## 36 filters with a machine each
+
+400 sources at 2.4 kHz were never rated. Each row is another set of machines.
+
+| Commit | Events per block | Build, p50 / p99.9, ms | p50 / p99 / p99.9, ms |
+|---|--:|---|---|
+| de0bffe; a readout machine had 46% steal | | | 214 / 426 / 543 |
+| b35696f | 9.5 | 65 / 413 | 191 / 451 / 558 |
+| 4ba8259, which ignores a short queue of requests | 4 | 47 / 388 | 163 / 298 / 499 |
+| The same machines, with a fixed size | 3 | 51 / 362 | 168 / 294 / 498 |
+| 3447061 | 4 | 49 / 365 | 161 / 286 / 483 |
+| 2552c5e | | | 183 / 379 / 604 |
+
+The log of late builds gives two causes. Most name the readouts of one machine with much steal. The longest are single paths
+between two machines that stall for 200 to 320 ms, with no loss and with every probe unanswered, while other filters finish. That is
+probably a retransmission in the tunnel. A probe from a third machine cannot see it. A hedge starts after 340 ms, and even one after twice the usual build
+time would end too late. The median of 92b5397 was 135 ms, on other machines; the two were not run in turn.
