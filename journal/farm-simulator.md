@@ -148,7 +148,7 @@ second, which changes nothing for 400 sources or 100 kHz. Only one fixed size wa
 | Fixed size | 0.81 | 0.89 | 0.89 | 0.81 | 0.93 | 0.65 | 0.65 | 0.61 |
 | After | 0.74 | 0.95 | 0.87 | 0.78 | 0.89 | 0.60 | 0.63 | 0.85 |
 
-**Still below 0.7:**
+**Below 0.7 at a38b1c6** ([worst-farms.md](worst-farms.md) continues with these, and has the later draws)**:**
 
 | Farms | What the reports show |
 |---|---|

@@ -89,6 +89,37 @@ The link's rate counts all bytes that arrive between a grant and its batch. The 
 time would take a long round trip, or a filter's slow link, for a slow node. With two storage nodes there is
 no choice and no gain. A round trip of 20 ms still costs about 67 ms for 1 MB.
 
+## Long paths
+
+Asking for credit costs a round trip, which the ceiling of a generated farm does not allow for. Only the last option was built.
+
+| Option | Verdict |
+|---|---|
+| A longer lifetime of standing credit | A disk that has become slow is found only by a late write |
+| Predictions in the manager's status | A filter gets that once a second |
+| The filter polls while it builds and selects | Chosen |
+
+Median time from the verdict to the commit of an accepted event, at 0.72 of the ceiling, by this change alone:
+
+| Farm | 1027 | 2071 | 2110 | 2034 | 2038 | 1016 | 1017 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Round trip, ms | 17 | 20 | 12 | 16 | 14 | 10 | 4 |
+| Before, ms | 69 | 66 | 81 | 57 | 50 | 27 | 107 |
+| After, ms | 48 | 43 | 65 | 44 | 42 | 26 | 119 |
+
+I expected a large farm to have a short path, and did not bound the polls. The model of 1,500 filters on virtual machines has
+a round trip of 3 ms. Polls kept its storage machines 60% busy, and the storage stage rose from 9 to about 47 ms. A node now gets at
+most 2,000 polls a second.
+
+**The slowest links looked fastest.** A node measured its link only with batches that arrived within their credit's 100 ms. In farm
+3006, two nodes with lossy links needed up to 210 ms, so they had no sample and granted first. They now measure those batches too,
+and a sample lasts 128 times its own time instead of 32. The longer lifetime alone lowered the slowest accepted event from 306 to
+240 ms (the geometric mean of four rates). The farm is still not rated: a node must be tried to be measured, and one such write can be late.
+
+**Overlapping syncs** would halve the worst wait at a disk whose sync is a fixed delay, as in farms 1086 and 2007. I did not build them:
+I expect a journalling file system to serialize them, so they would only help against the emulated fault. Leaving out the directory's
+sync of a new file, as a bound for creating files in advance, gained 90 ms in farm 2007, and at most 21 ms in nine others.
+
 ## Small writes
 
 Each batch was one direct write, which waits for the device. Consecutive batches of up to 128 KiB are now
