@@ -165,7 +165,7 @@ def crash_cluster(scenario, directory, crash_time):
             peers = [node for node in nodes if node.startswith(fault.get("peers", ""))]
             faults.append({"run": 1, "action": fault["action"], "nodes": [fault["target"]],
                            "peers": peers or [fault["peers"]], "start_s": start,
-                           "end_s": start + parse_quantity(fault.get("for", 0))})
+                           "end_s": min(start + parse_quantity(fault.get("for", 0)), crash_time)})
     (directory / "crash.json").write_text(json.dumps({"faults": faults}))
     scenario["trigger"]["runs"] -= 1
     return failures
