@@ -71,7 +71,11 @@ bool Scheduler::assign_retry(AttemptTracker::RetryQueue& queue, bool is_hedge, T
         find_block(first, std::min({retry.end, first + size, clock_.get_fired_end()}));
     queue.erase(entry);
     if (events.get_end() < retry.end) queue.emplace(events.get_end(), retry);
-    send_assignment(*filter, events, {{}, now, is_hedge});
+    // An oversized block that cannot be halved again reserves all of the filter's memory. Otherwise
+    // smaller events could take that memory in each further attempt.
+    const uint64_t min_bytes =
+        retry.max_block_size == 1 ? filters_.get_filter(*filter).status.byte_credits : 0;
+    send_assignment(*filter, events, {{.estimated_bytes = min_bytes}, now, is_hedge});
     return true;
   }
   return false;
@@ -200,20 +204,21 @@ void Scheduler::send_assignment(uint16_t filter, EventRange events, Attempt atte
   const bool is_hedge = attempt.is_hedge;
   status_sender_.update_filter(filter, now);
   const FarmModel& model = filters_.get_model();
-  Assignment assignment{.epoch = epoch_,
-                        .run = ledger_.run,
-                        .events = events,
-                        .estimated_bytes = event_bytes_ * events.count,
-                        .masked_sources = ledger_.get_masked_sources(events.first),
-                        .decided_below = ledger_.decided_below,
-                        .trigger_incarnation = ledger_.reservation.incarnation,
-                        .attempt = ++last_attempt_,
-                        .trigger_times = clock_.get_triggers().get_times(events),
-                        .menu_id = menus_.announce_menu(filter, events.first),
-                        .send_time = now.time_since_epoch(),
-                        .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
-                        .luminosity_block = menus_.get_luminosity_block(events.first),
-                        .trigger_types = clock_.get_triggers().get_types(events)};
+  Assignment assignment{
+      .epoch = epoch_,
+      .run = ledger_.run,
+      .events = events,
+      .estimated_bytes = std::max(event_bytes_ * events.count, attempt.estimated_bytes),
+      .masked_sources = ledger_.get_masked_sources(events.first),
+      .decided_below = ledger_.decided_below,
+      .trigger_incarnation = ledger_.reservation.incarnation,
+      .attempt = ++last_attempt_,
+      .trigger_times = clock_.get_triggers().get_times(events),
+      .menu_id = menus_.announce_menu(filter, events.first),
+      .send_time = now.time_since_epoch(),
+      .report_policy = {model.get_report_interval(), model.get_max_hold_time()},
+      .luminosity_block = menus_.get_luminosity_block(events.first),
+      .trigger_types = clock_.get_triggers().get_types(events)};
   static_cast<HeldBlock&>(attempt) = {
       ledger_.run, assignment.attempt,
       events,      assignment.estimated_bytes,

@@ -135,7 +135,9 @@ TEST_F(SchedulerTest, fit_blocks_into_memory_and_halve_an_oversized_one) {
               ElementsAre(EventRange{0, 2}, EventRange{2, 2}, EventRange{4, 2}));
   scheduler.handle_message(0, BlockReturn{1, blocks[0].attempt, {0, 2}, BlockReturn::kOversized},
                            now);
-  EXPECT_THAT(list_ranges(assign_below(100)), ElementsAre(EventRange{0, 1}));
+  const std::vector<Sent> retries = assign_below(100);
+  ASSERT_THAT(list_ranges(retries), ElementsAre(EventRange{0, 1}));
+  EXPECT_EQ(retries[0].estimated_bytes, 7 * kEventBytes);
 }
 
 TEST_F(SchedulerTest, assign_a_partial_block_after_the_flush_timeout) {
