@@ -8,6 +8,19 @@ series, which is 0.36, 0.43 and 0.36 of the socket roofline. The machine had 32 
 In series that alternated with those, 22a30b9 held 10.8, 9.5 and 11.5 kHz. `memory.md`, `wake-ups.md`
 and `blocks.md` give each change's share.
 
+## Saturated, against 2552c5e
+
+`reference.toml` was offered 30 kHz for 5 s, with the two builds in turn on one machine. Steal was at most 0.2 vCPUs,
+and every audit was clean.
+
+| build | built, GB/s | dead time | median, ms |
+|---|---|---|---|
+| Baseline | 0.06, 6.44, 7.10 | 84%, 50%, 50% | 6,128, 3,437, 3,162 |
+| 2552c5e | 13.02, 14.14, 13.84 | 27%, 27%, 25% | 2,253, 2,019, 2,026 |
+
+The ratio of the median rates is 2.1. The baseline's first run was also the machine's first large run; a 1 s run at 3 kHz
+preceded each.
+
 ## What limits it
 
 At about 8 kHz, two 5 s runs had a median latency of 234 and 317 ms and grew to 12 and 13 GB, from

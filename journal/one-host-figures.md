@@ -2,7 +2,7 @@
 
 These were the figures of release 92b5397, on 32 vCPUs of an AMD EPYC. The rated rates are of commit 3b4684d,
 and the others of 87b84de unless stated. [docs/performance.md](../docs/performance.md) has the method and
-today's figures. The emulator, failures, clients and `cpu_bound` were not measured again for that page.
+today's figures. Fragments from the emulator, failures, clients and `cpu_bound` were not measured again for that page.
 
 ## Rated rates
 
@@ -119,3 +119,63 @@ bench/compare_settings.py scenarios/reference.toml --set trigger.duration=8s tri
 |--:|---|---|---|
 | 12 kHz | 11.9, 11.8, 11.8 | 0 | 179, 159, 182 |
 | 30 kHz | 13.4, 13.1, 13.9 | 37%, 38%, 34% | 3,475, 3,383, 3,660 |
+
+## Between 92b5397 and 2552c5e
+
+These runs mix three builds and several machines, some with steal, so one series of 2552c5e replaced them in the manual.
+That series corrected two conclusions:
+
+- `thousand` seemed to build no less under overload. At 2552c5e it built 6.47 GB/s at 30 kHz against 8.02 at 8.1 kHz, and on
+  another machine 7.51 at 22 kHz against 10.63 at 11 kHz. The cause was not profiled.
+- A 5 s run of `production_farm` met 250 ms at 100 kHz. Of three 60 s runs, only one did.
+
+`run_scenarios.py` prints "not held" for `straggler` although it has no dead time. The criterion compares the readouts' occupancy
+late and early in the run, and the injected delay starts between the two.
+
+### A thousand processes
+
+`thousand.toml` has 400 readouts, 580 filters and 1 MB events. It **holds 0.6 of the roofline, and builds no less when it is
+offered 30 kHz. It is not rated there:** the three 60 s runs met steal, and the runs on a quiet machine were short. The overloads
+were each machine's first large run, which is its slowest.
+
+| Commit; roofline, GB/s | Offered | Run, s | Steal | Built, GB/s | Dead time | Median, ms | p99.9, ms | p99.9 of accepted events, ms | Events assigned twice |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8f1d8d2; 14.1 to 14.4 | 8.7 kHz | 4 | 0.0 | 8.46 | 0 | 74 | 256 | 248 | 0 |
+| | 8.5 kHz | 4 | 0.0 | 8.26 | 0 | 69 | 182 | 187 | 0 |
+| | 8.5 kHz | 4 | 0.0 | 8.30 | 0 | 70 | 209 | 229 | 0 |
+| | 30 kHz | 8 | 0.0 | 9.85 | 51% | 3,453 | 5,505 | 5,734 | 13,884 |
+| a518023; 12.7 | 7.6 kHz | 60 | 0.6 | 7.58 | 0 | 70 | 244 | 269 | 0 |
+| | 7.6 kHz | 60 | 2.5 | 7.55 | 0 | 88 | 885 | 926 | 504 |
+| | 7.6 kHz | 60 | 3.7 | 7.57 | 0 | 200 | 2,601 | 2,910 | 657 |
+| | 30 kHz | 10 | 0.9 | 7.86 | 61% | 3,762 | 6,975 | 7,172 | 3,369 |
+
+### The highest data rate
+
+`reference.toml` has 400 readouts, 32 filters, 1 MB events and a selection that takes no time. It **holds 0.75 of the
+roofline, but is not rated there.** These are consecutive 60 s runs of 6972bb8, without dead time and with no event assigned twice.
+
+| Roofline, GB/s | Offered | Steal | Median, ms | p99.9, ms | p99.9 of accepted events, ms |
+|--:|--:|--:|--:|--:|--:|
+| 18.0 | 13.5 kHz | 0.7 | 113 | 299 | 348 |
+| 17.9 | 13.4 kHz | 0.0 | 98 | 225 | 284 |
+| 17.2 | 12.9 kHz | 0.0 | 99 | 261 | 322 |
+
+Under overload it builds 14.9 to 15.8 GB/s after its first second, which is 0.83 to 0.89 of the roofline.
+
+### Slices of production
+
+These runs are single and shorter than 60 s, so they rate nothing. None had dead time. The machine of the rows
+marked * also ran other work.
+
+| Scenario | Commit | Offered | Run, s | Steal | Median, ms | p99.9, ms | p99.9 of accepted events, ms | Events assigned twice |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `production_farm`: 1,500 filters and four readouts | 8f1d8d2 | 100 kHz | 5 | 0.0 | 154 | 240 | 248 | 0 |
+| The same, without aggregators | 8f1d8d2 | 100 kHz | 5 | 0.0 | 144 | 209 | 209 | 0 |
+| `production_farm` | a518023 | 100 kHz | 15 | 3.1 | 426 | 1,961 | 1,954 | 1,741 |
+| `production_filters`: 400 readouts, 1 MB events, 15 × 8 slots of 80 ms * | a518023 | 1,370 Hz | 30 | 0.5 | 120 | 244 | 248 | 14 |
+| `production_filters` | a518023 | 1,370 Hz | 30 | 2.7 | 118 | 280 | 321 | 29 |
+| `production_tail`: 8 × 192 slots of 60 ms; 1 event in 2,000 takes seconds | a518023 | 22.7 kHz | 15 | 0.3 | 92 | 199 | 201 | 98 |
+| `slow_manager`: the whole farm, with managers at a quarter of the speed * | a518023 | 50 kHz | 15 | 0.2 | 202 | 496 | 493 | 0 |
+| `slow_manager` | a518023 | 50 kHz | 12 | 3.1 | 196 | 366 | 356 | 0 |
+
+The rates of `production_filters` and `production_tail` are 0.90 of the slot ceiling, and that of `production_farm` is 0.66.
