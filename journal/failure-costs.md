@@ -244,7 +244,12 @@ every recovery 0 s, so the tolerance is now capped at 4%.
 | 16 | 0 | 9.9 s | 0.77 s | 98.2% | 30 of 30 |
 
 The first run had a load average of 450 to 620, and builds of 370 ms. It shows that the outcomes, the transfer and the pruning
-survive ten minutes of failures in an overload, but not what a failure costs. It remains to be repeated on an idle machine.
+survive ten minutes of failures in an overload, but not what a failure costs.
+
+On the idle machine, 400 sources at 881f0b9 had no late event before the first failure, 10.97 s of dead time and 0.74 s of incomplete events. The
+run recorded 98.1%, with a clean audit. Two of the 30 rows missed their recovery by 0.1 s: a readout's power loss, and a crash of all control
+nodes. Up to 3.8% of the events between two failures were late, also after failures that cost nothing themselves.
+The cause was not traced; the transfer's load on the same host is a candidate.
 
 `production_filters.toml` at 1 kHz with 7.6 MB/s for each storage node, as real processes with 400 readouts: a readout that was cut off for
 1.9 s and returned empty cost 1.2 s of dead time and 0.68 s of triggers. In a second run, 1.2% of the events were late before the failure, on
