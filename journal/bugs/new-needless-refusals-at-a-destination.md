@@ -1,7 +1,12 @@
-# Open: two needless refusals at a destination
+# Moved manifests of a run that an earlier release has retired count as gaps
 
-Found by a tester (model), completions part. Neither loses data, `--new-destination` passes both, and no fix was attempted.
+- **Found by** a tester (model), completions part. Script: `completions/moved_manifests_fail_after_upgrade`, a regression of dcbc67e.
+- **Showed as** exit status 1 of `--run 1 --allow-removed-files`, although this build had verified the whole run before.
+- **Cause.** Only the job for a run's records wrote `has_all_blocks`, and a retired run has no such job.
 
-- `completions/moved_manifests_fail_after_upgrade`, a regression of dcbc67e. The `complete.json` of 96d4b4e does not say whether a missing
-  manifest was moved or never written. Trusting it hid real gaps, which is worse, so that fix stays.
-- `completions/early_claim_blocks_copied_run`. After `copy --prune`, only the blocks before the destination's claim are excused.
+**Fix.** When a transfer opens a destination, it writes the field for each finished run that has as many manifests as the ledger has blocks.
+That also replaces an `incomplete.json` once the manifests return. Trusting the old file was rejected: it hid real gaps.
+
+**Tests.** `test_allow_manifests_of_a_retired_run_to_move_after_the_upgrade`, with the recorded data of two releases.
+
+**Cost.** One small read for each run at the start. Manifests that left before the upgrade still count as gaps, because nothing tells the two apart.

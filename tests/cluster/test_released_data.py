@@ -231,3 +231,19 @@ def test_list_no_released_block_with_a_selection_error_after_its_retirement(tran
     cluster.call("transfer", cluster.directory / "tier-0", "--config", cluster.config_path,
                  *PRUNE_AND_RETIRE)
     wait_until(lambda: list_good_blocks() == expected)
+
+
+def test_allow_manifests_of_a_retired_run_to_move_after_the_upgrade(transferred_runs):
+    cluster = transferred_runs
+    destination = cluster.directory / "tier-0"
+    cluster.up(TRANSFER_SETTINGS)
+    cluster.wait_for_status(lambda status: status["settled"])
+    transfer = ["transfer", destination, "--config", cluster.config_path]
+    verification = [*transfer, "--run", 1, "--allow-removed-files"]
+    manifest = destination / "run-000001/blocks/block-000000.json"
+    moved_manifest = manifest.rename(cluster.directory / manifest.name)
+    assert cluster.call(*verification, check=False).returncode == 1
+    moved_manifest.rename(manifest)
+    cluster.call(*transfer)
+    manifest.unlink()
+    cluster.call(*verification)

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import BINARY, TIMEOUT_SECONDS, wait_until
 from selection_support import stop_run
 from transfer_support import PRUNE, SETTINGS, call_transfer, read_report, read_summary, take_run
 
@@ -213,3 +213,32 @@ def test_transfer_from_a_directory_without_the_disks_of_retired_nodes(cluster, t
         (cluster.data_directory / name).mkdir()
     cluster.call("transfer", tmp_path / "tier-0", "--data", cluster.data_directory)
     assert (tmp_path / "tier-0/run-000001/complete.json").exists()
+
+
+def test_count_a_retired_node_as_absent_until_the_archives_show_it_as_down(cluster, tmp_path):
+    settings = {**SINGLE_MANAGER, "storage.timeout": "60s"}
+    cluster.up(settings)
+    take_run(cluster, 100)
+    cluster.down()
+    stale_directory = tmp_path / "stale"
+    shutil.copytree(cluster.data_directory / "storage-1", stale_directory / "storage-1")
+    cluster.up(settings)
+    call_transfer(cluster, tmp_path / "tier-0")
+    take_run(cluster, 100)
+    cluster.down()
+    cluster.up({**settings, "cluster.retired": ["storage:2"]})
+    shutil.copy(cluster.config_path, stale_directory)
+    result = cluster.call("transfer", tmp_path / "tier-0", "--data", stale_directory, check=False)
+    assert result.returncode == 1 and "archives of 2 storage nodes" in result.stderr
+
+
+def test_fail_if_the_name_of_a_manifest_cannot_be_synced(cluster, tmp_path):
+    cluster.up(SINGLE_MANAGER)
+    take_run(cluster, 100)
+    directory = tmp_path / "tier-0/run-000001"
+    result = subprocess.run(
+        ["strace", "-f", "-o", tmp_path / "trace", "-P", directory / "blocks", "-e",
+         "inject=fsync:error=EIO", BINARY, "transfer", directory.parent, "--config",
+         cluster.config_path], capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert "Input/output error" in result.stderr
+    assert result.returncode == 1 and not (directory / "complete.json").exists()

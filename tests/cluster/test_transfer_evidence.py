@@ -55,6 +55,16 @@ def test_prune_no_mapped_file_without_direct_io(cluster, disk_image, tmp_path):
     assert "run=2 is pruned" in result.stdout + result.stderr
 
 
+def test_prune_nothing_to_a_deleted_disk_image(cluster, disk_image, tmp_path):
+    cluster.up(SETTINGS)
+    take_run(cluster, 50)
+    disk_image.unlink()
+    result = cluster.call("transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path,
+                          "--prune", "--redundant", check=False)
+    assert result.returncode == 2 and "deleted" in result.stderr
+    assert count_pruned_blocks(cluster) == 0
+
+
 @pytest.mark.parametrize("pattern", ["streams/physics/*.tvx", "records/trigger-0/*/*"])
 def test_detect_damage_below_mapped_pages(cluster, disk_image, tmp_path, pattern):
     cluster.up({**SETTINGS, "selection.path": [{"name": "jet", "streams": ["physics"]}],
@@ -72,6 +82,21 @@ def test_detect_damage_below_mapped_pages(cluster, disk_image, tmp_path, pattern
     with open(path, "rb") as file:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         assert file.read() == expected
+
+
+def test_read_the_records_of_a_pruned_run_from_the_disk(cluster, disk_image, tmp_path):
+    cluster.up({**SETTINGS, "trigger.luminosity_block": "60s"})
+    take_run(cluster)
+    transfer = ["transfer", tmp_path / "volume/tier-0", "--config", cluster.config_path]
+    cluster.call(*transfer, "--prune", "--redundant")
+    path = max(tmp_path.glob("volume/tier-0/*/records/trigger-0/*/*"), key=os.path.getsize)
+    contents = path.read_bytes()
+    with open(disk_image, "r+b") as image:
+        os.pwrite(image.fileno(), bytes([contents[0] ^ 1]), image.read().index(contents[:4096]))
+    result = cluster.call(*transfer, "--run", 1, check=False)
+    assert result.returncode == 1 and "--retire" in result.stderr
+    cluster.call(*transfer, "--prune", "--redundant", "--retire")
+    cluster.call(*transfer, "--run", 1)
 
 
 def test_copy_the_trigger_files_of_the_time_when_a_disk_was_unmounted(cluster, tmp_path):

@@ -16,6 +16,11 @@ namespace fs = std::filesystem;
 
 constexpr Duration kPublicationPollInterval = 250ms;
 
+/// The cluster did not yield an event of the block. Nothing is published then.
+struct EventReadError : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 /// A block in one run directory.
 struct VerifiedCopy {
   VerifiedBlock verified;
@@ -148,7 +153,7 @@ std::vector<VerifiedCopy> write_block(const Dataset& source, const ExpectedBlock
     finder = BatchFinder(source, start.run, {span.first_event, span.end_event});
   if (absent != nullptr && !options.allow_lost_events) {
     const FetchedBatch batch = finder.fetch_batches({absent}).front();
-    if (!batch.memory) throw std::runtime_error(batch.failure);
+    if (!batch.memory) throw EventReadError(batch.failure);
   }
   auto next = expected.outcomes.begin();
   const KeptOutcomeSource read_outcome = [&] {
@@ -161,8 +166,8 @@ std::vector<VerifiedCopy> write_block(const Dataset& source, const ExpectedBlock
     while (true) {
       try {
         return reader->read_event();
-      } catch (const std::runtime_error&) {
-        if (!options.allow_lost_events) throw;
+      } catch (const std::runtime_error& error) {
+        if (!options.allow_lost_events) throw EventReadError(error.what());
       }
     }
   };
@@ -279,9 +284,18 @@ JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
       incomplete.push_back(directory);
     }
   }
-  if (!incomplete.empty()) {
-    std::ranges::move(write_block(source, expected, incomplete, options),
-                      std::back_inserter(copies));
+  try {
+    if (!incomplete.empty()) {
+      std::ranges::move(write_block(source, expected, incomplete, options),
+                        std::back_inserter(copies));
+    }
+  } catch (const EventReadError&) {
+    // Another instance may have taken over the block, and pruned it.
+    for (const ClaimedDirectory& directory : std::exchange(incomplete, {})) {
+      std::optional<VerifiedCopy> copy = verify_existing_block(directory, expected);
+      if (!copy || copy->verified.lost_count > 0) throw;
+      copies.push_back(std::move(*copy));
+    }
   }
   // Another job or process may have created a directory or a manifest, and not synced its name.
   for (const ClaimedDirectory& directory : directories) {

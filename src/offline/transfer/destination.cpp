@@ -230,7 +230,8 @@ std::vector<uint32_t> ClaimedDirectory::list_missing_blocks(uint32_t end_block) 
 }
 
 std::vector<uint32_t> ClaimedDirectory::list_gaps(uint32_t end_block) const {
-  return is_complete() ? std::vector<uint32_t>{} : list_missing_blocks(end_block);
+  if (read_claim() && read_completion().value_or(RunCompletion{}).has_all_blocks) return {};
+  return list_missing_blocks(end_block);
 }
 
 void ClaimedDirectory::accept_missing_blocks(uint32_t end_block) const {

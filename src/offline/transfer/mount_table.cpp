@@ -208,6 +208,8 @@ void MountTable::add_block_device(const fs::path& device, const MountIds& ignore
     const std::string image = text->substr(0, text->rfind('\n'));
     storage.failure_units.insert("image " + image);
     add_lower_layer(trace_path(image, ignored), storage);
+    if (storage.volatility.empty() && image.ends_with(" (deleted)"))
+      storage.volatility = "in the disk image " + image;
   }
 }
 

@@ -209,37 +209,57 @@ std::vector<FileStamp> verify_published_block(const RunDirectory& directory, con
   return files;
 }
 
-/// True if `copy --prune` or `force` has pruned `run`. The receipts do not show that, because
-/// release 96d4b4e recorded a copy like the destination of a transfer.
-bool is_pruned_without_transfer(const Ledger& ledger, RunNumber run) {
-  const std::string prefix = describe_command({.kind = Command::kPrune, .run = run}) + " ";
-  for (uint64_t later_run = run; later_run <= ledger.get_summary().run; ++later_run) {
-    const RunIndex index = ledger.read_run_index(later_run);
-    for (const OperatorAction& action : index.actions) {
-      if ((action.command + " ").starts_with(prefix)) return action.user != "transfer";
+/// Returns the blocks of `run` that a transfer has pruned, with the destinations of their receipts.
+/// `copy --prune` or `force` has pruned the others.
+std::map<uint32_t, std::set<DestinationId>> read_block_destinations(const Ledger& ledger,
+                                                                    RunNumber run) {
+  std::map<uint32_t, std::set<DestinationId>> destinations;
+  LedgerCursor cursor(ledger, ledger.read_run_header(run).start_sequence);
+  while (cursor.get_next_sequence() <= ledger.get_summary().position.sequence) {
+    const LedgerEntry entry = decode_entry(cursor.read_entry());
+    bool prunes_blocks = false;
+    DeletionReceipt receipt;
+    for (const LedgerRecord& record : entry.records) {
+      const auto* run_prune = std::get_if<RunPrune>(&record);
+      if (run_prune != nullptr && run_prune->run == run) return destinations;
+      if (const auto* found = std::get_if<DeletionReceipt>(&record)) receipt = *found;
+      const auto* block_prune = std::get_if<BlockPrune>(&record);
+      if (block_prune == nullptr || block_prune->run != run) continue;
+      prunes_blocks = true;
+      // Before version 4, a transfer had no receipt.
+      if (entry.version < 4) receipt.end_block = block_prune->block_count;
     }
+    for (uint32_t block = receipt.first_block; prunes_blocks && block < receipt.end_block; ++block)
+      destinations[block].insert(receipt.destinations.begin(), receipt.destinations.end());
   }
-  return false;
+  return destinations;
 }
 
-/// Throws std::runtime_error if all `directories` lack a block, and one has not accepted that. If
-/// no transfer has pruned `run`, the blocks that were pruned before a claim need no acceptance.
+/// Throws std::runtime_error for an unaccepted gap among the blocks that a transfer has pruned, if
+/// all `directories` lack that block, or if it was pruned to the one that lacks it.
 void check_gaps(const std::vector<ClaimedDirectory>& directories, const Ledger& ledger,
-                const RunIndex& run) {
+                const RunIndex& run, bool allow_removed_files) {
   std::vector<size_t> gap_counts(run.luminosity_blocks.size());
   for (const ClaimedDirectory& directory : directories) {
     for (const uint32_t block : directory.list_gaps(gap_counts.size())) ++gap_counts[block];
   }
   for (const ClaimedDirectory& directory : directories) {
-    uint32_t first_block = directory.read_claim().value_or(RunIdentity{}).first_block;
-    if (first_block > 0 && !is_pruned_without_transfer(ledger, run.start.run)) first_block = 0;
-    for (const uint32_t block : directory.list_unaccepted_gaps(gap_counts.size())) {
-      if (block < first_block || gap_counts[block] < directories.size()) continue;
+    const std::vector<uint32_t> gaps = directory.list_unaccepted_gaps(gap_counts.size());
+    if (gaps.empty()) continue;
+    const auto destinations = read_block_destinations(ledger, run.start.run);
+    // A claim is later than a receipt only if --new-destination has accepted the run's removal.
+    const uint32_t first_block = directory.read_claim().value_or(RunIdentity{}).first_block;
+    for (const uint32_t block : gaps) {
+      if (!destinations.contains(block)) continue;
+      const bool is_lost = !allow_removed_files && block >= first_block &&
+                           destinations.at(block).contains(directory.get_destination().id);
+      if (!is_lost && gap_counts[block] < directories.size()) continue;
       throw std::runtime_error(fmt::format(
-          "run={} lacks an intact file at its destination: {} is missing, and no other given "
-          "destination has that block. To retire the run without it, transfer once with "
-          "--retire --new-destination",
-          run.start.run, directory.get_manifest_path(block).string()));
+          "run={} lacks an intact file at its destination: {} is missing, {}. Restore the block's "
+          "files, or transfer once with --retire --new-destination to retire the run without them",
+          run.start.run, directory.get_manifest_path(block).string(),
+          is_lost ? "although that block was pruned to this destination"
+                  : "and no other given destination has that block"));
     }
   }
 }
@@ -261,8 +281,7 @@ std::vector<FileStamp> verify_before_retirement(const ClaimedDirectory& director
 /// A directory stays complete if its files move on later, to tape for example.
 void publish_completion(const ClaimedDirectory& directory, const PartialDirectory& partial,
                         uint32_t block_count) {
-  const bool is_complete =
-      directory.list_missing_blocks(block_count).empty() || directory.is_complete();
+  const bool is_complete = directory.list_gaps(block_count).empty();
   fs::path path = directory.get_completion_path();
   fs::path obsolete_path = directory.get_incompletion_path();
   if (!is_complete) std::swap(path, obsolete_path);
@@ -271,6 +290,27 @@ void publish_completion(const ClaimedDirectory& directory, const PartialDirector
 }
 
 }  // namespace
+
+void update_completions(const Destination& destination, const Ledger& ledger,
+                        const TransferOptions& options) {
+  for (const RunNumber run : list_run_directories(destination.path)) {
+    if (run < options.first_run || run > options.last_run) continue;
+    try {
+      const RunDirectory files(destination.path, run);
+      if (files.read_completion().value_or(RunCompletion{}).has_all_blocks) continue;
+      const size_t block_count = files.list_blocks().size();
+      if (files.read_block_count() != block_count) continue;
+      const RunIndex index = ledger.read_run_index(run);
+      const ClaimedDirectory directory(destination, index.start);
+      directory.check_claim();
+      if (index.state != RunState::kStopped || index.luminosity_blocks.size() != block_count)
+        continue;
+      publish_completion(directory, PartialDirectory(directory, kPartialRecordsName), block_count);
+    } catch (const std::runtime_error&) {
+      // The directory may be read-only, or of another cluster. Its manifests remain the evidence.
+    }
+  }
+}
 
 RunIndex verify_published_records(const fs::path& records, const RunStart& start,
                                   const TransferOptions& options) {
@@ -339,7 +379,7 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
     publish_completion(directory, partial, run.luminosity_blocks.size());
     result.lacks_blocks |= !directory.is_complete();
   }
-  if (is_retirement) check_gaps(directories, ledger, run);
+  if (is_retirement) check_gaps(directories, ledger, run, options.allow_removed_files);
   check_durable_files(result.files, options);
   return result;
 }

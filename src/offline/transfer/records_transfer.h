@@ -11,6 +11,11 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
                            const std::vector<ClaimedDirectory>& directories,
                            const TransferOptions& options, bool is_retirement);
 
+/// Sets `has_all_blocks` for each run of `options` whose transfer to `destination` has ended and
+/// that has all its manifests there, also if it is retired. Earlier releases wrote no such field.
+void update_completions(const Destination& destination, const Ledger& ledger,
+                        const TransferOptions& options);
+
 /// Reads the stream files of the blocks before `end_block`, and returns their stamps. Throws
 /// std::runtime_error unless they match their manifests. With `allow_gaps`, the directory's gaps
 /// may be absent.

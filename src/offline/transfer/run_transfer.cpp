@@ -249,6 +249,7 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
   } catch (const std::runtime_error& error) {
     const bool is_obsolete = is_retired_now();
     if (!is_obsolete) options_.print_error(error.what());
+    context_.has_failed |= !is_obsolete && !options_.follow;
     const Duration delay =
         kTransferRetryInterval * (1 << std::min(job.failure_count++, kMaxRetryDoublings));
     job.retry_time = options_.follow || is_obsolete ? get_monotonic_time() + delay : kNever;
@@ -279,9 +280,11 @@ bool RunTransfer::advance_blocks() {
   bool is_done = true;
   for (auto entry = jobs_.begin(); entry != jobs_.end();) {
     auto& [block, job] = *entry;
+    // A job can fail after it has published its manifests.
+    const bool trusts_manifests = block >= preexisting_end_ && job.failure_count == 0;
     if (!job.future.valid() &&
         (block < pruned_count_ ||
-         (!is_pruning_ && (job.result || (block >= preexisting_end_ && has_manifests(block)))))) {
+         (!is_pruning_ && (job.result || (trusts_manifests && has_manifests(block)))))) {
       if (!job.result && !has_manifests(block)) {
         options_.print_error(
             fmt::format("run={} luminosity_block={} was pruned by another process, and is not at "

@@ -97,7 +97,10 @@ class Transfer {
     for (const auto& [node, files] : context_.source.storage_nodes) nodes.insert(node);
     for (size_t node = 0; node < node_count; ++node) nodes.insert(node);
     for (const NodeId node : retired_nodes) {
-      if (node.role == Role::kStorage) nodes.erase(node.index);
+      // A node whose retirement is deferred stays up, and takes further runs.
+      const bool is_up =
+          node.index < summary.storage_nodes.size() && !summary.storage_nodes[node.index].down;
+      if (node.role == Role::kStorage && !is_up) nodes.erase(node.index);
     }
     return nodes;
   }
@@ -143,19 +146,23 @@ class Transfer {
                                   options);
         }
       } catch (const std::runtime_error& error) {
-        throw std::runtime_error(fmt::format("run={} is {} pruned, so it cannot be repaired: {}",
-                                             run, is_pruned ? "already" : "partly", error.what()));
+        throw std::runtime_error(fmt::format(
+            "run={} is {} pruned, so it cannot be repaired{}: {}", run,
+            is_pruned ? "already" : "partly",
+            is_pruned && !index.retired ? ", except that --retire replaces damaged records/" : "",
+            error.what()));
       }
     }
   }
 
   void verify_pruned_run(const ClaimedDirectory& directory, const RunIndex& run) const {
     const TransferOptions& options = context_.options;
+    const std::filesystem::path records = directory.get_records_path();
+    if (std::filesystem::exists(records)) evict_files(records);
     // The audit of the whole directory fails for what these options allow.
     if (options.allow_removed_files || options.allow_lost_events || options.is_new_destination) {
       verify_published_blocks(directory, run, run.luminosity_blocks.size(),
                               options.is_new_destination, options);
-      const std::filesystem::path records = directory.get_records_path();
       if (!run.retired || !options.allow_removed_files || std::filesystem::exists(records))
         verify_published_records(records, run.start, options);
       return;
@@ -229,6 +236,7 @@ class Transfer {
       if (options.is_new_destination)
         destination.accept_removed_runs(context_.ledger->get_summary());
       destination.check_pruned_runs(context_.ledger->get_summary());
+      update_completions(destination, *context_.ledger, options);
       Command command = destination.create_add_command();
       command.force = options.is_new_destination;
       if (options.follow) {

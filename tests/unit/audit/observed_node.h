@@ -35,6 +35,7 @@ class ObservedNode : public NodeFiles {
     return files_->read_trigger_record(run, block, origin);
   }
   std::vector<SegmentFile> list_segments(RunNumber run, EventInterval events) const override {
+    before_request("list_segments");
     return files_->list_segments(run, events);
   }
   std::vector<StagedBatch> list_staged_batches(RunNumber run,

@@ -636,11 +636,18 @@ class TransferGapTest : public TransferTest {
     fs::remove(run_directory_.get_completion_path());
     fs::remove(run_directory_.get_manifest_path(1));
     fs::remove(get_file(1, "physics"));
+    run_.append_entry(BlockPrune{1, 5, kFirstEvent + kEventCount});
+    run_.entries.back().records.emplace_back(
+        DeletionReceipt{1, "", {create_destination(whole_destination_).id}, 0, 5});
+    prune_run_and_start_next();
+    options_.retire = true;
+    options_.last_run = 1;
+  }
+
+  void prune_run_and_start_next() {
     run_.append_entry(RunPrune{1});
     run_.append_entry(RunStart{.run = 2});
     run_.write_files(directory_);
-    options_.retire = true;
-    options_.last_run = 1;
   }
 
   bool retire_run() {
@@ -686,8 +693,8 @@ TEST_F(TransferGapTest, take_no_accepted_gap_for_a_copy_of_the_block) {
 }
 
 TEST_F(TransferGapTest, retire_a_run_that_a_copy_has_pruned) {
-  run_.append_entry(OperatorAction{.run = 2, .command = "prune 1", .user = "operator"});
-  run_.write_files(directory_);
+  run_.entries.resize(run_.entries.size() - 3);  // A copy commits no BlockPrune.
+  prune_run_and_start_next();
   options_.destinations = {root_ / "empty"};
   EXPECT_TRUE(retire_run());
 }
@@ -717,6 +724,40 @@ TEST_F(TransferGapTest, find_a_gap_despite_the_completion_file_of_an_earlier_rel
   options_.allow_removed_files = false;
   EXPECT_TRUE(retire_run());
   EXPECT_FALSE(fs::exists(run_directory_.get_completion_path()));
+}
+
+TEST_F(TransferGapTest, take_the_block_count_from_the_ledger_and_not_from_a_completion_file) {
+  write_new_file(run_directory_.get_completion_path(), view_text(R"({"block_count": 1})"));
+  options_.destinations.pop_back();
+  options_.allow_removed_files = true;
+  EXPECT_FALSE(retire_run());
+  EXPECT_THAT(commands_, IsEmpty());
+}
+
+TEST_F(TransferTest, report_no_loss_of_a_block_that_another_instance_has_taken_over_and_pruned) {
+  ASSERT_TRUE(transfer_run());
+  const auto move_files = [](const fs::path& from, const fs::path& to) {
+    for (const char* name : {"blocks", "streams"}) fs::rename(from / name, to / name);
+  };
+  move_files(run_directory_.get_path(), root_);
+  options_.job_count = 1;
+  std::once_flag takeover;
+  Dataset source = open_data_directory(directory_);
+  for (auto& [index, files] : source.storage_nodes) {
+    const auto node = std::make_shared<ObservedNode>(files);
+    node->before_request = [&](std::string_view method) {
+      if (method != "list_segments") return;
+      std::call_once(takeover, [&] {
+        move_files(root_, run_directory_.get_path());
+        for (const char* name : {"storage-0", "storage-1", "storage-2"})
+          fs::remove_all(directory_ / name / kEventDirectory);
+      });
+    };
+    files = node;
+  }
+  EXPECT_TRUE(transfer_runs(source, options_));
+  EXPECT_THAT(errors_, IsEmpty());
+  EXPECT_FALSE(fs::exists(root_ / "blocks"));
 }
 
 TEST_F(TransferTest, allow_removed_records_only_for_a_retired_run) {
