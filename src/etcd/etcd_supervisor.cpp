@@ -61,7 +61,8 @@ struct Incarnation {
   bool caught_up = false;
   LogScrubber scrubber;
   Time scrub_time;                 ///< The earliest for the next page.
-  int64_t seed_revision = 1;       ///< The last one seen during the seeding. An empty etcd has 1.
+  ptrdiff_t started_count = 0;     ///< Of the members that were seen to have started the plan.
+  int64_t seed_revision = 0;       ///< The last one seen during the seeding. An empty etcd has 1.
   std::optional<Time> stall_time;  ///< Since when is_stalled has been true.
 };
 
@@ -324,10 +325,20 @@ class Supervisor {
     stop_etcd(0);
   }
 
-  /// True if another member has copied further keys into the new generation since the last call.
+  /// True if a further member has started the new generation since the last call.
+  bool has_member_started(const ClusterView& view) {
+    const ptrdiff_t count = std::ranges::count_if(view, [this](const auto& status) {
+      return status && status->started && status->plan == status_.plan;
+    });
+    return !status_.seeded && count > std::exchange(incarnation_->started_count, count);
+  }
+
+  /// True if, since the last call, the new generation's etcd has begun to serve clients or another
+  /// member has copied further keys into it.
   bool has_seed_advanced() {
-    if (status_.seeded || status_.plan->seed_member == index_) return false;
     int64_t& revision = incarnation_->seed_revision;
+    // The seed member repeats a transaction that times out, and each attempt may add a revision.
+    if (status_.seeded || (status_.plan->seed_member == index_ && revision > 0)) return false;
     const int64_t previous =
         std::exchange(revision, admin_.read_revision(index_).value_or(revision));
     return revision > previous;
@@ -345,7 +356,7 @@ class Supervisor {
       stall_time.reset();
       return false;
     }
-    if (!stall_time) stall_time = get_monotonic_time();
+    if (has_member_started(view) || !stall_time) stall_time = get_monotonic_time();
     if (get_monotonic_time() - *stall_time < stall_timeout_) return false;
     if (has_seed_advanced()) {
       stall_time.reset();

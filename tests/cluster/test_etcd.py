@@ -449,6 +449,14 @@ def test_complete_seeding_that_takes_longer_than_the_stall_timeout(members):
     assert members.check_log() == expected
 
 
+def test_form_cluster_whose_starts_together_exceed_the_stall_timeout(members):
+    use_wrapper_program(members, """sh -c 'sleep 3; exec etcd "$@"' - "$@" """,
+                        'stall_timeout = "5s"')
+    members.start_all()
+    members.append_entries(5)
+    assert len(members.check_log()) == 5
+
+
 def inject_random_fault(cluster, generator, unreliable_member):
     member = generator.choice(cluster.members)
     action = generator.choice(["restart", "restart", "restart", "restart_all", "isolate", "heal"])

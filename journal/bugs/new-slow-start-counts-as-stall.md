@@ -1,0 +1,13 @@
+# The start of the etcd members counted as a stall
+
+- **Found by** a CI run: `test_complete_seeding_that_takes_longer_than_the_stall_timeout` failed once with etcd 3.5.
+- **Showed as** a seed member that stopped before its first commit. With syncs of 200 ms, 1 of 35 bootstraps did the same.
+- **Cause.** The members start one after another, and the stall timeout ran from the first one's launch. In that bootstrap the starts
+  took 4.6 s of the 10 s. If the starts alone exceeded the timeout, no cluster ever formed, because the level rises only once all members run.
+
+**Fix.** The timeout restarts when a further member has started, and once more when the member's own etcd has begun to serve clients.
+A generation has a finite number of such steps, so a real stall still ends.
+
+**Test.** `test_form_cluster_whose_starts_together_exceed_the_stall_timeout`.
+
+**Cost.** A new generation that elects a leader and then stalls before it is seeded stops after two timeouts instead of one.
