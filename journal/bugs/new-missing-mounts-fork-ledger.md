@@ -20,5 +20,4 @@ unreadable. Likewise, `restore-log` omitted the longest archive, which changed o
 If most storage nodes lack their mounts, no manager becomes active and `talvik up` fails, naming them. The script
 `mounts/remount_hides_saved_events` now accepts that refusal as well as the alarm.
 
-**Open.** `runbooks/unlisted_mounts_accept_old_log`: two etcd hosts whose whole data directories are mounts without a line in `/etc/fstab`.
-Those hosts have no trace of the mounts, and the ledger's record is read only after the log has been chosen.
+Mounts of etcd hosts without a line in `/etc/fstab` were [fixed later](new-unlisted-mounts-accept-old-log.md).

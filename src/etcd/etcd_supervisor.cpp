@@ -8,6 +8,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/paths.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_process.h"
 #include "etcd/log_scrubber.h"
@@ -59,6 +60,7 @@ struct Incarnation {
   uint64_t learner_id = 0;
   int64_t join_revision = 0;  ///< Covers every write that the old directory may have acknowledged.
   bool caught_up = false;
+  bool has_recorded_mounts = false;
   LogScrubber scrubber;
   Time scrub_time;                 ///< The earliest for the next page.
   ptrdiff_t started_count = 0;     ///< Of the members that were seen to have started the plan.
@@ -72,8 +74,11 @@ class Supervisor {
       : settings_(settings),
         cluster_name_(settings.cluster_name),
         index_(index),
+        member_count_(settings.members.size()),
         command_(settings, index),
-        store_(settings.members.at(index).data_directory),
+        directory_(settings.members.at(index).data_directory),
+        store_(directory_),
+        mounts_(read_mount_report(directory_)),
         exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor),
                   [this] { return is_interrupted(); }),
         admin_(settings, [this] { return is_interrupted(); }) {
@@ -127,7 +132,10 @@ class Supervisor {
                .log_size_bytes = log.get_size_bytes(),
                .highest_generation = log.highest_generation,
                .damaged = log.damaged,
-               .timeout_level = next_timeout_level};
+               .timeout_level = next_timeout_level,
+               .mounts = mounts_};
+    for (size_t member = 0; member < member_count_; ++member)
+      status_.recorded_mounts.push_back(get_member_mounts(log.keys, member));
     exchange_.publish_status(status_);
     report_state(fmt::format("is stopped at generation={} term={} write_count={}",
                              log.position.generation, log.position.term, log.position.write_count));
@@ -302,7 +310,31 @@ class Supervisor {
     if (!std::exchange(incarnation_->caught_up, true)) {
       store_.retire_old_directories(incarnation_->directory, head);
     }
+    if (!incarnation_->has_recorded_mounts) incarnation_->has_recorded_mounts = record_mounts();
     report_state("is a voter with a quorum");
+  }
+
+  /// Stores this member's mount points in the log, because an absent mount may leave no trace on
+  /// its host, and then in its directory. Returns false if etcd does not answer.
+  bool record_mounts() {
+    etcd::KeyRange request;
+    request.set_key(format_mounts_key(index_));
+    const std::optional<etcd::RangeResult> result = admin_.read_range(index_, request);
+    if (!result) return false;
+    KeyValueMap stored;
+    for (const etcd::KeyValue& pair : result->pairs()) stored[pair.key()] = pair.value();
+    if (get_member_mounts(stored, index_) != mounts_.mount_points &&
+        !admin_.commit_transaction(index_,
+                                   build_mounts_transaction(index_, mounts_.mount_points))) {
+      return false;
+    }
+    try {
+      if (mounts_.mount_points != mounts_.previous_mount_points)
+        replace_file(directory_ / kMountListName, mounts_.format_mount_list());
+    } catch (const std::system_error& error) {
+      spdlog::warn("cannot write {}: {}", kMountListName, error.what());
+    }
+    return true;
   }
 
   bool has_fast_writes() const { return fast_write_count_ == kMinFastWriteCount; }
@@ -391,8 +423,11 @@ class Supervisor {
   EtcdConfig settings_;
   std::string cluster_name_;
   size_t index_;
+  size_t member_count_;
   EtcdCommand command_;
+  std::filesystem::path directory_;
   MemberStore store_;
+  MountReport mounts_;
   StatusExchange exchange_;
   EtcdAdmin admin_;
   SupervisorStatus status_;

@@ -11,6 +11,7 @@ namespace talvik {
 namespace {
 
 constexpr const char* kCheckpointKey = "checkpoint";
+constexpr const char* kMountsKeyPrefix = "mounts/";
 constexpr const char* kEntryKeyEnd = "entry0";  // The first key after the prefix "entry/".
 constexpr int64_t kMaxEntriesPerRead = 64;
 constexpr int kMaxSeedOperations = 100;  // etcd's limit is 128.
@@ -85,8 +86,25 @@ LogHead get_head(const KeyValueMap& contents) {
   return head == contents.end() ? LogHead{} : decode_head(head->second).value_or(LogHead{});
 }
 
+std::string format_mounts_key(size_t member) { return kMountsKeyPrefix + std::to_string(member); }
+
+std::vector<std::string> get_member_mounts(const KeyValueMap& contents, size_t member) {
+  const auto found = contents.find(format_mounts_key(member));
+  if (found == contents.end()) return {};
+  const ByteView value = strip_checksum(found->first, found->second).value_or(ByteView{});
+  return decode<std::vector<std::string>>(value).value_or(std::vector<std::string>{});
+}
+
+etcd::Transaction build_mounts_transaction(size_t member,
+                                           const std::vector<std::string>& mount_points) {
+  etcd::Transaction transaction;
+  add_checked_put(transaction, format_mounts_key(member), encode(mount_points));
+  return transaction;
+}
+
 bool is_damaged_label(std::string_view key, std::string_view value) {
-  return !strip_checksum(key, value) &&
+  if (strip_checksum(key, value)) return false;
+  return key.starts_with(kMountsKeyPrefix) ||
          std::ranges::any_of(std::array{kClusterKey, kSeedKey}, [&](std::string_view label) {
            return key == label || strip_checksum(label, value);
          });

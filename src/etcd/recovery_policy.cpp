@@ -38,6 +38,23 @@ bool is_seed_outvoted(const ClusterView& view, size_t seed_member) {
   });
 }
 
+/// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted disk has.
+/// Each such write is on at least two disks, so one absent disk hides none.
+std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t seed_member) {
+  const auto& recorded_mounts = view[seed_member]->recorded_mounts;
+  std::optional<std::string> reason;
+  size_t absent_disk_count = 0;
+  for (size_t member = 0; member < std::min(view.size(), recorded_mounts.size()); ++member) {
+    const SupervisorStatus& status = *view[member];
+    const auto mount_point = status.mounts.find_missing_mount_point(recorded_mounts[member]);
+    if (mount_point || status.damaged || status.position == LogPosition{}) ++absent_disk_count;
+    if (!mount_point || reason) continue;
+    const std::string directory = fmt::format("{}/etcd-{}", status.mounts.host_directory, member);
+    reason = fmt::format("etcd:{}: {}", member, describe_missing_mount(*mount_point, directory));
+  }
+  return absent_disk_count > 1 ? reason : std::nullopt;
+}
+
 /// Requires that all members are stopped.
 StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t min_generation) {
   GenerationPlan plan{.generation = min_generation};
@@ -53,6 +70,7 @@ StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t m
   if (damaged && view[plan.seed_member]->position == LogPosition{}) {
     return Wait{"no member has a readable log and one is damaged; restore a data directory"};
   }
+  if (const auto reason = find_unmounted_log(view, plan.seed_member)) return Wait{*reason};
   if (is_seed_outvoted(view, plan.seed_member)) {
     return Wait{fmt::format(
         "etcd:{} has the most recent log, but most members have that of another ledger; take away "

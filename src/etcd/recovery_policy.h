@@ -9,6 +9,7 @@
 #include <compare>
 
 #include "base/codec.h"
+#include "wire/mount_messages.h"
 
 namespace talvik {
 
@@ -48,6 +49,9 @@ struct SupervisorStatus {
   bool damaged = false;
   /// Requested for the next generation. While etcd runs: that of this member.
   uint8_t timeout_level = 0;
+  MountReport mounts;  ///< Of this member's directory.
+  /// By member: the mount points that the log at `position` has for it.
+  std::vector<std::vector<std::string>> recorded_mounts;
 
   // While etcd runs:
   std::optional<GenerationPlan> plan;
@@ -58,7 +62,8 @@ struct SupervisorStatus {
   bool is_leader = false;   ///< Known only if `timeout_level` is above 0.
 
   TALVIK_FIELDS(fingerprint, nonce, position, ledger_id, log_size_bytes, highest_generation,
-                damaged, timeout_level, plan, started, voter, seeded, has_quorum, is_leader)
+                damaged, timeout_level, mounts, recorded_mounts, plan, started, voter, seeded,
+                has_quorum, is_leader)
 };
 
 /// By member, this one included; `std::nullopt` if the supervisor did not answer.

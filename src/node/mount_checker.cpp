@@ -34,8 +34,7 @@ void MountChecker::handle_result(const MountResult& result) {
   }
   server_.finish_mount_check(std::nullopt);
   if (report_.mount_points == report_.previous_mount_points) return;
-  std::string text;
-  for (const std::string& mount_point : report_.mount_points) text += mount_point + "\n";
+  const std::string text = report_.format_mount_list();
   queue_->submit(
       [text](FileSystem& disk) { replace_file(disk, kMountListName, view_text(text)); },
       [path = (directory_ / kMountListName).string()](std::error_code error, Time /*now*/) {

@@ -21,6 +21,12 @@ std::optional<std::string> MountReport::find_missing_mount_point(
   return std::nullopt;
 }
 
+std::string MountReport::format_mount_list() const {
+  std::string text;
+  for (const std::string& mount_point : mount_points) text += mount_point + "\n";
+  return text;
+}
+
 std::vector<std::string> get_mount_points(const LedgerState& ledger, NodeId node) {
   const auto found = std::ranges::find(ledger.node_mounts, node, &NodeMounts::node);
   return found == ledger.node_mounts.end() ? std::vector<std::string>{} : found->mount_points;

@@ -20,6 +20,8 @@ struct MountReport {
   /// Returns one of the ledger's `recorded_mount_points` in which the node runs without its disk.
   std::optional<std::string> find_missing_mount_point(
       const std::vector<std::string>& recorded_mount_points) const;
+  /// Returns `mount_points` as the contents of the file kMountListName.
+  std::string format_mount_list() const;
 };
 
 /// The file in a node's directory with one of MountReport::previous_mount_points in each line.

@@ -1,0 +1,115 @@
+"""etcd hosts whose whole data directories are mounts that /etc/fstab does not list."""
+
+import shutil
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from etcd_cluster import EtcdCluster, LoopbackNetwork
+from harness import wait_until
+
+
+class MountedCluster(EtcdCluster):
+    """Each supervisor in `mounted_members` mounts disk-N on host-N, in a namespace of its own."""
+
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory.resolve(), LoopbackNetwork())
+        self.mounted_members = set(self.members)
+        config = self.config_path.read_text()
+        for member in self.members:
+            self.get_disk(member).mkdir()
+            self.get_mount_point(member).mkdir()
+            line = f'nodes = ["etcd:{member}"]\n'
+            config = config.replace(line, f'{line}data_directory = "host-{member}"\n')
+        self.config_path.write_text(config)
+
+    def get_disk(self, member: int) -> Path:
+        return self.directory / f"disk-{member}"
+
+    def get_mount_point(self, member: int) -> Path:
+        return self.directory / f"host-{member}"
+
+    def get_data_directory(self, member: int) -> Path:
+        get_parent = self.get_disk if member in self.mounted_members else self.get_mount_point
+        return get_parent(member) / f"etcd-{member}"
+
+    def get_supervisor_command(self, member: int) -> list:
+        command = super().get_supervisor_command(member)
+        if member not in self.mounted_members:
+            return command
+        return ["unshare", "-Urm", "sh", "-ec", 'mount --bind "$0" "$1"; shift; exec "$@"',
+                self.get_disk(member), self.get_mount_point(member), *command]
+
+    def check_wait_for_mount(self, member: int) -> None:
+        self.start(*self.members)
+        message = f"etcd:{member}: {self.get_mount_point(member)} was not mounted"
+        wait_until(lambda: any(text in self.read_supervisor_log(2) for text in (message, "forms")))
+        assert self.is_unavailable() and "forms" not in self.read_supervisor_log(2)
+        self.kill(*self.members)
+
+
+@pytest.fixture
+def members(tmp_path: Path) -> Iterator[MountedCluster]:
+    """A stopped cluster with 20 entries, of which etcd:2 and the copies of save_disk have 10."""
+    if subprocess.run(["unshare", "-Urm", "mount", "--bind", tmp_path, tmp_path],
+                      capture_output=True).returncode:
+        pytest.skip("user and mount namespaces are unavailable")
+    with MountedCluster(tmp_path) as cluster:
+        cluster.start_all()
+        wait_until(lambda: len(list(tmp_path.glob("disk-?/etcd-?/mount-points"))) == 3)
+        cluster.append_entries(10)
+        cluster.kill(*cluster.members)
+        cluster.start_all()  # Every disk now has these entries.
+        for member in (0, 1):
+            cluster.save_disk(member)
+            # The copy stands for a directory from before the mount, not for files moved from it.
+            (tmp_path / f"old-etcd-{member}/mount-points").unlink(missing_ok=True)
+        cluster.kill(2)
+        cluster.append_entries(10)
+        cluster.kill(0, 1)
+        yield cluster
+    for path in tmp_path.glob("*/etcd-?"):
+        shutil.rmtree(path)
+
+
+@pytest.mark.parametrize("other_disk", ["unmounted", "empty"])
+@pytest.mark.parametrize("covered_directory", ["empty", "old"])
+def test_wait_for_unmounted_log(members: MountedCluster, other_disk: str,
+                                covered_directory: str) -> None:
+    if other_disk == "empty":
+        members.replace_disk(1, "empty")
+    for member in (0, 1) if other_disk == "unmounted" else (0,):
+        members.mounted_members.remove(member)
+        members.replace_disk(member, covered_directory)
+    members.check_wait_for_mount(0)
+    members.mounted_members = {0, 1, 2}
+    members.start_all()
+    assert len(members.check_log()) == 20
+
+
+def test_give_up_one_mount_at_each_cold_start(members: MountedCluster) -> None:
+    for member in members.members:
+        members.mounted_members.remove(member)
+        members.start_all()
+        assert len(members.check_log()) == 20
+        members.kill(*members.members)
+
+
+@pytest.mark.parametrize("action", ["replace_disk", "move_files", "list_mount_point"])
+def test_start_without_two_former_disks(members: MountedCluster, action: str) -> None:
+    for member in (1, 2):
+        old_directory = members.get_data_directory(member)
+        if action == "replace_disk":
+            members.replace_disk(member, "empty")
+            continue
+        members.mounted_members.remove(member)
+        directory = members.get_data_directory(member)
+        if action == "move_files":
+            old_directory.rename(directory)
+        else:
+            directory.mkdir()
+            (directory / "mount-points").write_text(f"{directory.parent}\n")
+    members.start_all()
+    assert len(members.check_log()) == 20
