@@ -15,3 +15,7 @@ Two later changes of the same kind:
   so it now reads them before it sends a command.
 - `test_report_block_with_selection_errors_as_bad_everywhere` exported the stream `incomplete` from the files of `physics`, which is now
   refused. It exports `physics`, and compares the same tables.
+
+`test_resume_run_after_etcd_has_reached_its_quota` timed out once at a load of 180. Its manager had resigned, and a full etcd allows no takeover,
+so there was no status with an alarm. The test now also accepts the error that names the quota, and a second case forces that state.
+In another run etcd was full before `ctl start` had its confirmation. The test accepts that error too, and still demands that this run takes data.
