@@ -188,6 +188,7 @@ class LedgerIndexBuilder {
   void add_record(const MenuGeneration& /*record*/) {}
   void add_record(const PrescaleChange& change);
   void add_record(const PrescaleDelay& delay);
+  void add_record(const PendingEdit& /*edit*/) {}
   void add_record(const PrescaleStart& start);
   void add_record(const PathCounts& record);
   void add_record(const ConditionsRecord& record);

@@ -366,6 +366,11 @@ void LedgerState::apply(const TransferProgress& progress) {
   transfer_backlog.remove_blocks(progress.run, progress.block_count);
 }
 
+void LedgerState::apply(const MenuRecord& record) {
+  menus.apply(record);
+  pending_edit = {};
+}
+
 void LedgerState::apply(const PrescaleDelay& delay) {
   menus.run_menu.delay_last_change(delay.luminosity_block);
   if (!recent_requests.empty()) recent_requests.back().event = delay.luminosity_block;

@@ -78,6 +78,7 @@ struct LedgerState {
   /// The set of the runs in each `transfer_backlog.followed_runs` that a later one has replaced.
   std::vector<EventInterval> earlier_followed_runs;
   std::vector<NodeMounts> node_mounts;  ///< The latest of each node.
+  PendingEdit pending_edit;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -85,7 +86,7 @@ struct LedgerState {
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
                 latest_menu_generation, settings_baselines, state_changes, earlier_followed_runs,
-                node_mounts)
+                node_mounts, pending_edit)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -140,7 +141,8 @@ struct LedgerState {
   void apply(const Resync& resync);
   void apply(const TriggerProgress& progress);
   void apply(const StateChangeTime& time);
-  void apply(const MenuRecord& record) { menus.apply(record); }
+  void apply(const MenuRecord& record);
+  void apply(const PendingEdit& edit) { pending_edit = edit; }
   void apply(const MenuGeneration& record);
   void apply(const PrescaleChange& change) { menus.apply(change); }
   void apply(const PrescaleDelay& delay);

@@ -106,6 +106,17 @@ struct PrescaleDelay {
   TALVIK_FIELDS(run, luminosity_block)
 };
 
+/// An edit of [selection] during the current or last run that has no MenuRecord yet, as because its
+/// selection has not started. The next PendingEdit or MenuRecord replaces it.
+struct PendingEdit {
+  uint64_t file_id = 0;  ///< Of the settings and the library's content. 0 means no edit.
+  std::vector<NodeSettings> baselines;  ///< What a further edit or a revert is measured against.
+  /// All that commands have set since the edit, whose menu takes them by name. The indices are
+  /// those of the run's menu.
+  std::vector<PathPrescale> prescales;
+  TALVIK_FIELDS(file_id, baselines, prescales)
+};
+
 /// The oldest PrescaleChange without a start applies from `first_event` on. It precedes the
 /// outcomes of all those events.
 struct PrescaleStart {

@@ -247,7 +247,7 @@ using LedgerRecord =
                  RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
                  PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
                  SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
-                 StateChangeTime, NodeMounts, PrescaleDelay>;
+                 StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

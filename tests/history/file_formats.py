@@ -82,6 +82,8 @@ LEDGER_RECORDS = [
     ("state_change_time", {"run": "I", "change_sequence": "Q", "run_time": "q"}),
     ("node_mounts", {"role": "B", "index": "H", "mount_points": ["string"]}),
     ("prescale_delay", {"run": "I", "block": "I"}),
+    ("pending_edit", {"file_id": "Q", "baselines": [{"role": "B", "index": "H", "hash": "Q"}],
+                      "prescales": PRESCALE_CHANGE["prescales"]}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}

@@ -44,8 +44,10 @@ Menu change_prescales(Menu menu, std::span<const MenuPath> changes) {
 
 bool MenuController::prepare_command(const Command& command) {
   if (command.kind == Command::kConfigure) return prepare_candidate(command);
-  if (command.kind == Command::kPrescale && ledger_.is_run_open())
-    return next_luminosity_block_ && !(has_edited_next_menu() && is_awaiting_menu(next_run_));
+  if (command.kind == Command::kPrescale && ledger_.is_run_open()) {
+    // Only the filters' reports show whether an edit precedes the command.
+    return next_luminosity_block_ && !is_stale_ && (has_cluster_majority() || has_filter_reports());
+  }
   const bool needs_menu = command.kind == Command::kStart || command.kind == Command::kPrescale;
   return !needs_menu || ledger_.is_run_open() || !command.refusal_reason.empty() ||
          (!is_awaiting_menu(next_run_) && (has_filter_reports() || !may_have_stale_file()));
@@ -95,12 +97,6 @@ std::string MenuController::Preparation::describe_missing_menu() const {
   return failure.empty() ? "no filter has loaded the selection" : failure;
 }
 
-// True if the open run's successor takes its menu from a cluster file that was edited since the
-// start. A `prescale` command may have recorded that menu already.
-bool MenuController::has_edited_next_menu() const {
-  return uses_file_ || (ledger_.menus.next_menu && !ledger_.menus.origin.is_configured);
-}
-
 bool MenuController::has_cluster_majority() const {
   return 2 * monitor_.count_equal_files(file_settings_hash_, file_menu_.code.compute_id()) >
          members_.count_filters_in_service();
@@ -116,6 +112,33 @@ MenuController::Records MenuController::change_next_prescales(
     std::span<const MenuPath> paths) const {
   return {MenuRecord{0, get_next_origin(), change_prescales(next_run_.menu.value(), paths)},
           create_next_generation(0)};
+}
+
+// `file_id_` omits the library's directory, in which hosts may differ.
+bool MenuController::has_file_of_pending_edit() const {
+  return ledger_.pending_edit.file_id == file_id_ &&
+         !create_edit_detector(ledger_.pending_edit.baselines).is_edited(false);
+}
+
+// Returns the PendingEdit for this manager's file, which the caller knows not to be stale.
+PendingEdit MenuController::create_pending_edit() const {
+  const PendingEdit& edit = ledger_.pending_edit;
+  if (has_file_of_pending_edit())
+    return {file_id_, create_edit_detector(edit.baselines).extend_baselines(), edit.prescales};
+  if (!uses_file_ || !ledger_.is_run_open()) return {};
+  return {file_id_, create_next_generation(0).baselines};
+}
+
+MenuController::Preparation MenuController::prepare_file_menu(Time now) {
+  Preparation preparation = prepare_request(file_menu_, file_generation_, now);
+  if (!preparation.menu || !has_file_of_pending_edit()) return preparation;
+  const std::vector<MenuPath>& run_paths = ledger_.menus.run_menu.menu.paths;
+  std::vector<MenuPath> changes;
+  for (const auto& [path, prescale] : ledger_.pending_edit.prescales) {
+    if (path < run_paths.size()) changes.push_back({run_paths[path].name, prescale});
+  }
+  preparation.menu = change_prescales(std::move(*preparation.menu), changes);
+  return preparation;
 }
 
 MenuOrigin MenuController::get_next_origin() const {
@@ -138,11 +161,17 @@ bool MenuController::collect_edit(Records& records) const {
     records.emplace_back(create_next_generation(0));
     return true;
   }
-  if (!uses_file_ || is_stale_ || latest_menu_.paths.empty() || !next_run_.menu ||
-      !next_run_.describe_failure().empty() || !has_filter_reports() || !has_cluster_majority()) {
+  if ((!uses_file_ && ledger_.pending_edit.file_id == 0) || is_stale_ ||
+      latest_menu_.paths.empty() || !has_filter_reports() || !has_cluster_majority()) {
     return false;
   }
-  std::ranges::move(change_next_prescales({}), std::back_inserter(records));
+  if (uses_file_ && next_run_.menu && next_run_.describe_failure().empty()) {
+    std::ranges::move(change_next_prescales({}), std::back_inserter(records));
+    return true;
+  }
+  PendingEdit edit = create_pending_edit();
+  if (encode(edit) == encode(ledger_.pending_edit)) return false;
+  records.emplace_back(std::move(edit));
   return true;
 }
 
@@ -190,14 +219,21 @@ MenuController::Translation MenuController::translate_prescale(const Command& co
                menus.changes.empty() ? 0 : menus.changes.back().luminosity_block);
   Records records{change};
   // An edit during the run has replaced the menu that would inherit `change`, or is about to.
-  if (has_edited_next_menu() && next_run_.menu && !may_have_stale_file()) {
-    std::ranges::move(change_next_prescales(paths), std::back_inserter(records));
-  } else if (ledger_.menus.next_menu && !ledger_.menus.origin.is_configured) {
+  if (ledger_.menus.next_menu && !ledger_.menus.origin.is_configured) {
     records.emplace_back(
         MenuRecord{0, ledger_.menus.origin, change_prescales(*ledger_.menus.next_menu, paths)});
     records.emplace_back(
         MenuGeneration{0, ledger_.latest_menu_generation, ledger_.settings_baselines});
   }
+  // A manager that lacks a pending edit keeps its prescales current for one that has it.
+  PendingEdit edit =
+      uses_file_ && !may_have_stale_file() ? create_pending_edit() : ledger_.pending_edit;
+  if (edit.file_id == 0) return records;
+  for (const PathPrescale& next : change.prescales) {
+    std::erase_if(edit.prescales, [&](PathPrescale old) { return old.path == next.path; });
+    edit.prescales.push_back(next);
+  }
+  records.emplace_back(std::move(edit));
   return records;
 }
 

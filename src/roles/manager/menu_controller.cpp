@@ -22,6 +22,7 @@ MenuController::MenuController(const MenuRequest& file_menu, const Membership& m
     : file_menu_(file_menu),
       file_settings_hash_(file_menu.compute_settings_hash()),
       file_generation_(file_settings_hash_ ^ compute_crc64(view_text(file_menu.code.library))),
+      file_id_(file_menu.code.compute_id(file_settings_hash_)),
       members_(members),
       ledger_(ledger),
       filters_(filters),
@@ -60,7 +61,7 @@ void MenuController::update(std::optional<uint32_t> next_luminosity_block, Time 
   can_extend_baselines_ = !uses_file_ && !ledger_.settings_baselines.empty() &&
                           create_edit_detector().can_extend_baselines();
   next_run_ =
-      uses_file_ ? prepare_request(file_menu_, file_generation_, now) : prepare_latest_menu(now);
+      uses_file_ ? prepare_file_menu(now) : prepare_latest_menu(now);
   if (candidate_request_)
     candidate_ = prepare_request(*candidate_request_, candidate_generation_, now);
   update_selections(now);
@@ -86,6 +87,10 @@ EditDetector MenuController::create_edit_detector() const {
     baselines = {
         {kTriggerId, origin.settings_hash ^ compute_crc64(view_text(latest_menu_.code.library))}};
   }
+  return create_edit_detector(std::move(baselines));
+}
+
+EditDetector MenuController::create_edit_detector(std::vector<NodeSettings> baselines) const {
   std::erase_if(baselines, [this](NodeSettings entry) { return members_.is_retired(entry.node); });
   return {baselines, {manager_, file_generation_}, monitor_.list_settings(), filters_.get_size()};
 }

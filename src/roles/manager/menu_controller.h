@@ -44,8 +44,8 @@ class MenuController {
   Translation translate_configure(const Command& command) const;
   Translation translate_prescale(const Command& command) const;
   /// Appends the menu of an edited cluster file, so that the ledger orders edits and commands.
-  /// Else it appends the baselines of nodes that have got the last edit since. Returns false if
-  /// there is nothing to record.
+  /// Else it appends a changed PendingEdit, or the baselines of nodes that have got the last edit
+  /// since. Returns false if there is nothing to record.
   bool collect_edit(Records& records) const;
 
   /// Needs ClusterStatus::filters.
@@ -67,6 +67,7 @@ class MenuController {
     return ledger_.is_run_open() && !ledger_.menus.run_menu.menu.paths.empty();
   }
   EditDetector create_edit_detector() const;
+  EditDetector create_edit_detector(std::vector<NodeSettings> baselines) const;
   bool has_other_settings() const {
     return ledger_.menus.origin.settings_hash != file_settings_hash_;
   }
@@ -86,16 +87,19 @@ class MenuController {
   bool prepare_candidate(const Command& command);
   bool has_filter_reports() const;
   bool is_awaiting_menu(const Preparation& preparation) const;
-  bool has_edited_next_menu() const;
   bool has_cluster_majority() const;
   bool may_have_stale_file() const;
   Records change_next_prescales(std::span<const MenuPath> paths) const;
+  bool has_file_of_pending_edit() const;
+  PendingEdit create_pending_edit() const;
+  Preparation prepare_file_menu(Time now);
   MenuOrigin get_next_origin() const;
   MenuGeneration create_next_generation(RunNumber run) const;
 
   const MenuRequest& file_menu_;
   uint64_t file_settings_hash_;
   uint64_t file_generation_;
+  uint64_t file_id_;  // See PendingEdit.
   const Membership& members_;
   const LedgerState& ledger_;
   FilterPool& filters_;

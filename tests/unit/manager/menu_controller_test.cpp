@@ -1,7 +1,6 @@
 #include "roles/manager/menu_controller.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -124,7 +123,9 @@ class MenuControllerTest : public testing::Test, public Transport {
     start_run();
     edit_files("v1/selection.so");
     pass_report_timeout();
+    commit_edit();
     ASSERT_FALSE(commit_edit());
+    ASSERT_FALSE(ledger_.menus.next_menu);
     set_prescales("all=2");
   }
 
@@ -190,15 +191,13 @@ TEST_F(MenuControllerTest, inherit_prescale_that_follows_an_edit_but_not_a_confi
   EXPECT_EQ(ledger_.menus.get_latest_menu().paths.at(0).prescale, 1);
 }
 
-// Expected failure: journal/bugs/new-prescale-lost-after-edit.md.
 TEST_F(MenuControllerTest, inherit_prescale_if_the_edited_selection_starts_only_after_the_stop) {
   set_prescale_after_edit_that_cannot_start();
   activate_manager("old", 1);
   set_prescales("all=3");
   ledger_ = decode_checkpoint(encode(ledger_)).value();
   activate_manager("other_host/selection.so", 2);
-  const double prescale = restart_run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prescale, 3), "prescale");
+  EXPECT_EQ(restart_run(), 3);
   EXPECT_EQ(ledger_.menus.run_menu.menu.code.library, "other_host/selection.so");
   edit_files("v2/selection.so", 2);
   EXPECT_EQ(restart_run(), 1);
@@ -221,8 +220,71 @@ TEST_F(MenuControllerTest, inherit_no_prescale_that_precedes_a_second_edit_and_a
 TEST_F(MenuControllerTest, inherit_no_prescale_that_precedes_a_repeated_edit) {
   set_prescale_after_edit_that_cannot_start();
   edit_files("old");
+  commit_edit();
   edit_files("v1/selection.so");
   EXPECT_EQ(restart_run(), 1);
+}
+
+TEST_F(MenuControllerTest, inherit_prescale_if_an_edit_that_cannot_start_is_reverted) {
+  set_prescale_after_edit_that_cannot_start();
+  edit_files("old");
+  EXPECT_EQ(restart_run(), 2);
+}
+
+TEST_F(MenuControllerTest, inherit_prescale_from_a_manager_that_lacks_the_pending_edit) {
+  has_exclusive_device_ = true;
+  activate_manager("old");
+  start_run();
+  edit_files("new");
+  commit_edit();
+  activate_manager("old", 1);
+  EXPECT_FALSE(commit_edit());
+  set_prescales("all=2");
+  activate_manager("new");
+  EXPECT_EQ(restart_run(), 2);
+}
+
+TEST_F(MenuControllerTest, inherit_prescale_whether_or_not_the_edit_of_a_minority_prevails) {
+  for (const bool do_filters_return : {false, true}) {
+    ledger_ = {};
+    edit_files("old");
+    start_run();
+    filter_files_ = {"new", "", ""};
+    activate_manager("new", 1);
+    pass_report_timeout();
+    set_prescales("all=2");
+    if (do_filters_return) {
+      filter_files_ = {"new", "old", "old"};
+      activate_manager("old");
+    }
+    EXPECT_EQ(restart_run(), 2);
+    EXPECT_EQ(ledger_.menus.run_menu.menu.code.parameters, do_filters_return ? "old" : "new");
+  }
+}
+
+TEST_F(MenuControllerTest, count_vote_of_the_filter_that_got_a_pending_edit_late) {
+  has_exclusive_device_ = true;
+  edit_files("v1/selection.so");
+  start_run();
+  filter_files_ = {"v2/selection.so", "v2/selection.so", "v1/selection.so"};
+  activate_manager("v2/selection.so");
+  set_prescales("all=2");
+  edit_files("v2/selection.so");
+  commit_edit();
+  filter_files_ = {"v3/selection.so", "v2/selection.so", "v3/selection.so"};
+  activate_manager("v3/selection.so");
+  EXPECT_EQ(restart_run(), 1);
+}
+
+TEST_F(MenuControllerTest, defer_prescale_until_a_new_manager_has_the_reports_of_the_filters) {
+  activate_manager("old");
+  start_run();
+  filter_files_ = {"", "", ""};
+  activate_manager("old", 1);
+  EXPECT_FALSE(controller_->prepare_command({.kind = Command::kPrescale}));
+  filter_files_ = {"old", "old", ""};
+  exchange_messages();
+  EXPECT_TRUE(controller_->prepare_command({.kind = Command::kPrescale}));
 }
 
 TEST_F(MenuControllerTest, inherit_prescale_after_a_recorded_edit_while_all_filters_are_absent) {
@@ -238,7 +300,6 @@ TEST_F(MenuControllerTest, inherit_prescale_after_a_recorded_edit_while_all_filt
   EXPECT_EQ(restart_run(), 2);
 }
 
-// Expected failure: journal/bugs/new-prescale-lost-after-edit.md.
 TEST_F(MenuControllerTest, inherit_prescale_that_follows_a_recorded_edit) {
   activate_manager("old");
   start_run();
@@ -249,8 +310,7 @@ TEST_F(MenuControllerTest, inherit_prescale_that_follows_a_recorded_edit) {
   pass_report_timeout();
   set_prescales("all=2");
   edit_files("new");
-  const double prescale = restart_run();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(prescale, 2), "prescale");
+  EXPECT_EQ(restart_run(), 2);
 }
 
 TEST_F(MenuControllerTest, refuse_oversized_menu_without_sending_it_to_the_filters) {

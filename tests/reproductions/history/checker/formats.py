@@ -132,6 +132,7 @@ RECORD_LAYOUTS = [
     ("state_change_time", "IQq", "run change_sequence run_time"),
     ("node_mounts", "BH", "role index"),
     ("prescale_delay", "II", "run luminosity_block"),
+    ("pending_edit", "Q", "file_id"),
 ]
 
 
@@ -261,6 +262,8 @@ def decode_ledger_records(decoder):
         )
     elif kind == "menu_generation":
         record.baselines = decoder.read_list("BHQ")
+    elif kind == "pending_edit":
+        record.baselines, record.prescales = decoder.read_list("BHQ"), dict(decoder.read_list("Hd"))
     elif kind == "event_loss":
         record.blocks = [decoder.read_values("QQ") for _ in range(decoder.read_values("I")[0])]
     elif kind == "node_mounts":
