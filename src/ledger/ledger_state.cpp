@@ -230,6 +230,7 @@ void LedgerState::apply(const RunStart& start) {
   decided_above.clear();
   counts = {};
   masked_rejected_count = 0;
+  filter_changes.clear();
   luminosity = {.first_event = first_event, .end_event = first_event};
   pending_blocks = {.open = {run, luminosity}};
   reservation = {run, 0, first_event, first_event};
@@ -385,6 +386,8 @@ void LedgerState::apply(const MenuGeneration& record) {
 void LedgerState::apply(const FilterChange& change) {
   std::erase(draining_filters, change.filter);
   if (change.draining) draining_filters.push_back(change.filter);
+  std::erase_if(filter_changes, [&](const auto& other) { return other.filter == change.filter; });
+  filter_changes.push_back({position.sequence, change.filter});
 }
 
 void LedgerState::apply(const OperatorAction& action) {

@@ -33,6 +33,12 @@ struct CommittedStateChange {
   TALVIK_FIELDS(sequence, state, run_time)
 };
 
+struct CommittedFilterChange {
+  uint64_t sequence = 0;
+  uint16_t filter = 0;
+  TALVIK_FIELDS(sequence, filter)
+};
+
 /// Everything that a manager needs to know of a ledger prefix. Its size does not depend on the
 /// length of the prefix; its encoding is the checkpoint in the outcome log.
 struct LedgerState {
@@ -79,6 +85,7 @@ struct LedgerState {
   std::vector<EventInterval> earlier_followed_runs;
   std::vector<NodeMounts> node_mounts;  ///< The latest of each node.
   PendingEdit pending_edit;
+  std::vector<CommittedFilterChange> filter_changes;  ///< The latest of each filter in this run.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -86,7 +93,7 @@ struct LedgerState {
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
                 latest_menu_generation, settings_baselines, state_changes, earlier_followed_runs,
-                node_mounts, pending_edit)
+                node_mounts, pending_edit, filter_changes)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.

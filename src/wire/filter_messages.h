@@ -59,7 +59,8 @@ struct FilterExclusion {
   static constexpr MessageType kType = MessageType::kFilterExclusion;
   uint64_t epoch = 0;
   RunNumber run = 0;  ///< 0 if the filter is not excluded.
-  TALVIK_FIELDS(epoch, run)
+  uint64_t sequence = 0;  ///< Of the ledger when it began. A later FilterChange ends it.
+  TALVIK_FIELDS(epoch, run, sequence)
 };
 
 /// When a filter reports. It always does so when it has ended all events of a block.

@@ -140,7 +140,7 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     sources_.handle_contacts(contacts, scheduler_.get_filters().get_responsive_filter_count(), now);
   };
   const auto handle_exclusion = [&](const FilterExclusion& exclusion) {
-    if (exclusion.run == ledger_.run) quality_.restore_exclusion(filter);
+    quality_.restore_exclusion(filter, exclusion, ledger_);
   };
   return dispatch_message<ProgressReport>(frame, handle_block) ||
          dispatch_message<ReportEnd>(frame, handle_end) ||
@@ -288,7 +288,7 @@ void ActiveManager::run_periodic_checks(Time now) {
   bottleneck_.update_bottleneck(now);
   // An excluded filter that is the first to report is not the last one left.
   if (!is_adopting_) quality_.update_exclusions(scheduler_.get_fresh_event(), now);
-  quality_.send_exclusions({replica_.get_head().epoch, ledger_.run}, transport_);
+  quality_.send_exclusions({replica_.get_head().epoch, ledger_.run, ledger_.position.sequence}, transport_);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
     previous_latency_ = std::exchange(latency_, {});

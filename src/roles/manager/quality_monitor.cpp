@@ -43,7 +43,6 @@ void QualityMonitor::handle_commit(const LedgerEntry& entry) {
       }
     } else if (const auto* change = std::get_if<FilterChange>(&record)) {
       clear_suspect(change->filter);
-      readmitted_filters_.insert(change->filter);
     } else if (std::holds_alternative<RunStart>(record)) {
       missing_fragments_.clear();
       selection_errors_.clear();
@@ -142,9 +141,12 @@ bool QualityMonitor::advance_phase(Suspect& suspect, bool may_exclude, EventNumb
   }
 }
 
-void QualityMonitor::restore_exclusion(uint16_t filter) {
+void QualityMonitor::restore_exclusion(uint16_t filter, const FilterExclusion& exclusion,
+                                       const LedgerState& ledger) {
+  if (exclusion.run != ledger.run) return;
   notified_filters_.insert(filter);
-  if (readmitted_filters_.contains(filter)) return;
+  const auto change = std::ranges::find(ledger.filter_changes, filter, &CommittedFilterChange::filter);
+  if (change != ledger.filter_changes.end() && change->sequence > exclusion.sequence) return;
   suspects_[filter] = {Suspect::kExcluded};
   filters_.set_excluded(filter, Exclusion::kFailing, true);
 }
@@ -152,7 +154,6 @@ void QualityMonitor::restore_exclusion(uint16_t filter) {
 void QualityMonitor::send_exclusions(const FilterExclusion& exclusion, Transport& transport) {
   std::set<uint16_t> failing_filters = list_failing_filters();
   for (const uint16_t filter : failing_filters) {
-    readmitted_filters_.erase(filter);
     if (notified_filters_.erase(filter) == 0) transport.send({Role::kFilter, filter}, exclusion);
   }
   for (const uint16_t filter : std::exchange(notified_filters_, std::move(failing_filters)))

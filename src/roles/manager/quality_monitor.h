@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "ledger/ledger_state.h"
 #include "roles/manager/filter_pool.h"
 
 namespace talvik {
@@ -22,9 +23,9 @@ class QualityMonitor {
   void handle_commit(const LedgerEntry& entry);
   /// Call periodically. The events from `next_event` on have not been assigned.
   void update_exclusions(EventNumber next_event, Time now);
-  /// `filter` has reported that it was excluded in this run. After an undrain, that is stale, and
+  /// `filter` has reported `exclusion`. If `ledger` has a later undrain, that is stale, and
   /// `send_exclusions` revokes it.
-  void restore_exclusion(uint16_t filter);
+  void restore_exclusion(uint16_t filter, const FilterExclusion& exclusion, const LedgerState& ledger);
   /// Tells the filters whose exclusion has begun or ended since the last call.
   void send_exclusions(const FilterExclusion& exclusion, Transport& transport);
   /// Returns a source that is missing from most of the recently stored events, if there is one.
@@ -57,8 +58,6 @@ class QualityMonitor {
   std::map<uint16_t, uint64_t> selection_errors_;
   std::map<uint16_t, Suspect> suspects_;
   std::set<uint16_t> notified_filters_;  // They know that they are excluded.
-  // Each has had a FilterChange since its last exclusion, and may have missed the revocation.
-  std::set<uint16_t> readmitted_filters_;
   MovingAverage unselected_share_{256};  // Of the stored events.
   SourceId last_missing_source_ = 0;
   uint64_t masked_accepted_count_ = 0;

@@ -81,9 +81,13 @@ TEST(QualityMonitorTest, readmit_failing_filter_if_no_other_is_left) {
 TEST(QualityMonitorTest, restore_no_exclusion_that_precedes_an_undrain) {
   FilterPool filters(3);
   QualityMonitor monitor(filters);
-  monitor.handle_commit({.records = {FilterChange{0, false}}});
-  monitor.restore_exclusion(0);
-  monitor.restore_exclusion(1);
+  LedgerState ledger{.run = 1};  // An earlier manager has committed the undrain.
+  ledger.apply_entry({.records = {FilterChange{0, false}, FilterChange{2, false}}}, {.sequence = 8});
+  ledger = decode_checkpoint(encode(ledger)).value();
+  monitor.restore_exclusion(0, {.run = 1, .sequence = 7}, ledger);
+  monitor.restore_exclusion(1, {.run = 1, .sequence = 7}, ledger);
+  monitor.restore_exclusion(2, {.run = 1, .sequence = 8}, ledger);
+  EXPECT_TRUE(filters.get_filter(2).is_excluded(Exclusion::kFailing));
   EXPECT_FALSE(filters.get_filter(0).is_excluded(Exclusion::kFailing));
   EXPECT_TRUE(filters.get_filter(1).is_excluded(Exclusion::kFailing));
   RecordingTransport transport;
