@@ -28,7 +28,7 @@ class MenuRace : public Race {
 
   /// Commits the change only after events of its luminosity block were assigned without it.
   /// Its PrescaleDelay does not commit until the next set_log_fault.
-  void commit_change_late() {
+  void commit_change_late(const std::function<void()>& inject_fault = [] {}) {
     const auto is_held = std::make_shared<bool>(false);
     cluster->get_log().choose_fault = [is_held](uint16_t, const LogWrite* write) {
       *is_held |= has_record<PrescaleChange>(write);
@@ -42,6 +42,7 @@ class MenuRace : public Race {
     };
     simulator.run_for(350ms);
     cluster->on_send = nullptr;
+    inject_fault();
     cluster->get_log().choose_fault = [leader = cluster->get_leader()](uint16_t manager,
                                                                        const LogWrite* write) {
       return manager == leader.index && !has_record<PrescaleDelay>(write) ? LogFault::kNone
@@ -61,7 +62,42 @@ class MenuRace : public Race {
   EventNumber assigned_end = 0;
 };
 
+// The trigger falls silent after a status that overstates the block length, so the manager that
+// assigned the events takes the change for punctual.
 TEST_P(MenuRace, RefuseVerdictsAssignedBeforeLateChange) {
+  start_farm(1);
+  const NodeId manager = cluster->get_leader();
+  const uint64_t epoch = cluster->get_status(manager).epoch;
+  TriggerStatus status = cluster->get_status(manager).trigger.status;
+  status.block_length = 1h;
+  commit_change_late([&] {
+    cluster->get_network().block_link(kTriggerId, manager);
+    cluster->get_network().probe_node({kTriggerId, manager, TriggerStatus::kType, encode(status)});
+  });
+  set_log_fault(LogFault::kNone);
+  simulator.run_for(20ms);
+  cluster->get_network().unblock_link(kTriggerId, manager);
+  EXPECT_LT(finish_with_one_start(), assigned_end);
+  EXPECT_EQ(cluster->get_status(manager).epoch, epoch);
+}
+
+TEST_P(MenuRace, MoveLateChangeAlthoughTriggerNodeHasFailed) {
+  start_farm(1);
+  Duration earliest_commit_time{};
+  commit_change_late([&] {
+    earliest_commit_time = get_run_time() + 600ms;
+    cluster->stop_node(kTriggerId, StopMode::kKill);
+    if (GetParam() % 2 == 0) cluster->start_node(kTriggerId);
+    simulator.run_for(600ms);
+  });
+  set_log_fault(LogFault::kNone);
+  ASSERT_TRUE(wait_for("it moves", [&] { return !get_records<PrescaleDelay>().empty(); }));
+  EXPECT_GT(get_records<PrescaleDelay>().back().luminosity_block * 100ms, earliest_commit_time);
+  if (GetParam() % 2 != 0) cluster->start_node(kTriggerId);
+  EXPECT_GT(finish_with_one_start(), assigned_end);
+}
+
+TEST_P(MenuRace, RefuseRepeatedVerdictsOfOldMenuAfterRestart) {
   start_farm(1);
   commit_change_late();
   restart_node(cluster->get_leader(), StopMode::kKill);

@@ -298,7 +298,7 @@ void ActiveManager::run_periodic_checks(Time now) {
 }
 
 void ActiveManager::update_menus(Time now) {
-  menus_.update(find_unstarted_block(ledger_, trigger_.status, clock_.get_upper_bound(now)), now);
+  menus_.update(prescale_deadline_.update_schedule(now), now);
 }
 
 bool ActiveManager::is_isolated(Time now) const {

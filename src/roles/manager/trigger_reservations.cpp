@@ -8,13 +8,6 @@ namespace {
 // Bounds the checkpoint. Later events get no outcome until the oldest block is decided.
 constexpr size_t kMaxPendingBlocks = 512;
 constexpr Duration kPausedProgressInterval = 1s;
-// Totals that end this long before the run clock do not show which luminosity block is open.
-constexpr Duration kMaxTotalsAge = 500ms;
-
-bool holds_reservation(const LedgerState& ledger, const TriggerStatus& trigger) {
-  return ledger.is_run_open() && trigger.run == ledger.run &&
-         trigger.incarnation == ledger.reservation.incarnation;
-}
 
 TriggerRestart declare_loss(RunNumber run, EventInterval events) {
   return {run, true, events.first, events.end, events.end};
@@ -86,21 +79,9 @@ EventNumber get_durable_end(const LedgerState& ledger, const TriggerStatus& trig
   return get_issued_end(ledger, find_new_progress(ledger, trigger));
 }
 
-std::optional<uint32_t> find_unstarted_block(const LedgerState& ledger,
-                                             const TriggerStatus& trigger,
-                                             std::optional<Duration> run_time, Duration margin) {
-  if (!holds_reservation(ledger, trigger)) return std::nullopt;
-  const TriggerInterval& totals = trigger.totals;
-  const uint32_t next_block =
-      1 + std::max(totals.luminosity_block, ledger.pending_blocks.open.interval.luminosity_block);
-  if (trigger.finished) return next_block;
-  if (!run_time || *run_time > totals.end_time + kMaxTotalsAge) return std::nullopt;
-  const Duration next_start =
-      std::max(trigger.block_start_time + trigger.block_length, totals.end_time);
-  const Duration commit_time = *run_time + margin;
-  if (commit_time < next_start) return next_block;
-  return next_block + 1 +
-         (commit_time - next_start) / std::max<Duration>(trigger.block_length, 1ms);
+bool holds_reservation(const LedgerState& ledger, const TriggerStatus& trigger) {
+  return ledger.is_run_open() && trigger.run == ledger.run &&
+         trigger.incarnation == ledger.reservation.incarnation;
 }
 
 void collect_trigger_records(const LedgerState& ledger, const TriggerStatus& trigger, bool may_stop,

@@ -7,6 +7,9 @@
 
 namespace talvik {
 
+/// True if `trigger` is from the process that drives the open run.
+bool holds_reservation(const LedgerState& ledger, const TriggerStatus& trigger);
+
 /// If `trigger` has a valid claim, adds the records that grant it and returns true. They need an
 /// entry without outcomes.
 bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigger,
@@ -15,16 +18,6 @@ bool collect_trigger_claim(const LedgerState& ledger, const TriggerStatus& trigg
 /// The lower events have a durable record, or a declared loss of it, once the records of
 /// `collect_trigger_records` are committed. No other event may get an outcome.
 EventNumber get_durable_end(const LedgerState& ledger, const TriggerStatus& trigger);
-
-/// Above the usual time from the creation of an entry to its commit.
-inline constexpr Duration kCommitTime = 100ms;
-
-/// Returns the first luminosity block that will not have begun `margin` after `run_time`, which is
-/// an upper bound of the run clock. Unset while `trigger` is too old to tell.
-std::optional<uint32_t> find_unstarted_block(const LedgerState& ledger,
-                                             const TriggerStatus& trigger,
-                                             std::optional<Duration> run_time,
-                                             Duration margin = kCommitTime);
 
 /// Adds the trigger's new count, progress and lost records, the decided luminosity blocks, and the
 /// next step of the run's end. The run stops only if `may_stop`.
