@@ -30,8 +30,7 @@ MenuController::MenuController(const MenuRequest& file_menu, const Membership& m
       epoch_(head.epoch),
       manager_{Role::kManager, head.manager},
       start_time_(now),
-      update_time_(now),
-      runnable_time_(now) {
+      update_time_(now) {
   update(std::nullopt, now);
 }
 
@@ -177,16 +176,18 @@ void MenuController::update_selections(Time now) {
                   run_selection_.description_id);
     const auto farm = monitor_.summarize_selection(run_selection_.selection_id,
                                                    run_selection_.description_id, now);
-    if (farm.failed_count == 0 || farm.ready_filters.size() + farm.preparing_count > 0)
-      runnable_time_ = now;
+    if (ledger_.state != RunState::kDraining || farm.failed_count == 0 ||
+        farm.ready_filters.size() + farm.preparing_count > 0) {
+      unrunnable_time_.reset();
+    } else if (!unrunnable_time_) {
+      unrunnable_time_ = now;
+    }
   }
   add_selection(uses_file_ ? file_menu_.code : latest_menu_.code, get_next_generation(),
                 next_run_.farm.description_id);
   if (candidate_request_) add_selection(candidate_request_->code, candidate_generation_, 0);
   // A run that a release without menus began has no selection that is known to be its own.
-  request.stores_unselected = has_run_menu() ? ledger_.state == RunState::kDraining &&
-                                                   now >= runnable_time_ + kUnrunnableTimeout
-                                             : ledger_.is_run_open();
+  request.stores_unselected = has_run_menu() ? now >= unrunnable_time_.value_or(now) + kUnrunnableTimeout : ledger_.is_run_open();
   if (!std::exchange(stores_unselected_, request.stores_unselected) && stores_unselected_) {
     spdlog::warn("no filter can run the selection of run={}; its last events get selection_error",
                  ledger_.run);

@@ -123,7 +123,8 @@ class MenuController {
   uint64_t candidate_generation_ = 0;
   Preparation candidate_;
   bool is_candidate_prepared_ = false;  // Its command has stopped waiting.
-  Time runnable_time_;  // When a filter last could, or might soon, run the open run's selection.
+  // Since when the run has been draining without a filter that can, or might soon, run its menu.
+  std::optional<Time> unrunnable_time_;
   bool stores_unselected_ = false;
 };
 

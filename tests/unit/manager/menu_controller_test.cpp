@@ -616,5 +616,22 @@ TEST_F(MenuControllerTest, keep_menu_that_was_configured_while_only_a_stale_filt
   EXPECT_EQ(take_run(), "configured");
 }
 
+TEST_F(MenuControllerTest, store_unselected_events_only_10_s_after_the_stop) {
+  activate_manager("old");
+  start_run();
+  versions_.fill("2");
+  for (const Duration interval : {0s, 20s}) {
+    now_ += interval;
+    exchange_messages();
+  }
+  commit_records(MenuController::Records{RunStateChange{1, RunState::kDraining}});
+  for (const Duration interval : {9s, 1s}) {
+    EXPECT_FALSE(request_.stores_unselected);
+    now_ += interval;
+    exchange_messages();
+  }
+  EXPECT_TRUE(request_.stores_unselected);
+}
+
 }  // namespace
 }  // namespace talvik
