@@ -108,8 +108,8 @@ inline constexpr bool kLoadsConditions = false;
 template <class Selection>
 inline constexpr bool kLoadsConditions<
     Selection,
-    std::void_t<decltype(std::declval<std::string&>() = std::declval<Selection&>().load_conditions(
-                             uint32_t{}, uint32_t{}))>> = true;
+    std::void_t<decltype(std::declval<Selection&>().load_conditions(uint32_t{}, uint32_t{}))>> =
+    true;
 
 template <class Selection, class = void>
 inline constexpr bool kIsForkSafe = false;
@@ -163,6 +163,9 @@ constexpr talvik_selection_plugin_v2 make_selection_plugin_v2(const char* name,
         output->error, output->error_capacity);
   };
   if constexpr (detail::kLoadsConditions<Selection>) {
+    using Version = decltype(std::declval<Selection&>().load_conditions(uint32_t{}, uint32_t{}));
+    static_assert(std::is_convertible_v<Version, std::string>,
+                  "load_conditions must return the version of the conditions as a std::string");
     plugin.load_conditions = [](void* instance, talvik_conditions* conditions, char* error,
                                 size_t error_capacity) -> int {
       const auto load_conditions = [&] {

@@ -138,5 +138,13 @@ TEST(ConditionsCache, load_again_after_a_stale_or_failed_prefetch) {
   EXPECT_EQ(cache.get_conditions(1, 2, [&] { return version; }), 2);
 }
 
+// make_selection_plugin_v2 then refuses to compile, and does not omit the member silently.
+TEST(ConditionsDetectionTest, detect_member_that_returns_no_version) {
+  struct Selection {
+    void load_conditions(uint32_t /*run*/, uint32_t /*luminosity_block*/) {}
+  };
+  EXPECT_TRUE(detail::kLoadsConditions<Selection>);
+}
+
 }  // namespace
 }  // namespace talvik
