@@ -21,6 +21,7 @@ a search of their ledger files, and a wait for the answer before `start`. That d
 that started it is active again, because hosts may have different directories. The refusal would stay for all other cases.
 
 **Test.** `MenuControllerTest.refuse_start_if_ledger_version_4_cannot_order_two_releases`.
+`follow_edit_of_the_directory_during_the_upgrade` is expected to fail. Unlike the script, it needs no build of 96d4b4e.
 
 **Cost.** One `configure` after the upgrade, also for those who edited nothing. If the configured library has another file name,
 the configured menu stays, as in 96d4b4e; CHANGELOG.md has that step.

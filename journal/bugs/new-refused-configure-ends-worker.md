@@ -12,6 +12,10 @@
   A tester (model), prescales part, showed with `prescales/semaphore_blocks_menu_change` that this misses a System V semaphore: `configure` failed,
   and after an edit no run started. No such list is complete, and blocking a valid menu is worse than a restart after a defective one.
   A correct design needs the plug-in or a setting to declare that it is exclusive.
+- **Why the filter cannot decide.** Take a valid menu whose `create` fails only while the old worker lives, and a defective one whose `create` always
+  fails, with the same message. Until the old worker has ended, every observation is equal. So a filter that never ends it for the second refuses the first for good.
+  A second instance of the old selection that starts proves nothing either: a device's memory may hold two old instances, but not an old and a new one.
+  Stopping the worker by a signal releases no device. A declaration would not help a worker that does hold one, and existing plug-ins have none.
 - **Tests.** In `WorkerPoolTest`: `keep_the_only_process_if_the_next_library_does_not_load`, `keep_the_only_forked_worker_if_the_next_create_fails` and
   `end_the_only_process_if_it_has_locked_an_input_file`. The test of 4.1 now has a real lock. Expected to fail:
   `keep_the_only_process_without_a_device_if_the_next_create_fails`, `test_keep_only_worker_through_refused_configure` and

@@ -58,7 +58,7 @@ struct FilterStatus {
 struct FilterExclusion {
   static constexpr MessageType kType = MessageType::kFilterExclusion;
   uint64_t epoch = 0;
-  RunNumber run = 0;  ///< 0 if the filter is not excluded.
+  RunNumber run = 0;      ///< 0 if the filter is not excluded.
   uint64_t sequence = 0;  ///< Of the ledger when it began. A later FilterChange ends it.
   TALVIK_FIELDS(epoch, run, sequence)
 };

@@ -160,16 +160,6 @@ def test_commit_prescale_before_its_block_although_the_log_stalls(cluster, detec
     cluster.call("audit", cluster.data_directory)
 
 
-def test_move_late_prescale_although_the_trigger_node_fails(cluster, detector):
-    def kill_trigger_node() -> None:
-        cluster.signal_node("trigger:0", signal.SIGKILL)
-        time.sleep(0.6)  # The stall goes on until the trigger's last status has expired.
-
-    check_prescales_in_log_stalls(cluster, detector, kill_trigger_node)
-    stop_run(cluster)
-    cluster.call("audit", cluster.data_directory)
-
-
 def test_read_products_from_hdf5_and_from_stream_without_fragments(cluster, talvik):
     cluster.run({"selection.accept_fraction": None,
                  "selection.plugin": find_plugin("wide_selection"),

@@ -288,7 +288,8 @@ void ActiveManager::run_periodic_checks(Time now) {
   bottleneck_.update_bottleneck(now);
   // An excluded filter that is the first to report is not the last one left.
   if (!is_adopting_) quality_.update_exclusions(scheduler_.get_fresh_event(), now);
-  quality_.send_exclusions({replica_.get_head().epoch, ledger_.run, ledger_.position.sequence}, transport_);
+  quality_.send_exclusions({replica_.get_head().epoch, ledger_.run, ledger_.position.sequence},
+                           transport_);
   if (now >= latency_time_ + 1s) {
     latency_time_ = now;
     previous_latency_ = std::exchange(latency_, {});

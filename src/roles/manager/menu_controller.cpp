@@ -59,8 +59,7 @@ void MenuController::update(std::optional<uint32_t> next_luminosity_block, Time 
   uses_file_ = latest_menu_.paths.empty() || (is_file_newer() && has_file_majority());
   can_extend_baselines_ = !uses_file_ && !ledger_.settings_baselines.empty() &&
                           create_edit_detector().can_extend_baselines();
-  next_run_ =
-      uses_file_ ? prepare_file_menu(now) : prepare_latest_menu(now);
+  next_run_ = uses_file_ ? prepare_file_menu(now) : prepare_latest_menu(now);
   if (candidate_request_)
     candidate_ = prepare_request(*candidate_request_, candidate_generation_, now);
   update_selections(now);
@@ -187,7 +186,9 @@ void MenuController::update_selections(Time now) {
                 next_run_.farm.description_id);
   if (candidate_request_) add_selection(candidate_request_->code, candidate_generation_, 0);
   // A run that a release without menus began has no selection that is known to be its own.
-  request.stores_unselected = has_run_menu() ? now >= unrunnable_time_.value_or(now) + kUnrunnableTimeout : ledger_.is_run_open();
+  request.stores_unselected = has_run_menu()
+                                  ? now >= unrunnable_time_.value_or(now) + kUnrunnableTimeout
+                                  : ledger_.is_run_open();
   if (!std::exchange(stores_unselected_, request.stores_unselected) && stores_unselected_) {
     spdlog::warn("no filter can run the selection of run={}; its last events get selection_error",
                  ledger_.run);

@@ -145,7 +145,8 @@ void QualityMonitor::restore_exclusion(uint16_t filter, const FilterExclusion& e
                                        const LedgerState& ledger) {
   if (exclusion.run != ledger.run) return;
   notified_filters_.insert(filter);
-  const auto change = std::ranges::find(ledger.filter_changes, filter, &CommittedFilterChange::filter);
+  const auto change =
+      std::ranges::find(ledger.filter_changes, filter, &CommittedFilterChange::filter);
   if (change != ledger.filter_changes.end() && change->sequence > exclusion.sequence) return;
   suspects_[filter] = {Suspect::kExcluded};
   filters_.set_excluded(filter, Exclusion::kFailing, true);

@@ -25,7 +25,8 @@ class QualityMonitor {
   void update_exclusions(EventNumber next_event, Time now);
   /// `filter` has reported `exclusion`. If `ledger` has a later undrain, that is stale, and
   /// `send_exclusions` revokes it.
-  void restore_exclusion(uint16_t filter, const FilterExclusion& exclusion, const LedgerState& ledger);
+  void restore_exclusion(uint16_t filter, const FilterExclusion& exclusion,
+                         const LedgerState& ledger);
   /// Tells the filters whose exclusion has begun or ended since the last call.
   void send_exclusions(const FilterExclusion& exclusion, Transport& transport);
   /// Returns a source that is missing from most of the recently stored events, if there is one.

@@ -1,6 +1,7 @@
 #include "roles/manager/menu_controller.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <set>
 
@@ -127,6 +128,15 @@ class MenuControllerTest : public testing::Test, public Transport {
     ASSERT_FALSE(commit_edit());
     ASSERT_FALSE(ledger_.menus.next_menu);
     set_prescales("all=2");
+  }
+
+  void edit_directory_during_upgrade() {
+    const MenuRequest request = create_request("v1/selection.so");
+    ledger_.menus.apply(MenuRecord{
+        0, {true, request.compute_settings_hash()}, resolve_menu(request, describe_plugin(0))});
+    filter_files_.fill("v2/selection.so");
+    activate_manager("v2/selection.so");
+    pass_report_timeout();
   }
 
   /// Returns the prescale of the new run.
@@ -407,18 +417,21 @@ TEST_F(MenuControllerTest, keep_menu_that_was_configured_before_ledger_version_5
 }
 
 TEST_F(MenuControllerTest, refuse_start_if_ledger_version_4_cannot_order_two_releases) {
-  const MenuRequest request = create_request("v1/selection.so");
-  ledger_.menus.apply(MenuRecord{
-      0, {true, request.compute_settings_hash()}, resolve_menu(request, describe_plugin(0))});
-  filter_files_.fill("v2/selection.so");
-  activate_manager("v2/selection.so");
-  pass_report_timeout();
+  edit_directory_during_upgrade();
   EXPECT_THAT(controller_->translate_start({.run = 1, .plugins = "{}"}),
               testing::VariantWith<std::string>(testing::HasSubstr("talvik ctl configure")));
   EXPECT_FALSE(commit_edit());
   configure_menu("v1/selection.so");
   take_run();
   EXPECT_EQ(ledger_.menus.run_menu.menu.code.library, "v1/selection.so");
+}
+
+// Expected failure: journal/bugs/new-edit-during-upgrade-is-ignored.md.
+TEST_F(MenuControllerTest, follow_edit_of_the_directory_during_the_upgrade) {
+  edit_directory_during_upgrade();
+  commit_edit();
+  const std::string library = ledger_.menus.get_latest_menu().code.library;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(library, "v2/selection.so"), "library");
 }
 
 TEST_F(MenuControllerTest, give_next_run_the_version_that_most_filters_report) {

@@ -82,7 +82,8 @@ TEST(QualityMonitorTest, restore_no_exclusion_that_precedes_an_undrain) {
   FilterPool filters(3);
   QualityMonitor monitor(filters);
   LedgerState ledger{.run = 1};  // An earlier manager has committed the undrain.
-  ledger.apply_entry({.records = {FilterChange{0, false}, FilterChange{2, false}}}, {.sequence = 8});
+  ledger.apply_entry({.records = {FilterChange{0, false}, FilterChange{2, false}}},
+                     {.sequence = 8});
   ledger = decode_checkpoint(encode(ledger)).value();
   monitor.restore_exclusion(0, {.run = 1, .sequence = 7}, ledger);
   monitor.restore_exclusion(1, {.run = 1, .sequence = 7}, ledger);
