@@ -22,7 +22,7 @@ activation of a manager that has it.
 **Tests.** In `MenuControllerTest`, all `inherit_*`, of which `inherit_prescale_if_the_edited_selection_starts_only_after_the_stop` and
 `inherit_prescale_that_follows_a_recorded_edit` were expected failures; `count_vote_of_the_filter_that_got_a_pending_edit_late` and
 `defer_prescale_until_a_new_manager_has_the_reports_of_the_filters`. `inherit_no_prescale_that_precedes_a_repeated_edit` now lets the manager write an
-entry after the revert, as a real one does.
+entry after the revert, as a real one does. It and the tests of a second edit with a failover and of absent filters fail if their part of the fix is removed.
 
 **Cost.** A record type, with 11 bytes for each node. A `prescale` no longer waits for `create`. After a failover, it waits up to 3 s
 unless most filters have reported the manager's file.

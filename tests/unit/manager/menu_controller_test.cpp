@@ -248,6 +248,7 @@ TEST_F(MenuControllerTest, inherit_prescale_from_a_manager_that_lacks_the_pendin
   edit_files("new");
   commit_edit();
   activate_manager("old", 1);
+  commit_edit();  // Adds the baseline of manager:1.
   EXPECT_FALSE(commit_edit());
   set_prescales("all=2");
   activate_manager("new");
