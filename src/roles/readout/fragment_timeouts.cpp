@@ -27,10 +27,10 @@ void FragmentTimeouts::TimeoutQueue::start_timeout(EventNumber end_event, Durati
 }
 
 void FragmentTimeouts::TimeoutQueue::expire_events(Duration clock) {
-  if (clock < progress_clock + timeout) return;
   for (; !deadlines.empty() && deadlines.front().first <= clock; deadlines.pop_front()) {
-    expired_end = deadlines.front().second;
+    passed_end = deadlines.front().second;
   }
+  if (clock >= progress_clock + timeout) expired_end = passed_end;
 }
 
 void FragmentTimeouts::advance_clock(bool was_reading, Time now) {

@@ -29,6 +29,9 @@ class FragmentTimeouts {
   }
   /// True if the source has owed several fragments, and delivered none, for over `source_timeout`.
   bool is_source_silent() const { return silence_deadline_ && clock_ >= *silence_deadline_; }
+  size_t count_deadlines() const {
+    return triggered_.deadlines.size() + overtaken_.deadlines.size();
+  }
 
   /// Adds the time since the last call, if `was_reading` during it.
   void advance_clock(bool was_reading, Time now);
@@ -52,6 +55,7 @@ class FragmentTimeouts {
     Duration timeout;
     EventNumber started_end;
     EventNumber expired_end;
+    EventNumber passed_end = expired_end;  // The deadlines of the lower events have passed.
     std::deque<std::pair<Duration, EventNumber>> deadlines;
     Duration progress_clock{};  // Nothing expires within `timeout` of it.
   };

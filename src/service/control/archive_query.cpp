@@ -77,7 +77,10 @@ const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
                                      event, status.decided_below));
   }
   if (event - status.first_event < status.triggered) return "in_flight";
-  if (!is_reporting(status.trigger) || status.trigger_reading_time < request_time) {
+  // The reading may count events whose records this manager lacks, or whose time is yet to come.
+  const TriggerStatus& reading = status.trigger.status;
+  if (!is_reporting(status.trigger) || status.trigger_reading_time < request_time ||
+      reading.run != run || event < reading.totals.end_event) {
     throw OutdatedStatus(502,
                          fmt::format("event={} has no outcome, and the trigger does not report "
                                      "whether it has issued it",

@@ -26,6 +26,7 @@ ClusterStatus create_healthy_status(const Config& config) {
   status.run_time = 10s;
   status.ready = true;
   status.trigger = create_fresh_report<NodeReport<TriggerStatus>>();
+  status.trigger.status.run = status.run;
   auto readout = create_fresh_report<ReadoutReport>();
   readout.status.capacity_bytes = 1000;
   status.readouts.assign(config.cluster.readouts, readout);

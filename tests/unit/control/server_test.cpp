@@ -249,6 +249,21 @@ TEST_F(ControlServerTest, deny_no_event_without_trigger_reading_after_request) {
   EXPECT_EQ(get_outcome("/v1/runs/3/events/1999"), "in_flight");
 }
 
+TEST_F(ControlServerTest, deny_no_event_that_the_trigger_reading_counts) {
+  start_managers();
+  start_archives();
+  managers_[1]->run_on_loop([&] { managers_[1]->status.trigger.status.totals.end_event = 2001; });
+  EXPECT_EQ(get("/v1/runs/3/events/2000").status, 502);
+  EXPECT_EQ(get_outcome("/v1/runs/3/events/2001"), "not_triggered");
+}
+
+TEST_F(ControlServerTest, deny_no_event_by_the_trigger_reading_of_an_earlier_run) {
+  start_managers();
+  start_archives();
+  managers_[1]->run_on_loop([&] { managers_[1]->status.trigger.status.run = 2; });
+  EXPECT_EQ(get("/v1/runs/3/events/2000").status, 502);
+}
+
 TEST_F(ControlServerTest, export_no_cluster_metrics_without_log_and_nodes) {
   start_managers();
   managers_[1]->run_on_loop([&] { managers_[1]->status.is_unconfirmed = true; });

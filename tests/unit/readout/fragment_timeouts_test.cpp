@@ -53,5 +53,18 @@ TEST_F(FragmentTimeoutsTest, expire_gap_although_reordered_fragments_keep_arrivi
   EXPECT_EQ(timeouts.get_expired_end(), 500);
 }
 
+TEST_F(FragmentTimeoutsTest, keep_no_passed_deadline_while_the_source_makes_progress) {
+  for (EventNumber event = 1000; event < 7000; ++event) {
+    timeouts.mark_triggered(event + 1, 1);
+    timeouts.mark_overtaken(event + 1);
+    timeouts.mark_progress(event, true);
+    advance_time(10ms);
+  }
+  EXPECT_LE(timeouts.count_deadlines(), (5s + 100ms) / 10ms);
+  EXPECT_EQ(timeouts.get_expired_end(), 0);
+  advance_time(5s);
+  EXPECT_EQ(timeouts.get_overdue_end(), 7000);
+}
+
 }  // namespace
 }  // namespace talvik
