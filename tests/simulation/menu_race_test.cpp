@@ -1,5 +1,7 @@
 // A prescale change races with assignment, a hedge and a failover. The MenuChecker compares each
 // committed verdict with the ledger's prescales, and their first event with the luminosity block's.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/race_fixture.h"
 
 namespace talvik::simulation {
@@ -79,6 +81,9 @@ TEST_P(MenuRace, RefuseVerdictsAssignedBeforeLateChange) {
   cluster->get_network().unblock_link(kTriggerId, manager);
   EXPECT_LT(finish_with_one_start(), assigned_end);
   EXPECT_EQ(cluster->get_status(manager).epoch, epoch);
+  // Expected failure: journal/bugs/04-09-late-prescale.md.
+  const size_t delay_count = get_records<PrescaleDelay>().size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delay_count, 0), "delay_count");
 }
 
 TEST_P(MenuRace, MoveLateChangeAlthoughTriggerNodeHasFailed) {
