@@ -149,6 +149,7 @@ class NodeProcess {
   void run_storage() {
     SampleBuffer samples(draw_system_random());
     DataServer server(config_, id_, &samples, /*awaits_mount_check=*/true);
+    storage_server_ = &server;
     StorageSettings settings(config_);
     settings.has_missing_mount = server.has_missing_mount();
     const auto storage = create_storage_node(
@@ -195,6 +196,7 @@ class NodeProcess {
       return spdlog::error("the reload was refused: {}", error.what());
     }
     if (control_server_ != nullptr) control_server_->set_members(*next);
+    if (storage_server_ != nullptr) storage_server_->set_members(*next);
     transport_.set_members(*next);
     role_->handle_membership(get_membership(*next), now);
     spdlog::info("reloaded: filters={} storage_nodes={} retired={}", next->cluster.filters,
@@ -229,6 +231,7 @@ class NodeProcess {
   FileDescriptor signals_;
   Node* role_ = nullptr;
   ControlServer* control_server_ = nullptr;
+  DataServer* storage_server_ = nullptr;
   std::unique_ptr<const Config> reloaded_config_;
 };
 

@@ -176,7 +176,7 @@ struct StorageStatus {
   /// The counts of batches above are complete as of this entry. 0 while the node has yet to
   /// compare some ledger file with its disk, or cannot.
   uint64_t checked_sequence = 0;
-  bool lacks_trigger_record = false;  ///< It has yet to copy a part of it.
+  bool lacks_trigger_record = false;  ///< It has yet to copy a part of a stopped run's.
   TriggerCopyCheck trigger_copy;
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, capacity_bytes,

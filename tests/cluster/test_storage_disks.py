@@ -105,3 +105,26 @@ def test_report_the_last_disk_as_needed_and_then_as_lost(cluster):
         nodes.start_node("storage:0")
         wait_for_alarm(cluster, "ledger_loss")
         assert cluster.control("start", check=False).returncode != 0
+
+
+def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster):
+    settings = {"storage.repair_rate": "1kB/s", "storage.timeout": "3s", "restart.policy": "never",
+                "selection.accept_fraction": 1}
+    cluster.up(settings)
+    cluster.control("start")
+    cluster.wait_for_events(1000)
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["settled"])
+    for node in ("storage:0", "storage:1"):
+        cluster.signal_node(node, signal.SIGKILL)
+        wait_until(lambda: not cluster.find_node(node))
+    shutil.rmtree(cluster.data_directory / "storage-0/events")
+    cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 0)
+    wait_until(lambda: "stored events" in wait_for_alarm(cluster, "data_loss")["message"])
+    cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 1)
+
+    def list_copy_alarms() -> set[str]:
+        alarms = cluster.wait_for_status(bool)["alarms"]
+        return {alarm["code"] for alarm in alarms} & {"data_loss", "single_copy"}
+
+    wait_until(lambda: list_copy_alarms() == {"single_copy"}, timeout=40)

@@ -227,3 +227,46 @@ def test_keep_healthy_sources_if_trigger_disk_is_lost_while_a_readout_is_down(cl
         [create_fault("restart", "trigger", "2s", "1s", disk="empty"),
          create_fault("restart", "readout:1", "2500ms", "5s")])
     assert set(report["missing_sources"]) <= {"1"}
+
+
+def test_report_an_uncopied_earlier_run_during_a_run(cluster):
+    take_run(cluster)
+    names = list_files(cluster.data_directory / "trigger-0")
+    for name in ("trigger-0", "storage-0/triggers"):
+        shutil.rmtree(cluster.data_directory / name)
+    path = cluster.data_directory / "storage-1/triggers/run-000001"
+    original_path = make_unreadable(path)
+    cluster.up(SETTINGS)
+    cluster.control("start")
+    cluster.wait_for_events(100)
+
+    def get_alarm() -> dict | None:
+        return find_alarm(cluster.wait_for_status(bool), "trigger_record_uncopied")
+
+    assert "storage:0" in wait_until(get_alarm, timeout=40)["message"]
+    path.unlink()
+    path.symlink_to(original_path)
+    wait_until(lambda: not get_alarm())
+    assert list_files(cluster.data_directory / "storage-0/triggers") == names
+
+
+def test_copy_the_record_from_a_node_that_a_reload_has_added(cluster):
+    cluster.up(SETTINGS)
+    directories = [cluster.data_directory / f"storage-{index}/triggers" for index in range(3)]
+    for directory in directories[:2]:
+        directory.touch()  # No copy can be written below a regular file.
+    cluster.call("reload", cluster.write_scenario({**SETTINGS, "cluster.storage_nodes": 3}),
+                 "--data", cluster.data_directory)
+    cluster.control("start")
+    cluster.wait_for_events(100)
+    cluster.control("stop")
+    names = list_files(cluster.data_directory / "trigger-0")
+    wait_until(lambda: names and list_files(directories[2]) == names)
+    shutil.rmtree(cluster.data_directory / "trigger-0/run-000001")
+    # Either state follows a pass that has begun after the removal.
+    cluster.wait_for_status(
+        lambda status: status["settled"] or find_alarm(status, "trigger_record_uncopied"))
+    for directory in directories[:2]:
+        directory.unlink()
+    cluster.wait_for_status(lambda status: status["settled"])
+    assert list(map(list_files, directories)) == [names] * 3

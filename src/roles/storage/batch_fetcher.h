@@ -14,6 +14,11 @@ inline void add_lost_events(LostEventTable& table, const LostEvents& events) {
   table.try_emplace({events.run, events.other_holder}, none).first->second.add_events(events);
 }
 
+inline void erase_lost_events(LostEventTable& table, uint16_t other_holder) {
+  std::erase_if(table,
+                [&](const auto& entry) { return entry.second.other_holder == other_holder; });
+}
+
 /// Restores missing batches, each from its other holder or else from any peer that has it.
 class BatchFetcher {
  public:
@@ -28,6 +33,7 @@ class BatchFetcher {
   uint64_t take_failure_count() { return std::exchange(failure_count_, 0); }
   /// Returns those of the failures whose other holder is down or has no copy either.
   LostEventTable take_lost_events() { return std::exchange(lost_events_, {}); }
+  void discard_lost_events(uint16_t other_holder) { erase_lost_events(lost_events_, other_holder); }
 
   /// `arrival` is `std::nullopt` if `peer` sent no valid batch.
   void handle_response(NodeId peer, const FetchResponse& response,

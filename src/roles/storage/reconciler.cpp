@@ -101,6 +101,14 @@ void Reconciler::handle_entry(const LedgerEntry& entry) {
       schedule_check(get_ledger_file_index(sequence));
     }
   }
+  for (const LedgerRecord& record : entry.records) {
+    // The node may return with its copies, and the check that shows it ends only with the repair.
+    const auto* change = std::get_if<StorageChange>(&record);
+    if (change == nullptr || !change->up) continue;
+    parts_.fetcher.discard_lost_events(change->node);
+    for (auto& [file_index, backlog] : backlogs_)
+      erase_lost_events(backlog.lost_events, change->node);
+  }
   if (ledger.storage_change_sequence == sequence && started_ &&
       (!backlogs_.empty() || !skipped_files_.empty() ||
        std::ranges::any_of(ledger.storage_nodes, &StorageNodeSummary::down))) {

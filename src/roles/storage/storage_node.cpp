@@ -165,6 +165,10 @@ class StorageNode final : public Node {
     const DiskHealth disk_health = monitor_.sample_health(now);
     const LedgerPosition archived = context_.ledger.position;
     const TriggerCopyProgress copy_progress = get_copy_progress_();
+    // The archive of a full disk may lack the stop of its last run.
+    const LedgerSummary& latest_ledger = context_.get_pruning_ledger();
+    const bool is_last_run_open =
+        latest_ledger.run == context_.ledger.run && latest_ledger.state != RunState::kStopped;
     context_.follower.send(StorageStatus{
         .incarnation = context_.incarnation,
         .received_sequence = archive_.get_received_sequence(),
@@ -191,7 +195,8 @@ class StorageNode final : public Node {
         .mean_event_bytes = static_cast<uint64_t>(mean_event_bytes_.get_value()),
         .disk_health = disk_health,
         .checked_sequence = get_checked_sequence(),
-        .lacks_trigger_record = copy_progress.last_copied_run < context_.ledger.run,
+        .lacks_trigger_record =
+            copy_progress.last_copied_run + (is_last_run_open ? 1ULL : 0ULL) < context_.ledger.run,
         .trigger_copy = copy_progress.check});
   }
 

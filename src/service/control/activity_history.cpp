@@ -128,8 +128,7 @@ void ActivityHistory::update_trigger_copy_delay(const ClusterStatus& status, Tim
     // A node that has not reported to this manager keeps the predecessor's verdict.
     return lacks_trigger_record(node) || (node.up && !node.age && trigger_copy_start_);
   };
-  const bool awaits_copy = status.state == RunState::kStopped &&
-                           std::ranges::any_of(status.storage_nodes, may_lack_record);
+  const bool awaits_copy = std::ranges::any_of(status.storage_nodes, may_lack_record);
   trigger_copy_start_ =
       awaits_copy ? std::optional(trigger_copy_start_.value_or(now)) : std::nullopt;
   recent_.trigger_copy_delay = now - trigger_copy_start_.value_or(now);

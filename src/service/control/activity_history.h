@@ -31,7 +31,7 @@ struct RecentActivity {
   uint64_t failover_count = 0;                 ///< In the last minute.
   FaultCounts faults;                          ///< In the last few seconds.
   std::vector<PathActivity> paths;
-  /// For how long a storage node has lacked a part of the trigger record, with the run stopped.
+  /// For how long a storage node has lacked a part of the trigger record of a stopped run.
   Duration trigger_copy_delay{};
 
   double get_fill_rate(NodeId node) const;

@@ -144,6 +144,7 @@ class DataServer::Implementation {
   }
 
   TriggerCopyProgress get_copy_progress() const { return copier_->get_copy_progress(); }
+  void set_members(const Config& config) { copier_->set_members(config); }
 
   std::optional<std::string> get_missing_mount() const {
     const std::lock_guard lock(mount_mutex_);
@@ -516,6 +517,8 @@ DataServer::~DataServer() = default;
 TriggerCopyProgress DataServer::get_copy_progress() const {
   return implementation_->get_copy_progress();
 }
+
+void DataServer::set_members(const Config& config) { implementation_->set_members(config); }
 
 bool DataServer::has_missing_mount() const {
   return implementation_->get_missing_mount().has_value();

@@ -29,6 +29,8 @@ class DataServer {
   void set_archive_state(bool is_foreign, uint64_t synced_sequence);
   /// Only for a storage node; see TriggerRecordCopier.
   TriggerCopyProgress get_copy_progress() const;
+  /// Likewise.
+  void set_members(const Config& config);
   /// True if the node's directory was an empty mount point at the start, according to
   /// find_missing_mount or finish_mount_check. Thread-safe.
   bool has_missing_mount() const;

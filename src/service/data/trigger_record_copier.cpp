@@ -25,7 +25,17 @@ TriggerRecordCopier::TriggerRecordCopier(Config config, NodeId node,
       files_(open_node_directory(config_.nodes.at(node).data_directory, node.role)),
       disk_(create_file_system(config_.nodes.at(node).data_directory)) {}
 
+void TriggerRecordCopier::set_members(const Config& config) {
+  const std::lock_guard lock(mutex_);
+  next_config_ = config;
+}
+
 void TriggerRecordCopier::update_copies(uint64_t directory_id) {
+  if (const std::lock_guard lock(mutex_); next_config_) {
+    config_ = std::move(*next_config_);
+    next_config_.reset();
+    cluster_.reset();
+  }
   directory_id_ = directory_id;
   const Time start_time = get_monotonic_time();
   const bool probes_nodes = !awaiting_runs_.empty() && start_time >= next_probe_time_;
@@ -64,6 +74,7 @@ std::vector<uint16_t> TriggerRecordCopier::list_awaited_nodes() const {
 
 bool TriggerRecordCopier::has_awaited_node_returned() const {
   return std::ranges::any_of(list_awaited_nodes(), [&](uint16_t index) {
+    if (index >= config_.cluster.storage_nodes) return false;
     try {
       open_cluster_source(config_, stop_source_.get_token())
           .storage_nodes.at(index)
@@ -254,6 +265,9 @@ void TriggerRecordCopier::await_original(const LedgerSummary& summary, const Tri
       throw std::runtime_error(fmt::format("the copies of storage:{} cannot be read", index));
     awaiting_runs_[index].insert(run);
   }
+  // This host may be reloaded long after the managers.
+  for (size_t index = config_.cluster.storage_nodes; index < summary.storage_nodes.size(); ++index)
+    awaiting_runs_[index].insert(run);
 }
 
 void TriggerRecordCopier::check_directory() {

@@ -30,6 +30,8 @@ class TriggerRecordCopier {
   void restart_scrub() { scrub_time_ = {}; }
   /// Returns the result of the latest `update_copies`. Thread-safe.
   TriggerCopyProgress get_copy_progress() const;
+  /// Makes the next `update_copies` ask the storage nodes of `config`. Thread-safe.
+  void set_members(const Config& config);
   /// Makes the current and all later requests to other nodes fail. Thread-safe.
   void cancel_requests() { stop_source_.request_stop(); }
 
@@ -83,7 +85,8 @@ class TriggerRecordCopier {
   std::optional<DataSource> cluster_;
   RunNumber next_run_ = 1;  // The earlier runs are copied, or in `pending_runs_`.
   std::map<RunNumber, RunProgress> pending_runs_;
-  /// For each storage node that is down and has not answered, the runs of which it may have more.
+  /// For each storage node that is down and has not answered, or that only the ledger names, the
+  /// runs of which it may have more.
   std::map<uint16_t, std::set<RunNumber>> awaiting_runs_;
   Time next_probe_time_;  // Of those nodes.
   std::map<RunNumber, IncompleteRun> incomplete_runs_;
@@ -93,8 +96,9 @@ class TriggerRecordCopier {
   RunNumber last_removed_run_ = 0;
   RunNumber last_copied_run_ = 0;
   mutable std::mutex mutex_;
-  TriggerCopyProgress progress_;  // Guarded by `mutex_`.
-  bool has_failed_ = false;       // In the current pass.
+  TriggerCopyProgress progress_;       // Guarded by `mutex_`.
+  std::optional<Config> next_config_;  // Likewise.
+  bool has_failed_ = false;            // In the current pass.
   Time next_log_time_;
 };
 
