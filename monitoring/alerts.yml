@@ -46,11 +46,14 @@ groups:
           summary: Decisions take longer than 250 ms.
 
       # The count survives a failover, but a new manager's series begins with it. So the series are
-      # joined first, and last_over_time bridges an outage of all managers.
+      # joined first, and last_over_time bridges an outage of all managers. The first term has the
+      # step evaluation_interval, and so only one sample at the default of 1m. The second covers that.
       - alert: TalvikIncompleteEvents
         expr: >
           increase(last_over_time(
           (max by (job) (talvik_outcomes_total{outcome="incomplete"}))[1h:])[1m:]) > 0
+          or increase(last_over_time(
+          (max by (job) (talvik_outcomes_total{outcome="incomplete"}))[1h:5s])[65s:5s]) > 0
         labels: {severity: warning}
         annotations:
           summary: Events are being stored incomplete.

@@ -88,3 +88,19 @@ def test_incomplete_alert_follows_the_count_through_a_failover(
         "rule_files": [str(REPOSITORY / "monitoring/alerts.yml")], "evaluation_interval": "5s",
         "tests": [{"interval": "5s", "input_series": series, "promql_expr_test": checks}]}))
     subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
+
+
+@pytest.mark.parametrize("zero_sample_count", [15, 20, 26])
+def test_raise_incomplete_alert_at_the_default_evaluation_interval(tmp_path, zero_sample_count):
+    """The count rises between the evaluations at 72 s and 132 s."""
+    rules = (REPOSITORY / "monitoring/alerts.yml").read_text()
+    query = re.search(r"(?s)TalvikIncompleteEvents\s+expr: >(.*?)labels:", rules)[1]
+    series = {"series": 'talvik_outcomes_total{outcome="incomplete"}',
+              "values": f"0x{zero_sample_count - 1} 70x60"}
+    checks = [{"expr": f"count({query}) or vector(0)", "eval_time": time,
+               "exp_samples": [{"labels": "{}", "value": value}]}
+              for time, value in [("72s", 0), ("132s", 1), ("192s", 0)]]
+    (tmp_path / "test.yml").write_text(json.dumps({
+        "evaluation_interval": "1m",
+        "tests": [{"interval": "5s", "input_series": [series], "promql_expr_test": checks}]}))
+    subprocess.run(["promtool", "test", "rules", tmp_path / "test.yml"], check=True)
