@@ -42,8 +42,12 @@ std::optional<MemberContents> read_seeded_contents(const fs::path& directory) {
         fs::exists(restored) ? read_restored_keys(restored) : read_member_contents(directory);
     if (!contents.keys.contains(kHeadKey)) return std::nullopt;
     upgrade_log(contents.keys);
-    std::erase_if(contents.keys,
-                  [](const auto& pair) { return is_damaged_label(pair.first, pair.second); });
+    // A tombstone has no checksum, so a damaged one revives an entry that was trimmed.
+    const uint64_t first_sequence = get_head(contents.keys).first_sequence;
+    std::erase_if(contents.keys, [&](const auto& pair) {
+      return is_damaged_label(pair.first, pair.second) ||
+             parse_entry_key(pair.first).value_or(first_sequence) < first_sequence;
+    });
     verify_log(contents.keys);
     return contents;
   } catch (const std::runtime_error& error) {

@@ -285,6 +285,27 @@ def test_seed_from_another_member_after_a_flipped_bit(members):
     assert "wrong checksum" in members.read_supervisor_log(0)
 
 
+def test_ignore_trimmed_entry_whose_tombstone_has_a_flipped_bit(members):
+    use_wrapper_program(members, 'etcd "$@" --auto-compaction-retention=1h')
+    members.start_all()
+    members.kill(2)  # Both other members now hold every acknowledged write.
+    members.append_entries(250, retained_count=20)
+    expected = members.check_log()
+    (path,) = members.get_data_directory(0).glob("member-*/member/snap/db")
+    # A tombstone's revision ends with "t", and its value is a message with only the key.
+    first, last = (b"t\x0a\x16entry/%016x" % sequence for sequence in (1, min(expected) - 1))
+    wait_until(lambda: last in path.read_bytes())
+    members.kill(0, 1)
+    assert first in path.read_bytes()
+    path.write_bytes(path.read_bytes().replace(first, first[:-1] + b"0"))
+    for member in (1, 2):
+        members.replace_disk(member, "empty")
+    members.start(*members.members)
+    members.wait_for_message(0, "is stopped")
+    assert "is damaged" not in members.read_supervisor_log(0)
+    assert members.check_log() == expected
+
+
 def flip_bit(cluster, member, key):
     """Damages the value of `key` in the database of a running member, also on its free pages."""
     (path,) = cluster.get_data_directory(member).glob("member-*/member/snap/db")
