@@ -10,8 +10,11 @@ loads their source and trigger libraries in a child process and checks the table
 **A wrong fix.** For a while the launcher passed on a starting node's exit status 2. A tester (model), supervision part, showed with
 `supervision/failed_create_disables_service_restart` that a device which is not ready at boot then kept the whole host down, because
 `talvik.service` does not restart after that status. Three tests that expect status 1 for a wrong disk or a failed start broke too. That is worse than the
-bug, so it is undone. A failed `create`, and a library that crashes or hangs while it loads, keep status 1. For `create`, the manual promises 2, so that part is open:
-`test_exit_with_status_2_and_restart_service_after_failed_create` is expected to fail.
+bug, so it is undone. A library that crashes or hangs while it loads keeps status 1.
+
+**The fix for `create`.** The launcher exits with 2 only if the node's last log line reports a failed `create`, and `talvik.service` restarts after
+that status too. This also covers a selection whose `create` fails at boot. A service with a wrong cluster file is now retried every 2 s.
+Test: `test_exit_with_status_2_and_restart_service_after_failed_create`.
 
 **Rejected.** Loading them in the launcher's own process: their constructors and threads would stay in the supervisor.
 

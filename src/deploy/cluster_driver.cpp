@@ -6,6 +6,7 @@
 #include "deploy/launcher_command.h"
 #include "deploy/status_text.h"
 #include "http/access_policy.h"
+#include "plugin/plugin_table.h"
 
 namespace talvik {
 namespace {
@@ -223,7 +224,9 @@ void ClusterDriver::check_startup() {
     return;
   }
   if (failure == crashes.end()) throw Interrupted("interrupted during start-up");
-  throw std::runtime_error("the cluster did not start: " + failure->description);
+  const std::string message = "the cluster did not start: " + failure->description;
+  if (message.find(kCreateFailureText) != std::string::npos) throw InputError(message);
+  throw std::runtime_error(message);
 }
 
 }  // namespace talvik

@@ -1,5 +1,6 @@
 """Bad input gets exit status 2 and a message with the cause, before any run starts."""
 
+import re
 import resource
 import socket
 import subprocess
@@ -172,14 +173,19 @@ def test_fail_check_of_plugin_that_exits_in_load(cluster) -> None:
 
 def is_restarted(unit, exit_status):
     text = (Path(__file__).parents[2] / f"packaging/systemd/{unit}.service.in").read_text()
-    return f"RestartPreventExitStatus={exit_status}" not in text
+    final_statuses = " ".join(re.findall(r"(?m)^RestartPreventExitStatus=(.*)", text)).split()
+    return (re.search(r"(?m)^Restart=(always|on-failure)$", text) is not None
+            and str(exit_status) not in final_statuses)
 
 
-@pytest.mark.parametrize("fails_in_load, cause", [(0, "failed in create"), (1, "status 3")])
-def test_let_service_restart_if_device_of_source_is_not_ready(cluster, fails_in_load, cause):
+@pytest.mark.parametrize("fails_in_load, cause, exit_status",
+                         [(0, "failed in create", 2), (1, "status 3", 1)])
+def test_let_service_restart_if_device_of_source_is_not_ready(cluster, fails_in_load, cause,
+                                                              exit_status):
     result = cluster.call("up", write_unready_scenario(cluster, fails_in_load), "--data",
                           cluster.data_directory, "--foreground", check=False)
-    assert result.returncode == 1 and cause in result.stderr
+    assert result.returncode == exit_status and cause in result.stderr
+    assert is_restarted("talvik", exit_status)
 
 
 def test_restart_node_unit_after_failed_create(cluster):
@@ -188,11 +194,12 @@ def test_restart_node_unit_after_failed_create(cluster):
     assert "with status 2" in result.stderr and is_restarted("talvik-node@", 2)
 
 
-@pytest.mark.xfail(strict=False, reason="12.17: talvik.service takes exit status 2 as final")
-def test_exit_with_status_2_and_restart_service_after_failed_create(cluster):
-    result = cluster.call("up", write_unready_scenario(cluster), "--data", cluster.data_directory,
-                          "--foreground", check=False)
-    assert result.returncode == 2 and is_restarted("talvik", 2)
+@pytest.mark.parametrize("command", ["run", "up"])
+def test_exit_with_status_2_and_restart_service_after_failed_create(cluster, command):
+    result = cluster.call(command, write_unready_scenario(cluster), "--data",
+                          cluster.data_directory, check=False)
+    assert result.returncode == 2 and "failed in create" in result.stderr
+    assert is_restarted("talvik", 2)
 
 
 def test_check_refuses_oversized_menu(cluster):
