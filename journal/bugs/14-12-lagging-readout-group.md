@@ -17,3 +17,6 @@ and `list_no_source_of_a_shared_queue`.
 
 **Cost.** 4 bytes in a filter's status for each late source. A lag of all readouts was
 [added later](new-alarms-hide-or-misname.md).
+
+**Open.** A delay of under 100 ms that all readouts share raises no alarm: `test_report_short_lag_that_all_readouts_share` is expected to fail.
+A filter's response times include the round trip, so a lower limit would blame healthy readouts on a long link. No other fix was tried.

@@ -10,3 +10,6 @@ wrong behaviour, and now demands this one.
 **Test.** `BacklogClockTest.ignore_steps_of_the_wall_clock`.
 
 **Cost.** A step forward of the wall clock, followed by a failover, makes the backlog look older until it is transferred.
+
+**Open.** `test_keep_backlog_age_if_all_managers_restart_with_a_clock_that_is_ahead` is expected to fail. Only the wall clock spans a restart
+of all managers, and ignoring it caused the bug above, which hides a real backlog. No other fix was tried.

@@ -11,3 +11,7 @@ A generation has a finite number of such steps, so a real stall still ends.
 **Test.** `test_form_cluster_whose_starts_together_exceed_the_stall_timeout`.
 
 **Cost.** A new generation that elects a leader and then stalls before it is seeded stops after two timeouts instead of one.
+
+**Not reproduced.** `test_interrupted_rejoin_keeps_the_old_directory` hung once at a load of 180, and left no logs. It then passed about 510 times with etcd 3.4
+and 3.5: 280 on two overloaded cores, and 230 with random pauses of up to 1.3 s. By reading, a stall of 5 s would cause a cold start instead of the rejoin
+for which the test waits. That is a guess, so the test is unchanged.
