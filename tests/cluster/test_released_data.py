@@ -247,3 +247,27 @@ def test_allow_manifests_of_a_retired_run_to_move_after_the_upgrade(transferred_
     cluster.call(*transfer)
     manifest.unlink()
     cluster.call(*verification)
+
+
+@pytest.mark.parametrize("transferred_runs", ["release-92b5397.tar.xz"], indirect=True)
+def test_list_all_runs_although_an_outdated_summary_has_lost_its_ledger_file(transferred_runs):
+    cluster = transferred_runs
+    summaries = {path: path.read_bytes() for path in cluster.data_directory.rglob("*.tvr")}
+    ledger_paths = list(cluster.data_directory.glob("storage-*/ledger/*/*.tvl"))
+    cluster.up({**TRANSFER_SETTINGS, "trigger.rate": "2kHz", "selection.throw_events": None})
+    cluster.wait_for_status(lambda status: status["settled"])
+    cluster.control("start")
+    wait_until(lambda: set(cluster.data_directory.glob("*/ledger/*/*.tvl")) - set(ledger_paths))
+    cluster.control("stop")
+    take_run(cluster, 100)
+    wait_until(lambda: any(cluster.data_directory.glob("storage-*/*/run-000005.tvr")))
+    cluster.down()
+    for path in ledger_paths:
+        path.unlink()
+    for path, contents in summaries.items():
+        path.write_bytes(contents)
+    runs = json.loads(cluster.call("runs", cluster.data_directory, "--json").stdout)
+    assert [run["run"] for run in runs] == [1, 2, 3, 4, 5, 6]
+    result = cluster.call("good-blocks", cluster.data_directory, "--max-dead-time", 1, check=False)
+    assert result.returncode == 1 and "run=3 may have further good blocks" in result.stderr
+    assert {"3", "6"} & set(json.loads(result.stdout)) == {"6"}

@@ -186,7 +186,12 @@ class ShiftQuery {
                                    if (!ranges.empty())
                                      blocks[std::to_string(run.start.run)] = ranges;
                                  });
-    return {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+    json page = {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+    for (const auto& [run, failure] : read_failures_) {
+      page["errors"].push_back(
+          fmt::format("run={} may have further good blocks: {}", run, failure));
+    }
+    return page;
   }
 
  private:
@@ -197,9 +202,22 @@ class ShiftQuery {
     const Time deadline = get_monotonic_time() + kPageTime;
     for (RunNumber run = last_run_; run > 0 && run >= first_run_; --run) {
       if (!needs_more() || (run < last_run_ && get_monotonic_time() > deadline)) return run;
-      visit(reader_.read_index(ledger_, run));
+      visit(read_run_index(run));
     }
     return nullptr;
+  }
+
+  /// A lost ledger file must not hide the other runs, so an outdated summary then stands for it.
+  RunIndex read_run_index(RunNumber run) {
+    try {
+      return reader_.read_index(ledger_, run);
+    } catch (const std::runtime_error& error) {
+      std::optional<RunIndex> summary = ledger_.read_stored_summary(run);
+      if (!summary) throw;
+      ledger_.set_retention(*summary);
+      read_failures_[run] = error.what();
+      return std::move(*summary);
+    }
   }
 
   RunIndex read_initial_index() const {
@@ -218,6 +236,7 @@ class ShiftQuery {
   ParameterReader parameters_;
   RunNumber first_run_;
   RunNumber last_run_;
+  std::map<RunNumber, std::string> read_failures_;  // Of the runs that have only such a summary.
 };
 
 void add_transferred_run(const std::filesystem::path& destination, RunNumber number,
