@@ -66,3 +66,11 @@ the simulator. `test_keep_healthy_sources_if_trigger_disk_is_lost_while_a_readou
 
 From commits 4898f2f to 5f32b3b on, `HoldTriggerBetweenResyncsOfBrokenFrontEnd` no longer caught it, presumably because the readout now
 reports the mismatch to the new manager too. That test is unchanged. The planted bug runs against a new one, which also restarts the readout.
+
+## Stalls of the host's disk
+
+Beside 11 scripts that wrote heavily, two tests failed although the diagnosis was true. In `test_fault_is_charged_to_its_cause[corrupt_fragments]`,
+the test's own probe measured a stall of 1.1 s, and 0.9 s were charged to `storage`, which the list of a disk stall's symptoms lacked.
+In `test_blocked_syncs_are_charged_to_storage`, the first `stall` alarm named etcd; that test had no probe, so the stall is an inference.
+Both now discount only what the probe measures, and are as strict as before without a stall. The second also blocks the syncs in the middle of a run.
+At a load average of 200 to 390 on 32 cores it still fails, with seconds charged to a manager, as it has no probe of the processor.

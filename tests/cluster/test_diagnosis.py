@@ -8,6 +8,7 @@ import pytest
 from control_api import get_active_node, request_from_active_manager
 from harness import BINARY, create_fault, wait_until
 from small_disks import start_with_small_disks
+from stall_probe import probe_disk
 
 SWITCHED_SELECTION = BINARY.parents[1] / "lib/talvik/tests/libswitched_selection.so"
 SMALL_BUFFERS = {"readout.buffer_size": "200kB"}
@@ -59,13 +60,28 @@ def test_status_and_ledger_agree_on_dead_time_after_a_pause(cluster):
     SMALL_BUFFERS,
     {"readout.buffer_size": "100kB", "cluster.filters": 8, "selection.accept_fraction": 0.01}],
     ids=["busy_filters", "idle_filters"])
-def test_blocked_syncs_are_charged_to_storage(cluster, settings):
-    launcher = cluster.start_run({**settings, "trigger.duration": "8s"}, [
-        create_fault("slow_sync", "storage:all", length="1s", delay="8s")])
-    alarm = wait_for_alarm(cluster, "stall")
-    assert alarm["node"] is None and "storage" in alarm["message"]
-    causes = cluster.finish_run(launcher)["dead_time_by_cause"]
-    assert causes.get("storage", 0) > 0.8 * sum(causes.values())
+@pytest.mark.parametrize("start_time", ["500ms", "2s"])
+def test_blocked_syncs_are_charged_to_storage(cluster, settings, start_time):
+    commit_alarms = []
+
+    def find_stall_alarm(status):
+        alarm = find_alarm(status, "stall")
+        if alarm and "delays the commit" in alarm["message"]:
+            commit_alarms.append(alarm)
+            return None
+        return alarm
+
+    with probe_disk(cluster.directory / "probe") as disk:
+        launcher = cluster.start_run({**settings, "trigger.duration": "8s"}, [
+            create_fault("slow_sync", "storage:all", at=start_time, length="1s", delay="8s")])
+        alarm = find_stall_alarm(cluster.wait_for_status(find_stall_alarm))
+        assert alarm["node"] is None and "storage" in alarm["message"]
+        report = cluster.finish_run(launcher)
+    # A stall of the host's own disk really delays etcd and the trigger.
+    assert not commit_alarms or disk.stall_seconds > 1, commit_alarms
+    causes, reasons = report["dead_time_by_cause"], report["dead_time_by_reason"]
+    host_seconds = min(disk.stall_seconds, reasons.get("etcd", 0) + reasons.get("trigger_disk", 0))
+    assert causes.get("storage", 0) > 0.8 * (sum(causes.values()) - host_seconds)
 
 
 # With the smaller buffers, the filters get every buffered event, and then return it.

@@ -31,7 +31,7 @@ HOST_ALARMS = ("disk_filling", "trigger_disk_filling")  # Other programs share t
 STARTUP_ALARMS = r"\w+_(unreachable|down|absent|unavailable|unknown|unchecked)|no_filter"
 # What a stall of the host itself causes: reasons of dead time, and messages of the alarm `stall`.
 PROCESSOR_SYMPTOMS = r"\w+_cpu|selection", "the processor of|a selection that does not return"
-DISK_SYMPTOMS = "trigger_disk|etcd", "delays the commit"
+DISK_SYMPTOMS = "trigger_disk|etcd|storage", "delays the commit"
 
 
 @dataclasses.dataclass
