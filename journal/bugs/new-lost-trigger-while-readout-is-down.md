@@ -15,5 +15,4 @@ My first fix substituted whenever one readout worked, which [discarded held frag
 **Tests.** `EvidenceRace.AnnounceLostTriggersOfGeneratorWhileReadoutIsDown` and
 `test_keep_healthy_sources_if_trigger_disk_is_lost_while_a_readout_is_down`.
 
-**Still open** if the readout hangs, is cut off or has no power: nothing tells whether it holds fragments with the original stamps.
-`EvidenceRace.AnnounceLostTriggersOfGeneratorWhileReadoutHasNoPower` is expected to fail.
+The probe said nothing about a readout that hangs or has no power, and could be wrong. [A wait replaced it](new-lost-trigger-awaits-down-readout.md).

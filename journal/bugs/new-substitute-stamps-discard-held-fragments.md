@@ -16,4 +16,4 @@ readout still asks for are replaced. That bound alone was rejected: if the worki
 It now accepts a missing stamp if a probe of an excluded readout was not refused, or if all others have restarted.
 
 **Cost.** The trigger waits up to 250 ms for the probes, and a second `source_timeout` for a readout that only the manager
-or the filters hear. The other bug is open again for a readout that hangs or cannot be reached.
+or the filters hear. [A wait has since replaced the probes](new-lost-trigger-awaits-down-readout.md).

@@ -17,8 +17,7 @@ void ListenerProbe::handle_answer() {
   socklen_t size = sizeof error;
   getsockopt(socket_.get(), SOL_SOCKET, SO_ERROR, &error, &size);
   if (error != 0 || is_connected(socket_.get())) close_socket();
-  is_refused_ = error == ECONNREFUSED;
-  if (is_refused_) on_refusal_();
+  if (error == ECONNREFUSED) on_refusal_();
 }
 
 void ListenerProbe::close_socket() {

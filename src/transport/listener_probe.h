@@ -17,7 +17,6 @@ class ListenerProbe {
   ~ListenerProbe() { close_socket(); }
 
   bool is_pending() const { return static_cast<bool>(socket_); }
-  bool is_refused() const { return is_refused_; }
 
  private:
   void handle_answer();
@@ -26,7 +25,6 @@ class ListenerProbe {
   EventLoop& loop_;
   FileDescriptor socket_;
   std::function<void()> on_refusal_;
-  bool is_refused_ = false;
 };
 
 }  // namespace talvik

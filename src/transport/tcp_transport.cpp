@@ -449,11 +449,6 @@ void TcpTransport::disconnect_with_warning(NodeId peer, std::string_view cause) 
   if (Connection* connection = find_connection(peer)) connection->close_with_warning(cause);
 }
 
-bool TcpTransport::is_listener_closed(NodeId peer) const {
-  const auto probe = listener_probes_.find(peer);
-  return probe != listener_probes_.end() && probe->second.is_refused();
-}
-
 void TcpTransport::probe_listener(NodeId peer, Time now) {
   listener_probes_.erase(peer);
   const auto address = resolver_.find_address(admission_.get_members().at(peer).endpoint, now);

@@ -42,7 +42,6 @@ class TcpTransport final : public Transport {
   void disconnect(NodeId peer) override;
   void disconnect_with_warning(NodeId peer, std::string_view cause) override;
   void probe_listener(NodeId peer, Time now) override;
-  bool is_listener_closed(NodeId peer) const override;
   void resume_receive(NodeId peer) override;
   uint64_t get_malformed_frame_count() const override;
   void read_load_counters(LoadCounters& counters) const override;

@@ -74,8 +74,6 @@ class Transport {
   }
   /// Asks the machine of `peer` whether that node still listens, and closes the connection if not.
   virtual void probe_listener(NodeId /*peer*/, Time /*now*/) {}
-  /// True if the machine of `peer` has answered the last probe_listener that nothing listens.
-  virtual bool is_listener_closed(NodeId /*peer*/) const { return false; }
   /// Repeats the Node::get_payload_target call that returned PayloadTarget::kDefer.
   virtual void resume_receive(NodeId peer) = 0;
   /// The number of connections closed because of a malformed, oversized or unauthenticated frame.

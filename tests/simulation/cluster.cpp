@@ -73,9 +73,6 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
       network_(simulator, settings.max_network_delay),
       log_(simulator, settings.max_log_delay) {
   config_.scenario.seed = workload_.seed;
-  network_.on_inconclusive_probe = [this](NodeId readout) {
-    checker_.get_events().observe_inconclusive_probe(readout.index);
-  };
   network_.on_send = [this](const Message& message) {
     checker_.check_message(message);
     if (const auto status = message.decode_as<TriggerStatus>()) {

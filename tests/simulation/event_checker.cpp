@@ -14,6 +14,15 @@ constexpr Duration kMaxStepError = 5ms;
 SourceSet get_bit(SourceId source) { return SourceSet{1} << source; }
 bool contains(SourceSet sources, SourceId source) { return (sources & get_bit(source)) != 0; }
 
+// Returns the sources whose present readout has joined `run` after `event`, or not yet.
+SourceSet get_restarted_sources(const RunHistory& run, EventNumber event) {
+  SourceSet sources = 0;
+  for (const auto& [source, first_event] : run.restart_events) {
+    if (event < first_event) sources |= get_bit(source);
+  }
+  return sources;
+}
+
 bool is_faulty(const TriggerHardware* hardware, SourceId source, RunNumber run, EventNumber event) {
   return hardware != nullptr && (hardware->is_fragment_faulty(source, run, event) ||
                                  hardware->is_counter_wrong(source, run, event));
@@ -272,12 +281,20 @@ void EventChecker::check_context(RunNumber run, EventNumber event, uint16_t filt
   if (!history.is_decided) history.selections.emplace_back(filter, context);
 }
 
-void EventChecker::observe_inconclusive_probe(SourceId source) {
-  runs_.back().silent_sources |= get_bit(source);
+void EventChecker::observe_credit(SourceId source, const TriggerCredit& credit) {
+  credits_[source] = credit;
+  if (credit.run != get_run()) return;
+  RunHistory& run = runs_.back();
+  const auto restart = run.restart_events.find(source);
+  if (restart == run.restart_events.end() || restart->second != UINT64_MAX) return;
+  // Hardware may have fired more triggers than the readout knows.
+  restart->second = hardware_ != nullptr
+                        ? std::max(credit.next_event, run.first_event + run.events.size())
+                        : credit.next_event;
 }
 
 void EventChecker::observe_readout_stop(SourceId source) {
-  runs_.back().restarted_sources |= get_bit(source);
+  runs_.back().restart_events[source] = UINT64_MAX;
   for (EventHistory& event : runs_.back().events) {
     event.triggered_sources &= ~get_bit(source);
     event.holding_sources &= ~get_bit(source);
@@ -309,8 +326,8 @@ void EventChecker::observe_record_damage(const std::string& path) {
   }
 }
 
-// The generator lacks a stamp only if it has lost its record while an excluded readout may have
-// held the fragment, or if no readout could receive the trigger again.
+// The generator lacks a stamp only if it has lost its record, an excluded readout may hold the
+// fragment, and no other readout can receive the trigger again.
 void EventChecker::check_assignment(const Assignment& assignment) {
   const RunHistory& run = runs_.at(assignment.run);
   for (uint32_t index = 0; index < assignment.events.count; ++index) {
@@ -324,11 +341,10 @@ void EventChecker::check_assignment(const Assignment& assignment) {
     if (time < 0ns) {
       get_event(assignment.run, event).lacks_stamp = true;
       const SourceSet excluded = get_excluded_sources(assignment.run, event);
-      const bool lacks_receiver = excluded != 0 && (excluded | run.restarted_sources) ==
+      const bool lacks_receiver = excluded != 0 && (excluded | get_restarted_sources(run, event)) ==
                                                        get_bit(config_.cluster.readouts) - 1;
       simulator_.require(may_lose_hardware_records(assignment.run) ||
-                             (event < run.lost_record_end &&
-                              (lacks_receiver || (excluded & run.silent_sources) != 0)),
+                             (event < run.lost_record_end && lacks_receiver),
                          "lost stamp: run={} event={} is assigned without it", assignment.run,
                          event);
     } else if (hardware_ == nullptr &&
@@ -546,10 +562,9 @@ bool EventChecker::is_justified(SourceId source, EventNumber event, MissingReaso
       if (contains(history.triggered_sources, source)) {
         return fault == FragmentFault::kDelay && may_skip_trigger(source, event);
       }
-      return contains(run.restarted_sources | excluded_sources | history.uncredited_sources,
-                      source) ||
-             (hardware_ == nullptr && excluded_sources != 0 &&
-              (history.lacks_stamp || history.is_replaced));
+      return contains(
+          get_restarted_sources(run, event) | excluded_sources | history.uncredited_sources,
+          source);
   }
   return false;
 }

@@ -59,9 +59,10 @@ struct RunHistory {
   uint64_t accepted_count = 0;
   uint64_t rejected_count = 0;
   uint64_t incomplete_count = 0;
-  SourceSet excluded_sources = 0;   ///< Down or masked at any time in the run.
-  SourceSet restarted_sources = 0;  ///< Stopped at any time in the run.
-  SourceSet silent_sources = 0;     ///< A probe of the trigger has not shown that they had exited.
+  SourceSet excluded_sources = 0;  ///< Down or masked at any time in the run.
+  /// By restarted readout: the first event that its process can receive. UINT64_MAX until its
+  /// first credit.
+  std::map<SourceId, EventNumber> restart_events;
   bool has_lost_record = false;     ///< A fault has changed or removed one of its trigger files.
   EventNumber lost_record_end = 0;  ///< `reserved_end` at the last restart after that fault.
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.
@@ -108,9 +109,8 @@ class EventChecker final : public WorkloadObserver {
                    std::span<const FragmentHeader* const> fragments) override;
   void check_context(RunNumber run, EventNumber event, uint16_t filter,
                      const EventContext& context) override;
-  void observe_credit(SourceId source, const TriggerCredit& credit) { credits_[source] = credit; }
+  void observe_credit(SourceId source, const TriggerCredit& credit);
   void observe_readout_stop(SourceId source);
-  void observe_inconclusive_probe(SourceId source);
   void observe_trigger_stop() { ++runs_.back().trigger_stop_count; }
   void observe_lost_start_time(RunNumber run) { runs_.at(run).has_lost_start_time = true; }
   /// The trigger's `disk` has replaced one that had `previous_files`.

@@ -366,7 +366,6 @@ TEST_P(EvidenceRace, KeepFragmentsOfPausedReadoutIfGeneratorLosesItsDisk) {
   EXPECT_EQ(std::ranges::count_if(finish_test().events, is_outdated), 0);
 }
 
-// A known issue, so the check is expected to fail.
 TEST_P(EvidenceRace, AnnounceLostTriggersOfGeneratorWhileReadoutHasNoPower) {
   start_cluster({"cluster.readouts=2", "manager.source_timeout=1s"});
   cluster->get_network().should_delay = [](const Message& message) {
@@ -380,12 +379,17 @@ TEST_P(EvidenceRace, AnnounceLostTriggersOfGeneratorWhileReadoutHasNoPower) {
   cluster->get_network().should_delay = nullptr;
   cluster->start_node(kTriggerId);
   simulator.run_for(3s);
-  cluster->start_node(kReadout1);
-  wait_for_events(300);
-  int64_t missing_count = 0;
+  // Only the events that readout:0 has not received wait for readout:1.
+  for (const EventHistory& event : cluster->get_run().events)
+    EXPECT_EQ(event.is_decided, event.triggered_sources != 0);
+  if (GetParam() % 3 == 0) cluster->start_node(kReadout1);
+  if (GetParam() % 3 == 1) execute_command(*cluster, {Command::kMask, kReadout1});
+  if (GetParam() % 3 == 2) execute_command(*cluster, {Command::kStop});
+  const EventNumber end_event = cluster->get_run().lost_record_end;
+  wait_for("they are decided", [&] { return cluster->get_run().decided_below >= end_event; });
   for (const BlockOutcome& outcome : get_outcomes())
-    missing_count += std::ranges::count(outcome.missing, 0, &MissingRange::source);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(missing_count, 0), "missing_count");
+    EXPECT_EQ(std::ranges::count(outcome.missing, 0, &MissingRange::source), 0);
+  if (GetParam() % 3 != 0) cluster->start_node(kReadout1);
   finish_test();
 }
 

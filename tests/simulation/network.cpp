@@ -67,18 +67,6 @@ class Network::Port final : public Transport {
     if (const SocketPointer socket = get_socket(peer)) network_.close_socket(socket);
   }
 
-  void probe_listener(NodeId peer, Time /*now*/) override {
-    Link& link = network_.get_link(process_.get_id(), peer);
-    link.is_probe_refused = link.has_peer_exited && link.block_count == 0 &&
-                            network_.get_link(peer, process_.get_id()).block_count == 0;
-    if (!link.is_probe_refused && network_.on_inconclusive_probe)
-      network_.on_inconclusive_probe(peer);
-  }
-
-  bool is_listener_closed(NodeId peer) const override {
-    return network_.get_link(process_.get_id(), peer).is_probe_refused;
-  }
-
   void resume_receive(NodeId peer) override {
     const SocketPointer& socket = get_socket(peer);
     if (socket && std::exchange(socket->is_deferred, false)) network_.schedule_receive(socket, 0ns);
@@ -128,14 +116,12 @@ Transport& Network::add_process(Process& process) {
 
 void Network::handle_start(NodeId node) {
   for (const NodeId peer : nodes_) {
-    get_link(peer, node).has_peer_exited = false;
     if (should_dial(node, peer)) schedule_dial(ports_[get_index(node)]->get_process(), peer, 5ms);
   }
 }
 
 void Network::handle_stop(NodeId node, bool is_power_loss) {
   for (const NodeId peer : nodes_) {
-    get_link(peer, node).has_peer_exited = !is_power_loss;
     const SocketPointer socket = std::exchange(get_link(node, peer).socket, nullptr);
     const SocketPointer remote = get_link(peer, node).socket;
     if (socket && !is_power_loss) {

@@ -35,8 +35,6 @@ class Network {
   std::function<void(const Message&)> on_send;
   /// Called after a node has handled a message.
   std::function<void(const Message&)> on_receive;
-  /// Called for each Transport::probe_listener that does not show that the node has exited.
-  std::function<void(NodeId)> on_inconclusive_probe;
   /// If set: a message for which it returns true waits, with all later ones of its connection.
   /// A datagram is lost instead.
   std::function<bool(const Message&)> should_delay;
@@ -103,8 +101,6 @@ class Network {
     SocketPointer socket;
     int block_count = 0;
     Duration extra_delay{};
-    bool has_peer_exited = false;  // Its machine still runs.
-    bool is_probe_refused = false;
   };
 
   static constexpr size_t kMaxRoleSize = kProbeId.index + 1;

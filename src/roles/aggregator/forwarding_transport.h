@@ -15,7 +15,6 @@ class ForwardingTransport : public Transport {
   }
   void disconnect(NodeId peer) override { network_.disconnect(peer); }
   void probe_listener(NodeId peer, Time now) override { network_.probe_listener(peer, now); }
-  bool is_listener_closed(NodeId peer) const override { return network_.is_listener_closed(peer); }
   void resume_receive(NodeId peer) override { network_.resume_receive(peer); }
   uint64_t get_malformed_frame_count() const override {
     return network_.get_malformed_frame_count();

@@ -8,7 +8,12 @@ std::vector<TriggerSpan> AnnouncementRecovery::take_spans(const ReleaseState& re
     TriggerSpan& span = spans_.front();
     const EventNumber end_event = span.events.end;
     if (span.times.empty() && !released.contains(span.events)) {
-      if (awaits_readouts_) break;
+      if (awaits_readouts_ && accepted_end_ < end_event) {
+        const EventInterval accepted{span.events.first, std::max(span.events.first, accepted_end_)};
+        restore_span({accepted, span.luminosity_block, span.last_time}, spans);
+        taken_end_ = span.events.first = accepted.end;
+        break;
+      }
       substitute_stamps(span, released);
       restore_span(span, spans);
     } else {
@@ -22,6 +27,20 @@ std::vector<TriggerSpan> AnnouncementRecovery::take_spans(const ReleaseState& re
 
 std::optional<EventNumber> AnnouncementRecovery::get_first_needed_event() const {
   return awaits_readouts_ ? std::optional(taken_end_) : std::nullopt;
+}
+
+EventNumber AnnouncementRecovery::accept_known_events(EventNumber first_requested_event,
+                                                      const ReleaseState& released) {
+  for (const TriggerSpan& span : spans_) {
+    if (!span.times.empty()) continue;
+    for (EventNumber event = std::max(span.events.first, first_requested_event);
+         event < span.events.end; ++event) {
+      if (!announcements_.contains(event) && !released.contains({event, event + 1}))
+        return accepted_end_ = event;
+    }
+  }
+  accepted_end_ = get_end_event();
+  return UINT64_MAX;
 }
 
 bool AnnouncementRecovery::add_announcement(const TriggerBatch& batch) {

@@ -22,8 +22,8 @@ class AnnouncementRecovery {
 
   /// `span` must follow the previous one.
   void add_span(TriggerSpan span) { spans_.push_back(std::move(span)); }
-  /// Returns the next spans. They end before the first lost record until `finish_waiting`.
-  /// `released` has the events that need no stamp.
+  /// Returns the next spans. Until `finish_waiting`, they end before the first lost record that
+  /// accept_known_events has not accepted. `released` has the events that need no stamp.
   std::vector<TriggerSpan> take_spans(const ReleaseState& released);
   bool has_pending_spans() const { return !spans_.empty(); }
   /// After the last event that has been added.
@@ -35,7 +35,11 @@ class AnnouncementRecovery {
   std::optional<EventNumber> get_first_needed_event() const;
   /// Notes a readout's answer. Returns false if it is malformed.
   [[nodiscard]] bool add_announcement(const TriggerBatch& batch);
-  /// Call it once the readouts of all undecided events have answered. From `first_substitute`
+  /// Call it while only readouts that are down have not answered. Returns the first unreleased
+  /// event from `first_requested_event` on whose trigger is unknown, or UINT64_MAX. The earlier
+  /// events no longer wait for those readouts.
+  EventNumber accept_known_events(EventNumber first_requested_event, const ReleaseState& released);
+  /// Call it once no further answer of a readout is awaited. From `first_substitute`
   /// on, a trigger that none of them knows gets a new stamp.
   void finish_waiting(EventNumber first_substitute) {
     awaits_readouts_ = false;
@@ -55,6 +59,7 @@ class AnnouncementRecovery {
   EventNumber first_substitute_ = UINT64_MAX;
   std::deque<TriggerSpan> spans_;
   EventNumber taken_end_ = 0;
+  EventNumber accepted_end_ = 0;
   std::map<EventNumber, Announcement> announcements_;
   std::vector<EventInterval> announced_events_;  // The set of those keys that readouts have sent.
 };

@@ -15,8 +15,6 @@ constexpr Duration kDrainTime = 30ms;
 // Between two probes of one overdue readout, and of any readouts.
 constexpr Duration kProbeInterval = 30ms;
 constexpr Duration kProbeSpacing = 2ms;
-// Within this time a machine refuses a probe, or the manager hears a readout that has returned.
-constexpr Duration kProbeTimeout = 250ms;
 constexpr EventNumber kNoMaskEnd = UINT64_MAX;
 // Limits the announcements to 10,000 a second, whatever the number of readouts
 // (journal/readout-reports.md).
@@ -35,11 +33,7 @@ void Broadcaster::close_run() {
   query_ = {};
   sendable_end_ = broadcast_end_ = 0;
   requested_events_.reset();
-  probed_source_.reset();
-  for (Link& link : links_) {
-    link.next_event = link.limit = std::nullopt;
-    link.exit_probe_time.reset();
-  }
+  for (Link& link : links_) link.next_event = link.limit = std::nullopt;
 }
 
 void Broadcaster::query_readouts(RunNumber run, const TriggerState& state, Time now) {
@@ -75,7 +69,6 @@ void Broadcaster::exclude_sources(const ManagerStatus& status) {
     link.mask_end = std::ranges::binary_search(status.masked_sources, source) ? kNoMaskEnd : 0;
     link.is_unneeded = source >= status.source_count ||
                        std::ranges::binary_search(status.unneeded_sources, source);
-    link.is_serving = std::ranges::binary_search(status.serving_sources, source);
     link.failure.reset();
   }
   if (!status.trigger) return;
@@ -109,6 +102,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   link.limit = credit.limit;
   link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
   link.released_below = credit.released_below.value_or(UINT64_MAX);
+  link.requested_event = credit.needs_triggers ? credit.next_event : UINT64_MAX;
   link.next_event = credit.needs_triggers
                         ? std::optional(std::max(link.next_event.value_or(0), credit.next_event))
                         : std::nullopt;
@@ -206,31 +200,22 @@ std::optional<SourceId> Broadcaster::find_awaited_source() const {
   return std::nullopt;
 }
 
-std::optional<EventNumber> Broadcaster::find_first_substitute(Time now) {
-  bool have_all_answered = true;
-  bool may_hold_fragments = false;
-  probed_source_.reset();
-  EventNumber first_requested_event = UINT64_MAX;
+std::optional<SourceId> Broadcaster::find_unanswered_source(EventNumber next_event) const {
+  std::optional<SourceId> unanswered_source;
   for (size_t source = 0; source < links_.size(); ++source) {
-    Link& link = links_[source];
-    if (link.is_unneeded) continue;
-    first_requested_event = std::min(first_requested_event, link.next_event.value_or(UINT64_MAX));
-    if (link.limit) continue;
-    have_all_answered = false;
-    const NodeId readout{Role::kReadout, static_cast<SourceId>(source)};
-    if (!link.exit_probe_time) {
-      link.exit_probe_time = now;
-      transport_.probe_listener(readout, now);
-    }
-    if (transport_.is_listener_closed(readout)) continue;
-    may_hold_fragments = true;
-    const Duration timeout = link.is_serving ? settings_.source_timeout : kProbeTimeout;
-    if (now < *link.exit_probe_time + timeout) probed_source_ = readout.index;
+    if (links_[source].limit || links_[source].is_unneeded) continue;
+    unanswered_source = static_cast<SourceId>(source);
+    if (!is_masked(source, next_event)) break;
   }
-  if (probed_source_) return std::nullopt;
-  if (may_hold_fragments) return UINT64_MAX;
-  // A firewall can refuse a probe too, so no stamp is replaced that no readout would be sent.
-  return have_all_answered ? 0 : first_requested_event;
+  return unanswered_source;
+}
+
+EventNumber Broadcaster::find_first_requested_event() const {
+  EventNumber lowest = UINT64_MAX;
+  for (const Link& link : links_) {
+    if (link.limit && !link.is_unneeded) lowest = std::min(lowest, link.requested_event);
+  }
+  return lowest;
 }
 
 EventNumber Broadcaster::get_released_below() const {

@@ -57,12 +57,14 @@ class Broadcaster {
   /// Returns a readout that has not answered the query, is not down, and is unmasked for some
   /// undecided or future event.
   std::optional<SourceId> find_awaited_source() const;
-  /// Returns the first event whose lost trigger may get a new stamp: UINT64_MAX if a readout that
-  /// has not answered may hold fragments with the original stamps. Call it on each poll once no
-  /// source is awaited. It probes those readouts, and returns `std::nullopt` meanwhile.
-  std::optional<EventNumber> find_first_substitute(Time now);
-  /// A readout for which the last find_first_substitute has returned `std::nullopt`.
-  std::optional<SourceId> get_probed_source() const { return probed_source_; }
+  /// Returns a readout that has not answered the query, and is unmasked for some undecided or
+  /// future event. Prefers one that is unmasked for `next_event`.
+  std::optional<SourceId> find_unanswered_source(EventNumber next_event) const;
+  bool is_masked(SourceId source, EventNumber next_event) const {
+    return links_[source].mask_end > next_event;
+  }
+  /// Returns the lowest trigger that the last credit of a needed readout asks for, or UINT64_MAX.
+  EventNumber find_first_requested_event() const;
   /// No readout of get_limit holds a large fragment of a lower event.
   EventNumber get_released_below() const;
   bool is_silent(SourceId source, Time now) const;
@@ -73,7 +75,6 @@ class Broadcaster {
     bool connected = false;
     bool down = false;
     bool is_unneeded = false;               // See ManagerStatus::unneeded_sources.
-    bool is_serving = false;                // See ManagerStatus::serving_sources.
     EventNumber mask_end = 0;               // The lower events need no credit of this readout.
     std::optional<EventNumber> next_event;  // Set once this connection has asked for triggers.
     std::optional<EventNumber> limit;
@@ -86,7 +87,7 @@ class Broadcaster {
     Time probe_time;                                 // The earliest for its next probe.
     bool is_unresponsive = false;                    // Until its next credit.
     std::optional<FailedSource> failure;
-    std::optional<Time> exit_probe_time;  // Of find_first_substitute in this run.
+    EventNumber requested_event = UINT64_MAX;  // Of its last credit, also after a disconnect.
   };
 
   Duration get_listening_time(Time now) const;
@@ -107,7 +108,6 @@ class Broadcaster {
   Time stall_end_time_;
   Duration listening_time_{};  // A clock that stops while this process stalls, at `check_time_`.
   bool is_awaiting_heartbeat_ = false;
-  std::optional<SourceId> probed_source_;
   EventNumber sendable_end_ = 0;
   EventNumber broadcast_end_ = 0;
   Time broadcast_time_;  // The earliest for the next broadcast.

@@ -251,6 +251,29 @@ void Trigger::request_announcements(SourceId source) {
     transport_.send({Role::kReadout, source}, AnnouncementRequest{run_.number, *first_event});
 }
 
+// A software trigger fires only when it is announced, so one that no readout got is replaced. That
+// would discard the fragment of a down readout that did get it, and to omit it would lose all other
+// sources. So it waits for that readout, unless the run continues or ends without the readout and
+// no earlier event is undecided. Returns the readout for which it waits.
+std::optional<SourceId> Trigger::recover_announcements() {
+  AnnouncementRecovery& announcements = run_.announcements;
+  const EventNumber next_event = run_.driver->get_next_event();
+  const std::optional<SourceId> source = broadcaster_.find_unanswered_source(next_event);
+  if (!source || !device_.is_software()) {
+    announcements.finish_waiting(device_.is_software() ? 0 : UINT64_MAX);
+    return std::nullopt;
+  }
+  const ManagerStatus& status = manager_.get_status();
+  const EventNumber first_requested_event = broadcaster_.find_first_requested_event();
+  const EventNumber unknown_event =
+      announcements.accept_known_events(first_requested_event, status.released);
+  const bool is_dispensable = broadcaster_.is_masked(*source, next_event) ||
+                              status.state >= RunState::kDraining || run_.driver->is_finished();
+  if (!is_dispensable || status.decided_below < unknown_event) return source;
+  announcements.finish_waiting(first_requested_event);
+  return std::nullopt;
+}
+
 void Trigger::poll_device(Time now) {
   DeviceDriver& driver = *run_.driver;
   const ManagerStatus& status = manager_.get_status();
@@ -258,13 +281,8 @@ void Trigger::poll_device(Time now) {
   const bool has_queried = broadcaster_.get_resync_count() == state.resync_count;
   Broadcaster::Limit credit = broadcaster_.get_limit();
   std::optional<SourceId> awaited_source = broadcaster_.find_awaited_source();
-  if (has_queried && !awaited_source && run_.announcements.get_first_needed_event()) {
-    // A software trigger fires only when it is announced, so one that no readout got is replaced.
-    const std::optional<EventNumber> first_substitute =
-        device_.is_software() ? broadcaster_.find_first_substitute(now) : UINT64_MAX;
-    if (first_substitute) run_.announcements.finish_waiting(*first_substitute);
-    awaited_source = broadcaster_.get_probed_source();
-  }
+  if (has_queried && !awaited_source && run_.announcements.get_first_needed_event())
+    awaited_source = recover_announcements();
   take_spans();
   // No trigger after a lost record can be announced yet, so even a masked readout ends the credit.
   if (awaited_source && run_.announcements.has_pending_spans())

@@ -79,6 +79,7 @@ class Trigger final : public Node {
   void restore_run(const RecoveredRecord& record, Time now);
   bool awaits_start_witness(Time now) const;
   void create_driver(Time now);
+  std::optional<SourceId> recover_announcements();
   void poll_device(Time now);
   void add_span(TriggerSpan span);
   void take_spans();
