@@ -132,6 +132,26 @@ TEST_P(BacklogRace, DecideDeliveredEventsFirstBehindSlowSource) {
   EXPECT_EQ(finish_test().incomplete_count, 0);
 }
 
+TEST_P(BacklogRace, DecideFreshEventsInTimeAfterSourceStall) {
+  // The selection uses about 75% of the slots.
+  start_cluster({"trigger.rate=300", "trigger.arrivals=periodic", "selection.slots=12",
+                 "readout.buffer_size=2MB", "filter.memory=8MB", "manager.block_events=0"},
+                {.event_selection_time = 60ms});
+  simulator.run_for(2s);
+  cluster->get_workload().fragment_intervals[1] = 1h;
+  simulator.run_for(1s);
+  cluster->get_workload().fragment_intervals.clear();
+  simulator.run_for(750ms);
+  int late_count = 0;
+  for (int step = 0; step < 3; ++step) {
+    const EventNumber event = get_seen_end();
+    simulator.run_for(250ms);
+    late_count += is_decided(event) ? 0 : 1;
+  }
+  EXPECT_EQ(late_count, 0);
+  EXPECT_EQ(finish_test().incomplete_count, 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, BacklogRace, testing::Range<uint64_t>(0, 4));
 
 }  // namespace

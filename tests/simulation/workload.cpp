@@ -105,7 +105,8 @@ class Selection final : public SelectionModel {
       queue_.push_back({job,
                         {.event_index = index,
 
-                         .selection_time = simulator_.draw_duration(1us, is_long   ? 1500ms
+                         .selection_time = workload_.event_selection_time +
+                                           simulator_.draw_duration(1us, is_long   ? 1500ms
                                                                          : is_slow ? 400ms
                                                                                    : max_time)}});
     }

@@ -36,6 +36,7 @@ struct Workload {
   double accept_fraction = 0.2;
   double error_fraction = 0;
   Duration max_selection_time = 1ms;  ///< Of one job.
+  Duration event_selection_time{};    ///< Added to the selection of each event.
   double slow_fraction = 0;           ///< Of the jobs: they take up to 400 ms.
   double long_fraction = 0;           ///< Of the events: each attempt takes up to 1.5 s.
   bool has_filter_verdicts = false;   ///< Each filter draws other verdicts.

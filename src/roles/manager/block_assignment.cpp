@@ -148,10 +148,14 @@ std::optional<Time> Scheduler::assign_block(EventNumber first_event, BacklogPoli
       std::min(now - available_time - fill_time,
                share == BacklogPolicy::kAllCredit ? model.get_max_queue_time() : 0ns);
   uint32_t size = get_block_size(*filter, queue_time - fill_time, now);
-  const uint64_t late_size_limit =
-      std::max(EventInterval{first_event, source_position_.first}.count_events(),
-               kMaxUndeliveredBlockEvents);
-  if (size > late_size_limit && is_source_late()) size = late_size_limit;
+  if (is_source_late()) {
+    // Undelivered events wait for their source and not for a filter, so they form no queue.
+    const uint64_t delivered_count =
+        EventInterval{first_event, source_position_.first}.count_events();
+    const uint64_t undelivered_size =
+        std::min<uint64_t>(get_block_size(*filter, -fill_time, now), kMaxUndeliveredBlockEvents);
+    size = std::min<uint64_t>(size, std::max(delivered_count, undelivered_size));
+  }
   if (!backlog_.has_room(share, size, filters_.get_costs(*filter),
                          filters_.get_filter(*filter).status.slot_count,
                          filters_.estimate_free_slots(*filter, now))) {

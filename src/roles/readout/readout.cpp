@@ -83,7 +83,9 @@ Time Readout::advance(Time now) {
   server_.answer_deferred_messages(now);
   server_.answer_waiting_requests();
   update_source_state();
-  if (const ManagerStatus& status = manager_.get_status(); status.is_held_for_resync) {
+  // A resync, and the priority of fresh events after a stall, wait for this report.
+  if (const ManagerStatus& status = manager_.get_status();
+      status.is_held_for_resync || has_reported_lag_) {
     is_status_due_ |= status_.resolved_below < status.fired_end &&
                       status.fired_end <= buffer_->get_resolved_below();
   }
@@ -399,6 +401,8 @@ Time Readout::send_status_if_due(Time now) {
   counters_.load = load_meter_.get_load();
   status_.run = buffer_->get_run();
   status_.resolved_below = buffer_->get_resolved_below();
+  has_reported_lag_ =
+      status_.resolved_below < std::exchange(status_fired_end_, manager_.get_status().fired_end);
   status_.capacity_end = capacity_end;
   status_.gap_end = gap_end_;
   status_.run_time = run_clock_.get_run_time(now);

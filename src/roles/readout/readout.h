@@ -101,7 +101,9 @@ class Readout final : public Node, private FragmentStore {
   bool is_credit_due_ = false;
   Time credit_time_;
   bool is_status_due_ = false;
-  Time answer_time_ = kNever;  // Of the answer to the last ManagerStatus.
+  bool has_reported_lag_ = false;  // `status_` lacks events that had fired before the previous one.
+  EventNumber status_fired_end_ = 0;  // ManagerStatus::fired_end at `status_time_`.
+  Time answer_time_ = kNever;         // Of the answer to the last ManagerStatus.
   Time status_time_;
   ReadoutStatus status_;  // The last one sent.
 };
