@@ -53,11 +53,11 @@ bool has_failed_disk(const StorageReport& node) {
   return is_reporting(node) && node.status.disk_health != DiskHealth::kWorking;
 }
 
-/// True if every batch and trigger file of the retired `node` is on two other nodes.
-bool is_replaced(const ClusterStatus& status, NodeId node) {
+/// True if every batch and trigger file of the retired `node` is in two failure domains without it.
+bool is_replaced(const Config& config, const ClusterStatus& status, NodeId node) {
   return are_batches_replaced(status, node) &&
-         is_trigger_record_replaced(status.storage_nodes, node.index,
-                                    status.storage_change_sequence);
+         is_trigger_record_replaced(status.storage_nodes, get_membership(config).storage_domains,
+                                    node.index, status.storage_change_sequence);
 }
 
 /// True if the retirement of `node` lacks only trigger files for which its failed disk gives no
@@ -174,7 +174,8 @@ void Supervisor::start_awaited_nodes(const ClusterStatus& status) {
   std::erase_if(stopped_retired_nodes_, [&](NodeId node) {
     const std::vector<StorageReport>& reports = status.storage_nodes;
     if (node.index >= reports.size()) return false;
-    if (is_trigger_record_replaced(reports, node.index, status.storage_change_sequence))
+    if (is_trigger_record_replaced(reports, get_membership(deployment_.config).storage_domains,
+                                   node.index, status.storage_change_sequence))
       return true;
     if (std::ranges::none_of(reports, [&](const StorageReport& other) {
           return awaits_trigger_files(other, node.index);
@@ -249,7 +250,7 @@ void Supervisor::advance_reload() {
       LocalCluster& cluster = driver_.get_cluster();
       const bool is_alive =
           cluster.get_processes().is_running(node) || cluster.is_start_pending(node);
-      if (!is_replaced(*status, node)) return false;
+      if (!is_replaced(deployment_.config, *status, node)) return false;
       if (is_alive && !is_emptied(*status, node) &&
           !has_failed_disk(status->storage_nodes[node.index]))
         return false;

@@ -106,14 +106,22 @@ inline bool awaits_trigger_files(const StorageReport& storage, uint16_t node) {
   return storage.up && std::ranges::count(storage.status.trigger_copy.awaited_nodes, node) > 0;
 }
 
-/// True if two of `reports` have every file of the trigger record that the retired `node` has.
-inline bool is_trigger_record_replaced(const std::vector<StorageReport>& reports, uint16_t node,
+/// True if `reports` in two failure `domains` have every file of the trigger record that the
+/// retired `node` has. A node beyond `domains` does not count.
+inline bool is_trigger_record_replaced(const std::vector<StorageReport>& reports,
+                                       const std::vector<uint16_t>& domains, uint16_t node,
                                        uint64_t storage_change_sequence) {
-  return !reports[node].up &&
-         std::ranges::count_if(reports, [&](const StorageReport& other) {
-           return other.up && is_reporting(other) && !awaits_trigger_files(other, node) &&
-                  other.status.trigger_copy.sequence >= storage_change_sequence;
-         }) >= 2;
+  std::optional<uint16_t> first_domain;
+  for (size_t index = 0; index < std::min(reports.size(), domains.size()); ++index) {
+    const StorageReport& other = reports[index];
+    if (!other.up || !is_reporting(other) || awaits_trigger_files(other, node) ||
+        other.status.trigger_copy.sequence < storage_change_sequence) {
+      continue;
+    }
+    if (first_domain && first_domain != domains[index]) return !reports[node].up;
+    first_domain = domains[index];
+  }
+  return false;
 }
 
 /// The menu of the open run, or else of the next one.

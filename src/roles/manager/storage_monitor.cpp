@@ -223,7 +223,8 @@ StorageReport StorageMonitor::create_report(uint16_t node, uint64_t mean_event_b
     reports.reserve(nodes_.size());
     for (size_t index = 0; index < nodes_.size(); ++index)
       reports.push_back({nodes_[index].get_report(now), ledger_.get_storage(index).up});
-    if (!is_trigger_record_replaced(reports, node, ledger_.storage_change_sequence))
+    if (!is_trigger_record_replaced(reports, settings_.members.storage_domains, node,
+                                    ledger_.storage_change_sequence))
       report.status.stored_bytes = 1;
   }
   report.is_new =
