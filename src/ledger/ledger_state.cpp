@@ -29,7 +29,7 @@ EventNumber find_affected_event(const LedgerRecord& record, const std::vector<So
 /// The mask of a source that has left the cluster file ends with the start of the next run.
 void remove_failures_without_mask(LedgerState& state) {
   std::erase_if(state.source_failures, [&](const SourceFailure& failure) {
-    return failure.response == SourceFailure::kMask &&
+    return failure.response != SourceFailure::kHold &&
            !state.is_masked(failure.source, SourceMask::kOpen - 1);
   });
 }
@@ -325,7 +325,8 @@ void LedgerState::apply(const SourceFailure& failure) {
   std::erase_if(source_failures, [&](auto other) { return other.source == failure.source; });
   const auto next =
       std::ranges::lower_bound(source_failures, failure.source, {}, &SourceFailure::source);
-  if (failure.response != SourceFailure::kNone) source_failures.insert(next, failure);
+  if (failure.response != SourceFailure::kNone || failure.cause == SourceFailure::kSilent)
+    source_failures.insert(next, failure);
 }
 
 void LedgerState::apply(const StorageChange& change) {

@@ -74,7 +74,7 @@ struct LedgerState {
   /// The sum for each run that is partly pruned. It lacks what was pruned before version 4.
   std::vector<BlockPrune> block_prunes;
   uint64_t masked_rejected_count = 0;  ///< The part of `counts.rejected` that lacks a source.
-  std::vector<SourceFailure> source_failures;  ///< Sorted by source. None has kNone.
+  std::vector<SourceFailure> source_failures;  ///< Sorted by source. Only kSilent has kNone.
   LedgerId ledger_id = 0;                      ///< This and all later fields are since version 5.
   uint64_t run_menu_generation = 0;
   uint64_t latest_menu_generation = 0;

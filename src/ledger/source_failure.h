@@ -8,7 +8,8 @@ namespace talvik {
 /// of `source`, which a mask or an unmask of that source also ends.
 struct SourceFailure {
   enum Response : uint8_t {
-    kNone,  ///< The source has recovered, or an operator has taken over its mask.
+    /// The source has recovered, or has an operator's mask. The state keeps only the cause kSilent.
+    kNone,
     /// The trigger is held. This ends with the run, and for kDesynchronized with the next resync.
     kHold,
     kMask,  ///< The manager has masked the source, and unmasks it once it has proved healthy.

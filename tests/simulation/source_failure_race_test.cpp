@@ -66,6 +66,18 @@ class SourceFailureRace : public HardwareFixture {
     };
   }
 
+  /// Makes the source of readout:1 deliver nothing.
+  void silence_source() {
+    get_hardware().credit_margin = 0;
+    get_hardware().faulty_sources = 1U << 1;
+    get_faults().on_fragments = [this](SourceId source, const auto& /*batch*/, size_t& count) {
+      if (source != 1) return;
+      count = 0;
+      cluster->get_checker().get_recovery().observe_source(
+          source, {.duration = 10ms, .is_unreachable = true});
+    };
+  }
+
   void kill_and_wait_for_mask(NodeId readout) {
     cluster->stop_node(readout, StopMode::kKill);
     wait_for("the source is masked", [&] { return is_masked(readout); });
@@ -360,6 +372,98 @@ TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothingValid) {
   simulator.run_for(1500ms);
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});
   finish_test();
+}
+
+TEST_P(SourceFailureRace, KeepHoldOfSilentSourceIfMaskIsScheduled) {
+  start_hardware();
+  silence_source();
+  wait_for_steps(1);
+  restart_node(kReadout1, StopMode::kKill);
+  simulator.run_for(500ms);
+  execute_command(
+      *cluster,
+      {.kind = Command::kMask, .target = kReadout1, .from_event = get_next_event() + 100'000});
+  require_hold(3s, 4);
+  require_steps({"trigger_held readout:1"});
+  get_faults().on_fragments = nullptr;
+  wait_for_steps(2);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentUntilItDelivers) {
+  start_hardware();
+  const auto is_silent = [this] { return get_status().readouts[1].status.is_source_silent; };
+  silence_source();
+  if (GetParam() % 2 == 0) wait_for_steps(1);
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  wait_for("the source is silent", is_silent);
+  simulator.run_for(500ms);
+  if (GetParam() % 4 < 2) {
+    restart_node(kReadout1, StopMode::kKill);
+  } else {
+    stop_run();
+    start_run(*cluster);
+  }
+  if (GetParam() >= 4) restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(500ms);
+  EXPECT_TRUE(is_silent());
+  get_faults().on_fragments = nullptr;
+  wait_for("the source delivers", [&] { return !is_silent(); });
+  simulator.run_for(500ms);
+  ASSERT_FALSE(get_records<SourceFailure>().empty());
+  EXPECT_NE(get_records<SourceFailure>().back().cause, SourceFailure::kSilent);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, HoldTriggerAtScheduledUnmaskOfDownReadout) {
+  GetParam() % 2 == 0 ? start_hardware() : start_cluster({"manager.source_timeout=1s"});
+  if (GetParam() % 2 == 0) get_hardware().credit_margin = 0;
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const EventNumber end_event = get_seen_end() + 2003;
+  execute_command(*cluster,
+                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  wait_for_steps(1);
+  simulator.run_for(500ms);
+  EXPECT_EQ(cluster->get_run().decided_below, end_event);
+  cluster->start_node(kReadout1);
+  wait_for_events(100);
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
+  const auto command_filters = [this](Command::Kind kind) {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kFilter) execute_command(*cluster, {kind, node});
+    }
+  };
+  command_filters(Command::kDrain);
+  simulator.run_for(50ms);
+  const EventNumber held_end = get_next_event();
+  simulator.run_for(20ms);
+  silence_source();
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  ASSERT_LT(cluster->get_run().decided_below, held_end);
+  command_filters(Command::kUndrain);
+  wait_for_events(300);
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing)
+      EXPECT_GE(outcome.first_event + range.first_index, held_end);
+  }
+  get_faults().on_fragments = nullptr;
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, ReportNoSilenceOfLateMaskedSourceAfterStop) {
+  start_cluster({"manager.source_timeout=1s"});
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  cluster->get_workload().fragment_intervals[1] = 5ms;
+  simulator.run_for(300ms);
+  stop_run();
+  simulator.run_for(5s);
+  EXPECT_FALSE(get_status().readouts[1].status.is_source_silent);
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, SourceFailureRace, testing::Range<uint64_t>(0, 10));

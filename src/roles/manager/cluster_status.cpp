@@ -149,6 +149,7 @@ void ActiveManager::fill_node_reports(ClusterStatus& status, Time now) const {
                                ledger_.is_run_open() ? lag : 0ns,
                                bottleneck_.get_response_lag(source)});
     describe_failure(ledger_.get_source_failure(source), status.readouts.back());
+    status.readouts.back().status.is_source_silent |= sources_.needs_valid_fragment(source);
     bool& is_automatic = status.readouts.back().is_masked_automatically;
     is_automatic = is_automatic && !has_operator_mask(ledger_, source, next_trigger);
   }

@@ -67,15 +67,23 @@ Records create_records(const LedgerState& ledger, const Command& command, EventN
       return create_changes(ledger, command, source, masks, event, triggered_end);
     };
     Records changes = change_masks(list_operator_masks(ledger, source));
-    if (has_automatic_mask && event > std::max(earliest, triggered_end) && !changes.empty()) {
+    const bool is_scheduled = event > std::max(earliest, triggered_end);
+    if (has_automatic_mask && is_scheduled && !changes.empty()) {
       // A change of the schedule leaves the automatic mask in place, which must remain the last.
       collect_automatic_unmask(ledger, source, earliest, records);
-      changes.emplace_back(SourceChange{ledger.run, source, SourceChange::kMask, earliest});
+      const EventNumber first_event = std::max(earliest, list_masks(ledger, source).back().first);
+      changes.emplace_back(SourceChange{ledger.run, source, SourceChange::kMask, first_event});
       changes.emplace_back(SourceFailure{ledger.run, source, failure.response, failure.cause});
-    } else if (has_automatic_mask) {
-      changes = change_masks(list_masks(ledger, source));
+    } else if (failure.response == SourceFailure::kHold && !changes.empty() &&
+               (is_scheduled || command.kind == Command::kUnmask)) {
+      // The next trigger still needs the source.
+      changes.emplace_back(failure);
+    } else {
+      if (has_automatic_mask) changes = change_masks(list_masks(ledger, source));
+      const bool is_silent = failure.cause == SourceFailure::kSilent;
+      const SourceFailure takeover = create_unhandled_failure(ledger, source, is_silent);
       // The operator takes over an automatic mask, which then stays until an unmask command.
-      if (changes.empty()) takeovers.emplace_back(SourceFailure{ledger.run, source});
+      if (changes.empty() ? has_automatic_mask : is_silent) takeovers.emplace_back(takeover);
     }
     records.insert(records.end(), changes.begin(), changes.end());
   }
@@ -84,6 +92,11 @@ Records create_records(const LedgerState& ledger, const Command& command, EventN
 }
 
 }  // namespace
+
+SourceFailure create_unhandled_failure(const LedgerState& ledger, SourceId source, bool is_silent) {
+  return {ledger.run, source, SourceFailure::kNone,
+          is_silent ? SourceFailure::kSilent : SourceFailure::kDown};
+}
 
 EventNumber find_next_trigger(const LedgerState& ledger, const TriggerStatus& trigger) {
   return ledger.is_run_open() ? std::max(trigger.totals.end_event, ledger.get_decided_end())

@@ -29,4 +29,8 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
 std::variant<std::vector<LedgerRecord>, std::string> translate_mask_command(
     const LedgerState& ledger, const Command& command, EventNumber triggered_end);
 
+/// Returns the record that ends the manager's hold or mask of `source`. With `is_silent`, the
+/// source must still deliver a valid fragment.
+SourceFailure create_unhandled_failure(const LedgerState& ledger, SourceId source, bool is_silent);
+
 }  // namespace talvik

@@ -41,6 +41,9 @@ SourceMonitor::SourceMonitor(const ManagerSettings& settings, const LedgerState&
 void SourceMonitor::handle_status(SourceId source, const ReadoutStatus& status, Time now) {
   Source& state = sources_[source];
   const uint64_t previous_bytes = state.status.mean_fragment_bytes;
+  if (status.run != state.status.run) state.held_end = 0;
+  // A readout that has just restarted holds nothing.
+  if (!status.is_source_silent) state.held_end = status.held_bytes > 0 ? status.resolved_below : 0;
   state.update(status, now);
   state.fired_end = fired_end_;
   state.contacts.handle_status(status.run == ledger_.run && status.capacity_end == 0, now);
@@ -140,6 +143,21 @@ bool SourceMonitor::is_in_contact(SourceId source, const TriggerStatus& trigger,
   const Source& state = sources_[source];
   return state.status.run == ledger_.run && state.has_reported_within(get_contact_timeout(), now) &&
          !std::ranges::binary_search(trigger.silent_sources, source);
+}
+
+bool SourceMonitor::needs_valid_fragment(SourceId source) const {
+  const ReadoutStatus& status = sources_[source].status;
+  return ledger_.is_run_open() &&
+         ledger_.get_source_failure(source).cause == SourceFailure::kSilent &&
+         !(status.run == ledger_.run && status.has_valid_fragment);
+}
+
+EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
+  const Source& state = sources_[source];
+  return state.status.run == ledger_.run && state.has_reported_within(get_contact_timeout(), now) &&
+                 ledger_.is_down(source) && !is_abandoned_by_filters(source, now)
+             ? state.held_end
+             : 0;
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
@@ -351,8 +369,7 @@ std::optional<SourceChange> SourceMonitor::check_source(SourceId id, const Trigg
     return std::nullopt;
   }
 
-  const bool needs_fragment = ledger_.get_source_failure(id).cause == SourceFailure::kSilent &&
-                              !source.status.has_valid_fragment;
+  const bool needs_fragment = needs_valid_fragment(id);
   const bool has_caught_up = !ledger_.is_run_open() ||
                              (source.status.run == ledger_.run && !is_silent && !needs_fragment &&
                               source.status.capacity_end > ledger_.get_decided_end());

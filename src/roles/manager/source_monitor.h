@@ -59,6 +59,11 @@ class SourceMonitor {
   /// See ManagerStatus.
   const std::vector<SourceId>& get_probed_sources() const { return probed_sources_; }
   std::vector<SourceId> list_serving_sources(Time now) const;
+  /// True during a run if the ledger has `source` as silent, and no valid fragment has followed.
+  bool needs_valid_fragment(SourceId source) const;
+  /// Returns the event below which the readout of the down `source` still serves the fragments that
+  /// arrived before the failure, or 0.
+  EventNumber get_held_end(SourceId source, Time now) const;
   /// False once a report of `source` is overdue.
   bool has_recent_status(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
@@ -71,6 +76,7 @@ class SourceMonitor {
 
  private:
   struct Source : PeerState<ReadoutStatus> {
+    EventNumber held_end = 0;  // `resolved_below` of its last status in the run without silence.
     SourceContacts contacts{Time{}};
     EventNumber fired_end = 0;          // At the time of its report.
     std::optional<Time> blocking_time;  // When it was last both indispensable and out of contact.

@@ -63,6 +63,7 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
                               collect_masks(failures, step) || collect_holds(failures, step) ||
                               collect_releases(failures, step) || operator_unmask_.has_request();
   if (has_other_step || !collect_unmasks(recovered_sources, step)) unmask_.clear_request();
+  if (!has_other_step) collect_silent_sources(step);
 }
 
 void SourceRecovery::collect_reset(const TriggerStatus& trigger, Duration run_time,
@@ -213,7 +214,7 @@ bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) c
   if (failures.empty()) return false;
   IndexList masked_sources = ledger_.get_masked_sources(step.next_trigger);
   IndexList sources;
-  const EventNumber event = ledger_.get_decided_end();
+  EventNumber first_event = UINT64_MAX;
   for (const auto& [source, cause] : failures) {
     if ((!sources.empty() && cause != failures.at(sources.front())) ||
         !may_mask(source, masked_sources, step.now)) {
@@ -221,15 +222,19 @@ bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) c
     }
     masked_sources.push_back(source);
     sources.push_back(source);
+    // The backlog keeps the fragments that the readout holds.
+    const EventNumber event = std::clamp(sources_.get_held_end(source, step.now),
+                                         ledger_.get_decided_end(), step.next_trigger);
+    first_event = std::min(first_event, event);
     step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kMask, event});
     // `auto_mask_after` masks a required source until an operator unmasks it.
     if (!settings_.get_source_group(source).policy.required)
       step.records.emplace_back(SourceFailure{ledger_.run, source, SourceFailure::kMask, cause});
   }
   if (sources.empty()) return false;
-  add_notice(
-      step, Severity::kWarning, "source_masked", sources,
-      fmt::format("{}; masked from event {}", describe_cause(failures.at(sources.front())), event));
+  add_notice(step, Severity::kWarning, "source_masked", sources,
+             fmt::format("{}; masked from event {}", describe_cause(failures.at(sources.front())),
+                         first_event));
   return true;
 }
 
@@ -255,11 +260,28 @@ bool SourceRecovery::collect_releases(const Failures& failures, const Step& step
   for (const SourceFailure& failure : ledger_.source_failures) {
     if (failure.response != SourceFailure::kHold || failures.contains(failure.source)) continue;
     sources.push_back(failure.source);
-    step.records.emplace_back(SourceFailure{ledger_.run, failure.source});
+    // A scheduled mask also ends the hold.
+    step.records.emplace_back(create_unhandled_failure(
+        ledger_, failure.source, ledger_.is_down(failure.source) && is_silent(failure.source)));
   }
   if (sources.empty()) return false;
   add_notice(step, Severity::kNotice, "trigger_released", sources, "recovered; ending the hold");
   return true;
+}
+
+// Records the silence of a source under an operator's mask, and its end.
+void SourceRecovery::collect_silent_sources(const Step& step) const {
+  for (const SourceId source : ledger_.down_sources) {
+    const SourceFailure failure = ledger_.get_source_failure(source);
+    if (failure.response == SourceFailure::kNone && failure.cause != SourceFailure::kSilent &&
+        is_silent(source)) {
+      step.records.emplace_back(create_unhandled_failure(ledger_, source, true));
+    }
+  }
+  for (const SourceFailure& failure : ledger_.source_failures) {
+    if (failure.response == SourceFailure::kNone && !sources_.needs_valid_fragment(failure.source))
+      step.records.emplace_back(create_unhandled_failure(ledger_, failure.source, false));
+  }
 }
 
 bool SourceRecovery::collect_unmasks(const IndexList& sources, const Step& step) {

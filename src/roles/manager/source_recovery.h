@@ -54,6 +54,7 @@ class SourceRecovery {
   bool collect_masks(const Failures& failures, const Step& step) const;
   bool collect_holds(const Failures& failures, const Step& step) const;
   bool collect_releases(const Failures& failures, const Step& step) const;
+  void collect_silent_sources(const Step& step) const;
   bool collect_unmasks(const IndexList& sources, const Step& step);
   void add_notice(const Step& step, Severity severity, std::string code, const IndexList& sources,
                   std::string_view text) const;

@@ -230,6 +230,8 @@ FragmentBuffer::ReadResult FragmentBuffer::read_fragments(std::optional<Duration
   resolve_final_events();
   // To declare the source down would hide the cause, which only a resync removes.
   if (is_desynchronized() && !is_source_silent_ && !is_excluded_) timeouts_.mark_delivery(0);
+  // A closed buffer discards the fragments that a masked source still owes.
+  if (is_closed_ && !is_source_silent_) timeouts_.mark_delivery(0);
   timeouts_.expire_events();
   is_source_silent_ = timeouts_.is_source_silent();
   expire_below(timeouts_.get_expired_end());

@@ -133,9 +133,7 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_ev
     const Link& link = links_[source];
     is_awaiting_heartbeat_ |= link.limit && link.timeout_listening_time && !link.is_unresponsive &&
                               link.mask_end <= next_event && !link.down;
-    // A readout that is down without a failure is not part of this run.
-    if (link.mask_end > next_event || !(link.failure || (link.is_unresponsive && !link.down)))
-      continue;
+    if (link.mask_end > next_event || !link.has_failed()) continue;
     if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
     const bool is_testable = !link.is_unresponsive && link.failure->needs_test_triggers;
     hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
@@ -188,6 +186,15 @@ Broadcaster::Limit Broadcaster::get_limit() const {
     const std::optional<EventNumber> limit =
         link.mask_end > link.limit.value_or(0) ? link.mask_end : link.limit;
     if (!lowest.source || limit < lowest.end_event) lowest = {limit, static_cast<SourceId>(source)};
+  }
+  return lowest;
+}
+
+EventNumber Broadcaster::find_next_hold(EventNumber next_event, bool needs_credit) const {
+  EventNumber lowest = UINT64_MAX;
+  for (const Link& link : links_) {
+    if (needs_credit && link.failure && link.failure->needs_test_triggers) continue;
+    if (link.has_failed() && link.mask_end > next_event) lowest = std::min(lowest, link.mask_end);
   }
   return lowest;
 }

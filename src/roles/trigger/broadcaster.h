@@ -54,6 +54,10 @@ class Broadcaster {
   bool is_awaiting_heartbeat() const { return is_awaiting_heartbeat_; }
 
   Limit get_limit() const;
+  /// Returns the first event after `next_event` at which the mask of a failed source ends, so that
+  /// a hold begins, or UINT64_MAX. Hardware with a busy level stops before that event, so while it
+  /// `needs_credit`, a source that only the test triggers of that hold can prove is ignored.
+  EventNumber find_next_hold(EventNumber next_event, bool needs_credit) const;
   /// Returns a readout that has not answered the query, is not down, and is unmasked for some
   /// undecided or future event.
   std::optional<SourceId> find_awaited_source() const;
@@ -88,6 +92,9 @@ class Broadcaster {
     bool is_unresponsive = false;                    // Until its next credit.
     std::optional<FailedSource> failure;
     EventNumber requested_event = UINT64_MAX;  // Of its last credit, also after a disconnect.
+
+    // A readout that is down without a failure is not part of this run.
+    bool has_failed() const { return failure || (is_unresponsive && !down); }
   };
 
   Duration get_listening_time(Time now) const;

@@ -269,7 +269,7 @@ talvik_plant_race_bug(uncounted_masks roles/manager/source_recovery.cpp
   HoldTriggerBeyondMaskLimitOfGroup "unjustified mask")
 # The manager ends a mask that an operator has taken over.
 talvik_plant_race_bug(overridden_operator roles/manager/mask_changes.cpp
-  "SourceFailure{ledger.run, source}" "ledger.get_source_failure(source)"
+  "takeovers.emplace_back(takeover)" "takeovers.emplace_back(changes.empty() ? failure : takeover)"
   KeepMaskOfOperator "unjustified unmask")
 # A masked source counts as healthy whatever its stamps are.
 talvik_plant_race_bug(unverified_unmask roles/readout/fragment_sampler.cpp
