@@ -53,8 +53,9 @@ struct Status {
   int64_t luminosity_block_ns = 0;
   uint64_t next_event = 0;
   uint64_t vetoed_count = 0;
-  uint64_t first_record = 0;  ///< The event of `records[0]`. Except in a continuation, the oldest.
-  uint64_t record_count = 0;  ///< The datagram ends after these records.
+  uint64_t first_record = 0;   ///< The event of `records[0]`. Except in a continuation, the oldest.
+  int64_t paused_time_ns = 0;  ///< The part of `dead_time_ns` in kPause.
+  uint64_t record_count = 0;   ///< The datagram ends after these records.
   std::array<Record, 1024> records;
 
   size_t get_size() const { return offsetof(Status, records) + record_count * sizeof(Record); }

@@ -108,6 +108,8 @@ class UdpTrigger {
     return count;
   }
 
+  int64_t get_paused_time() const { return paused_time_ns_; }
+
   void get_health(talvik_health& health) {
     receive_statuses();
     if (unanswered_ping_count_++ >= kMaxUnansweredPings) {
@@ -179,6 +181,7 @@ class UdpTrigger {
                  .vetoed_count = status.vetoed_count,
                  .dead_time_ns = status.dead_time_ns,
                  .clock_ns = status.clock_ns};
+    paused_time_ns_ = status.paused_time_ns;
     if (status.serial < transition_serial_ || result_ != TALVIK_PENDING) return;
     result_ = TALVIK_OK;
     // A further kStart would begin the run again in a detector that has lost power.
@@ -197,6 +200,7 @@ class UdpTrigger {
   int unanswered_ping_count_ = kMaxUnansweredPings;
   bool has_unsupported_credit_ = false;
   std::optional<talvik_trigger_counters> counters_;
+  int64_t paused_time_ns_ = 0;
   std::deque<talvik_trigger_record> records_;
 };
 
@@ -213,6 +217,9 @@ const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2() {
     plugin.set_type_credit = [](void* instance, uint16_t type, uint64_t first_event, uint32_t count,
                                 int64_t /*now_ns*/) {
       static_cast<UdpTrigger*>(instance)->set_type_credit(type, first_event, count);
+    };
+    plugin.get_paused_time = [](void* instance) {
+      return static_cast<UdpTrigger*>(instance)->get_paused_time();
     };
     return plugin;
   }();

@@ -112,6 +112,10 @@ typedef struct talvik_trigger_plugin_v2 {
    * before each call of `apply_transition` and `set_credit_limit`. */
   void (*set_type_credit)(void* instance, uint16_t type, uint64_t first_event, uint32_t count,
                           int64_t now_ns);
+  /* Optional. Returns the part of `dead_time_ns` in the last result of `read_counters` that the
+   * hardware has spent in PAUSE. Without it, a PAUSE that was never acknowledged counts as executed
+   * if no trigger fired in it and `dead_time_ns` rose by its length. */
+  int64_t (*get_paused_time)(void* instance);
 } talvik_trigger_plugin_v2;
 
 TALVIK_EXPORT const talvik_trigger_plugin_v2* talvik_get_trigger_plugin_v2(void);

@@ -245,6 +245,27 @@ class HardwareDeadTimeRace : public DeadTimeRace {
     const auto found = std::ranges::find(dead_times, cause, &DeadTime::cause);
     return found != dead_times.end() ? found->duration : 0ns;
   }
+
+  /// In one outage of its link, hardware without triggers misses a pause and its resume, and is
+  /// then busy for 2 s. Returns the run's dead time.
+  Duration measure_dead_time_after_undelivered_pause() {
+    get_hardware().set_rate(1e-6);
+    for (const double loss_probability : {0.0, 1.0}) {
+      get_hardware().loss_probability = loss_probability;
+      simulator.run_for(500ms);
+      send_command(Command::kPause);
+      simulator.run_for(2s);
+      send_command(Command::kResume);
+      simulator.run_for(500ms);
+    }
+    get_hardware().set_credit_margin(1'000'000);
+    simulator.run_for(2s);
+    get_hardware().set_credit_margin(0);
+    get_hardware().loss_probability = 0;
+    simulator.run_for(1s);
+    stop_run();
+    return sum_dead_times(get_status().dead_times);
+  }
 };
 
 TEST_P(HardwareDeadTimeRace, CountDelayOfStartAsDeadTime) {
@@ -350,6 +371,7 @@ TEST_P(HardwareDeadTimeRace, KeepUnreadDeadTimeBeforeStopAcrossPowerLoss) {
 
 TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {
   start_hardware();
+  get_hardware().reports_paused_time = GetParam() == 1;
   get_hardware().set_rate(1e-6);
   simulator.run_for(1s);
   get_faults().on_counters = [](talvik_trigger_counters&, int& result) { result = TALVIK_PENDING; };
@@ -362,6 +384,19 @@ TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {
   simulator.run_for(1s);
   stop_run();
   EXPECT_NEAR(to_seconds(get_status().paused_time), 2, kToleranceSeconds);
+}
+
+TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPause) {
+  start_hardware();
+  EXPECT_NEAR(to_seconds(measure_dead_time_after_undelivered_pause()), 2, 0.05);
+}
+
+// A known issue, so the check is expected to fail.
+TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounter) {
+  start_hardware();
+  get_hardware().reports_paused_time = false;
+  const Duration dead_time = measure_dead_time_after_undelivered_pause();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(to_seconds(dead_time), 2, 0.05), "dead_time");
 }
 
 TEST_P(HardwareDeadTimeRace, ChargeWatchdogToStalledTriggerNode) {

@@ -58,6 +58,10 @@ class TriggerHardware::Device final : public TriggerDevice {
     return result;
   }
 
+  std::optional<Duration> get_paused_time() override {
+    return hardware_.reports_paused_time ? std::optional(paused_time_) : std::nullopt;
+  }
+
   size_t read_records(std::span<talvik_trigger_record> records) override {
     size_t count = 0;
     for (; count < records.size() && !records_.empty(); records_.pop_front()) {
@@ -121,6 +125,7 @@ class TriggerHardware::Device final : public TriggerDevice {
     });
     write_.acknowledged_end = std::max(write_.acknowledged_end, reply.counters.next_event);
     counters_ = reply.counters;
+    paused_time_ = reply.paused_time;
   }
 
   RunNumber started_run_ = 0;
@@ -133,6 +138,7 @@ class TriggerHardware::Device final : public TriggerDevice {
   uint64_t reply_number_ = 0;  // Replies to this write and earlier ones are stale.
   int result_ = TALVIK_PENDING;
   std::optional<talvik_trigger_counters> counters_;
+  Duration paused_time_{};
   std::deque<talvik_trigger_record> records_;
 };
 
@@ -329,7 +335,8 @@ std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& 
                    .vetoed_count = run.vetoed_count,
                    .dead_time_ns = run.dead_time_ns,
                    .clock_ns = read_clock_ns()},
-      .records = {records_.begin(), records_.end()}};
+      .records = {records_.begin(), records_.end()},
+      .paused_time = run.paused_time};
 }
 
 int TriggerHardware::apply_transition(const talvik_trigger_transition& transition,
@@ -405,6 +412,8 @@ bool TriggerHardware::can_fire() {
 void TriggerHardware::advance_counters() {
   if (mode_ == TALVIK_TRANSITION_STOP) return;
   if (!can_fire()) runs_[run_].dead_time_ns += read_clock_ns() - time_ns_;
+  if (mode_ == TALVIK_TRANSITION_PAUSE)
+    runs_[run_].paused_time += Duration(read_clock_ns() - time_ns_);
   time_ns_ = read_clock_ns();
 }
 

@@ -35,7 +35,8 @@ struct HardwareRun {
   EventNumber first_event = 0;
   std::vector<int64_t> trigger_times_ns;
   uint64_t vetoed_count = 0;
-  int64_t dead_time_ns = 0;               ///< Pauses included.
+  int64_t dead_time_ns = 0;  ///< Pauses included.
+  Duration paused_time{};
   Duration skipped_time{};                ///< By steps of the clock.
   uint64_t overflow_count = 0;            ///< The records that it had no room for.
   std::vector<EventNumber> reset_events;  ///< The next event at each reset of the front ends.
@@ -70,6 +71,8 @@ class TriggerHardware {
   /// Fragments that the front end of their `source` delivers next.
   std::deque<Bytes> injected_fragments;
   PluginFaults plugin_faults;
+  /// The plug-in has the optional function `get_paused_time`.
+  bool reports_paused_time = true;
   /// The plug-in passes its first START of a run to the hardware after this time.
   Duration start_delay{};
   /// It fires this many events beyond its credit limit.
@@ -93,6 +96,11 @@ class TriggerHardware {
 
   /// Offers triggers at `rate` Hz after the next one.
   void set_rate(double rate) { rate_ = rate; }
+  /// Changes `credit_margin` at this instant, also if no trigger or write advances the counters.
+  void set_credit_margin(uint64_t margin) {
+    advance_counters();
+    credit_margin = margin;
+  }
   /// Forgets the run, its counters and records, and the fencing token.
   void lose_power();
   /// The clock of the hardware and its front ends skips `length`, which is not in its dead time.
@@ -134,6 +142,7 @@ class TriggerHardware {
     int result = TALVIK_OK;
     talvik_trigger_counters counters{};
     std::vector<talvik_trigger_record> records;
+    Duration paused_time{};
   };
 
   std::optional<Reply> apply_write(const Write& write);

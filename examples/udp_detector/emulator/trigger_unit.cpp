@@ -111,7 +111,7 @@ void TriggerUnit::acknowledge_records(uint64_t end_event) {
 void TriggerUnit::start_run(const Command& command) {
   status_.run_id = command.run_id;
   status_.luminosity_block_ns = command.luminosity_block_ns;
-  status_.time_ns = status_.dead_time_ns = 0;
+  status_.time_ns = status_.dead_time_ns = status_.paused_time_ns = 0;
   status_.clock_ns = command.start_time_ns;
   status_.next_event = status_.first_record = command.next_record;
   status_.vetoed_count = 0;
@@ -197,6 +197,7 @@ void TriggerUnit::count_time(int64_t end_ns) {
   const int64_t length_ns = end_ns - status_.time_ns;
   if (!is_live() && length_ns > 0) {
     status_.dead_time_ns += length_ns;
+    if (mode_ == Operation::kPause) status_.paused_time_ns += length_ns;
     write_row(mode_ == Operation::kPause ? "paused" : "busy", status_.time_ns, length_ns);
   }
   status_.time_ns = end_ns;

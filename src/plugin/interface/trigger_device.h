@@ -1,6 +1,7 @@
 // The boundary between the trigger node and what fires the triggers.
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "base/types.h"
@@ -19,6 +20,8 @@ class TriggerDevice {
                                Time /*now*/) {}
   virtual int read_counters(talvik_trigger_counters& counters, Time now) = 0;
   virtual size_t read_records(std::span<talvik_trigger_record> records) = 0;
+  /// Unset if the device does not count it.
+  virtual std::optional<Duration> get_paused_time() { return std::nullopt; }
   /// Returns the description of a fault, or an empty string.
   virtual std::string check_health(Time /*now*/) { return {}; }
 

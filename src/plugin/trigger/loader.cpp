@@ -41,6 +41,11 @@ class PluginTrigger final : public TriggerDevice {
                     records.size());
   }
 
+  std::optional<Duration> get_paused_time() override {
+    if (plugin_.get_paused_time == nullptr) return std::nullopt;
+    return Duration(plugin_.get_paused_time(instance_.get()));
+  }
+
   std::string check_health(Time now) override {
     talvik_health health{.struct_size = sizeof health};
     if (plugin_.get_health != nullptr) plugin_.get_health(instance_.get(), &health, get_ns(now));
@@ -73,7 +78,7 @@ talvik_trigger_plugin_v2 read_table(const void* plugin, const std::filesystem::p
   const auto table = copy_sized_table<talvik_trigger_plugin_v2>(plugin, path);
   check_plugin_table(
       table.apply_transition && table.set_credit_limit && table.read_counters && table.read_records,
-      path, "only get_health, schedule_triggers and set_type_credit may be NULL");
+      path, "only get_health, schedule_triggers, set_type_credit and get_paused_time may be NULL");
   return table;
 }
 

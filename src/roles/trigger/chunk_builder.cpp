@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/assert.h"
-#include "roles/trigger/inactive_intervals.h"
 
 namespace talvik {
 namespace {
@@ -43,8 +42,7 @@ ChunkBuilder::ChunkBuilder(RunNumber run, const TriggerInterval& open_block, uin
 
 void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
                                std::span<const talvik_trigger_record> records,
-                               std::optional<BusyCause> cause,
-                               std::span<const TimeInterval> sent_pauses) {
+                               std::optional<BusyCause> cause, const SentPauses& sent_pauses) {
   // The end of a long reading must show how long the device has missed a pause.
   if (!cause && chunk_.interval.paused_time == 0ns) flush_chunk();
   const talvik_trigger_counters previous = std::exchange(counters_, counters);

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "roles/trigger/inactive_intervals.h"
 #include "roles/trigger/pause_classifier.h"
 #include "talvik/trigger.h"
 #include "wire/trigger_messages.h"
@@ -33,10 +34,9 @@ class ChunkBuilder {
 
   /// No counter may have decreased. An event without a valid record in `records` is lost.
   /// Inactive time is charged to `cause`. Without one, the device was paused throughout.
-  /// `sent_pauses` are the ledger's pauses that the device may have received, in order.
   void add_reading(const talvik_trigger_counters& counters,
                    std::span<const talvik_trigger_record> records, std::optional<BusyCause> cause,
-                   std::span<const TimeInterval> sent_pauses = {});
+                   const SentPauses& sent_pauses = {});
   /// Adds the events below `end_event`, which have no record and fire by `last_time`.
   void add_lost_events(EventNumber end_event, Duration last_time);
   /// Marks a part of the open luminosity block as an estimate.

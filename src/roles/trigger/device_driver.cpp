@@ -100,7 +100,7 @@ void DeviceDriver::update_credit(const Conditions& conditions) {
 
 void DeviceDriver::add_reading(const talvik_trigger_counters& counters,
                                std::optional<BusyCause> cause, Time now,
-                               std::span<const TimeInterval> sent_pauses) {
+                               const SentPauses& sent_pauses) {
   builder_.add_reading(counters, records_.get_records(), cause, sent_pauses);
   records_.release_records(counters, now);
 }

@@ -83,7 +83,7 @@ class DeviceDriver {
   int read_counters(talvik_trigger_counters& counters, Time now);
   void update_credit(const Conditions& conditions);
   void add_reading(const talvik_trigger_counters& counters, std::optional<BusyCause> cause,
-                   Time now, std::span<const TimeInterval> sent_pauses = {});
+                   Time now, const SentPauses& sent_pauses = {});
   void finish_run();
 
   const TriggerSettings& settings_;

@@ -202,7 +202,8 @@ class HardwareDriver final : public DeviceDriver {
         cause = BusyCause::kHardware;
       needs_credit_ =
           !has_capacity && mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
-      checker_.add_reading({counters, now, get_sequence(), mode_, cause, highest_limit_});
+      checker_.add_reading(
+          {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
     }
     return !confirm_lost_run(result, now);
   }
@@ -232,7 +233,8 @@ class HardwareDriver final : public DeviceDriver {
     const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
                            reading.mode == TALVIK_TRANSITION_PAUSE;
     add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
-                find_sent_pauses(conditions, now));
+                {find_sent_pauses(conditions, now), get_max_paused_time(reading)});
+    paused_time_ = reading.paused_time;
     std::erase_if(sent_pause_starts_, [&](Duration start) {
       return start + kCommandTimeout < Duration(counters.time_ns);
     });
@@ -260,6 +262,13 @@ class HardwareDriver final : public DeviceDriver {
       if (!was_paused_) pause.start = std::max(pause.start, start_time + 1ns);
     }
     return pauses;
+  }
+
+  // Returns a bound of the time in PAUSE since the last reading. A wrong counter cannot change the
+  // run's live time, and only a reading that spans kCommandTimeout depends on it.
+  Duration get_max_paused_time(const Reading& reading) const {
+    const Duration previous = std::max(paused_time_.value_or(0ns), 0ns);
+    return reading.paused_time >= previous ? *reading.paused_time - previous : Duration::max();
   }
 
   // If they have fired after all, a later record counts them in a later luminosity block.
@@ -436,6 +445,7 @@ class HardwareDriver final : public DeviceDriver {
   uint32_t reading_mode_ = 0;    // Of the last accepted reading.
   uint32_t requested_kind_ = 0;  // By the last update_mode, acknowledged or not.
   std::vector<Duration> sent_pause_starts_;
+  std::optional<Duration> paused_time_;  // Of the last accepted reading.
   bool awaits_start_delay_ = !has_record_ended_ && builder_.get_counters().time_ns == 0;
   std::optional<Time> first_reading_time_;
   RunPauses early_pauses_;  // At that time, counted from the commit of the start.

@@ -41,10 +41,11 @@ std::vector<TimeInterval> find_obeyed_pauses(const talvik_trigger_counters& prev
                                              const talvik_trigger_counters& counters,
                                              std::span<const talvik_trigger_record> records,
                                              Duration inactive_time,
-                                             std::span<const TimeInterval> sent_pauses) {
+                                             const SentPauses& sent_pauses) {
   const Duration start_time(previous.time_ns);
   std::vector<TimeInterval> pauses;
-  for (const TimeInterval& pause : sent_pauses) {
+  inactive_time = std::min(inactive_time, sent_pauses.max_paused_time);
+  for (const TimeInterval& pause : sent_pauses.intervals) {
     Duration start = std::max(pause.start, start_time);
     Duration end = std::min(pause.end, Duration(counters.time_ns));
     const Duration min_length = end - start - kCommandTimeout;

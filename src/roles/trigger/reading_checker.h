@@ -19,7 +19,8 @@ struct Reading {
   uint64_t sequence = 0;  ///< Of the latest transition.
   uint32_t mode = 0;      ///< RESUME, PAUSE, HOLD or STOP once acknowledged, and else 0.
   BusyCause busy_cause;
-  EventNumber highest_limit = 0;  ///< That this process has written.
+  EventNumber highest_limit = 0;        ///< That this process has written.
+  std::optional<Duration> paused_time;  ///< See TriggerDevice::get_paused_time. It is unchecked.
 
   // ReadingChecker sets these.
   /// In a mode that fires nothing: the later readings show that the hardware obeys it.

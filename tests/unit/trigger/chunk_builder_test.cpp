@@ -151,7 +151,7 @@ TEST(ChunkBuilder, place_lost_events_and_vetoes_after_a_pause_that_was_in_force)
                        .next_event = 200,
                        .vetoed_count = 350,
                        .dead_time_ns = 8'000'000'000},
-                      {}, kTriggerId, pauses.pauses);
+                      {}, kTriggerId, {pauses.pauses});
   builder.end_run();
   TriggerInterval total;
   for (const TriggerChunk& chunk : classifier.take_chunks(pauses)) {
