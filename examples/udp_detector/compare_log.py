@@ -3,6 +3,7 @@
 
 import argparse
 import json
+import string
 import sys
 import tomllib
 from pathlib import Path
@@ -15,6 +16,8 @@ ROW_TYPE = [("kind", "S7"), ("run", "u4"), ("time_ns", "i8"), ("value", "u8"), (
 CROSSING_NS = 25
 TRIGGER_RECORD_LOST = 4
 UNKNOWN_TYPE = 65535
+COMMAND_TIMEOUT_NS = 250_000_000
+UNIT_NS = {"ns": 1, "us": 1e3, "ms": 1e6, "s": 1e9, "min": 60e9, "h": 3600e9}
 
 
 def compute_cells(time_ns: int, source: int, size: int) -> np.ndarray:
@@ -56,6 +59,24 @@ def count_fragments(run: Any, trigger_times_ns: np.ndarray) -> tuple[int, int]:
     return fragment_count, wrong_count
 
 
+def find_stop_bounds(run: Any, hardware_stop_ns: int) -> tuple[float, float]:
+    """Returns the earliest and the latest time from which Talvik counts busy time as paused.
+
+    That is the end of `trigger.duration`, if the stop has reached the hardware late.
+    """
+    duration = tomllib.loads(run.configuration).get("trigger", {}).get("duration", "10s")
+    number = duration.rstrip(string.ascii_letters)
+    duration_ns = float(number) * UNIT_NS[duration[len(number):]]
+    if 0 < duration_ns < hardware_stop_ns - COMMAND_TIMEOUT_NS:
+        return duration_ns, duration_ns + COMMAND_TIMEOUT_NS
+    return hardware_stop_ns, hardware_stop_ns
+
+
+def sum_time_after(rows: np.ndarray, time_ns: float) -> float:
+    """Returns the nanoseconds of the intervals `rows` that follow `time_ns`."""
+    return float(np.clip(rows["time_ns"] + rows["value"] - time_ns, 0, rows["value"]).sum())
+
+
 def compare_run(log_path: Path, data_directory: Path, summary: dict[str, Any]) -> dict[str, Any]:
     """`summary` is an element of a report's `runs`. Returns figures and a list of `errors`."""
     rows = np.loadtxt(log_path, dtype=ROW_TYPE, delimiter=",", skiprows=1)
@@ -72,12 +93,24 @@ def compare_run(log_path: Path, data_directory: Path, summary: dict[str, Any]) -
 
     has_record = outcomes["flags"] & TRIGGER_RECORD_LOST == 0
     fragment_count, wrong_count = count_fragments(run, triggers["time_ns"])
-    dead_fraction = float(busy["value"].sum() / (stops["time_ns"][0] - paused["value"].sum()))
+    stop_bounds = find_stop_bounds(run, int(stops["time_ns"][0]))
+    unpaused_ns = stops["time_ns"][0] - paused["value"].sum()
+    min_fraction, max_fraction = (
+        (busy["value"].sum() - late_ns) / (unpaused_ns - late_ns)
+        for late_ns in (sum_time_after(busy, time_ns) for time_ns in stop_bounds))
+    dead_fraction = float(np.clip(summary["dead_time_fraction"], min_fraction, max_fraction))
+    max_paused_count, min_paused_count = (
+        int((vetoes["time_ns"] > time_ns).sum()) for time_ns in stop_bounds)
+    # The vetoes of an outage around the stop are divided by an estimate.
+    uncertain_count = sum(block["uncertain_vetoed"] for block in summary["luminosity_blocks"]
+                          if stop_bounds[0] < stop_bounds[1])
     checks = {
         "trigger times": (outcomes["trigger_time_ns"] == triggers["time_ns"])[has_record].all(),
         "trigger types": (outcomes["trigger_type"] == triggers["type"])[has_record].all(),
         "stored bytes": wrong_count == 0,
-        "veto counts": summary["vetoed"] == len(vetoes),
+        "veto counts": summary["vetoed"] + summary["paused_vetoed"] == len(vetoes),
+        "vetoes after the stop": (min_paused_count - uncertain_count <= summary["paused_vetoed"]
+                                  <= max_paused_count + uncertain_count),
         "dead times": (abs(summary["dead_time_fraction"] - dead_fraction)
                        <= max(1e-4, 0.02 * dead_fraction)),
     }

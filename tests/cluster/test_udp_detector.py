@@ -3,6 +3,7 @@
 import csv
 import json
 import select
+import shutil
 import signal
 import socket
 import struct
@@ -77,19 +78,62 @@ def test_stop_hardware_while_control_nodes_are_paused(cluster, detector, nodes):
     assert detector.compare_log()["lost_records"] == 0
 
 
+def restart_busy_trigger(cluster, detector, disk: str) -> int:
+    """Returns the least number of committed records that the new `disk` lacks."""
+    directory = cluster.data_directory / "trigger-0" / "run-000001"
+    image = cluster.directory / "trigger-image"
+
+    def suspend_trigger() -> None:
+        cluster.signal_node("trigger:0", signal.SIGSTOP)
+        detector.wait_for_rows("veto", 100)
+
+    cluster.wait_for_events()
+    suspend_trigger()
+    shutil.copytree(directory, image)
+    max_image_count = detector.count_rows("trigger")
+    cluster.signal_node("trigger:0", signal.SIGCONT)
+    status = cluster.wait_for_status(lambda status: status["decided_below"] > max_image_count)
+    suspend_trigger()
+    if disk != "intact":
+        shutil.rmtree(directory)
+    if disk == "old":
+        image.rename(directory)
+    cluster.signal_node("trigger:0", signal.SIGKILL)
+    decided_count = status["decided_below"]
+    return {"intact": 0, "old": decided_count - max_image_count, "empty": decided_count}[disk]
+
+
 @pytest.mark.parametrize("disk", ["intact", "old", "empty"])
 def test_decide_every_fired_trigger_after_restarts(cluster, detector, disk):
     faults = [create_fault("restart", "trigger", "1s", "700ms", disk=disk),
               create_fault("kill", "manager:leader", "1200ms", "300ms"),
               create_fault("restart", "etcd:leader", "2s", "300ms", disk=disk),
               create_fault("restart", "trigger", "3s", "100ms", disk=disk)]
-    report = cluster.run({**detector.start(), "trigger.duration": "4s",
-                          "trigger.luminosity_block": "10s", "readout.buffer_time": "300ms"},
-                         faults)
-    assert report["incomplete"] == 0
+    launcher = cluster.start_run(
+        {**detector.start(), **LONG_RUN, "trigger.luminosity_block": "10min",
+         "readout.buffer_time": "300ms"}, faults)
+    wait_until(lambda: cluster.output_path.read_text().count("fault at") == len(faults))
+    # On a slow host, all those faults can precede the first commit of an event.
+    fired_count = detector.count_rows("trigger")
+    cluster.wait_for_status(lambda status: status["decided_below"] > fired_count + 500)
+    min_lost_count = restart_busy_trigger(cluster, detector, disk)
+    fired_count = detector.count_rows("trigger")
+    cluster.wait_for_status(lambda status: status["decided_below"] > fired_count + 500)
+    assert stop_run(cluster, launcher, crash_count=1)["incomplete"] == 0
     result = detector.compare_log()
     assert result["vetoes"] > 0
-    assert disk == "intact" or result["lost_records"] > 0
+    assert disk == "intact" or result["lost_records"] >= min_lost_count > 0
+
+
+def test_agree_with_log_after_stop_that_reaches_hardware_late(cluster, detector):
+    launcher = cluster.start_run(
+        {**detector.start("--busy", 1, 600), "trigger.duration": "10s"})
+    wait_until(lambda: detector.count_rows("veto"))
+    cluster.signal_node("trigger:0", signal.SIGSTOP)
+    detector.wait_for_rows("veto", 5500)
+    cluster.signal_node("trigger:0", signal.SIGCONT)
+    assert cluster.finish_run(launcher)["runs"][0]["paused_vetoed"] > 0
+    detector.compare_log()
 
 
 def test_give_backlog_of_records_again_to_second_successor(detector):
