@@ -33,7 +33,4 @@ of the managers, for the generator and the hardware. Also `DeadTimeRace`.
 **Cost.** Dead time without events is synced about 100 ms later, and not at all while nothing commits. If the trigger node dies then, the
 time is charged to it. A trigger that runs out of credit while nothing commits fires again only after the next commit.
 
-**Open.** The status shows such waiting chunks, so a run that is interrupted meanwhile ends with fewer vetoes than were reported
-(`run_campaign.py --crash --first-seed 122 --count 1 --duration 5`). No event is affected. Hiding them would hide the dead time of an outage
-while it lasts, and syncing them needs a second, unclassified record, which was not attempted.
-`DeadTimeRace.KeepReportedVetoesOfLogOutageAcrossRestartOfAllNodes` is expected to fail.
+**Open.** The status [shows such waiting chunks](new-unsynced-dead-time-in-status.md).

@@ -13,4 +13,8 @@ I rejected continuing the run after a new resync: a lost pause, mask or stop wou
 
 **Test.** `test_close_hardware_run_whose_last_commits_are_lost`. **Cost.** None.
 
+**A backup of the whole cluster** with an open run has a token below that of any later run. The hardware refuses it, an alarm says so, and the
+run cannot stop until `restore-log` closes it. No event is affected. A token that rises by itself was rejected: a copy that is started by mistake
+would take the hardware from the running cluster. Test: `test_close_hardware_run_of_backup_that_a_later_run_has_fenced`.
+
 **Limit.** The clock of the host that runs `restore-log` must not be behind the run's start.

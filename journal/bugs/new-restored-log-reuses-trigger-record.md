@@ -13,5 +13,14 @@ reservation. The status of an outdated manager would make either hide the record
 
 **Test.** `adopt_no_record_of_a_lost_run_with_the_same_number`. **Cost.** 16 bytes for each run.
 
-**Not fixed.** A lost run's record from before lineages existed is still adopted. So are its confirmed luminosity blocks, if the new run
-begins on another disk and the old disk then returns.
+**Not fixed.** A lost run's record from before lineages existed is still adopted.
+
+## The old disk returns later
+
+A tester (model), counters part, read that the lost run's confirmed luminosity blocks stayed if the new run had begun on another disk.
+The files are now renamed whenever the lineage has neither `run_id` nor the last trigger process. An earlier release's replaced disk that
+returns to a run which is still open loses its times by that rule too. Test: `keep_no_confirmed_block_of_a_lost_run_on_a_disk_that_returns`.
+
+**Open** if the disk returns after the run has stopped. The same rule would hide valid times in the stopped runs of earlier releases, whose
+lineages have no `run_id`. It needs a lineage that marks the ID as such, and readers that know it; that was not built.
+`keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_the_stop` is expected to fail.

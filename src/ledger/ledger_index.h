@@ -164,6 +164,7 @@ class LedgerIndexBuilder {
   void add_record(const RunStart& start);
   void add_record(const RunStateChange& change);
   void add_record(const StateChangeTime& /*time*/) {}
+  void add_record(const StateChangeAge& /*age*/) {}
   void add_record(const LuminosityBlock& block);
   void add_record(const SourceChange& change);
   void add_record(const StorageChange& /*change*/) {}

@@ -260,6 +260,11 @@ void LedgerState::apply(const StateChangeTime& time) {
   }
 }
 
+void LedgerState::apply(const StateChangeAge& age) {
+  if (!state_changes.empty() && state_changes.back().sequence == position.sequence)
+    state_changes.back().start_age = age.start_age;
+}
+
 void LedgerState::apply(const TriggerProgress& progress) {
   pending_blocks.add_progress(progress);
   const auto resume =

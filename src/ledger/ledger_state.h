@@ -29,8 +29,9 @@ struct CommittedRequest {
 struct CommittedStateChange {
   uint64_t sequence = 0;
   RunState state = RunState::kRunning;
-  std::optional<Duration> run_time;  ///< See StateChangeTime.
-  TALVIK_FIELDS(sequence, state, run_time)
+  std::optional<Duration> run_time;   ///< See StateChangeTime.
+  std::optional<Duration> start_age;  ///< See StateChangeAge.
+  TALVIK_FIELDS(sequence, state, run_time, start_age)
 };
 
 struct CommittedFilterChange {
@@ -148,6 +149,7 @@ struct LedgerState {
   void apply(const Resync& resync);
   void apply(const TriggerProgress& progress);
   void apply(const StateChangeTime& time);
+  void apply(const StateChangeAge& age);
   void apply(const MenuRecord& record);
   void apply(const PendingEdit& edit) { pending_edit = edit; }
   void apply(const MenuGeneration& record);

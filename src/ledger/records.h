@@ -57,6 +57,14 @@ struct StateChangeTime {
   TALVIK_FIELDS(run, sequence, run_time)
 };
 
+/// Replaces the StateChangeTime in the entry of a pause, resume or stop while the origin of the run
+/// clock is unknown. `start_age` is the time since the commit of the RunStart.
+struct StateChangeAge {
+  RunNumber run = 0;
+  Duration start_age{};
+  TALVIK_FIELDS(run, start_age)
+};
+
 /// Committed in order, each after all outcomes of its events. It repeats the last TriggerProgress.
 struct LuminosityBlock {
   RunNumber run = 0;
@@ -247,7 +255,7 @@ using LedgerRecord =
                  RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
                  PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
                  SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
-                 StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit>;
+                 StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -67,8 +67,9 @@ def test_stop_run_while_hardware_does_not_answer(cluster, detector):
 
 
 @pytest.mark.xfail(strict=False, reason="13.20: the run clock cannot follow every step")
-def test_continue_run_after_large_step_of_hardware_clock(cluster, detector):
-    cluster.up(detector.start("--step-clock", 0.5, 10_000))
+@pytest.mark.parametrize("time_s, step_s", [(0.5, 10_000), (3, -2)])
+def test_continue_run_after_large_step_of_hardware_clock(cluster, detector, time_s, step_s):
+    cluster.up(detector.start("--step-clock", time_s, step_s))
     cluster.control("start")
     cluster.wait_for_status(lambda status: "clock is invalid" in str(status["alarms"]))
     trigger_count = detector.count_rows("trigger")

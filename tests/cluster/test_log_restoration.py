@@ -118,6 +118,29 @@ def test_close_hardware_run_whose_last_commits_are_lost(cluster, detector, chang
     assert report["incomplete"] == 0 and len(cluster.read_outcomes(2)) == report["triggered"] > 0
 
 
+def test_close_hardware_run_of_backup_that_a_later_run_has_fenced(cluster, detector):
+    settings = detector.start()
+    launcher = cluster.start_run({**settings, **STAGED_RUN})
+    cluster.wait_for_events()
+    cluster.kill_cluster()
+    launcher.wait()
+    backup = cluster.directory / "backup"
+    subprocess.run(["cp", "-a", cluster.data_directory, backup], check=True)
+    cluster.run(settings)
+    shutil.rmtree(cluster.data_directory)
+    backup.rename(cluster.data_directory)
+
+    launcher = cluster.start_run(settings)
+    cluster.wait_for_status(lambda status: "obeys another process" in str(status["alarms"]))
+    cluster.kill_cluster()
+    launcher.wait()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    assert "Run 1 was open" in restore_log(cluster).stdout
+    report = cluster.run(settings)
+    assert report["incomplete"] == 0 and len(cluster.read_outcomes(2)) == report["triggered"] > 0
+
+
 def list_unrecorded_events(directory):
     """Returns the events of the batch files below `directory`."""
     events = set()

@@ -84,6 +84,7 @@ LEDGER_RECORDS = [
     ("prescale_delay", {"run": "I", "block": "I"}),
     ("pending_edit", {"file_id": "Q", "baselines": [{"role": "B", "index": "H", "hash": "Q"}],
                       "prescales": PRESCALE_CHANGE["prescales"]}),
+    ("state_change_age", {"run": "I", "start_age": "q"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}

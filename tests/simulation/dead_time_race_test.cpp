@@ -203,7 +203,6 @@ TEST_P(DeadTimeRace, KeepReportedVetoesOfLogOutageAcrossRestartOfAllNodes) {
                           "reported_count");
 }
 
-// A known issue, so the check is expected to fail.
 TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfManagers) {
   prepare_cluster();
   set_outage(Outage::kKilled, true);
@@ -214,8 +213,37 @@ TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfManagers) {
   restart_managers();
   set_outage(Outage::kKilled, false);
   simulator.run_for(3s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_status().paused_time, 600ms), "paused_time");
+  EXPECT_NEAR(to_seconds(get_status().paused_time), 0.7, 0.05);
   finish_test();
+}
+
+TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfAllNodes) {
+  prepare_cluster();
+  set_outage(Outage::kHung, true);
+  send_command(Command::kStart);
+  send_command(Command::kPause);
+  simulator.run_for(700ms);
+  send_command(Command::kResume);
+  restart_cluster(StopMode::kKill);
+  simulator.run_for(5s);
+  EXPECT_NEAR(to_seconds(get_status().paused_time), 0.7, 0.05);
+  finish_test();
+}
+
+// A known issue, so the check is expected to fail.
+TEST_P(DeadTimeRace, KeepPauseWithoutStartWitnessAcrossRestartOfManagers) {
+  prepare_cluster();
+  set_outage(Outage::kHung, true);
+  send_command(Command::kStart);
+  restart_cluster(StopMode::kKill);
+  set_outage(Outage::kKilled, true);
+  send_command(Command::kPause);
+  simulator.run_for(700ms);
+  send_command(Command::kResume);
+  restart_managers();
+  set_outage(Outage::kKilled, false);
+  simulator.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_status().paused_time, 600ms), "paused_time");
 }
 
 TEST_P(DeadTimeRace, KeepScheduledPauseThatLaterManagerCannotDate) {
@@ -397,6 +425,33 @@ TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounte
   get_hardware().reports_paused_time = false;
   const Duration dead_time = measure_dead_time_after_undelivered_pause();
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(to_seconds(dead_time), 2, 0.05), "dead_time");
+}
+
+// The event query denies the events beyond `totals` if `trigger_reading_time` follows the request.
+TEST_P(HardwareDeadTimeRace, CountEveryEventByReadingTimeAfterHangAtFirstReading) {
+  start_hardware({}, {.record_capacity = 64});
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  bool has_joined = false;
+  get_faults().on_trigger_transition = [&](uint32_t, int&) {
+    if (!std::exchange(has_joined, true))
+      simulator.schedule(1us, [&] { set_outage(Outage::kHung, true); });
+  };
+  cluster->start_node(kTriggerId);
+  wait_for("JOIN is sent", [&] { return has_joined; });
+  get_faults().on_trigger_transition = nullptr;
+  simulator.run_for(1s);
+  const Time request_time = cluster->get_process(cluster->get_leader()).get_local_time();
+  const size_t fired_count = get_hardware_run().trigger_times_ns.size();
+  simulator.run_for(1s);
+  set_outage(Outage::kHung, false);
+  for (int step = 0; step < 2000; ++step) {
+    simulator.run_for(100us);
+    const ClusterStatus status = get_status();
+    ASSERT_TRUE(status.trigger_reading_time < request_time ||
+                status.trigger.status.totals.end_event >= fired_count);
+  }
+  wait_for("a reading follows the request",
+           [&] { return get_status().trigger_reading_time >= request_time; });
 }
 
 TEST_P(HardwareDeadTimeRace, ChargeWatchdogToStalledTriggerNode) {

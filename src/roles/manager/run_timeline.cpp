@@ -29,18 +29,22 @@ void RunTimeline::handle_state(const LedgerState& ledger, Observation observatio
 void RunTimeline::collect_records(const LedgerState& ledger, std::optional<Duration> run_time,
                                   std::vector<LedgerRecord>& records, Time now) const {
   const std::optional<Duration> present = estimate_run_time(run_time, now);
-  if (!present) return;
-  Duration time{};
-  for (const CommittedStateChange& committed : ledger.state_changes) {
-    const TimedStateChange change = get_timed_change(ledger, committed, run_time, now);
-    time = change.get_run_time(time, *present);
-    if (!change.run_time)
-      records.emplace_back(StateChangeTime{ledger.run, committed.sequence, time});
-  }
   const bool changes_state = std::ranges::any_of(records, [](const LedgerRecord& record) {
     const auto* change = std::get_if<RunStateChange>(&record);
     return change != nullptr && change->state != RunState::kStopped;
   });
+  if (!present) {
+    if (changes_state && has_seen_start_)
+      records.emplace_back(StateChangeAge{ledger.run, now - *start_time_});
+    return;
+  }
+  Duration time{};
+  for (const CommittedStateChange& committed : ledger.state_changes) {
+    const TimedStateChange change = get_timed_change(ledger, committed, run_time, now);
+    time = change.get_run_time(time, *present);
+    if (!change.run_time || !committed.run_time)
+      records.emplace_back(StateChangeTime{ledger.run, committed.sequence, time});
+  }
   if (changes_state) {
     records.emplace_back(
         StateChangeTime{ledger.run, ledger.position.sequence + 1, std::max(time, *present)});
@@ -79,6 +83,11 @@ TimedStateChange RunTimeline::get_timed_change(const LedgerState& ledger,
         *change.run_time<delay + kRunStartTimeout&& * change.run_time + age> * run_time +
             kRunStartTimeout / 2;
     if (!is_early && !is_late) return {change.state, change.run_time};
+  }
+  if (commit.observation == Observation::kLate && change.start_age) {
+    // Without a witness of the start, the run clock has most likely counted from its commit.
+    if (!has_seen_start_) return {change.state, change.start_age};
+    return {.state = change.state, .age = std::max(age, now - *start_time_ - *change.start_age)};
   }
   // A time that no node knows is chosen so that it hides no dead time.
   if (commit.observation == Observation::kLate && change.state == RunState::kRunning)

@@ -61,9 +61,11 @@ void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin
 }
 
 /// `restore-log` frees the number of a run that no archive has. A missing reservation alone proves
-/// nothing, because `origin` may come from an outdated manager.
+/// nothing, because `origin` may come from an outdated manager. The lineage of an earlier release
+/// lacks `run_id`, so it must have the last trigger process.
 bool is_record_of_lost_run(const TriggerLineage& lineage, const RecordOrigin& origin) {
-  return origin.previous_incarnation == 0 && lineage.is_superseded_by(origin.run_id);
+  return lineage.is_superseded_by(origin.run_id) &&
+         std::ranges::count(lineage.incarnations, origin.previous_incarnation) == 0;
 }
 
 void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {

@@ -1,5 +1,6 @@
 #include "roles/trigger/recorder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/memory_disk.h"
@@ -21,11 +22,11 @@ TriggerChunk create_chunk(uint32_t index) {
 class RecorderTest : public testing::Test {
  protected:
   /// Restarts the recorder after a power loss, as the successor of the process `incarnation`.
-  RecoveredRecord open_run(const PendingBlocks& origin = {.open = {1}}) {
+  RecoveredRecord open_run(const PendingBlocks& origin = {.open = {1}}, bool is_stopped = false) {
     disk.lose_power();
     RecoveredRecord record;
     recorder.emplace(queue, [](const TriggerChunk&, Time) {});
-    recorder->open_run({1, origin, incarnation, incarnation + 1, false, run_id},
+    recorder->open_run({1, origin, incarnation, incarnation + 1, is_stopped, run_id},
                        [&](const RecoveredRecord& read, Time) { record = read; });
     ++incarnation;
     run_jobs();
@@ -145,6 +146,30 @@ TEST_F(RecorderTest, adopt_no_record_of_a_lost_run_with_the_same_number) {
   EXPECT_EQ(disk.get_files().size(), file_count);
   write_chunks(0, 2);
   EXPECT_EQ(open_run().chunks.size(), 2);
+}
+
+TEST_F(RecorderTest, keep_no_confirmed_block_of_a_lost_run_on_a_disk_that_returns) {
+  open_run();
+  write_chunks(0, 6);
+  recorder->confirm_blocks(1);
+  write_chunks(6, 7);
+  incarnation += 10;  // The new run has begun on another disk.
+  ++run_id;
+  const RecoveredRecord record = open_run();
+  EXPECT_TRUE(record.chunks.empty());
+  EXPECT_EQ(record.lineage.confirmed_block_count, 0);
+}
+
+// A known issue, so the check is expected to fail.
+TEST_F(RecorderTest, keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_the_stop) {
+  open_run();
+  write_chunks(0, 6);
+  recorder->confirm_blocks(1);
+  write_chunks(6, 7);
+  incarnation += 10;
+  ++run_id;
+  const size_t chunk_count = open_run({.open = {1}}, true).chunks.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 
 TEST_F(RecorderTest, keep_a_record_without_a_lineage) {

@@ -133,6 +133,7 @@ RECORD_LAYOUTS = [
     ("node_mounts", "BH", "role index"),
     ("prescale_delay", "II", "run luminosity_block"),
     ("pending_edit", "Q", "file_id"),
+    ("state_change_age", "Iq", "run start_age"),
 ]
 
 
