@@ -12,7 +12,8 @@ their block. The script now recovers in 0.02 to 0.44 s.
 **What failed.** The block size alone did not help after a stall. The report alone did not help after an automatic mask: 2,858 and 3,186
 events were late, against 1,677 and 1,798 with both.
 
-**Test.** `BacklogRace.DecideFreshEventsInTimeAfterSourceStall`. Its triggers are periodic, as in the script. My draft had Poisson triggers, and
+**Tests.** `SourceFailureRace.DecideFreshEventsInTimeAfterAutomaticMask` and `BacklogRace.DecideFreshEventsInTimeAfterSourceStall`.
+The latter's triggers are periodic, as in the script. My draft had Poisson triggers, and
 one of its four seeds had late events also with the regression's rule disabled. That seed offered about 83% load instead of 75%.
 
 **Cost.** One more report at the end of each lag.

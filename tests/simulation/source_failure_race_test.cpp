@@ -466,6 +466,21 @@ TEST_P(SourceFailureRace, ReportNoSilenceOfLateMaskedSourceAfterStop) {
   EXPECT_FALSE(get_status().readouts[1].status.is_source_silent);
 }
 
+TEST_P(SourceFailureRace, DecideFreshEventsInTimeAfterAutomaticMask) {
+  start_cluster({"trigger.rate=250", "selection.slots=12", "filter.memory=8MB", kLargeBuffers,
+                 "manager.block_events=0", "manager.source_timeout=5s", kOptionalGroup},
+                {.event_selection_time = 60ms}, HardwareSettings{});
+  simulator.run_for(2s);
+  silence_source();
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  simulator.run_for(1500ms);
+  const EventNumber event = get_next_event();
+  simulator.run_for(500ms);
+  EXPECT_TRUE(cluster->get_checker().get_events().is_decided(1, event));
+  get_faults().on_fragments = nullptr;
+  finish_test();
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, SourceFailureRace, testing::Range<uint64_t>(0, 10));
 
 }  // namespace
