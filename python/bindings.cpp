@@ -117,6 +117,13 @@ py::dict read_path_counts(const RunReader& run) {
   return columns;
 }
 
+py::dict read_type_dead_times(const RunReader& run) {
+  py::dict columns;
+  for (auto& [type, dead_times_ns] : collect_type_dead_times(run.read_block_rows()))
+    columns[py::int_(type)] = move_to_array(dead_times_ns);
+  return columns;
+}
+
 std::map<uint32_t, std::vector<std::string>> read_conditions(const RunReader& run) {
   std::map<uint32_t, std::vector<std::string>> versions;
   for (LuminosityBlockDetails& block : run.read_block_details()) {
@@ -184,6 +191,7 @@ void bind_run(py::module_& module) {
       .def("list_event_tags", &RunReader::list_event_tags)
       .def("read_luminosity_blocks", &read_luminosity_blocks)
       .def("read_path_counts", &read_path_counts)
+      .def("read_type_dead_times", &read_type_dead_times)
       .def("read_conditions", &read_conditions)
       .def("open_events",
            [](const RunReader& run, uint64_t first_event, uint64_t end_event,

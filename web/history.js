@@ -59,12 +59,13 @@ function describeSummary(summary) {
     `${formatPercent(summary.dead_time_fraction)} dead time`].join(" · ");
 }
 
-function describeLatency({ latency_ms: quantiles, late, unknown_latency: unknownCount }) {
+function describeLatency(latency) {
+  const { latency_ms: quantiles, late, unknown_latency: unknownCount } = latency;
   if (quantiles.max === null) return "The latency is unknown.";
   const labels = { p50: "Latency: median", p99: "99%", p999: "99.9%", max: "maximum" };
   return [
     ...Object.entries(labels).map(([name, label]) => `${label} ${formatMilliseconds(quantiles[name] / 1000)}`),
-    `${formatCount(late - unknownCount)} events over 250 ms`,
+    `${formatCount(late - unknownCount)} events over ${formatCount(latency.latency_limit_ms)} ms`,
     ...(unknownCount ? [`${formatCount(unknownCount)} unknown`] : [])].join(" · ");
 }
 

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <memory>
 #include <optional>
 #include <set>
@@ -72,11 +73,11 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
   static constexpr uint32_t kLostEvents = 64;        ///< Its transferred files lack kept events.
   static constexpr uint32_t kQualityUnknown = 128;   ///< An earlier release did not record it.
   static constexpr uint32_t kMixedConditions = 256;  ///< It has several `conditions_versions`.
-  static constexpr uint32_t kMissingFiles = 512;     ///< The destination has none of its files.
+  static constexpr uint32_t kMissingFiles = 512;     ///< One of its files is absent or damaged.
 
   int64_t live_time_ns = 0;
   int64_t uncertain_live_time_ns = -1;  ///< The true live time may differ by this much.
-  int64_t uncertain_events = -1;        ///< Events that may lie in this block or in another.
+  int64_t uncertain_events = -1;        ///< Events with an uncertain block or trigger type.
   int64_t selection_errors = -1;
   uint32_t quality_flags = 0;  ///< 0 for a good block.
   /// The share of its events that got a verdict. No path counts the others. A block without events
@@ -93,6 +94,9 @@ struct LuminosityBlockDetails : LuminosityBlockInfo {
 struct LuminosityBlockRow : LuminosityBlockDetails {
   uint64_t paused_vetoed = 0;     ///< Vetoes in paused time. `vetoed` does not include them.
   uint64_t uncertain_vetoed = 0;  ///< The true number of vetoes may differ by this much.
+  /// By trigger type, the part of `live_time_ns` in which its `max_in_flight` was reached. It omits
+  /// a type without any.
+  std::map<uint16_t, int64_t> type_dead_times_ns;
 };
 
 /// Bytes that the selection attached to an event.

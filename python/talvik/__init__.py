@@ -169,6 +169,11 @@ class Run:
         column for each of `paths`."""
         return self._reader.read_path_counts()
 
+    def load_type_dead_times(self) -> dict[int, NDArray[np.int64]]:
+        """Returns, by trigger type, the part of each block's `live_time_ns` in which its
+        `max_in_flight` was reached. It omits a type without any."""
+        return self._reader.read_type_dead_times()
+
     def load_conditions(self) -> dict[int, list[str]]:
         """Returns the versions of the conditions that the selection used, by luminosity block."""
         return self._reader.read_conditions()

@@ -88,7 +88,7 @@ class MemberReloader {
     const auto write_time = std::filesystem::last_write_time(path_, error);
     if (error || std::exchange(write_time_, write_time) == write_time) return;
     try {
-      adopt_members(cluster_, load_config(path_));
+      adopt_nodes(load_config(path_));
     } catch (const std::runtime_error& failure) {
       return options.print_error(
           fmt::format("the change of {} is ignored: {}", path_.string(), failure.what()));
@@ -98,6 +98,17 @@ class MemberReloader {
   }
 
  private:
+  // A follower outlives restarts of the nodes, so it also accepts the changes that need one.
+  void adopt_nodes(Config next) {
+    if (next.cluster.storage_nodes < cluster_.cluster.storage_nodes) {
+      throw InputError(fmt::format("cluster.storage_nodes cannot decrease from {} to {}",
+                                   cluster_.cluster.storage_nodes, next.cluster.storage_nodes));
+    }
+    cluster_.cluster.storage_nodes = next.cluster.storage_nodes;
+    for (auto& [node, settings] : next.nodes) cluster_.nodes[node] = std::move(settings);
+    cluster_.retired_nodes = std::move(next.retired_nodes);
+  }
+
   std::filesystem::path path_;
   Config cluster_;
   std::optional<std::filesystem::file_time_type> write_time_;

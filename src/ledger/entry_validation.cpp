@@ -149,6 +149,13 @@ class EntryValidator {
             "wrong path counts: luminosity_block={} is committed", counts.luminosity_block);
   }
 
+  void check_record(const UnknownTypeCount& count) {
+    require_open_run(count.run);
+    require(count.luminosity_block >= state_.luminosity.luminosity_block,
+            "wrong count of unknown types: luminosity_block={} is committed",
+            count.luminosity_block);
+  }
+
   void check_record(const ConditionsRecord& conditions) {
     require_open_run(conditions.run);
     require(conditions.luminosity_block >= state_.luminosity.luminosity_block,

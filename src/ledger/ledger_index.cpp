@@ -63,6 +63,17 @@ std::vector<MissingCount> count_masked_events(const RunIndex& run, const Trigger
   return list_missing_counts(event_counts);
 }
 
+/// Returns the types whose dead time in `totals` exceeds that in `previous`, with the difference.
+std::vector<TypeDeadTime> subtract_dead_times(std::vector<TypeDeadTime> totals,
+                                              const std::vector<TypeDeadTime>& previous) {
+  for (TypeDeadTime& total : totals) {
+    const auto found = std::ranges::find(previous, total.type, &TypeDeadTime::type);
+    if (found != previous.end()) total.duration -= found->duration;
+  }
+  std::erase_if(totals, [](const TypeDeadTime& total) { return total.duration <= 0ns; });
+  return totals;
+}
+
 void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& outages) {
   if (change.kind == SourceChange::kGap) {
     outages.push_back({change.source, change.kind, 0, change.event});
@@ -284,6 +295,7 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
   unclosed_uncertainties_.clear();
   paused_vetoed_count_ = 0;
   unclosed_path_counts_.clear();
+  unclosed_unknown_type_counts_.clear();
   unclosed_conditions_.clear();
   unclosed_missing_.clear();
   unclosed_masked_.clear();
@@ -319,6 +331,8 @@ void LedgerIndexBuilder::add_record(const LuminosityBlock& block) {
        close_masked_events(block.interval), !recorded.empty(),
        std::move(unclosed_conditions_[block.interval.luminosity_block])});
   unclosed_conditions_.erase(block.interval.luminosity_block);
+  if (const auto count = unclosed_unknown_type_counts_.extract(block.interval.luminosity_block))
+    run->block_qualities.back().uncertainty.event_count += count.mapped();
 }
 
 std::vector<MissingCount> LedgerIndexBuilder::close_masked_events(const TriggerInterval& block) {
@@ -340,11 +354,12 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
   TriggerDetails& details = run->trigger_details;
   details.start_delay = progress.corrections.start_delay;
   details.start_paused_time = progress.corrections.start_paused_time;
-  details.type_dead_times = progress.corrections.type_dead_times;
   const uint64_t total = std::max(progress.corrections.paused_vetoed_count, paused_vetoed_count_);
-  const BlockVetoes vetoes{block, total - std::exchange(paused_vetoed_count_, total),
-                           progress.uncertainty.vetoed_count};
-  if (vetoes.paused_count > 0 || vetoes.uncertain_count > 0) details.block_vetoes.push_back(vetoes);
+  const BlockVetoes vetoes{
+      block, total - std::exchange(paused_vetoed_count_, total), progress.uncertainty.vetoed_count,
+      subtract_dead_times(progress.corrections.type_dead_times, details.type_dead_times)};
+  details.type_dead_times = progress.corrections.type_dead_times;
+  if (!vetoes.is_empty()) details.block_vetoes.push_back(vetoes);
 }
 
 void LedgerIndexBuilder::add_record(const MenuRecord& record) {
@@ -368,6 +383,11 @@ void LedgerIndexBuilder::add_record(const PrescaleStart& start) {
 void LedgerIndexBuilder::add_record(const PathCounts& record) {
   if (update_current_run(record.run) == nullptr) return;
   add_path_counts(unclosed_path_counts_[record.luminosity_block], record.packed_counts);
+}
+
+void LedgerIndexBuilder::add_record(const UnknownTypeCount& record) {
+  if (update_current_run(record.run) == nullptr) return;
+  unclosed_unknown_type_counts_[record.luminosity_block] += record.event_count;
 }
 
 void LedgerIndexBuilder::add_record(const ConditionsRecord& record) {

@@ -30,7 +30,7 @@ struct LuminositySummary {
 /// What decides, with its LuminositySummary, whether a luminosity block is fit for analysis.
 struct BlockQuality {
   uint64_t selection_errors = 0;
-  Uncertainty uncertainty;
+  Uncertainty uncertainty;                   ///< Its `event_count` includes each UnknownTypeCount.
   std::vector<MissingCount> masked_sources;  ///< By source.
   bool has_progress = false;  ///< It has TriggerProgress records, which no disk loss can affect.
   std::vector<std::string> conditions_versions;  ///< Distinct, in ledger order.
@@ -63,7 +63,12 @@ struct BlockVetoes {
   uint32_t luminosity_block = 0;
   uint64_t paused_count = 0;     ///< Counted in paused time, so they are no offered triggers.
   uint64_t uncertain_count = 0;  ///< See Uncertainty::vetoed_count.
-  TALVIK_FIELDS(luminosity_block, paused_count, uncertain_count)
+  std::vector<TypeDeadTime> type_dead_times;  ///< Of this block. It omits a type without any.
+  TALVIK_FIELDS(luminosity_block, paused_count, uncertain_count, type_dead_times)
+
+  bool is_empty() const {
+    return paused_count == 0 && uncertain_count == 0 && type_dead_times.empty();
+  }
 };
 
 /// The sources that the first event of a run would lack, as of some ledger entry.
@@ -76,9 +81,9 @@ struct InitialOutages {
 
 /// What the ledger adds to the intervals of a run. Since run summary version 3.
 struct TriggerDetails {
-  Duration start_delay{};                 ///< See CounterCorrections.
-  std::vector<BlockVetoes> block_vetoes;  ///< In order. It omits a block whose counts are both 0.
-  Duration start_paused_time{};           ///< See CounterCorrections.
+  Duration start_delay{};                     ///< See CounterCorrections.
+  std::vector<BlockVetoes> block_vetoes;      ///< In order. It omits those that are empty.
+  Duration start_paused_time{};               ///< See CounterCorrections.
   std::vector<TypeDeadTime> type_dead_times;  ///< Likewise.
   /// Those that a SourceChange has replaced after further blocks were closed, in order.
   std::vector<InitialOutages> replaced_outages;
@@ -192,6 +197,7 @@ class LedgerIndexBuilder {
   void add_record(const PendingEdit& /*edit*/) {}
   void add_record(const PrescaleStart& start);
   void add_record(const PathCounts& record);
+  void add_record(const UnknownTypeCount& record);
   void add_record(const ConditionsRecord& record);
   void add_record(const Notice& notice);
   void add_record(const Resync& /*resync*/) {}
@@ -215,6 +221,7 @@ class LedgerIndexBuilder {
   std::vector<EventInterval> unclosed_errors_;
   uint64_t paused_vetoed_count_ = 0;  // In the closed blocks of the current run.
   std::map<uint32_t, Uncertainty> unclosed_uncertainties_;            // By luminosity block.
+  std::map<uint32_t, uint64_t> unclosed_unknown_type_counts_;         // By luminosity block.
   std::map<uint32_t, std::vector<PathCount>> unclosed_path_counts_;   // By luminosity block.
   std::map<uint32_t, std::vector<std::string>> unclosed_conditions_;  // By luminosity block.
   std::map<SourceId, std::vector<EventInterval>> unclosed_missing_;

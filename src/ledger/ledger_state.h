@@ -157,6 +157,7 @@ struct LedgerState {
   void apply(const PrescaleDelay& delay);
   void apply(const PrescaleStart& start) { menus.apply(start); }
   void apply(const PathCounts& record) { menus.apply(record); }
+  void apply(const UnknownTypeCount& /*record*/) {}
   void apply(const ConditionsRecord& /*record*/) {}
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }
 };

@@ -169,6 +169,15 @@ struct PathCounts {
   TALVIK_FIELDS(run, luminosity_block, packed_counts)
 };
 
+/// So many outcomes of its entry in `luminosity_block` have a verdict that the selection gave
+/// without knowing their trigger type.
+struct UnknownTypeCount {
+  RunNumber run = 0;
+  uint32_t luminosity_block = 0;
+  uint64_t event_count = 0;
+  TALVIK_FIELDS(run, luminosity_block, event_count)
+};
+
 /// The selection on `filter` has decided events of `luminosity_block` with the conditions
 /// `version`. It is committed no later than the first such outcome. A new manager may repeat it.
 struct ConditionsRecord {

@@ -35,6 +35,18 @@ def open_console(cluster, browser):
     browser.driver.execute_script("sessionStorage.token = arguments[0]", read_token(cluster))
 
 
+def test_name_the_latency_limit_of_the_run(cluster, browser):
+    cluster.up({"manager.latency_limit": "5s"})
+    cluster.control("start")
+    cluster.wait_for_events()
+    cluster.control("stop", "--timeout", "2min")
+    open_console(cluster, browser)
+    wait_until(browser.find("#compute-latency").is_displayed)
+    browser.driver.execute_script("arguments[0].click()", browser.find("#compute-latency"))
+    browser.wait_for_text("#latency-note", "Latency: median")
+    assert "events over 5,000 ms" in browser.find("#latency-note").text
+
+
 def test_show_that_a_failed_source_holds_the_trigger(cluster, browser):
     cluster.up({"manager.source_timeout": "3s"})
     cluster.control("start")

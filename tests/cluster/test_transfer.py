@@ -232,6 +232,19 @@ def test_prune_nothing_while_the_destination_is_absent(cluster, start_transfer, 
     assert f"transfer: verified at {tmp_path}/later" not in log
 
 
+def test_follow_storage_nodes_that_are_added_with_a_restart(cluster, start_transfer, tmp_path):
+    settings = {**SETTINGS, "cluster.storage_nodes": 2, "cluster.readouts": 2}
+    cluster.up(settings)
+    start_transfer(tmp_path / "tier-0")
+    take_run(cluster)
+    wait_until((tmp_path / "tier-0/run-000001/complete.json").exists)
+    cluster.down()
+    cluster.up({**settings, "cluster.storage_nodes": 4, "cluster.readouts": 3})
+    take_run(cluster)
+    wait_until((tmp_path / "tier-0/run-000002/complete.json").exists)
+    cluster.call("audit", tmp_path / "tier-0")
+
+
 def test_follow_added_and_retired_storage_nodes(cluster, start_transfer, tmp_path):
     settings = {**SETTINGS, "cluster.storage_nodes": 2, "storage.timeout": "2s"}
     cluster.up(settings)

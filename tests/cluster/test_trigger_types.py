@@ -64,9 +64,10 @@ def test_mask_a_source_only_for_its_types(cluster):
     assert status["recorded_fraction"] == pytest.approx(
         np.mean(run.load_outcomes()["trigger_type"] == 0)
         * status["triggered"] / (status["triggered"] + status["vetoed"]))
-    blocks = run.load_luminosity_blocks(max_missing=0.7)
-    flags = blocks["quality_flags"][blocks["end_event"] - blocks["first_event"] > 50]
-    assert len(flags) > 0 and not (flags & talvik.QualityFlag.MISSING_SOURCES).any()
+    # The source lacks all events of its type, although they are only 30% of the run.
+    for sources, is_missing in ([3], True), ([0, 1, 2], False):
+        flags = run.load_luminosity_blocks(max_missing=0.7, sources=sources)["quality_flags"]
+        assert set(flags & talvik.QualityFlag.MISSING_SOURCES != 0) == {is_missing}
 
 
 def test_give_a_released_source_only_its_types(cluster):
@@ -147,3 +148,5 @@ def test_report_a_type_that_the_cluster_file_lacks(cluster, detector):
     cluster.audit()
     outcomes = talvik.Run(cluster.data_directory, 1).load_outcomes()
     assert set(outcomes["trigger_type"]) == {1, 2, 65535}
+    blocks = talvik.Run(cluster.data_directory, 1).load_luminosity_blocks()
+    assert blocks["uncertain_events"].sum() == np.sum(outcomes["trigger_type"] == 65535)

@@ -60,7 +60,11 @@ def recount_block(history, run, block):
                                  for event in events)))
     path_counts = [(path, *(sum(row[column] >> path & 1 for row in results) for column in (0, 1)))
                    for path in range(len(PATH_NAMES))]
-    return {**get_totals(block), **run.count_outcomes(events), **run.get_uncertainty(block),
+    uncertainty = run.get_uncertainty(block)
+    uncertainty["uncertain_events"] += sum(
+        row["event_count"] for row in history.records["unknown_type_count"]
+        if (row["run"], row["block"]) == (run.number, block["block"]))
+    return {**get_totals(block), **run.count_outcomes(events), **uncertainty,
             "missing": dict(missing), "masked": dict(masked), "selection_errors": error_count,
             "path_counts": [row for row in path_counts if row[1]],
             "paused_vetoed": (run.get_correction("paused_vetoed", block["block"])
@@ -104,8 +108,17 @@ def has_flawed_events(history, run_number, block_number):
     for number in range(block_number, -1, -1):
         row = history.recounted_blocks[run_number, number]
         if row["first_event"] < row["end_event"]:
-            return bool(row["missing"] or row["masked"] or row["selection_errors"])
+            return bool(row["missing"] or row["masked"] or row["selection_errors"]
+                        or overlaps_outage(history, run_number, row))
     return has_initial_outage(history, run_number, block_number, row["first_event"])
+
+
+def overlaps_outage(history, run_number: int, block: dict) -> bool:
+    """True if a source is masked or down at any event of `block`, whatever its type."""
+    events = {block["first_event"]} | {
+        row["event"] for row in history.records["source_change"]
+        if row["run"] == run_number and block["first_event"] < row["event"] < block["end_event"]}
+    return any(has_initial_outage(history, run_number, block["block"], event) for event in events)
 
 
 def has_initial_outage(history, run_number: int, block_number: int, event: int) -> bool:

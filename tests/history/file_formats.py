@@ -85,6 +85,7 @@ LEDGER_RECORDS = [
     ("pending_edit", {"file_id": "Q", "baselines": [{"role": "B", "index": "H", "hash": "Q"}],
                       "prescales": PRESCALE_CHANGE["prescales"]}),
     ("state_change_age", {"run": "I", "start_age": "q"}),
+    ("unknown_type_count", {"run": "I", "block": "I", "event_count": "Q"}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
@@ -100,8 +101,10 @@ STREAM_HEADER = {"stream": "string", **dict(LEDGER_RECORDS)["run_start"], **MENU
                  "quality": ({"selection_errors": "Q", **UNCERTAINTY, "masked": SOURCE_COUNTS,
                               "has_progress": "?", "conditions_versions": ["string"]},)}
 STREAM_HEADERS = {2: STREAM_HEADER, 3: {
-    **STREAM_HEADER, "vetoes": {"block": "I", "paused_vetoed": "Q", "uncertain_vetoed": "Q"},
-    "reference": ({name: STREAM_HEADER[name] for name in ("block", "quality")},)}}
+    **STREAM_HEADER, "vetoes": {"block": "I", "paused_vetoed": "Q", "uncertain_vetoed": "Q",
+                                "type_dead_times": CORRECTIONS["type_dead_times"]},
+    "reference": ({"block": STREAM_HEADER["block"], "quality": STREAM_HEADER["quality"],
+                   "outages": SOURCE_COUNTS},)}}
 EVENT_CONTEXT = {"block": "I", "trigger_type": "H", "conditions_version": "string"}
 STREAM_EVENT = {"event": "Q", "trigger_time": ("q",), "selected": "?", "selection_error": "?",
                 "paths": ["H"], "missing": ["H"], "fragment_count": "H",

@@ -136,8 +136,8 @@ BlockDescription describe_block(const RunIndex& run, uint32_t block) {
   BlockDescription description{run.start, std::move(menus), summary, run.get_block_quality(block)};
   const BlockVetoes vetoes = run.trigger_details.get_block_vetoes(block);
   const bool is_empty = summary.interval.first_event == summary.interval.end_event;
-  if (is_empty || vetoes.paused_count > 0 || vetoes.uncertain_count > 0)
-    description.extension = {vetoes, find_reference_block(run, block)};
+  const std::optional<ReferenceBlock> reference = find_reference_block(run, block);
+  if (is_empty || reference || !vetoes.is_empty()) description.extension = {vetoes, reference};
   return description;
 }
 

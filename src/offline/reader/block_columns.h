@@ -36,4 +36,15 @@ void visit_path_columns(const Visitor& visit) {
   visit("kept", &LuminosityBlockDetails::kept);
 }
 
+/// Returns a column with one value for each of `blocks`, for each trigger type that has dead time.
+inline std::map<uint16_t, std::vector<int64_t>> collect_type_dead_times(
+    const std::vector<LuminosityBlockRow>& blocks) {
+  std::map<uint16_t, std::vector<int64_t>> columns;
+  for (size_t row = 0; row < blocks.size(); ++row) {
+    for (const auto& [type, dead_time_ns] : blocks[row].type_dead_times_ns)
+      columns.try_emplace(type, blocks.size()).first->second[row] = dead_time_ns;
+  }
+  return columns;
+}
+
 }  // namespace talvik

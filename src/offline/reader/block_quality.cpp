@@ -22,7 +22,39 @@ uint64_t count_missing_events(const BlockView& block, const BlockConditions& con
   };
   add_counts(block.summary.missing_sources);
   if (block.quality) add_counts(block.quality->masked_sources);
+  counts.clear();
+  if (block.reference) add_counts(block.reference->outages);
   return max_count;
+}
+
+/// Returns the ReferenceBlock::outages of the block `index`.
+std::vector<MissingCount> count_outage_events(const RunIndex& run, size_t index) {
+  const LuminositySummary& summary = run.luminosity_blocks[index];
+  std::map<SourceId, std::set<std::pair<EventNumber, EventNumber>>> intervals;
+  for (const SourceOutage& outage : run.outages) {
+    const EventNumber first = std::max(outage.first_event, summary.interval.first_event);
+    const EventNumber end = std::min(outage.end_event, summary.interval.end_event);
+    if (outage.kind != SourceChange::kGap && first < end)
+      intervals[outage.source].emplace(first, end);
+  }
+  if (intervals.empty()) return {};
+  std::map<SourceId, uint64_t> missing_counts;
+  for (const auto& counts :
+       {summary.missing_sources, run.get_block_quality(index).masked_sources}) {
+    for (const auto& [source, event_count] : counts) missing_counts[source] += event_count;
+  }
+  std::vector<MissingCount> outages;
+  for (const auto& [source, source_intervals] : intervals) {
+    uint64_t event_count = 0;
+    EventNumber counted_end = 0;
+    for (const auto& [first, end] : source_intervals) {
+      if (end <= counted_end) continue;
+      event_count += end - std::max(first, counted_end);
+      counted_end = end;
+    }
+    if (event_count > missing_counts[source]) outages.push_back({source, event_count});
+  }
+  return outages;
 }
 
 /// Returns the number of events that lack a source that is not masked, if the counts determine it.
@@ -42,8 +74,9 @@ std::optional<uint64_t> count_unselected_events(const BlockView& block) {
 /// Returns the block whose events stand for those of `block`, which must outlive the result.
 BlockView get_judged_view(const BlockView& block) {
   if (!block.reference) return block;
-  return {block.menus, block.reference->summary, block.reference->quality, false,
-          block.has_error_count};
+  return {block.menus,    block.reference->summary, block.reference->quality,
+          false,          block.has_error_count,    {},
+          block.reference};
 }
 
 uint32_t compute_event_flags(const BlockView& block, const BlockConditions& conditions) {
@@ -92,12 +125,13 @@ void add_block(std::vector<BlockRange>& ranges, uint32_t block) {
 }  // namespace
 
 std::optional<ReferenceBlock> create_reference_block(const LuminositySummary& summary,
-                                                     const std::optional<BlockQuality>& quality) {
-  if (summary.incomplete == 0 &&
+                                                     const std::optional<BlockQuality>& quality,
+                                                     std::vector<MissingCount> outages) {
+  if (outages.empty() && summary.incomplete == 0 &&
       (!quality || (quality->selection_errors == 0 && quality->masked_sources.empty()))) {
     return std::nullopt;
   }
-  ReferenceBlock reference{summary, quality};
+  ReferenceBlock reference{summary, quality, std::move(outages)};
   reference.summary.path_counts.clear();
   return reference;
 }
@@ -105,12 +139,18 @@ std::optional<ReferenceBlock> create_reference_block(const LuminositySummary& su
 std::optional<ReferenceBlock> find_reference_block(const RunIndex& run, size_t index) {
   const std::vector<LuminositySummary>& blocks = run.luminosity_blocks;
   const EventNumber event = blocks.at(index).interval.first_event;
-  if (event != blocks[index].interval.end_event) return std::nullopt;
+  if (event != blocks[index].interval.end_event) {
+    std::vector<MissingCount> outages = count_outage_events(run, index);
+    if (outages.empty()) return std::nullopt;
+    return create_reference_block(blocks[index], run.get_block_quality(index), std::move(outages));
+  }
   if (event > run.start.first_event) {
     const auto previous = std::ranges::partition_point(
         blocks, [&](const LuminositySummary& block) { return block.interval.end_event < event; });
     if (previous == blocks.end()) return std::nullopt;
-    return create_reference_block(*previous, run.get_block_quality(previous - blocks.begin()));
+    const size_t previous_index = previous - blocks.begin();
+    return create_reference_block(*previous, run.get_block_quality(previous_index),
+                                  count_outage_events(run, previous_index));
   }
   LuminositySummary summary{{.first_event = event, .end_event = event + 1}};
   BlockQuality quality;
@@ -173,6 +213,8 @@ LuminosityBlockRow create_block_row(const BlockView& block, const BlockCondition
       block.vetoes.paused_count,
       block.vetoes.uncertain_count};
   details.live_time_ns = get_live_time(interval).count();
+  for (const auto& [type, duration] : block.vetoes.type_dead_times)
+    details.type_dead_times_ns[type] = duration.count();
   details.quality_flags = compute_quality_flags(block, conditions);
   details.selected_fraction = compute_selected_fraction(get_judged_view(block));
   if (block.quality) {

@@ -6,19 +6,25 @@
 
 namespace talvik {
 
-/// What a luminosity block without events is judged by: the last block before it that has some.
-/// Otherwise a lasting mask or failure would exclude only the blocks with events from a rate.
+/// What a luminosity block is judged by if its own events do not show a lasting mask or failure,
+/// which would otherwise exclude from a rate only the blocks with a trigger that it affects.
+/// For a block without events, that is the last block before it that has some.
 struct ReferenceBlock {
   LuminositySummary summary;
   std::optional<BlockQuality> quality;
-  TALVIK_FIELDS(summary, quality)
+  /// The events at which a source was masked or down, whether or not it answers their types.
+  /// It omits a source that at least as many events lack.
+  std::vector<MissingCount> outages;
+  TALVIK_FIELDS(summary, quality, outages)
 };
 
-/// Returns `std::nullopt` unless an event of the block lacks a source or has a selection error.
+/// Returns `std::nullopt` if `outages` is empty, and no event of the block lacks a source or has a
+/// selection error.
 std::optional<ReferenceBlock> create_reference_block(const LuminositySummary& summary,
-                                                     const std::optional<BlockQuality>& quality);
-/// Likewise for the block `index`, if it has no event. Before the run's first event, the result has
-/// one event, which lacks the sources that are masked or down at the start.
+                                                     const std::optional<BlockQuality>& quality,
+                                                     std::vector<MissingCount> outages = {});
+/// Likewise for the block `index`, if it has no event or has `outages`. Before the run's first
+/// event, the result has one event, which lacks the sources that are masked or down at the start.
 std::optional<ReferenceBlock> find_reference_block(const RunIndex& run, size_t index);
 
 /// One luminosity block, from a run's index or from a stream file. `menus` must cover its events.
@@ -29,7 +35,7 @@ struct BlockView {
   bool has_lost_events = false;  ///< See StreamFileIndex::lost_events and EventLoss.
   bool has_error_count = true;   ///< False for a block from a run summary of version 1.
   BlockVetoes vetoes;
-  std::optional<ReferenceBlock> reference;  ///< Only for a block without events.
+  std::optional<ReferenceBlock> reference;
 };
 
 /// Returns the luminosity block `index` of `run`. The arguments must outlive the result.

@@ -20,6 +20,11 @@ bool has_undecided_events(const LedgerSummary& summary, const RunStart& start,
          summary.decided.front().end < end_event;
 }
 
+/// A reader opens its files on demand, possibly after a change of the working directory.
+std::filesystem::path get_absolute_path(const std::filesystem::path& path) {
+  return path.empty() ? path : std::filesystem::absolute(path);
+}
+
 PathList expand_mask(const TriggerPaths& paths, uint64_t mask) {
   return mask == UINT64_MAX ? paths.list_all_indices() : join_paths(mask);
 }
@@ -81,9 +86,9 @@ void warn_if_open(const RunInfo& run) {
 }
 
 RunReader::RunReader(const std::filesystem::path& path, uint32_t run)
-    : state_(is_data_directory(path)
-                 ? std::make_shared<const StoredRun>(open_data_directory(path), run)
-                 : open_transferred_run(path, run)) {}
+    : state_(is_data_directory(path) ? std::make_shared<const StoredRun>(
+                                           open_data_directory(get_absolute_path(path)), run)
+                                     : open_transferred_run(get_absolute_path(path), run)) {}
 
 RunReader::RunReader(const Dataset& dataset, uint32_t run)
     : state_(std::make_shared<const StoredRun>(dataset, run)) {}

@@ -100,6 +100,15 @@ StreamFile::StreamFile(const std::filesystem::path& path, bool bypass_cache)
   read_index();
 }
 
+StreamFile::StreamFile(const std::filesystem::path& path, HeaderOnly /*tag*/)
+    : file_(path), size_(file_.get_size()) {
+  read_header();
+}
+
+StreamFileHeader StreamFile::load_header(const std::filesystem::path& path) {
+  return StreamFile(path, HeaderOnly{}).header_;
+}
+
 void StreamFile::throw_defect(std::string_view defect) const {
   throw std::runtime_error(fmt::format("{}: {}", get_path().string(), defect));
 }

@@ -12,6 +12,9 @@ class StreamFile : public std::enable_shared_from_this<StreamFile> {
   /// own the object. With `bypass_cache`, the file is read with direct I/O.
   explicit StreamFile(const std::filesystem::path& path, bool bypass_cache = false);
 
+  /// Reads only the header of `path`. Throws std::runtime_error if that is damaged.
+  static StreamFileHeader load_header(const std::filesystem::path& path);
+
   const std::filesystem::path& get_path() const { return file_.get_path(); }
   const StreamFileHeader& get_header() const { return header_; }
   const StreamFileIndex& get_index() const { return index_; }
@@ -23,6 +26,9 @@ class StreamFile : public std::enable_shared_from_this<StreamFile> {
   std::unique_ptr<EventReader> open_events(EventSpan span = {}) const;
 
  private:
+  struct HeaderOnly {};
+  StreamFile(const std::filesystem::path& path, HeaderOnly /*tag*/);
+
   void read_header();
   void read_index();
   Bytes read_bytes(uint64_t offset, uint64_t size) const;

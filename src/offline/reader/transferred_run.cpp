@@ -23,6 +23,20 @@ std::vector<fs::path> list_stream_files(const fs::path& path) {
   return files;
 }
 
+/// Calls `visit(file, header)` for each stream file at `path` whose header is intact. Returns the
+/// errors of the others.
+std::set<std::string> visit_headers(const fs::path& path, const auto& visit) {
+  std::set<std::string> errors;
+  for (const fs::path& file : list_stream_files(path)) {
+    try {
+      visit(file, StreamFile::load_header(file));
+    } catch (const std::runtime_error& error) {
+      errors.insert(error.what());
+    }
+  }
+  return errors;
+}
+
 void append_prescale_changes(RunMenu& menus, const BlockDescription& block) {
   const TriggerInterval& interval = block.block.interval;
   for (size_t version = 0; version <= block.menus.first_events.size(); ++version) {
@@ -45,7 +59,6 @@ class TransferredRun final : public RunReader::State,
   TransferredRun(fs::path path, RunNumber run) : path_(std::move(path)) {
     info.run = run;
     const std::optional<RunDirectory> directory = find_run_directory(path_, run);
-    has_all_streams_ = directory.has_value();
     if (directory) {
       const std::optional<uint32_t> block_count = directory->read_block_count();
       blocks_ = list_block_files(*directory, block_count);
@@ -54,14 +67,14 @@ class TransferredRun final : public RunReader::State,
       add_stream_files(run);
     }
     read_description();
+    if (directory) {
+      for (const std::string& stream : paths.list_streams()) streams_.insert(stream);
+    }
   }
 
   std::unique_ptr<EventReader> open_events(
       EventSpan span, const std::optional<std::string>& stream) const override {
-    const auto has_stream = [&](const BlockFiles& block) {
-      return block.openers.contains(*stream);
-    };
-    if (stream && !has_all_streams_ && std::ranges::none_of(blocks_, has_stream)) {
+    if (stream && !streams_.contains(*stream)) {
       throw InputError(
           fmt::format("{} has no file of stream={} of run={}", path_.string(), *stream, info.run));
     }
@@ -90,6 +103,7 @@ class TransferredRun final : public RunReader::State,
                               conditions);
         continue;
       }
+      check_cluster(*file);
       const BlockDescription& description = file->get_header().description;
       BlockView view{description.menus, description.block, description.quality,
                      !file->get_index().lost_events.empty()};
@@ -100,7 +114,9 @@ class TransferredRun final : public RunReader::State,
       const TriggerInterval& interval = view.summary.interval;
       bool is_reference_known = true;
       if (interval.first_event < interval.end_event) {
-        reference = create_reference_block(view.summary, view.quality);
+        if (description.extension) view.reference = description.extension->reference;
+        reference =
+            view.reference ? view.reference : create_reference_block(view.summary, view.quality);
         reference_end_event = interval.end_event;
       } else if (description.extension) {
         view.reference = description.extension->reference;
@@ -113,6 +129,8 @@ class TransferredRun final : public RunReader::State,
         is_reference_known = false;
       }
       details.push_back(create_block_row(view, conditions));
+      if (!has_all_files(block))
+        details.back().quality_flags |= LuminosityBlockDetails::kMissingFiles;
       if (is_reference_known) continue;
       details.back().quality_flags |= LuminosityBlockDetails::kQualityUnknown;
       details.back().selected_fraction = -1;
@@ -136,7 +154,9 @@ class TransferredRun final : public RunReader::State,
    public:
     Reader(std::shared_ptr<const TransferredRun> run, EventSpan span,
            std::optional<std::string> stream)
-        : run_(std::move(run)), span_(span), stream_(std::move(stream)) {}
+        : run_(std::move(run)), span_(span), stream_(std::move(stream)) {
+      if (!run_->covers_span(span)) errors_ = run_->header_errors_;
+    }
 
     std::optional<StoredEvent> read_event() override {
       while (true) {
@@ -161,19 +181,17 @@ class TransferredRun final : public RunReader::State,
         }
       }
       events_ = merge_streams(std::move(streams));
-      if (!run_->has_all_streams_ || !block.gap.empty()) return;
-      for (const std::string& stream : run_->paths.list_streams()) {
+      if (!block.gap.empty()) return;
+      for (const std::string& stream : run_->streams_) {
         if (stream != stream_.value_or(stream) || block.openers.contains(stream)) continue;
-        errors_.insert(fmt::format("the manifest of run={} luminosity_block={} lacks stream={}",
-                                   run_->info.run, block.numbers.first, stream));
+        errors_.insert(fmt::format("{}: run={} luminosity_block={} lacks stream={}",
+                                   run_->path_.string(), run_->info.run, block.numbers.first,
+                                   stream));
       }
     }
 
     std::unique_ptr<EventReader> open_stream(const StreamFile& file) {
-      if (compute_run_id(file.get_header().description.start) != run_->run_id_) {
-        throw std::runtime_error(fmt::format("{} belongs to run={} of another cluster",
-                                             file.get_path().string(), run_->info.run));
-      }
+      run_->check_cluster(file);
       for (const EventNumber event : file.get_index().lost_events) {
         if (event < span_.first_event || event >= span_.end_event) continue;
         errors_.insert(
@@ -189,6 +207,34 @@ class TransferredRun final : public RunReader::State,
     std::set<std::string> errors_;
     std::unique_ptr<EventReader> events_ = merge_streams({});
   };
+
+  void check_cluster(const StreamFile& file) const {
+    if (compute_run_id(file.get_header().description.start) == run_id_) return;
+    throw std::runtime_error(
+        fmt::format("{} belongs to run={} of another cluster", file.get_path().string(), info.run));
+  }
+
+  bool has_all_files(const BlockFiles& block) const {
+    return std::ranges::all_of(streams_, [&](const std::string& stream) {
+      const auto opener = block.openers.find(stream);
+      if (opener == block.openers.end()) return false;
+      try {
+        check_cluster(*opener->second());
+        return true;
+      } catch (const std::runtime_error&) {
+        return false;  // Whoever reads the events of this stream gets the error.
+      }
+    });
+  }
+
+  /// True if each event of `span` lies in one of `blocks_`.
+  bool covers_span(EventSpan span) const {
+    for (const BlockFiles& block : blocks_) {
+      if (block.events.first <= span.first_event)
+        span.first_event = std::max(span.first_event, block.events.end);
+    }
+    return span.first_event >= span.end_event;
+  }
 
   RunIndex read_run_index() const {
     return Ledger(open_data_directory(get_transferred_records(path_, info.run)))
@@ -208,6 +254,9 @@ class TransferredRun final : public RunReader::State,
         return set_description(description.start, description.menus.menu);
       }
     }
+    // In a directory of stream files, this throws the defect of the first one.
+    if (!streams_.empty()) blocks_.front().openers.begin()->second();
+    if (!header_errors_.empty()) throw std::runtime_error(*header_errors_.begin());
     if (!info.has_outcomes) {
       throw InputError(
           fmt::format("{} is not a data directory, and has no transferred file of run={}",
@@ -240,21 +289,23 @@ class TransferredRun final : public RunReader::State,
 
   void add_stream_files(RunNumber run) {
     std::map<uint32_t, BlockFiles> blocks;
-    for (const fs::path& path : list_stream_files(path_)) {
-      const StreamFileHeader header = StreamFile(path).get_header();
-      if (header.description.start.run != run) continue;
+    header_errors_ = visit_headers(path_, [&](const fs::path& path,
+                                              const StreamFileHeader& header) {
+      if (header.description.start.run != run) return;
       const TriggerInterval& interval = header.description.block.interval;
       BlockFiles& block = blocks[interval.luminosity_block];
       block.events = {interval.first_event, interval.end_event};
       block.numbers = {interval.luminosity_block, interval.luminosity_block + uint64_t{1}};
+      streams_.insert(header.stream);
       block.openers[header.stream] = [path] { return std::make_shared<const StreamFile>(path); };
-    }
+    });
     for (auto& [number, block] : blocks) blocks_.push_back(std::move(block));
     info.has_outcomes = false;
   }
 
   fs::path path_;
-  bool has_all_streams_ = false;  ///< Each block should have a file for each stream.
+  std::set<std::string> streams_;        ///< Each block should have a file for each of them.
+  std::set<std::string> header_errors_;  ///< Of the files whose run and block are unknown.
   std::string run_id_;
   std::vector<BlockFiles> blocks_;
 };
@@ -265,8 +316,11 @@ std::vector<RunNumber> list_transferred_runs(const fs::path& path) {
   if (is_data_directory(path)) return {};
   if (std::vector<RunNumber> runs = list_run_directories(path); !runs.empty()) return runs;
   std::set<RunNumber> runs;
-  for (const fs::path& file : list_stream_files(path))
-    runs.insert(StreamFile(file).get_header().description.start.run);
+  const std::set<std::string> errors =
+      visit_headers(path, [&](const fs::path& /*file*/, const StreamFileHeader& header) {
+        runs.insert(header.description.start.run);
+      });
+  if (runs.empty() && !errors.empty()) throw std::runtime_error(*errors.begin());
   return {runs.begin(), runs.end()};
 }
 

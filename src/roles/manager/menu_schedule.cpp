@@ -101,10 +101,22 @@ void MenuSchedule::count_paths(EventNumber event, PathView fired, PathView kept)
   for (const uint16_t path : kept) ++counts.at(path).kept;
 }
 
+void MenuSchedule::count_unknown_types(EventInterval events) {
+  const std::vector<TriggerType> types =
+      clock_.get_triggers().get_types({events.first, static_cast<uint32_t>(events.count_events())});
+  for (size_t index = 0; index < types.size(); ++index) {
+    if (types[index] == kUnknownTriggerType)
+      ++unknown_type_counts_[get_luminosity_block(events.first + index)];
+  }
+}
+
 void MenuSchedule::collect_counts(std::vector<LedgerRecord>& records) {
   uncollected_count_ = 0;
   for (const auto& [block, counts] : std::exchange(counts_, {})) {
     records.emplace_back(PathCounts{ledger_.run, block, pack_path_counts(counts)});
+  }
+  for (const auto& [block, event_count] : std::exchange(unknown_type_counts_, {})) {
+    records.emplace_back(UnknownTypeCount{ledger_.run, block, event_count});
   }
 }
 

@@ -37,6 +37,8 @@ class MenuSchedule {
   EventNumber collect_starts(std::vector<LedgerRecord>& records, EventNumber durable_end) const;
   /// Counts the paths of an outcome that the next entry commits.
   void count_paths(EventNumber event, PathView fired, PathView kept);
+  /// Counts those of `events`, whose verdicts the next entry commits, that have no known type.
+  void count_unknown_types(EventInterval events);
   /// The number of path counts that the next `collect_counts` packs.
   size_t get_uncollected_count() const { return uncollected_count_; }
   void collect_counts(std::vector<LedgerRecord>& records);
@@ -58,6 +60,7 @@ class MenuSchedule {
   std::vector<std::pair<uint64_t, CompactMenu>> menus_;    // By version, with their ids.
   std::vector<std::optional<uint64_t>> announced_ids_;     // By filter.
   std::map<uint32_t, std::vector<PathCount>> counts_;      // By luminosity block.
+  std::map<uint32_t, uint64_t> unknown_type_counts_;       // Likewise.
   size_t uncollected_count_ = 0;
 };
 

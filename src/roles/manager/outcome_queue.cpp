@@ -105,6 +105,7 @@ void OutcomeQueue::collect_rejected(RejectedGroup& group, std::vector<LedgerReco
     record.payload_bytes += outcome->payload_bytes;
     collected_bytes_ += kMaxPackedRangeBytes;
     for (const auto& [event, paths] : outcome->fired_paths) menus_.count_paths(event, paths, {});
+    menus_.count_unknown_types(events);
     count_collected(events, outcome->report_time);
   }
   group.outcomes.erase(group.outcomes.begin(), outcome);
@@ -128,8 +129,10 @@ void OutcomeQueue::collect_stored(std::vector<LedgerRecord>& records, EventNumbe
       collected_bytes_ += estimate_encoded_size(report.outcome);
       count_collected(events, report_time);
       for (const KeptEvent& kept : report.outcome.kept) {
-        menus_.count_paths(events.first + kept.index, report.fired_paths.at(kept.index),
-                           kept.get_paths());
+        const EventNumber event = events.first + kept.index;
+        const PathList& fired_paths = report.fired_paths.at(kept.index);
+        menus_.count_paths(event, fired_paths, kept.get_paths());
+        if (!fired_paths.empty()) menus_.count_unknown_types({event, event + 1});
       }
       records.emplace_back(std::move(report.outcome));
     }

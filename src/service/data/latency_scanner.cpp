@@ -56,7 +56,8 @@ json LatencyScanner::scan_run(const Ledger& ledger, RunNumber run) {
   statistics.finish_run();
   const json totals = statistics.get_statistics().format_json();
   json result = {{"run", run}, {"complete", true}, {"scanned_events", scanned_count_.load()}};
-  for (const char* name : {"latency_ms", "accepted_latency_ms", "late", "unknown_latency"}) {
+  for (const char* name :
+       {"latency_ms", "accepted_latency_ms", "late", "latency_limit_ms", "unknown_latency"}) {
     result[name] = totals.at(name);
   }
   return result;

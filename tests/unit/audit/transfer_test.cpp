@@ -887,5 +887,22 @@ TEST(ReferenceBlock, take_the_masks_of_the_start_before_the_first_event) {
   EXPECT_EQ(find_good_blocks(run, {.sources = {0}}).size(), 1);
 }
 
+TEST(ReferenceBlock, count_each_event_of_an_outage_once_although_none_lacks_the_source) {
+  RunIndex run{.start = {.source_count = 2}, .block_qualities = std::vector<BlockQuality>(4)};
+  for (const auto& [first, end] : {EventInterval{0, 10}, {10, 20}, {20, 20}, {20, 30}}) {
+    const auto block = static_cast<uint32_t>(run.luminosity_blocks.size());
+    run.luminosity_blocks.push_back(
+        {{.luminosity_block = block, .end_time = 1s, .first_event = first, .end_event = end}});
+  }
+  run.outages = {{1, SourceChange::kDown, 15, 19},
+                 {1, SourceChange::kMask, 16, 20},
+                 {1, SourceChange::kGap, 0, 19}};
+  const std::vector<BlockRange> all_blocks{{0, 3}};
+  EXPECT_EQ(find_good_blocks(run, {.max_missing_fraction = 0.45}),
+            (std::vector<BlockRange>{{0, 0}, {3, 3}}));
+  EXPECT_EQ(find_good_blocks(run, {.max_missing_fraction = 0.5}), all_blocks);
+  EXPECT_EQ(find_good_blocks(run, {.sources = {0}}), all_blocks);
+}
+
 }  // namespace
 }  // namespace talvik

@@ -17,13 +17,15 @@ TEST(TriggerDetails, keep_the_vetoes_of_each_block_in_the_run_summary) {
                         .corrections = {.paused_vetoed_count = block == 2 ? 30U : 10U,
                                         .start_delay = 4s,
                                         .start_paused_time = 2s,
-                                        .type_dead_times = {{4, 1s}}}});
+                                        .type_dead_times = {{4, block == 2 ? 3s : 1s}}}});
   }
   LedgerIndexBuilder builder;
   builder.add_entry(decode<LedgerEntry>(encode(entry)).value(), {1});
   const Bytes summary = encode_run_summary(builder.get_index().get_run(1));
   const TriggerDetails details = parse_run_summary(summary, 1).value().trigger_details;
-  EXPECT_EQ(encode(details), encode(TriggerDetails{4s, {{0, 10, 0}, {2, 20, 7}}, 2s, {{4, 1s}}}));
+  EXPECT_EQ(
+      encode(details),
+      encode(TriggerDetails{4s, {{0, 10, 0, {{4, 1s}}}, {2, 20, 7, {{4, 2s}}}}, 2s, {{4, 3s}}}));
   // The audit of a running cluster receives the index in this form.
   const LedgerIndex received = decode<LedgerIndex>(encode(builder.get_index())).value();
   EXPECT_TRUE(is_summary_of(summary, received.get_run(1)));

@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <map>
 
@@ -36,7 +37,17 @@ void write_attributes(const Hdf5File& file, const RunReader& run) {
                        std::vector<std::string>{"rejected", "accepted", "incomplete"});
 }
 
-uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
+/// The stored events whose outcome has any flag, in order, with those flags.
+using EventFlags = std::vector<std::pair<uint64_t, uint8_t>>;
+
+uint8_t get_event_flags(const EventFlags& event_flags, const StoredEvent& event) {
+  const auto found =
+      std::ranges::lower_bound(event_flags, event.event, {}, &EventFlags::value_type::first);
+  if (found != event_flags.end() && found->first == event.event) return found->second;
+  return event.selection_error ? OutcomeColumns::kSelectionError : 0;
+}
+
+uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader, EventFlags& event_flags) {
   Hdf5Column event(file, "outcomes/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "outcomes/outcome", H5T_NATIVE_UINT8);
   Hdf5Column flags(file, "outcomes/flags", H5T_NATIVE_UINT8);
@@ -56,6 +67,10 @@ uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader) {
     block.append_values(rows.luminosity_block);
     type.append_values(rows.trigger_type);
     count += rows.event.size();
+    for (size_t row = 0; row < rows.event.size(); ++row) {
+      if (rows.flags[row] != 0 && OutcomeKind{rows.outcome[row]} != OutcomeKind::kRejected)
+        event_flags.emplace_back(rows.event[row], rows.flags[row]);
+    }
   }
   for (Hdf5Column* column : {&event, &outcome, &flags, &paths, &time, &latency, &block, &type}) {
     column->finish_column();
@@ -73,6 +88,11 @@ hid_t get_column_type() {
 
 void write_luminosity_blocks(const Hdf5File& file, const RunReader& run) {
   const std::vector<LuminosityBlockRow> blocks = run.read_block_rows();
+  for (const auto& [type, dead_times_ns] : collect_type_dead_times(blocks)) {
+    Hdf5Column column(file, fmt::format("type_dead_time_ns/{}", type).c_str(), H5T_NATIVE_INT64);
+    column.append_values(dead_times_ns);
+    column.finish_column();
+  }
   visit_block_columns([&]<class T, class Block>(const std::string& name, T Block::*member) {
     Hdf5Column column(file, ("luminosity_blocks/" + name).c_str(), get_column_type<T>());
     for (const Block& block : blocks) column.append_value(block.*member);
@@ -147,7 +167,8 @@ class EventDetails {
   uint64_t data_size_ = 0;
 };
 
-uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_count) {
+uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_count,
+                      const EventFlags& event_flags) {
   Hdf5Column number(file, "events/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "events/outcome", H5T_NATIVE_UINT8);
   Hdf5Column flags(file, "events/flags", H5T_NATIVE_UINT8);
@@ -162,7 +183,7 @@ uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_c
        ++count) {
     number.append_value(event->event);
     outcome.append_value(event->outcome);
-    flags.append_value<uint8_t>(event->selection_error ? OutcomeColumns::kSelectionError : 0);
+    flags.append_value(get_event_flags(event_flags, *event));
     paths.append_value(event->paths);
     time.append_value(event->trigger_time_ns.value_or(-1));
     std::vector<uint64_t> offsets;
@@ -190,12 +211,17 @@ ExportCounts write_file(const RunReader& run, const ExportOptions& options, cons
       options.outcomes_only ? nullptr : run.open_events(options.span, options.stream);
   Hdf5File file(path);
   write_attributes(file, run);
+  const auto [first_event, end_event] = options.span;
+  if (first_event > 0) file.write_attribute("first_event", static_cast<int64_t>(first_event));
+  if (end_event <= INT64_MAX) file.write_attribute("end_event", static_cast<int64_t>(end_event));
   write_luminosity_blocks(file, run);
   ExportCounts counts;
+  EventFlags event_flags;
   if (run.get_info().has_outcomes || options.outcomes_only) {
-    counts.outcome_count = write_outcomes(file, *run.open_outcomes(options.span));
+    counts.outcome_count = write_outcomes(file, *run.open_outcomes(options.span), event_flags);
   }
-  if (events) counts.event_count = write_events(file, *events, run.get_info().source_count);
+  if (events)
+    counts.event_count = write_events(file, *events, run.get_info().source_count, event_flags);
   file.finish_file();
   return counts;
 }

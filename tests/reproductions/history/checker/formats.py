@@ -134,6 +134,7 @@ RECORD_LAYOUTS = [
     ("prescale_delay", "II", "run luminosity_block"),
     ("pending_edit", "Q", "file_id"),
     ("state_change_age", "Iq", "run start_age"),
+    ("unknown_type_count", "IIQ", "run luminosity_block event_count"),
 ]
 
 

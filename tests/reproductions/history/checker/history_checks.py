@@ -812,6 +812,11 @@ def summarize_block(checker, block):
     progress, names = checker.progress[block.run, block.index], Counter(
         outcome.name for outcome in outcomes
     )
+    uncertain_count = progress.uncertain_events + sum(
+        record.event_count
+        for _, record in checker.ledger["unknown_type_count"]
+        if (record.run, record.luminosity_block) == (block.run, block.index)
+    )
     summary = {name: names[name] for name in FINAL_OUTCOMES}
     summary.update(
         triggered=len(outcomes),
@@ -821,7 +826,7 @@ def summarize_block(checker, block):
     )
     summary.update(
         selection_errors=sum(bool(o.flags & 2) for o in outcomes),
-        uncertain_events=progress.uncertain_events,
+        uncertain_events=uncertain_count,
     )
     summary.update(
         start_s=block.start / SECOND,
@@ -835,7 +840,7 @@ def summarize_block(checker, block):
         and get_dead_time(block) <= 0.05 * active_time
         and not any(o.missing for o in outcomes)
         and not summary["selection_errors"]
-        and progress.uncertain_events <= 0.001 * len(outcomes)
+        and uncertain_count <= 0.001 * len(outcomes)
         and progress.uncertain_time <= 0.001 * active_time
     )
     return summary, bool(is_good)
