@@ -1,7 +1,7 @@
 """I4: a source's `create` waits 1.5 s for a device that is ready only 12 s after the boot.
 
-The script applies the restart rule of the packaged unit to `talvik up --foreground`, so the readouts
-must start once the device is ready. In the control, `create` fails without waiting.
+The script applies the restart rule of the packaged unit to `talvik up --foreground`, so the
+readouts must start once the device is ready. In the control, `create` fails without waiting.
 """
 
 import re
