@@ -146,6 +146,11 @@ MenuOrigin MenuController::get_next_origin() const {
 }
 
 MenuGeneration MenuController::create_next_generation(RunNumber run) const {
+  // A node that has changed since the pending edit must still count toward a further one.
+  if (uses_file_ && has_file_of_pending_edit()) {
+    return {run, file_generation_,
+            create_edit_detector(ledger_.pending_edit.baselines).extend_baselines()};
+  }
   const EditDetector detector = create_edit_detector();
   if (uses_file_ && detector.is_edited(has_other_settings()))
     return {run, file_generation_, detector.replace_baselines()};

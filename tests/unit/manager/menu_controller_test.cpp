@@ -227,6 +227,22 @@ TEST_F(MenuControllerTest, inherit_no_prescale_that_precedes_a_second_edit_and_a
   EXPECT_EQ(restart_run(), 1);
 }
 
+TEST_F(MenuControllerTest, inherit_no_prescale_that_precedes_a_second_edit_by_rolling_restart) {
+  const std::string first = "v1/selection.so";
+  const std::string second = "v2/selection.so";
+  for (const bool is_manager_first : {true, false}) {
+    set_prescale_after_edit_that_cannot_start();
+    // The selection starts before the second edit counts.
+    has_exclusive_device_ = false;
+    filter_files_ = {second, is_manager_first ? "" : second, first};
+    activate_manager(is_manager_first ? second : first, 1);
+    pass_report_timeout();
+    ASSERT_TRUE(commit_edit());
+    edit_files(second, 1);
+    EXPECT_EQ(restart_run(), 1) << is_manager_first;
+  }
+}
+
 TEST_F(MenuControllerTest, inherit_no_prescale_that_precedes_a_repeated_edit) {
   set_prescale_after_edit_that_cannot_start();
   edit_files("old");
