@@ -19,9 +19,11 @@ struct Arguments {
 };
 
 /// No manager runs that could tell the storage nodes of `config` that they lack a mount.
-void check_running_nodes(const Config& config, const LedgerState& state) {
-  for (NodeId node{Role::kStorage}; node.index < config.cluster.storage_nodes; ++node.index) {
-    if (config.retired_nodes.contains(node) || get_mount_points(state, node).empty()) continue;
+void check_running_nodes(const Config& config, const LedgerState& state,
+                         const std::vector<uint16_t>& indices) {
+  for (const uint16_t index : indices) {
+    const NodeId node{Role::kStorage, index};
+    if (get_mount_points(state, node).empty()) continue;
     const httplib::Result result = send_http_request(config, node, "/v1/mounts", kRequestTimeout);
     const std::optional<MountReport> report = result && result->status == 200
                                                   ? decode<MountReport>(view_text(result->body))
@@ -49,10 +51,11 @@ int run_restoration(const Arguments& arguments) {
     for (const auto& [index, files] : source.storage_nodes)
       check_mounted(data.directory / get_node_directory_name({Role::kStorage, index}));
   }
-  const LogRestoration result =
-      restore_log(source, arguments.etcd_directories, [&](const LedgerState& state) {
-        if (!data.cluster_file.empty()) check_running_nodes(load_config(data.cluster_file), state);
-      });
+  const auto check_state = [&](const LedgerState& state, const std::vector<uint16_t>& indices) {
+    if (!data.cluster_file.empty())
+      check_running_nodes(load_config(data.cluster_file), state, indices);
+  };
+  const LogRestoration result = restore_log(source, arguments.etcd_directories, check_state);
   fmt::print("The log is restored up to sequence={}. Restart every node of the cluster.\n",
              result.position.sequence);
   if (result.open_run != 0) {

@@ -113,7 +113,7 @@ bool is_damaged_label(std::string_view key, std::string_view value) {
 void upgrade_log(KeyValueMap& contents) {
   const auto head = contents.find(kHeadKey);
   if (head == contents.end() || head->second.size() != kVersion4HeadSize) return;
-  head->second += to_text(encode(LedgerId{0}));
+  head->second.resize(encode(LogHead{}).size());  // The newer fields are 0.
   for (auto& [key, value] : contents) value = add_checksum(key, view_text(value));
 }
 

@@ -86,6 +86,11 @@ KeyValueMap StoredLog::create_seed_keys(const std::string& cluster_name) const {
   KeyValueMap seed_keys = keys;
   seed_keys[kClusterKey] = add_checksum(kClusterKey, view_text(cluster_name));
   seed_keys[kSeedKey] = add_checksum(kSeedKey, encode(position));
+  if (keys.contains(kHeadKey)) {
+    LogHead head = get_head(keys);
+    head.cold_start_id = draw_system_random();
+    seed_keys[kHeadKey] = add_checksum(kHeadKey, encode(head));
+  }
   return seed_keys;
 }
 

@@ -16,7 +16,11 @@ struct LogHead {
   uint64_t first_sequence = 1;  ///< The entries below it are trimmed.
   bool resigned = false;        ///< `manager` invites a standby to take over at once.
   LedgerId ledger_id = 0;       ///< For the supervisors, which do not decode the ledger.
-  TALVIK_FIELDS(epoch, manager, write_count, position, first_sequence, resigned, ledger_id)
+  /// Changes with each cold start of the store, which may have copied an old log. No write that was
+  /// prepared before it can then succeed.
+  uint64_t cold_start_id = 0;
+  TALVIK_FIELDS(epoch, manager, write_count, position, first_sequence, resigned, ledger_id,
+                cold_start_id)
   bool operator==(const LogHead&) const = default;
 };
 

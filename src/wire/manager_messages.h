@@ -63,7 +63,7 @@ struct StartWitness {
   TALVIK_FIELDS(run, age)
 };
 
-/// Manager to a node that is no manager, during a census. The node answers with a Witness.
+/// Manager to any other role, during a census or after a cold start of etcd. A Witness answers it.
 struct WitnessRequest {
   static constexpr MessageType kType = MessageType::kWitnessRequest;
   TALVIK_FIELDS()

@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, wait_until
+from harness import BINARY, Cluster, wait_until
 
 STAGED_RUN = {"trigger.duration": "1h", "storage.segment_max_age": "10min",
               "storage.segment_idle_time": "10min"}
@@ -218,6 +218,70 @@ def test_restore_without_a_retired_storage_node(cluster):
     assert not cluster.close()
     cluster.run({"cluster.storage_nodes": 3, "cluster.retired": ["storage:2"]})
     assert cluster.read_outcomes(3)
+
+
+def test_require_retired_storage_node_that_still_holds_events(cluster: Cluster) -> None:
+    settings = {"cluster.storage_nodes": 3, "storage.repair_rate": "1kB/s"}
+    cluster.run(settings)
+    cluster.up({**settings, "cluster.retired": ["storage:2"]})
+    cluster.wait_for_status(lambda status: not status["storage_nodes"][2]["up"])
+    cluster.kill_cluster()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    for index in range(2):
+        cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", index)
+    command = ["restore-log", "--config", cluster.config_path, "--to",
+               *list_etcd_directories(cluster)]
+
+    def is_retired_node_required() -> bool:
+        result = cluster.call(*command, check=False)
+        assert result.returncode != 0
+        return "start storage:2" in result.stderr
+
+    wait_until(is_retired_node_required)
+    cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 2)
+    wait_until(lambda: cluster.call(*command, check=False).returncode == 0)
+
+
+def test_use_no_other_archive_after_a_read_error(cluster: Cluster) -> None:
+    cluster.run({"trigger.duration": "200ms"})
+    last_file = max(cluster.data_directory.glob("storage-0/ledger/*/*.tvl"))
+    target = cluster.directory / "etcd-0"
+    result = subprocess.run(
+        ["strace", "-f", "-P", last_file, "-e", "inject=openat:error=EIO", BINARY, "restore-log",
+         cluster.data_directory, "--to", target], capture_output=True, text=True)
+    assert "INJECTED" in result.stderr
+    assert result.returncode != 0 and "start storage:0" in result.stderr
+    assert not target.exists()
+
+
+def commit_commands(cluster: Cluster, pair_count: int) -> None:
+    for command in ["drain", "undrain"] * pair_count:
+        cluster.control(command, 0)
+
+
+def test_replace_longer_log_that_lacks_an_archived_commit(cluster: Cluster) -> None:
+    cluster.run({"trigger.duration": "200ms"})
+    backup = cluster.directory / "backup"
+    shutil.copytree(cluster.data_directory, backup)
+    cluster.up()
+    cluster.signal_node("storage:0", signal.SIGSTOP)  # The log is then not trimmed.
+    commit_commands(cluster, 25)
+    cluster.kill_cluster()
+    for directory in list_etcd_directories(cluster):
+        directory.rename(cluster.directory / directory.name)
+    shutil.rmtree(cluster.data_directory)
+    backup.rename(cluster.data_directory)
+    cluster.up()
+    commit_commands(cluster, 8)
+    cluster.down()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+        (cluster.directory / directory.name).rename(directory)
+
+    restore_log(cluster)
+    cluster.run()
+    cluster.audit()
 
 
 def test_refuse_directory_that_etcd_could_not_use(cluster):

@@ -71,11 +71,15 @@ void append_entries(const Config& config, uint64_t count, size_t entry_bytes, Du
   while (!snapshot) snapshot = log.read(UINT64_MAX);
   LogHead head = snapshot->head;
   while (count > 0) {
-    const LogWrite write = create_append(head, entry_bytes, retained_count);
+    LogWrite write = create_append(head, entry_bytes, retained_count);
     const Time start_time = get_monotonic_time();
     std::optional<LogHead> result;
     while (!result) result = log.write(write);
     const Time now = get_monotonic_time();
+    // A cold start alone changes nothing else in the head.
+    const bool is_cold_start = result->cold_start_id != head.cold_start_id;
+    head.cold_start_id = write.next.cold_start_id = result->cold_start_id;
+    if (is_cold_start && *result == head) continue;
     if (result->write_count <= head.write_count) throw std::runtime_error("the head moved back");
     head = *result;
     if (head != write.next) continue;

@@ -49,6 +49,7 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
       throw;
     } catch (const std::runtime_error& error) {
       absent_archives_.push_back(archive);
+      node_errors_[node] = error.what();
       failures += fmt::format("; {}", error.what());
     }
   }
@@ -67,6 +68,7 @@ Ledger::Ledger(const Dataset& dataset, OnConflict on_conflict) {
       try {
         for (const Bytes& entry : file.entries) end.apply(decode_entry(entry), entry);
       } catch (const std::runtime_error& error) {
+        node_errors_[node] = error.what();
         failures += fmt::format("; {}", error.what());
         continue;
       }

@@ -27,6 +27,8 @@ class Ledger {
   const LedgerSummary& get_summary() const { return summary_; }
   /// The error that OnConflict::kSkipShorter has suppressed, if any.
   const std::string& get_conflict() const { return conflict_; }
+  /// The error of each storage node whose archive was skipped, because its end could not be read.
+  const std::map<uint16_t, std::string>& get_node_errors() const { return node_errors_; }
   /// True if this ledger and the one that `other` summarizes may be snapshots of one history.
   bool is_consistent_with(const LedgerSummary& other) const;
   /// Returns the entries from `first_sequence` to the end of its file; at least one.
@@ -94,6 +96,7 @@ class Ledger {
   std::vector<NodeFilesPointer> absent_archives_;  ///< They did not answer at first.
   LedgerSummary summary_;
   std::string conflict_;
+  std::map<uint16_t, std::string> node_errors_;
   std::vector<uint64_t> last_file_hashes_;  ///< Up to that of `summary_.position`.
 };
 

@@ -8,7 +8,7 @@
 #include "etcd/member_store.h"
 #include "ledger/ledger_state.h"
 #include "ledger/restoration.h"
-#include "offline/reader/ledger.h"
+#include "offline/reader/kept_outcome_stream.h"
 
 namespace talvik {
 namespace {
@@ -35,21 +35,53 @@ LedgerState read_last_checkpoint(const Ledger& ledger) {
       fmt::format("the checkpoint of run={} is damaged", locations.back().run));
 }
 
-/// Throws if a node that is not retired is unreachable: it may have the longest archive.
-void check_archives_answer(const Dataset& dataset) {
-  for (const auto& [node, archive] : dataset.storage_nodes) {
-    if (std::ranges::count(dataset.retired_storage_nodes, node) > 0) continue;
-    try {
-      archive->count_ledger_files();
-    } catch (const InputError&) {
-      throw;
-    } catch (const std::runtime_error& error) {
-      throw std::runtime_error(
-          fmt::format("{}; start storage:{}, on an empty disk if its own is lost, or list it in "
-                      "cluster.retired",
-                      error.what(), node));
+/// False if the ledger shows that `node` holds no batch.
+bool may_hold_batches(const Ledger& ledger, uint16_t node) {
+  const LedgerSummary& summary = ledger.get_summary();
+  try {
+    for (RunNumber run = summary.run; !ledger.is_retired(run); --run) {
+      if (summary.is_pruned(run)) continue;
+      ErrorList gaps;
+      KeptOutcomeStream outcomes(ledger, ledger.read_run_header(run),
+                                 {.first_event = summary.get_pruned_end(run)}, gaps);
+      while (const std::optional<DecidedBlock> block = outcomes.read_block()) {
+        if (std::ranges::count(block->outcome.storage_nodes, node) > 0) return true;
+      }
     }
+  } catch (const std::runtime_error&) {
+    return true;
   }
+  return false;
+}
+
+/// Returns the storage nodes that may have served outcomes from the longest archive. A retired node
+/// does so until it is empty. Throws if `ledger` lacks the archive of one of them.
+std::vector<uint16_t> check_needed_archives(const Dataset& dataset, const Ledger& ledger) {
+  std::vector<uint16_t> nodes;
+  for (const auto& [node, archive] : dataset.storage_nodes) {
+    const bool is_retired = std::ranges::count(dataset.retired_storage_nodes, node) > 0;
+    if (is_retired && ledger.get_summary().get_storage_node(node).down &&
+        !may_hold_batches(ledger, node)) {
+      continue;
+    }
+    nodes.push_back(node);
+    if (!ledger.get_node_errors().contains(node)) continue;
+    throw std::runtime_error(fmt::format(
+        "{}; {}start storage:{}, on an empty disk if its own is lost",
+        ledger.get_node_errors().at(node),
+        is_retired ? "its retirement is incomplete, so remove it from cluster.retired and " : "",
+        node));
+  }
+  return nodes;
+}
+
+/// False if `log` ends before `position`, or has another entry there.
+bool may_contain_position(const KeyValueMap& log, LedgerPosition position) {
+  const LedgerPosition end = get_head(log).position;
+  if (end.sequence <= position.sequence) return end == position;
+  const auto entry = log.find(format_entry_key(position.sequence + 1));
+  return entry == log.end() ||
+         is_successor(position, strip_checksum(entry->first, entry->second).value());
 }
 
 /// Throws InputError if no etcd member could use a log that this process writes to `directory`.
@@ -70,9 +102,7 @@ void check_target_directory(const std::filesystem::path& directory) {
       existing.string(), status.st_uid));
 }
 
-ReplayedLedger replay_archives(const Dataset& dataset) {
-  check_archives_answer(dataset);
-  const Ledger ledger(dataset);
+ReplayedLedger replay_archives(const Ledger& ledger) {
   ReplayedLedger replayed{read_last_checkpoint(ledger)};
   LedgerState& state = replayed.state;
   for (LedgerCursor cursor(ledger, state.position.sequence + 1);
@@ -120,11 +150,13 @@ KeyValueMap create_log_keys(const ReplayedLedger& replayed) {
 
 LogRestoration restore_log(const Dataset& dataset,
                            const std::vector<std::filesystem::path>& etcd_directories,
-                           const std::function<void(const LedgerState&)>& check_state) {
+                           const StateCheck& check_state) {
   std::ranges::for_each(etcd_directories, check_target_directory);
-  const ReplayedLedger replayed = replay_archives(dataset);
+  const Ledger ledger(dataset);
+  const std::vector<uint16_t> needed_nodes = check_needed_archives(dataset, ledger);
+  const ReplayedLedger replayed = replay_archives(ledger);
   const LedgerState& state = replayed.state;
-  check_state(state);
+  check_state(state, needed_nodes);
   const KeyValueMap keys = create_log_keys(replayed);
   std::vector<MemberStore> stores;
   for (const std::filesystem::path& directory : etcd_directories) {
@@ -140,7 +172,7 @@ LogRestoration restore_log(const Dataset& dataset,
     // An earlier attempt may have failed at its sync, or at another directory.
     const bool is_repetition = log.position.generation == kRestoredGeneration &&
                                sequence <= get_head(keys).position.sequence;
-    if (sequence >= state.position.sequence && !is_repetition) {
+    if (may_contain_position(log.keys, state.position) && !is_repetition) {
       throw InputError(fmt::format(
           "the log in {} ends at sequence={}, and the archives at sequence={}: nothing to restore",
           directory.string(), sequence, state.position.sequence));

@@ -135,6 +135,13 @@ void LogReplica::handle_snapshot(LogSnapshot snapshot, Time now) {
     has_seen_writer_ |= read_time_.has_value();
     idle_time_ = {};
   }
+  // The log may now lack commits that the nodes have seen since their last witnesses.
+  if (snapshot.head.cold_start_id != head_.cold_start_id) {
+    has_seen_writer_ = false;
+    start_time_ = now;
+    witnesses_.mark_all_outdated();
+    listener_.request_witnesses();
+  }
   set_head(snapshot.head, now);
   is_current_ = apply_snapshot(snapshot, now);
   read_time_ = now;

@@ -18,6 +18,8 @@ class LogReplica {
     virtual ~Listener() = default;
     /// The replica has become active, or has stopped being so.
     virtual void handle_role_change(Time now) = 0;
+    /// Must make every connected node send its Witness again.
+    virtual void request_witnesses() = 0;
     /// `is_recent` means that the entry was committed within about the last polling interval.
     virtual void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) = 0;
   };

@@ -149,6 +149,10 @@ void Manager::handle_role_change(Time now) {
   }
 }
 
+void Manager::request_witnesses() {
+  for (const NodeId peer : connected_peers_) transport_.send(peer, WitnessRequest{});
+}
+
 void Manager::update_timeline(bool is_recent, Time now) {
   const LedgerState& ledger = replica_.get_state();
   if (std::exchange(clock_run_, ledger.run) != ledger.run) clock_ = {};

@@ -29,6 +29,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
 
  private:
   void handle_role_change(Time now) override;
+  void request_witnesses() override;
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
   void resign_if_cut_off(Time now);
   void update_timeline(bool is_recent, Time now);

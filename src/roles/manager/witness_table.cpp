@@ -13,6 +13,7 @@ bool WitnessTable::is_consistent(const Witness& witness) const {
 }
 
 void WitnessTable::set_witness(NodeId node, const Witness& witness) {
+  current_nodes_.insert(node);
   if (std::exchange(witnesses_[node], witness) != witness) foreign_nodes_.erase(node);
 }
 
@@ -59,10 +60,9 @@ std::vector<uint16_t> WitnessTable::list_awaited_nodes(bool is_overdue) const {
   size_t holder_count = 0;
   for (NodeId node{Role::kStorage}; node.index < members_.storage_domains.size(); ++node.index) {
     if (members_.is_retired(node) || foreign_nodes_.contains(node)) continue;
-    const auto witness = witnesses_.find(node);
-    if (witness == witnesses_.end()) {
+    if (!current_nodes_.contains(node)) {
       absent_nodes.push_back(node.index);
-    } else if (witness->second.position.sequence == 0) {
+    } else if (witnesses_.at(node).position.sequence == 0) {
       empty_nodes.push_back(node.index);
     } else {
       ++holder_count;

@@ -22,6 +22,8 @@ class WitnessTable {
   void set_witness(NodeId node, const Witness& witness);
   /// Records that `node` holds another ledger, unless it has sent a later witness than `witness`.
   void mark_foreign(NodeId node, const Witness& witness);
+  /// Makes list_awaited_nodes count each node as absent until its next witness.
+  void mark_all_outdated() { current_nodes_.clear(); }
   void handle_disconnect(NodeId node);
   const std::set<NodeId>& get_foreign_nodes() const { return foreign_nodes_; }
 
@@ -37,6 +39,7 @@ class WitnessTable {
   const Membership& members_;
   const LedgerTail& tail_;
   std::map<NodeId, Witness> witnesses_;
+  std::set<NodeId> current_nodes_;  // With a witness since mark_all_outdated.
   std::set<NodeId> foreign_nodes_;
 };
 

@@ -19,11 +19,14 @@ constexpr Duration kNodeTimeout = 2s;
 constexpr Duration kTriggerTimeout = 500ms;
 constexpr Duration kRetryInterval = 20ms;
 
-/// Returns the reporting storage nodes, the most advanced archive first.
+/// Returns the reporting storage nodes, the most advanced archive first. Omits an empty retired
+/// node, because a restoration of the log does not need its archive.
 std::vector<uint16_t> rank_storage_nodes(const ClusterStatus& status) {
   std::vector<uint16_t> indices;
   for (size_t index = 0; index < status.storage_nodes.size(); ++index) {
-    if (is_reporting(status.storage_nodes[index])) indices.push_back(index);
+    const StorageReport& node = status.storage_nodes[index];
+    if (is_reporting(node) && (!node.retired || node.status.stored_bytes > 0))
+      indices.push_back(index);
   }
   std::ranges::stable_sort(indices, std::greater(), [&](uint16_t index) {
     return status.storage_nodes[index].status.archived.sequence;

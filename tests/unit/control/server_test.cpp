@@ -264,6 +264,20 @@ TEST_F(ControlServerTest, deny_no_event_by_the_trigger_reading_of_an_earlier_run
   EXPECT_EQ(get("/v1/runs/3/events/2000").status, 502);
 }
 
+TEST_F(ControlServerTest, query_no_empty_retired_node) {
+  start_managers();
+  start_archives();
+  for (const uint64_t stored_bytes : {1, 0}) {
+    managers_[1]->run_on_loop([&] {
+      for (StorageReport& node : managers_[1]->status.storage_nodes) {
+        node.retired = true;
+        node.status.stored_bytes = stored_bytes;
+      }
+    });
+    EXPECT_EQ(get("/v1/runs/3/events/1999").status, stored_bytes > 0 ? 200 : 502);
+  }
+}
+
 TEST_F(ControlServerTest, export_no_cluster_metrics_without_log_and_nodes) {
   start_managers();
   managers_[1]->run_on_loop([&] { managers_[1]->status.is_unconfirmed = true; });

@@ -46,9 +46,9 @@ TEST_F(MemberStoreTest, rank_unwritten_generation_as_its_seed) {
   add_directory(5, create_head(50));
   add_directory(6, LogHead{});
   add_directory(7, create_head(20), {4, 1, 20});
-  EXPECT_EQ(get_head(store_.read_log().keys), create_head(50));
+  EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(50).position);
   add_directory(8, create_head(21), {4, 1, 20});
-  EXPECT_EQ(get_head(store_.read_log().keys), create_head(21));
+  EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(21).position);
 }
 
 TEST_F(MemberStoreTest, remove_only_superseded_logs) {
@@ -69,7 +69,19 @@ TEST_F(MemberStoreTest, remove_only_superseded_logs) {
 TEST_F(MemberStoreTest, prefer_own_log_after_joining_an_empty_generation) {
   add_directory(5, create_head(50));
   store_.retire_old_directories(add_directory(6, LogHead{}), LogHead{});
-  EXPECT_EQ(get_head(store_.read_log().keys), create_head(50));
+  EXPECT_EQ(get_head(store_.read_log().keys).position, create_head(50).position);
+}
+
+TEST_F(MemberStoreTest, reject_write_that_was_prepared_before_a_cold_start) {
+  add_directory(5, create_head(50));
+  const StoredLog log = store_.read_log();
+  KeyValueMap keys = log.create_seed_keys("a");
+  LogWrite write{.expected = get_head(log.keys), .next = create_head(51)};
+  apply_transaction(build_write_transaction(write), keys);
+  EXPECT_EQ(get_head(keys).write_count, 50);
+  write.expected.cold_start_id = get_head(keys).cold_start_id;
+  apply_transaction(build_write_transaction(write), keys);
+  EXPECT_EQ(get_head(keys).write_count, 51);
 }
 
 }  // namespace

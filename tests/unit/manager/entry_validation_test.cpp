@@ -57,6 +57,7 @@ class EntryValidationTest : public testing::Test, OutcomeLog, LogReplica::Listen
     completion_ = [this, callback] { callback(LogSnapshot{head_}, now_); };
   }
   void handle_role_change(Time /*now*/) override {}
+  void request_witnesses() override {}
   void handle_entry(const LedgerEntry& /*entry*/, bool /*is_recent*/, Time /*now*/) override {}
 
   const TriggerInterval first_block_{0, 0s, 1s, 0, 10};

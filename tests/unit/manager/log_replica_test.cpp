@@ -7,6 +7,8 @@
 namespace talvik {
 namespace {
 
+constexpr LedgerId kLedgerId = 5;
+
 /// Manager 1 follows a log that manager 0 writes to until `is_writer_alive_` is cleared.
 class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
  protected:
@@ -22,6 +24,25 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
     }
   }
 
+  void send_witnesses(LedgerPosition position) {
+    for (NodeId node{Role::kStorage}; node.index < settings_.get_node_count(node.role);
+         ++node.index)
+      replica_.handle_witness(node, {position, kLedgerId}, now_);
+  }
+
+  /// The log has one entry, which all storage nodes have confirmed before the cold start.
+  void simulate_cold_start() {
+    entries_ = {encode(LedgerEntry{.epoch = 1, .records = {LedgerIdentity{kLedgerId}}})};
+    head_.position = advance_position({}, entries_[0]);
+    run_for(5s);
+    send_witnesses(head_.position);
+    is_writer_alive_ = false;
+    ++head_.cold_start_id;
+    run_for(2s);
+    EXPECT_EQ(witness_request_count_, 1);
+    EXPECT_TRUE(claims_.empty());
+  }
+
   void write(const LogWrite& write, WriteCallback /*callback*/) override {
     claims_.push_back(write.next);
   }
@@ -29,6 +50,7 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
     read_callback_ = std::move(callback);
   }
   void handle_role_change(Time /*now*/) override {}
+  void request_witnesses() override { ++witness_request_count_; }
   void handle_entry(const LedgerEntry& /*entry*/, bool /*is_recent*/, Time /*now*/) override {}
 
   ManagerSettings settings_ = parse_config("cluster.managers = 3");
@@ -38,6 +60,7 @@ class LogReplicaTest : public testing::Test, OutcomeLog, LogReplica::Listener {
   bool is_writer_alive_ = true;
   ReadCallback read_callback_;
   std::vector<LogHead> claims_;
+  int witness_request_count_ = 0;
   LogReplica replica_{settings_, 1, /*incarnation=*/7, *this, *this};
 };
 
@@ -76,6 +99,21 @@ TEST_F(LogReplicaTest, wait_longer_in_a_farm_whose_takeover_is_slow) {
   EXPECT_TRUE(claims_.empty());
   run_for(200ms);
   EXPECT_EQ(claims_.size(), 1);
+}
+
+TEST_F(LogReplicaTest, claim_after_cold_start_only_with_new_witnesses) {
+  simulate_cold_start();
+  send_witnesses(head_.position);
+  run_for(200ms);
+  EXPECT_EQ(claims_.size(), 1);
+}
+
+TEST_F(LogReplicaTest, refuse_log_whose_cold_start_has_lost_an_unread_entry) {
+  simulate_cold_start();
+  send_witnesses({2, 99});
+  run_for(5s);
+  EXPECT_TRUE(claims_.empty());
+  EXPECT_NE(replica_.get_refusal().find("lacks entry 2"), std::string::npos);
 }
 
 }  // namespace
