@@ -3,7 +3,7 @@
 import math
 import struct
 import time
-from collections import deque
+from collections import OrderedDict, deque
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -19,6 +19,7 @@ MAX_RATE_HZ = 1000
 _POLL_INTERVAL_S = 0.1
 _OUTAGE_TIMEOUT_S = 30
 _IDLE_NODE_TIMEOUT_S = 5
+_MAX_RECENT_EVENT_COUNT = 60 * MAX_RATE_HZ
 _MAX_CURSOR_STEP = 2**32 - 1
 _SAMPLE_HEADER = struct.Struct("<IQHHI")
 _SAMPLE_CONTEXT = struct.Struct("<IH")
@@ -70,6 +71,7 @@ class Subscription(Iterator[LiveEvent]):
         self._poll_time = self._progress_time = time.monotonic()
         self._budget = 0.0
         self._events: deque[LiveEvent] = deque()
+        self._recent_events: OrderedDict[tuple[int, int, int | None], None] = OrderedDict()
         self._menu_run = 0
         self._path_names: list[str] = []
 
@@ -105,6 +107,7 @@ class Subscription(Iterator[LiveEvent]):
         if self._cursor is not None and (next_cursor - self._cursor) % 2**64 > _MAX_CURSOR_STEP:
             # Another process answers, possibly of a new cluster that reuses the run numbers.
             self._menu_run = 0
+            self._recent_events.clear()
         if next_cursor != self._cursor:
             self._cursor, self._progress_time = next_cursor, now
         elif now - self._progress_time >= _IDLE_NODE_TIMEOUT_S:
@@ -132,8 +135,18 @@ class Subscription(Iterator[LiveEvent]):
                               [self._path_names[index] for index in path_indices],
                               *_SAMPLE_CONTEXT.unpack_from(data, size))
             _read_fragments(event, source_count, data[:size])
-            self._events.append(event)
+            self._add_event(event)
         return data[size + _SAMPLE_CONTEXT.size:]
+
+    def _add_event(self, event: LiveEvent) -> None:
+        """Ignores a further sample of a recent event, which a reassignment or a hedge causes."""
+        key = event.run, event.number, event.trigger_time_ns
+        if key in self._recent_events:
+            return
+        self._recent_events[key] = None
+        if len(self._recent_events) > _MAX_RECENT_EVENT_COUNT:
+            self._recent_events.popitem(last=False)
+        self._events.append(event)
 
 
 def subscribe(

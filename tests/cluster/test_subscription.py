@@ -59,6 +59,19 @@ def test_samples_match_the_ledger_and_survive_failures(cluster):
             assert list(map(bytes, event.fragments)) == list(map(bytes, stored.fragments))
 
 
+def test_yield_an_event_once_although_two_filters_sampled_it():
+    class Client:
+        def fetch_document(self, _path: str, **_options: int) -> dict:
+            return {"storage_urls": ["unused"], "run": 1, "paths": []}
+
+        def fetch_body(self, _url: str, _path: str) -> bytes:
+            return bytes(8) + b"".join(struct.pack("<IQHHIIIH", 1, event, 0, 0, 0, 0, 0, 0)
+                                       for event in (7, 7, 8))
+
+    events = take_events(talvik.Subscription(Client(), 10, 1), 2)
+    assert [event.number for event in events] == [7, 8]
+
+
 def test_omit_the_context_unless_it_is_requested(cluster):
     cluster.up({"selection.accept_fraction": 0})
     cluster.control("start")

@@ -483,6 +483,25 @@ TEST_P(HardwareDeadTimeRace, ChargeFullDisksWithinMarginOfBusyLevel) {
   EXPECT_EQ(get_trigger_status().device_error, "");
 }
 
+TEST_P(HardwareDeadTimeRace, ChargeFailedSourceWithinMarginOfBusyLevel) {
+  start_hardware();
+  get_hardware().credit_margin = 100;
+  get_hardware().faulty_sources = 1U << 1;
+  get_faults().on_fragments = [this](SourceId source, const auto& /*batch*/, size_t& count) {
+    if (source != 1) return;
+    count = 0;
+    cluster->get_checker().get_recovery().observe_source(
+        source, {.duration = 10ms, .is_unreachable = true});
+  };
+  wait_for("the trigger is held", [&] { return get_hardware_run().vetoed_count > 100; });
+  simulator.run_for(8s);
+  const std::vector<DeadTime> dead_times = get_status().dead_times;
+  EXPECT_FALSE(dead_times.empty());
+  for (const auto& [cause, duration] : dead_times) {
+    EXPECT_EQ(cause.get_node(), (NodeId{Role::kReadout, 1})) << "duration_ns=" << duration.count();
+  }
+}
+
 TEST_P(HardwareDeadTimeRace, ReportBusyCauseWithinMarginOfBusyLevel) {
   start_hardware();
   get_hardware().credit_margin = 200;

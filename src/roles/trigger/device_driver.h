@@ -34,6 +34,7 @@ class DeviceDriver {
     std::optional<Duration> previous_clock;  ///< The run clock as other nodes have kept it.
     bool is_start_time_measured = false;     ///< Then no earlier run clock is above `start_time`.
     bool is_storage_limited = false;         ///< Not the readouts' buffers have set `credit_limit`.
+    bool is_source_hold = false;             ///< Any credit is only for a test trigger.
   };
 
   virtual ~DeviceDriver() = default;

@@ -189,7 +189,7 @@ class HardwareDriver final : public DeviceDriver {
     if (result == TALVIK_OK) {
       // Hardware that is busy while the buffers are less than half full is so by itself.
       const bool has_capacity =
-          !conditions.is_storage_limited &&
+          !conditions.is_storage_limited && !conditions.is_source_hold &&
           credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
           conditions.credit_limit > counters.next_event;
       BusyCause cause = conditions.busy_cause;

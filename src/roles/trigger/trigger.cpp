@@ -333,7 +333,8 @@ void Trigger::poll_device(Time now) {
                                             get_start_time(now),
                                             run_.previous_clock.get_run_time(now),
                                             run_.start_age.is_measured(),
-                                            is_storage_limited && storage.cause};
+                                            is_storage_limited && storage.cause,
+                                            hold.has_value()};
   poll_time_ = now + driver.poll_device(conditions, now);
   if (device_.is_software() || now >= flush_time_) {
     flush_time_ = now + settings_.tick;
