@@ -4,6 +4,8 @@ import json
 import os
 import signal
 
+import pytest
+
 from harness import TIMEOUT_SECONDS, check_balance, wait_until
 
 LONG_RUN = {"trigger.duration": "1h"}
@@ -38,13 +40,16 @@ def test_abort_on_second_interrupt(cluster):
     assert not cluster.find_processes()
 
 
-def test_close_interrupted_run_after_launcher_and_watchdog_are_killed(cluster):
+@pytest.mark.parametrize("kills_watchdog", [False, True])
+def test_close_interrupted_run_after_launcher_is_killed(cluster, kills_watchdog):
     launcher = cluster.start_run(LONG_RUN)
     confirmed_counts = cluster.wait_for_events(300)
     for node in ("filter:0", "etcd:1", "readout:2"):
         cluster.signal_node(node, signal.SIGSTOP)
-    cluster.kill_cluster()
-    launcher.wait(TIMEOUT_SECONDS)
+    if kills_watchdog:
+        cluster.kill_processes("watchdog")
+    launcher.kill()
+    wait_until(lambda: not cluster.find_processes())
 
     report = cluster.run()
     assert report["incomplete"] == 0

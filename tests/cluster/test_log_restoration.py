@@ -167,6 +167,23 @@ def revert_archives_and_remove_log(cluster):
         shutil.rmtree(directory)
 
 
+@pytest.mark.parametrize("outdated_member", [0, 2])
+def test_prefer_longest_restored_log(cluster, outdated_member):
+    cluster.run()
+    backup = cluster.directory / "backup"
+    shutil.copytree(cluster.data_directory, backup, ignore=shutil.ignore_patterns("etcd-*"))
+    cluster.run()
+    outcomes = cluster.read_outcomes(2)
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    for member, directory in enumerate(list_etcd_directories(cluster)):
+        source = backup if member == outdated_member else cluster.data_directory
+        cluster.call("restore-log", source, "--to", directory)
+    report = cluster.run()
+    assert len(cluster.read_outcomes(3)) == report["triggered"] > 0
+    assert cluster.read_outcomes(2) == outcomes
+
+
 def lose_unarchived_commits(cluster):
     """Restores a log that lacks the last commits. Returns the events that those had accepted."""
     launcher = cluster.start_run(STAGED_RUN)

@@ -60,8 +60,9 @@ def replace_trigger_disk(cluster):
 
 
 def list_good_blocks(cluster, path, *options, check=True):
-    output = cluster.call("good-blocks", path, *options, check=check).stdout
-    ranges = json.loads(output if check else output or "{}").get("1", [])
+    result = cluster.call("good-blocks", path, *options, check=check)
+    assert result.returncode == 0 or "cannot reach the outcome log" in result.stderr, result.stderr
+    ranges = json.loads(result.stdout).get("1", [])
     return [block for first, last in ranges for block in range(first, last + 1)]
 
 

@@ -112,6 +112,19 @@ def check_start_delay(history: History, run: Run, changes: list[StateChange],
                                      f"for at most {limit:.3f} s before its clock")
 
 
+def check_start_paused_time(history: History, run: Run, changes: list[StateChange],
+                            origin: float) -> None:
+    """Before the run clock, time is paused only from the sending of a pause or a stop."""
+    limit = 0.0
+    for change, following in zip(changes, changes[1:]):
+        if change.state in (STATE_PAUSED, STATE_DRAINING):
+            start = change.send_time or run.start["unix_time_ns"] / 1e9
+            limit += max(min(following.commit_deadline, origin) - start + WALL_CLOCK_TOLERANCE_S, 0)
+    if (paused_time := run.get_correction("start_paused_time") / 1e9) > limit:
+        history.report("wall_clock", f"run={run.number} has start_paused_time={paused_time:.3f}, "
+                                     f"but its commands give at most {limit:.3f} s")
+
+
 def check_pauses(history: History) -> None:
     for run in history.runs.values():
         if not run.luminosity_blocks:
@@ -119,6 +132,7 @@ def check_pauses(history: History) -> None:
         changes = list_state_changes(history, run)
         origin = get_origin_deadline(history, run)
         check_start_delay(history, run, changes, origin)
+        check_start_paused_time(history, run, changes, origin)
         has_origin = run.origin_unix_ns is not None
         max_time = get_max_paused_time(run, changes, origin if has_origin else math.inf)
         pauses = list_certain_pauses(history, run, changes, origin)

@@ -36,7 +36,7 @@ class RecoveryLog:
         self.mask_starts = {}  # By source: the run and event from which it is masked.
         self.first_changes = {}  # By source: the first change of its mask in the current entry.
         self.automatic_sources = set()  # They had an automatic mask before the current entry.
-        self.masked_count = 0  # Before the current entry.
+        self.operator_mask_starts = []  # Of the other masks before the current entry.
 
     def check_entry(self, sequence, records):
         commands = {row["command"] for row in records if row["type"] == "operator_action"}
@@ -46,7 +46,8 @@ class RecoveryLog:
         for source in self.masks:  # An operator's mask replaces an automatic one.
             self.masks[source] &= f"mask readout:{source}" not in commands
         self.first_changes = {}
-        self.masked_count = len(self.masks)
+        self.operator_mask_starts = [self.mask_starts[source]
+                                     for source in self.masks.keys() - self.automatic_sources]
         for record in records:
             if step := self.apply_record(record, commands):
                 if step == "resync":
@@ -113,7 +114,9 @@ class RecoveryLog:
             return "mask" if is_automatic else None
         was_automatic = self.masks.pop(source, False)
         run = self.history.runs.get(change["run"])
-        is_needed = run and self.masked_count >= run.start["source_count"]
+        masked_count = len(self.automatic_sources) + sum(
+            start <= (change["run"], change["event"]) for start in self.operator_mask_starts)
+        is_needed = run and masked_count >= run.start["source_count"]
         if is_automatic and (not was_automatic or (source in self.down_sources and not is_needed)):
             self.history.report("masks", f"change={change} ends the mask of an operator, "
                                          "or of a source that is down")

@@ -300,6 +300,9 @@ class Tamperer:
     def tamper_invented_start_delay(self):
         self.list_records("trigger_progress")[-1]["corrections"] = {"start_delay": 10**12}
 
+    def tamper_invented_start_pause(self):
+        self.list_records("trigger_progress")[-1]["corrections"] = {"start_paused_time": 10**12}
+
     def tamper_resync_after_its_cause(self):
         self.add_configuration('[[fault]]\naction = "misnumber_fragments"\ntarget = "readout:0"\n'
                                'for = "1ns"')
@@ -469,7 +472,8 @@ EXPECTED_CHECKS = {
     "null_time_of_recorded_trigger": "reported_outcomes", "damage_in_truncated_file": "format",
     "late_run_clock": "wall_clock", "outage_as_pause": "wall_clock",
     "outage_as_time_after_stop": "wall_clock", "pause_as_dead_time": "wall_clock",
-    "invented_start_delay": "wall_clock", "resync_after_its_cause": "recovery",
+    "invented_start_delay": "wall_clock", "invented_start_pause": "wall_clock",
+    "resync_after_its_cause": "recovery",
     "kept_event_also_rejected": "one_outcome", "unrequested_menu": "menus",
     "prune_without_receipt": "receipts", "receipt_of_unknown_destination": "receipts",
     "count_without_live_time": "durable_luminosity", "revoked_vetoes": "durable_luminosity",

@@ -5,7 +5,8 @@
 //                    "fork_throw" and "fork_abort" make reinitialize_after_fork wait or fail.
 //   create           What `create` does: see acquire_resource.
 //   first_select_ms  The duration of each instance's first call. The file "first_select_ms"
-//   replaces it. scripts          Pairs of event number and Script, which replace the payloads.
+//                    replaces it.
+//   scripts          Pairs of event number and Script, which replace the payloads.
 #include "scripted_selection.h"
 
 #include <fcntl.h>

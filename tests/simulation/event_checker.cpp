@@ -127,6 +127,18 @@ bool EventChecker::may_skip_trigger(SourceId source, EventNumber event) {
          get_event(get_run(), event).lacks_stamp;
 }
 
+// True if a fault has changed a trigger file of the run, and `event` may have been recorded by
+// then.
+bool EventChecker::precedes_record_loss(RunNumber number, EventNumber event) {
+  const RunHistory& run = runs_.at(number);
+  const EventHistory& history = get_event(number, event);
+  const Duration run_time =
+      run.record_loss_time - run.get_earliest_origin() + get_skipped_time(number);
+  const Duration max_time = run_time + run_time / kDriftDivisor + config_.trigger.lookahead + 1ms;
+  return run.has_lost_record &&
+         (history.is_replaced || Duration(history.trigger_time_ns.value_or(0)) <= max_time);
+}
+
 // A record that the hardware has handed over dies with the process.
 bool EventChecker::may_lose_hardware_records(RunNumber run) const {
   return hardware_ != nullptr &&
@@ -173,7 +185,9 @@ void EventChecker::replace_trigger(const talvik_trigger& trigger) {
   const RunHistory& run = runs_.at(trigger.run);
   const SourceSet witnesses =
       event.triggered_sources & ~get_excluded_sources(trigger.run, trigger.event);
-  simulator_.require(trigger.event < run.lost_record_end && (event.is_decided || witnesses == 0),
+  simulator_.require(trigger.event < run.lost_record_end &&
+                         precedes_record_loss(trigger.run, trigger.event) &&
+                         (event.is_decided || witnesses == 0),
                      "reused number: run={} event={} is replaced", trigger.run, trigger.event);
   if (!std::exchange(event.is_replaced, true)) event.original_type = event.trigger_type.value_or(0);
   event.outdated_sources |= event.triggered_sources | event.holding_sources;
@@ -248,7 +262,8 @@ void EventChecker::check_event(RunNumber run, EventNumber event,
         fragment->run == run && fragment->event == event && fragment->source == source &&
             fragment->trigger_time_ns == time_ns &&
             (may_be_misnumbered ||
-             (get_event(run, event).is_replaced && fragment->payload_size == 0) ||
+             (get_event(run, event).is_replaced && fragment->payload_size == 0 &&
+              !workload_.answers_type(source, get_event(run, event).original_type)) ||
              (is_answered ? workload_.is_authentic(*fragment) : fragment->payload_size == 0)),
         "mixed fragments: run={} event={} has a wrong fragment for source={}", run, event, source);
   }
@@ -256,9 +271,10 @@ void EventChecker::check_event(RunNumber run, EventNumber event,
 
 bool EventChecker::is_type_correct(const EventHistory& event, TriggerType type,
                                    bool may_be_unknown) const {
+  if (hardware_ != nullptr && hardware_->has_corrupted_records()) return true;
+  if (type == kUnknownTriggerType) return may_be_unknown || event.is_replaced;
   return event.trigger_type.value_or(type) == type ||
-         (type == kUnknownTriggerType && may_be_unknown) || event.is_replaced ||
-         (hardware_ != nullptr && hardware_->has_corrupted_records());
+         (event.is_replaced && type == event.original_type);
 }
 
 // Only an assignment whose result can commit explains an unknown type in the committed selection.
@@ -312,7 +328,9 @@ void EventChecker::observe_disk_replacement(const MemoryFileSystem::FileMap& pre
 
 void EventChecker::observe_record_loss(const std::string& path) {
   for (RunNumber run = 1; run <= get_run(); ++run) {
-    if (path.starts_with(get_run_directory_name(run))) runs_[run].has_lost_record = true;
+    if (!path.starts_with(get_run_directory_name(run))) continue;
+    runs_[run].has_lost_record = true;
+    runs_[run].record_loss_time = simulator_.get_time();
   }
 }
 
@@ -438,9 +456,10 @@ void EventChecker::add_reservation(const TriggerReservation& reservation) {
 
 void EventChecker::check_restart(const TriggerRestart& restart) {
   RunHistory& run = runs_.back();
-  simulator_.require(
-      run.has_lost_record || may_lose_hardware_records(restart.run) || !restart.is_record_lost,
-      "wrong restart: run={} declares an intact record lost", restart.run);
+  const EventNumber last_event = std::max(restart.known_end, run.first_event + 1) - 1;
+  simulator_.require(precedes_record_loss(restart.run, last_event) ||
+                         may_lose_hardware_records(restart.run) || !restart.is_record_lost,
+                     "wrong restart: run={} declares an intact record lost", restart.run);
   simulator_.require(restart.possible_end == restart.known_end,
                      "wrong restart: run={} has unconfirmed events", restart.run);
   run.trigger_restarts.push_back(restart);
@@ -654,13 +673,16 @@ void EventChecker::check_hardware_counters() {
                      get_run());
   // A power loss takes the counts since the last reading, and damage those of a chunk.
   const uint64_t vetoed_count = run.vetoed_count + run.paused_vetoed_count;
-  const bool may_lack_vetoes = expected.has_lost_power || !run.damaged_blocks.empty();
+  uint64_t damaged_vetoed_count = 0;
+  for (const auto& [block, count] : expected.block_vetoed_counts) {
+    if (run.damaged_blocks.contains(block)) damaged_vetoed_count += count;
+  }
   const Duration damaged_time = std::ssize(run.damaged_blocks) * config_.trigger.luminosity_block;
   simulator_.require(
       (excess_time > -1ms || expected.has_lost_power) &&
           excess_time < damaged_time + (expected.skipped_time > 0ns ? kMaxStepError : 1ms) &&
-          (may_lack_vetoes ? vetoed_count <= expected.vetoed_count
-                           : vetoed_count == expected.vetoed_count),
+          vetoed_count <= expected.vetoed_count &&
+          (vetoed_count + damaged_vetoed_count >= expected.vetoed_count || expected.has_lost_power),
       "wrong dead time: run={} has vetoed_count={} and {:.4f}s dead or paused, the hardware {} and "
       "{:.4f}s",
       get_run(), vetoed_count, to_seconds(run.inactive_time), expected.vetoed_count,
@@ -668,7 +690,13 @@ void EventChecker::check_hardware_counters() {
 }
 
 void EventChecker::check_progress(const TriggerProgress& progress) {
-  runs_.back().paused_vetoed_count = progress.corrections.paused_vetoed_count;
+  const uint64_t paused_vetoed_count = progress.corrections.paused_vetoed_count;
+  const uint64_t previous_count =
+      std::exchange(runs_.back().paused_vetoed_count, paused_vetoed_count);
+  simulator_.require(
+      paused_vetoed_count <= previous_count || progress.interval.paused_time > 0ns,
+      "wrong dead time: paused_vetoed_count rises to {} in block={}, which has no paused time",
+      paused_vetoed_count, progress.interval.luminosity_block);
   if (!progress.ends_luminosity_block) return;
   const TriggerInterval& block = progress.interval;
   uint64_t misplaced_count = 0;

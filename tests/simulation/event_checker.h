@@ -64,6 +64,7 @@ struct RunHistory {
   /// first credit.
   std::map<SourceId, EventNumber> restart_events;
   bool has_lost_record = false;     ///< A fault has changed or removed one of its trigger files.
+  Duration record_loss_time{};      ///< The simulated time of the latest such fault.
   EventNumber lost_record_end = 0;  ///< `reserved_end` at the last restart after that fault.
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.
   std::set<uint32_t> damaged_blocks;
@@ -144,6 +145,7 @@ class EventChecker final : public WorkloadObserver {
   SourceSet get_excluded_sources(RunNumber run, EventNumber event) const;
   EventHistory& get_event(RunNumber run, EventNumber event);
   bool may_skip_trigger(SourceId source, EventNumber event);
+  bool precedes_record_loss(RunNumber number, EventNumber event);
   bool may_lose_hardware_records(RunNumber run) const;
   bool follows_misnumbered_fragment(SourceId source, RunNumber run, EventNumber event) const;
   void check_trigger(const talvik_trigger& trigger);

@@ -174,7 +174,6 @@ void check_unattended_recovery(Cluster& cluster) {
   wait_until(cluster, "the pending commands are answered",
              [&] { return !cluster.has_pending_commands(); });
   undrain_filters(cluster);
-  end_fragment_faults(cluster);
   LedgerChecker& checker = cluster.get_checker();
   const RunNumber number = checker.get_events().get_run();
   const RunHistory& run = cluster.get_run();
@@ -193,18 +192,28 @@ void check_unattended_recovery(Cluster& cluster) {
         cluster, goal, [&] { return run.state != RunState::kRunning || predicate(); },
         interval + get_backlog_timeout(cluster, backlog));
   };
-  bool has_source = false;
-  for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
-    const uint32_t mask_count =
-        std::clamp(checker.get_recovery().count_automatic_masks(source), 3U, 6U);
-    wait_for_step(
-        "a source recovers without an operator", [&] { return is_recovered(source); },
-        kMaxRecoveryInterval * (1 << 2 * (mask_count - 3)));
-    has_source |= !checker.get_recovery().is_masked(source);
-  }
-  if (!has_source) return;
-  wait_for_step("the trigger fires without an operator",
-                [&, count = run.events.size()] { return run.events.size() > count; });
+  // While the fragment faults of source 0 last, its automatic mask need not end.
+  const auto wait_for_recovery = [&](bool has_fragment_faults) {
+    bool has_source = false;
+    for (SourceId source = 0; source < cluster.get_config().cluster.readouts; ++source) {
+      const uint32_t mask_count =
+          std::clamp(checker.get_recovery().count_automatic_masks(source), 3U, 6U);
+      wait_for_step(
+          "a source recovers without an operator",
+          [&] {
+            return is_recovered(source) || (has_fragment_faults && source == 0 &&
+                                            checker.get_recovery().has_automatic_mask(source));
+          },
+          kMaxRecoveryInterval * (1 << 2 * (mask_count - 3)));
+      has_source |= !checker.get_recovery().is_masked(source);
+    }
+    if (!has_source) return;
+    wait_for_step("the trigger fires without an operator",
+                  [&, count = run.events.size()] { return run.events.size() > count; });
+  };
+  if (cluster.get_workload().fault_fraction > 0) wait_for_recovery(/*has_fragment_faults=*/true);
+  end_fragment_faults(cluster);
+  wait_for_recovery(/*has_fragment_faults=*/false);
 }
 
 void check_progress(Cluster& cluster, bool with_persistent_fault) {

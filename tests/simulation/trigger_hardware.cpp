@@ -384,6 +384,7 @@ void TriggerHardware::offer_trigger() {
   HardwareRun& run = runs_[run_];
   if (!can_fire()) {
     ++run.vetoed_count;
+    ++run.block_vetoed_counts[time_ns_ / luminosity_block_ns_];
     return;
   }
   const talvik_trigger trigger{run.get_next_event(), time_ns_, run_,

@@ -43,6 +43,7 @@ struct HardwareRun {
   std::set<std::pair<SourceId, EventNumber>> missed_triggers;  ///< By the front ends.
   /// Of the `faulty_sources`: those that a stall has delayed, or whose read a fault has changed.
   std::set<std::pair<SourceId, EventNumber>> faulty_fragments;
+  std::map<uint32_t, uint64_t> block_vetoed_counts;  ///< By luminosity block.
   bool is_stopped = false;
   bool has_lost_power = false;  ///< While it held the counters of this run.
 

@@ -6,6 +6,7 @@ lost (B4), and `--allow-lost-events` may not give up an event that has intact co
 """
 
 import re
+import signal
 
 from launched_cluster import (
     IS_CONTROL,
@@ -13,6 +14,7 @@ from launched_cluster import (
     list_alarms,
     mount_disk,
     run_test,
+    signal_node,
     unmount_disk,
     wait_until,
 )
@@ -33,9 +35,27 @@ def check_events(directory):
             mount_disk(directory / name, data_directory / name)
         cluster.run_launcher("up", 0)
 
+    def check_refusal(is_named: bool) -> str | None:
+        """Returns an error unless `start` is refused, and the mount points have no data."""
+        start = cluster.call("ctl", "start")
+        files = [path for name in LATE_NODES for path in (data_directory / name).rglob("*.tv?")]
+        if is_named and start.returncode == 1 and not files:
+            return None
+        return f"expected a refusal, got {is_named=}, {start=}, {files=}"
+
     cluster.start_cluster()
     restart_with_disks()
     cluster.wait_until_settled()
+    if not IS_CONTROL:
+        # Only here is a manager active while the nodes run on the mount points.
+        for name in LATE_NODES:
+            unmount_disk(data_directory / name)
+            signal_node(name.replace("-", ":"), signal.SIGKILL)
+        has_alarm = wait_until(lambda: "disk_unwritable" in list_alarms(cluster.get_status()), 30)
+        if error := check_refusal(has_alarm):
+            return True, error
+        restart_with_disks(is_settled=False)
+        cluster.wait_until_settled()
     cluster.run_launcher("down", 0, check=True)
     for name in LATE_NODES:
         unmount_disk(data_directory / name)
@@ -44,13 +64,11 @@ def check_events(directory):
     # A cluster that refuses a run on the mount points takes it after the restart.
     is_mounted_first = IS_CONTROL or not wait_until(lambda: cluster.get_status().get("ready"), 15)
     if is_mounted_first:
-        if not IS_CONTROL:
+        if not IS_CONTROL or launch.returncode != 0:
             alarms = list_alarms(cluster.get_status())
-            start_status = cluster.call("ctl", "start").returncode
-            files = [path for name in LATE_NODES for path in (data_directory / name).rglob("*.tv?")]
             is_named = "disk_unwritable" in alarms or "until storage:0 or storage:1" in launch.text
-            if not is_named or start_status == 0 or files:
-                return True, f"expected a refusal, got {alarms=}, {start_status=}, {files=}"
+            if error := check_refusal(is_named):
+                return True, error
         restart_with_disks(is_settled=False)
     cluster.wait_until_settled()
     status = cluster.take_run(3)

@@ -338,3 +338,8 @@ talvik_plant_race_bug(uncounted_mask roles/manager/source_recovery.cpp
   "masked_sources = ledger_.get_masked_sources(step.next_trigger)"
   "masked_sources = ledger_.get_masked_sources(SourceMask::kOpen - 1)"
   CountMaskWithDistantEndTowardMaxMasked "unjustified mask")
+# The hardware's vetoes count as paused although the run is not.
+talvik_plant_bug(paused_vetoes roles/trigger/pause_classifier.cpp
+  "classify_first_chunk(pauses)"
+  "classify_first_chunk(pauses), exclude_vetoes(waiting_.front(), is_software_ ? 0 : 1)"
+  "wrong dead time")
