@@ -73,8 +73,8 @@ talvik_plant_race_bug(lost_live_time roles/trigger/synced_record.cpp
   "status.progress.emplace_back(blocks_.open).interval.dead_times = {{kTriggerId, get_open_block().end_time - get_open_block().start_time}}"
   KeepLiveTimeAndBoundariesOnEmptyDisk "wrong dead time")
 # The manager names the luminosity block of a prescale change from the trigger's last status.
-talvik_plant_race_bug(stale_prescale_block roles/manager/trigger_reservations.cpp
-  "if (trigger.finished) return next_block" "if (run_time) return next_block"
+talvik_plant_race_bug(stale_prescale_block roles/manager/prescale_deadline.cpp
+  "clock_.get_upper_bound(now)" "(void(now), std::optional(trigger_.totals.end_time))"
   CommitPrescalesBeforeTheirBlockWhileTriggerIsStalled "wrong boundary")
 # A restarted trigger continues the record of a disk that was replaced.
 talvik_plant_race_bug(ignored_lineage roles/trigger/record_recovery.cpp
@@ -217,7 +217,7 @@ talvik_plant_bug(single_observer roles/manager/source_monitor.cpp
   "unjustified down")
 # The fragments of a slow source expire although it makes progress.
 talvik_plant_race_bug(ignored_progress roles/readout/fragment_timeouts.cpp
-  "if (clock < progress_clock + timeout)" "if (false)"
+  "if (clock >= progress_clock + timeout)" "if (true)"
   ThrottleTriggerForSlowSource "unjustified loss|unjustified down|release before commit")
 # A reading is checked against the present limit instead of the highest one.
 talvik_plant_race_bug(latest_limit roles/trigger/device_driver.cpp
