@@ -231,6 +231,8 @@ void RecoveryChecker::check_automatic_unmask(const LedgerEntry& entry, SourceId 
 }
 
 void RecoveryChecker::check_automatic_mask(SourceId source) const {
+  simulator_.require(!has_automatic_mask(source),
+                     "unjustified mask: source={} already has an automatic mask", source);
   const bool is_down = (events_.get_down_sources() >> source & 1) != 0;
   simulator_.require(is_down || is_desynchronized(source),
                      "unjustified mask: source={} has not failed", source);

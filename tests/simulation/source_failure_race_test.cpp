@@ -78,6 +78,12 @@ class SourceFailureRace : public HardwareFixture {
     };
   }
 
+  void command_filters(Command::Kind kind) {
+    for (const NodeId node : cluster->get_nodes()) {
+      if (node.role == Role::kFilter) execute_command(*cluster, {kind, node});
+    }
+  }
+
   void kill_and_wait_for_mask(NodeId readout) {
     cluster->stop_node(readout, StopMode::kKill);
     wait_for("the source is masked", [&] { return is_masked(readout); });
@@ -433,11 +439,6 @@ TEST_P(SourceFailureRace, HoldTriggerAtScheduledUnmaskOfDownReadout) {
 
 TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) {
   start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
-  const auto command_filters = [this](Command::Kind kind) {
-    for (const NodeId node : cluster->get_nodes()) {
-      if (node.role == Role::kFilter) execute_command(*cluster, {kind, node});
-    }
-  };
   command_filters(Command::kDrain);
   simulator.run_for(50ms);
   const EventNumber held_end = get_next_event();
@@ -451,6 +452,26 @@ TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) 
     for (const MissingRange& range : outcome.missing)
       EXPECT_GE(outcome.first_event + range.first_index, held_end);
   }
+  get_faults().on_fragments = nullptr;
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, MaskOnceAlthoughNewManagerLacksTheTriggerStatus) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
+  command_filters(Command::kDrain);
+  simulator.run_for(70ms);
+  silence_source();
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  ASSERT_GT(get_records<SourceChange>().back().event, cluster->get_run().decided_below);
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == TriggerStatus::kType;
+  };
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(1s);
+  cluster->get_network().should_delay = nullptr;
+  EXPECT_EQ(std::ranges::count(get_steps(), "source_masked readout:1"), 1);
+  command_filters(Command::kUndrain);
   get_faults().on_fragments = nullptr;
   wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
   finish_test();

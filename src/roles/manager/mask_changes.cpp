@@ -99,8 +99,15 @@ SourceFailure create_unhandled_failure(const LedgerState& ledger, SourceId sourc
 }
 
 EventNumber find_next_trigger(const LedgerState& ledger, const TriggerStatus& trigger) {
-  return ledger.is_run_open() ? std::max(trigger.totals.end_event, ledger.get_decided_end())
-                              : SourceMask::kOpen - 1;
+  if (!ledger.is_run_open()) return SourceMask::kOpen - 1;
+  EventNumber event = std::max(trigger.totals.end_event, ledger.get_decided_end());
+  // `trigger` lags after a failover or a restart, but an automatic mask is never scheduled.
+  for (const SourceFailure& failure : ledger.source_failures) {
+    if (failure.response != SourceFailure::kMask) continue;
+    const Masks masks = list_masks(ledger, failure.source);
+    if (!masks.empty()) event = std::max(event, masks.back().first);
+  }
+  return event;
 }
 
 std::vector<EventInterval> list_operator_masks(const LedgerState& ledger, SourceId source) {
