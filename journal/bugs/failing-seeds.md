@@ -36,6 +36,7 @@ Seeds 11036507, 12012065, 12028184 and 12047670 replay at commit 5f32b3b with `g
   assumed that the next trigger lies within some credit, but the generator reserves beyond it. Its bound now includes the reservation.
 - Seed 11018373 exceeds the CPU limit while the copies of a failed disk are restored. Its trace shows steady progress, with one file for every few events.
   Seed 13001168 did so in the same phase on a loaded host, and passed when it ended within the limit.
+  So do seeds 104733 and 106762 at 0fab92f4. Stack samples of the first are in the simulator's own scans of all files after each rename.
 
 ## No fix exists: seed 8010322
 

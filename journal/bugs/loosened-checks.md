@@ -11,7 +11,7 @@ A reader (model) of the history up to 96d4b4e listed 17 checks that had been loo
 | W5 | `measure_fill.py` compared only sums, and never the recovery time | Removed: each failure must meet each limit. Not run again; the recorded fill with 400 sources would fail, with two recoveries of 1.1 s. README lists slow recovery |
 | W6 | `late hold` after a trigger restart | Narrowed to hardware that its node does not drive, which is the open bug [7.11](07-11-triggers-after-stall.md) |
 | W7 | Any loss of a source that a test marks as faulty | Narrowed to the fragments that a stall delayed, or whose read a fault changed, and the numbers that those claim |
-| W8 | Losses in every run so far after one replaced or damaged trigger disk | Narrowed to the runs whose files changed, and the events issued before a restart. A mask or a down record excuses only the events issued before it ended. A corrupt byte excuses the dead time of one luminosity block. **Still wide:** any later restart in that run may declare a record lost, and the hardware's vetoes have no lower bound after a corrupt byte |
+| W8 | Losses in every run so far after one replaced or damaged trigger disk | Narrowed to the runs whose files changed, and the events issued before a restart. A mask or a down record excuses only the events issued before it ended. A corrupt byte excuses the dead time and the vetoes of one luminosity block. A fault excuses no lost record of [a later event](test-review.md) |
 | W9 | Late events in generated farms with packet loss or slow nodes | Removed: each farm meets the limits as drawn. With other seeds of the simulator, 1 of 216 runs had one event at 263 ms (farm 2, seed 33, 0.43% loss) |
 | W10 | Dead time while a front end stays broken | Bounded again in `BackOffWhileFrontEndStaysBroken`. `ResyncQuicklyAfterMissedTrigger` still subtracts the hold before its own command |
 | W11 | The diagnosis of a paused, masked and unmasked readout had lost its row | Restored as `paused_and_masked_readout` |

@@ -13,6 +13,7 @@
 | 16932e2 | 3 | 2, both at the limit |
 | e2e99a7 | 4 | 1 |
 | 5f32b3b | 3 of 15 | 1 of 15 |
+| 0fab92f4 | 5 | 1, with 37% late events |
 
 Sixteen seeds cannot tell whether it has become more frequent.
 
