@@ -17,3 +17,4 @@ which no storage node had archived.
 **Cost.** One key for each member on a mount. Two empty machines that take over the same path at once, without the mount, each need a line in `mount-points`.
 
 **Limit.** A mount is known from the first quorum of this build on it, and only to the members that have run since.
+The fix had [two gaps](new-alternating-mounts-fork-ledger.md).

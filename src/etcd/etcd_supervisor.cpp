@@ -315,19 +315,23 @@ class Supervisor {
   }
 
   /// Stores this member's mount points in the log, because an absent mount may leave no trace on
-  /// its host, and then in its directory. Returns false if etcd does not answer.
-  bool record_mounts() {
+  /// its host. Returns false if the etcd of `contact` does not answer.
+  bool commit_mounts(size_t contact) {
     etcd::KeyRange request;
     request.set_key(format_mounts_key(index_));
-    const std::optional<etcd::RangeResult> result = admin_.read_range(index_, request);
+    const std::optional<etcd::RangeResult> result = admin_.read_range(contact, request);
     if (!result) return false;
     KeyValueMap stored;
     for (const etcd::KeyValue& pair : result->pairs()) stored[pair.key()] = pair.value();
-    if (get_member_mounts(stored, index_) != mounts_.mount_points &&
-        !admin_.commit_transaction(index_,
-                                   build_mounts_transaction(index_, mounts_.mount_points))) {
-      return false;
-    }
+    const auto recorded = get_member_mounts(stored, index_).value_or(std::vector<std::string>{});
+    return recorded == mounts_.mount_points ||
+           admin_.commit_transaction(contact,
+                                     build_mounts_transaction(index_, mounts_.mount_points));
+  }
+
+  /// Like commit_mounts for a voter, and then stores the mount points in its directory.
+  bool record_mounts() {
+    if (!commit_mounts(index_)) return false;
     try {
       if (mounts_.mount_points != mounts_.previous_mount_points)
         replace_file(directory_ / kMountListName, mounts_.format_mount_list());
@@ -404,10 +408,11 @@ class Supervisor {
 
   /// etcd's own readiness test passes at 90% of the leader's index, hence the revision test.
   /// The old directory goes after the promotion, so the received values are verified before it.
+  /// The mounts are committed before it too, so that the other members alone hold that write.
   void promote_learner(const ClusterView& view) {
     const std::optional<size_t> contact = find_quorum_member(view);
     const std::optional<int64_t> revision = contact ? admin_.read_revision(index_) : std::nullopt;
-    if (revision >= incarnation_->join_revision && verify_values()) {
+    if (revision >= incarnation_->join_revision && commit_mounts(*contact) && verify_values()) {
       status_.voter = admin_.promote_learner(*contact, incarnation_->learner_id);
     }
   }

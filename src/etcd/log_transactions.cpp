@@ -17,6 +17,8 @@ constexpr int64_t kMaxEntriesPerRead = 64;
 constexpr int kMaxSeedOperations = 100;  // etcd's limit is 128.
 constexpr size_t kMaxSeedBytes = 1 << 20;
 constexpr size_t kVersion4HeadSize = 43;
+/// A damaged key is compared with the mounts keys of this many members. etcd advises at most 7.
+constexpr size_t kSearchedMemberCount = 32;
 
 void add_put(etcd::Transaction& transaction, const std::string& key, std::string value) {
   etcd::Put& put = *transaction.add_on_success()->mutable_put();
@@ -88,11 +90,12 @@ LogHead get_head(const KeyValueMap& contents) {
 
 std::string format_mounts_key(size_t member) { return kMountsKeyPrefix + std::to_string(member); }
 
-std::vector<std::string> get_member_mounts(const KeyValueMap& contents, size_t member) {
+std::optional<std::vector<std::string>> get_member_mounts(const KeyValueMap& contents,
+                                                          size_t member) {
   const auto found = contents.find(format_mounts_key(member));
-  if (found == contents.end()) return {};
+  if (found == contents.end()) return std::nullopt;
   const ByteView value = strip_checksum(found->first, found->second).value_or(ByteView{});
-  return decode<std::vector<std::string>>(value).value_or(std::vector<std::string>{});
+  return decode<std::vector<std::string>>(value);
 }
 
 etcd::Transaction build_mounts_transaction(size_t member,
@@ -104,6 +107,9 @@ etcd::Transaction build_mounts_transaction(size_t member,
 
 bool is_damaged_label(std::string_view key, std::string_view value) {
   if (strip_checksum(key, value)) return false;
+  for (size_t member = 0; member < kSearchedMemberCount; ++member) {
+    if (strip_checksum(format_mounts_key(member), value)) return true;
+  }
   return key.starts_with(kMountsKeyPrefix) ||
          std::ranges::any_of(std::array{kClusterKey, kSeedKey}, [&](std::string_view label) {
            return key == label || strip_checksum(label, value);

@@ -34,15 +34,16 @@ std::optional<LogHead> decode_head(std::string_view value);
 /// Returns the head of `contents`, or the default one if it has no intact head.
 LogHead get_head(const KeyValueMap& contents);
 
-/// Returns the key that holds the MountReport::mount_points with which `member` last had a quorum.
+/// Returns the key that holds the MountReport::mount_points with which `member` last voted.
 std::string format_mounts_key(size_t member);
-/// Returns the mount points of `member` in `contents`, or none if its key is absent or damaged.
-std::vector<std::string> get_member_mounts(const KeyValueMap& contents, size_t member);
+/// Returns the mount points of `member` in `contents`, unless its key is absent or damaged.
+std::optional<std::vector<std::string>> get_member_mounts(const KeyValueMap& contents,
+                                                          size_t member);
 etcd::Transaction build_mounts_transaction(size_t member,
                                            const std::vector<std::string>& mount_points);
 
-/// True for kClusterKey or kSeedKey with a damaged key or value, and for damaged mount points. The
-/// log is whole without these labels, and each cold start writes them again.
+/// True for kClusterKey, kSeedKey or a mounts key with a damaged key or value. The log is whole
+/// without these labels, and each cold start writes them again.
 bool is_damaged_label(std::string_view key, std::string_view value);
 
 /// Adds the checksums to a log from before ledger version 5. Leaves any other unchanged.

@@ -38,21 +38,54 @@ bool is_seed_outvoted(const ClusterView& view, size_t seed_member) {
   });
 }
 
-/// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted disk has.
-/// Each such write is on at least two disks, so one absent disk hides none.
-std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t seed_member) {
-  const auto& recorded_mounts = view[seed_member]->recorded_mounts;
-  std::optional<std::string> reason;
-  size_t absent_disk_count = 0;
-  for (size_t member = 0; member < std::min(view.size(), recorded_mounts.size()); ++member) {
-    const SupervisorStatus& status = *view[member];
-    const auto mount_point = status.mounts.find_missing_mount_point(recorded_mounts[member]);
-    if (mount_point || status.damaged || status.position == LogPosition{}) ++absent_disk_count;
-    if (!mount_point || reason) continue;
-    const std::string directory = fmt::format("{}/etcd-{}", status.mounts.host_directory, member);
-    reason = fmt::format("etcd:{}: {}", member, describe_missing_mount(*mount_point, directory));
+/// Returns advice for the operator if `member` last voted from another directory of the same path,
+/// which was on `recorded_mount_points`.
+std::optional<std::string> describe_mount_change(
+    size_t member, const MountReport& mounts,
+    const std::vector<std::string>& recorded_mount_points) {
+  const std::string directory = fmt::format("{}/etcd-{}", mounts.host_directory, member);
+  if (const auto mount_point = mounts.find_missing_mount_point(recorded_mount_points))
+    return describe_missing_mount(*mount_point, directory);
+  for (const std::string& mount_point : mounts.mount_points) {
+    // A directory that was moved onto a mount does not list it yet.
+    if (std::ranges::count(recorded_mount_points, mount_point) > 0 ||
+        std::ranges::count(mounts.previous_mount_points, mount_point) == 0) {
+      continue;
+    }
+    return fmt::format(
+        "{} covers the directory in which the member last ran; unmount it, or remove that line "
+        "from {}/{} to give up that directory, and restart the node",
+        mount_point, directory, kMountListName);
   }
-  return absent_disk_count > 1 ? reason : std::nullopt;
+  return std::nullopt;
+}
+
+/// Compares the mounts of `member` with every log at `position`, because a change of the recorded
+/// mounts does not advance the position.
+std::optional<std::string> find_mount_change(const ClusterView& view, size_t member,
+                                             const LogPosition& position) {
+  for (const OptionalStatus& status : view) {
+    const auto& recorded = status->recorded_mounts;
+    if (status->position != position || member >= recorded.size() || !recorded[member]) continue;
+    if (auto advice = describe_mount_change(member, view[member]->mounts, *recorded[member]))
+      return advice;
+  }
+  return std::nullopt;
+}
+
+/// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted or covered
+/// disk has. Each such write is on at least two disks, so one absent disk hides none.
+std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t seed_member) {
+  std::vector<std::string> reasons;
+  size_t absent_disk_count = 0;
+  for (size_t member = 0; member < view.size(); ++member) {
+    const SupervisorStatus& status = *view[member];
+    const auto advice = find_mount_change(view, member, view[seed_member]->position);
+    if (advice || status.damaged || status.position == LogPosition{}) ++absent_disk_count;
+    if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
+  }
+  if (absent_disk_count <= 1 || reasons.empty()) return std::nullopt;
+  return fmt::format("{}", fmt::join(reasons, ". "));
 }
 
 /// Requires that all members are stopped.

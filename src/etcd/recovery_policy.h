@@ -51,7 +51,7 @@ struct SupervisorStatus {
   uint8_t timeout_level = 0;
   MountReport mounts;  ///< Of this member's directory.
   /// By member: the mount points that the log at `position` has for it.
-  std::vector<std::vector<std::string>> recorded_mounts;
+  std::vector<std::optional<std::vector<std::string>>> recorded_mounts;
 
   // While etcd runs:
   std::optional<GenerationPlan> plan;

@@ -42,9 +42,9 @@ class MountedCluster(EtcdCluster):
         return ["unshare", "-Urm", "sh", "-ec", 'mount --bind "$0" "$1"; shift; exec "$@"',
                 self.get_disk(member), self.get_mount_point(member), *command]
 
-    def check_wait_for_mount(self, member: int) -> None:
+    def check_wait_for_mount(self, member: int, cause: str = "was not mounted") -> None:
         self.start(*self.members)
-        message = f"etcd:{member}: {self.get_mount_point(member)} was not mounted"
+        message = f"etcd:{member}: {self.get_mount_point(member)} {cause}"
         wait_until(lambda: any(text in self.read_supervisor_log(2) for text in (message, "forms")))
         assert self.is_unavailable() and "forms" not in self.read_supervisor_log(2)
         self.kill(*self.members)
@@ -89,6 +89,49 @@ def test_wait_for_unmounted_log(members: MountedCluster, other_disk: str,
     assert len(members.check_log()) == 20
 
 
+@pytest.mark.parametrize("other_disk", ["unmounted", "empty"])
+@pytest.mark.parametrize("shared_entry_count", [0, 5])
+def test_wait_for_log_below_mount(members: MountedCluster, other_disk: str,
+                                  shared_entry_count: int) -> None:
+    members.start_all()
+    members.kill(0)
+    members.mounted_members.remove(0)
+    members.start_all()
+    if shared_entry_count:
+        members.append_entries(shared_entry_count)
+    members.kill(2)
+    members.append_entries(10)
+    members.kill(0, 1)
+    members.mounted_members = {0, 2} if other_disk == "unmounted" else {0, 1, 2}
+    members.replace_disk(1, "empty")
+    members.check_wait_for_mount(0, "covers the directory")
+    members.mounted_members = {0, 1, 2} if other_disk == "unmounted" else {1, 2}
+    members.start_all()
+    assert len(members.check_log()) == 30 + shared_entry_count
+
+
+@pytest.mark.parametrize("action", ["move_files", "remove_line"])
+def test_return_to_two_former_mounts(members: MountedCluster, action: str) -> None:
+    for member in (0, 1):
+        members.mounted_members.remove(member)
+        members.start_all()
+        members.append_entries(5)
+        members.kill(*members.members)
+    members.start_all()  # Every disk now has these entries.
+    members.kill(*members.members)
+    for member in (0, 1):
+        old_directory = members.get_data_directory(member)
+        members.mounted_members.add(member)
+        directory = members.get_data_directory(member)
+        if action == "move_files":
+            shutil.rmtree(directory)
+            old_directory.rename(directory)
+        else:
+            (directory / "mount-points").write_text("")
+    members.start_all()
+    assert len(members.check_log()) == 30
+
+
 def test_give_up_one_mount_at_each_cold_start(members: MountedCluster) -> None:
     for member in members.members:
         members.mounted_members.remove(member)
@@ -111,5 +154,17 @@ def test_start_without_two_former_disks(members: MountedCluster, action: str) ->
         else:
             directory.mkdir()
             (directory / "mount-points").write_text(f"{directory.parent}\n")
+    members.start_all()
+    assert len(members.check_log()) == 20
+
+
+def test_drop_mounts_key_with_damaged_name(members: MountedCluster) -> None:
+    members.start_all()
+    (path,) = members.get_data_directory(0).glob("member-*/member/snap/db")
+    wait_until(lambda: b"mounts/0" in path.read_bytes())
+    members.kill(*members.members)
+    for member in (1, 2):
+        members.replace_disk(member, "empty")
+    path.write_bytes(path.read_bytes().replace(b"mounts/0", b"lounts/0"))
     members.start_all()
     assert len(members.check_log()) == 20
