@@ -1,6 +1,6 @@
 # Second reading of all changed tests
 
-A reader (model) who wrote none of the changes read each removed or changed line of the files that tests/ had at 96d4b4e, up to commit 50afbc5a.
+A reader (model) who wrote none of the changes read each removed or changed line of the files that tests/ had at 96d4b4e, up to commit c79e2d9d.
 Of newer files, it read the changes to existing tests in 6f7fe3cd, 6eed7b85, 29e263ed and after 0032225b. Changes that are not listed are mechanical or stricter.
 See also [the earlier list](loosened-checks.md).
 
@@ -19,6 +19,7 @@ The product passed all of these. Further seeds found [a second automatic mask](n
 | `test_close_interrupted_run_after_launcher_is_killed` | It also killed the watchdog | Both cases |
 | `order_logs_by_length_and_refuse_a_torn_file` | The order was no longer tested | `test_prefer_longest_restored_log` |
 | `wait_for_good_blocks` | Any failure of the command | The message about the outcome log |
+| `test_move_late_prescale_although_the_trigger_node_fails` | It lacked an import, and 534680d7 removed it | Its original assertions |
 | `remount_hides_saved_events` | A refusal for lack of a manager, or a timeout | Status 1, `disk_unwritable` and no files under an active manager |
 | Planted `stale_prescale_block`, `ignored_progress` | They no longer built | The same defects in the present code |
 
@@ -46,4 +47,3 @@ The product passed all of these. Further seeds found [a second automatic mask](n
 | `test_overload.py`, `manager_link` | 90% of the capacity over 240 s, but only 86% over the first 12 s. 96d4b4e missed 90% there with 4 of 12 seeds |
 | Simulator, `observe_trigger` | It does not check the stamp that a masked or down readout receives for a replaced event |
 | History, `uncertain_events` | It takes `unknown_type_count` from the ledger without a recount |
-| `test_move_late_prescale_although_the_trigger_node_fails` | Removed by 534680d7 without a stated reason. Only the simulator tests that case |

@@ -3,6 +3,7 @@
 import importlib
 import json
 import signal
+import time
 
 import h5py
 import pytest
@@ -157,6 +158,16 @@ def test_commit_prescale_before_its_block_although_the_log_stalls(cluster, detec
     check_prescales_in_log_stalls(cluster, detector)
     stop_run(cluster)
     cluster.down()
+    cluster.call("audit", cluster.data_directory)
+
+
+def test_move_late_prescale_although_the_trigger_node_fails(cluster, detector):
+    def kill_trigger_node() -> None:
+        cluster.signal_node("trigger:0", signal.SIGKILL)
+        time.sleep(0.6)  # The stall goes on until the trigger's last status has expired.
+
+    check_prescales_in_log_stalls(cluster, detector, kill_trigger_node)
+    stop_run(cluster)
     cluster.call("audit", cluster.data_directory)
 
 
