@@ -161,6 +161,19 @@ def test_fail_source_that_stays_desynchronized(cluster, detector, settings, step
     cluster.audit()
 
 
+def test_keep_backlog_of_desynchronized_source_out_of_its_mask(cluster, detector):
+    cluster.up({**detector.start("--miss-trigger", 1, 100, 50), **SETTINGS, **OPTIONAL_GROUP})
+    cluster.control("drain", "0-1")
+    cluster.control("start", "--force")
+    cluster.wait_for_status(lambda status: status["readouts"][1]["masked_automatically"])
+    cluster.control("undrain", "0-1")
+    stop_run(cluster)
+    cluster.down()
+    cluster.audit()
+    assert min(int(row["event"]) for row in cluster.read_outcomes()
+               if row["missing_sources"]) >= 99
+
+
 @pytest.mark.parametrize("settings", [{}, {
     "trigger.type": [{"id": 1, "fraction": 0.2}],
     "fragments.group": [{"sources": "1", "trigger_types": [1]}]}])

@@ -1,6 +1,7 @@
 // The trigger stops for a failed source, and an automatic hold, mask or unmask meets a stop, a
 // pause, a failover, an operator or another one.
 #include <fmt/format.h>
+#include <gtest/gtest-spi.h>
 
 #include "format/time_accounting.h"
 #include "simulation/hardware_fixture.h"
@@ -78,9 +79,50 @@ class SourceFailureRace : public HardwareFixture {
     };
   }
 
+  /// Lets a scheduled unmask of the silent readout:1 begin a hold, and then repairs the source.
+  /// Returns the number of triggers between the mask's end and the hold.
+  uint64_t unmask_silent_source_with_busy_level() {
+    const size_t step_count = get_steps().size();
+    execute_command(*cluster, {Command::kMask, kReadout1});
+    const EventNumber end_event = get_seen_end() + 6003;
+    execute_command(*cluster,
+                    {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+    silence_source();
+    get_hardware().set_credit_margin(100);
+    wait_for_steps(step_count + 1);
+    simulator.run_for(200ms);
+    const EventNumber held_event = get_next_event();
+    get_faults().on_fragments = nullptr;
+    wait_for_steps(step_count + 2);
+    wait_for_events(200);
+    return held_event - end_event;
+  }
+
   void command_filters(Command::Kind kind) {
     for (const NodeId node : cluster->get_nodes()) {
       if (node.role == Role::kFilter) execute_command(*cluster, {kind, node});
+    }
+  }
+
+  /// Drains all filters. Returns an event below which the readouts have received every fragment.
+  EventNumber create_backlog() {
+    command_filters(Command::kDrain);
+    simulator.run_for(50ms);
+    const EventNumber held_end = get_next_event();
+    simulator.run_for(20ms);
+    return held_end;
+  }
+
+  /// Undrains the filters once readout:1 is masked. No event below `held_end` may lack a fragment.
+  void expect_mask_after_backlog(EventNumber held_end) {
+    wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+    ASSERT_LT(cluster->get_run().decided_below, held_end);
+    EXPECT_FALSE(cluster->get_checker().get_events().is_masked(1, held_end - 1));
+    command_filters(Command::kUndrain);
+    wait_for_events(300);
+    for (const BlockOutcome& outcome : get_outcomes()) {
+      for (const MissingRange& range : outcome.missing)
+        EXPECT_GE(outcome.first_event + range.first_index, held_end);
     }
   }
 
@@ -437,21 +479,43 @@ TEST_P(SourceFailureRace, HoldTriggerAtScheduledUnmaskOfDownReadout) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, ReachScheduledUnmaskOfSilentSourceWithBusyLevel) {
+  start_hardware();
+  unmask_silent_source_with_busy_level();
+  finish_test();
+  require_steps({"trigger_held readout:1", "trigger_released readout:1"});
+}
+
+// Expected failure: journal/bugs/new-masks-and-failed-sources.md.
+TEST_P(SourceFailureRace, FireNothingBeyondMaskOfSilentSourceWithBusyLevel) {
+  start_hardware();
+  uint64_t excess_count = 0;
+  // The hardware may stop at the mask's end by chance.
+  for (int attempt = 0; attempt < 5 && excess_count == 0; ++attempt)
+    excess_count = unmask_silent_source_with_busy_level();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0), "excess_count");
+  finish_test();
+}
+
+// Expected failure: journal/bugs/new-masks-and-failed-sources.md.
+TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
+  start_hardware();
+  silence_source();
+  wait_for_steps(1);
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  stop_run();
+  ASSERT_TRUE(get_status().readouts[1].status.is_source_silent);
+  restart_node(kReadout1, StopMode::kKill);
+  simulator.run_for(1s);
+  const bool is_source_silent = get_status().readouts[1].status.is_source_silent;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_source_silent), "is_source_silent");
+}
+
 TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) {
   start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
-  command_filters(Command::kDrain);
-  simulator.run_for(50ms);
-  const EventNumber held_end = get_next_event();
-  simulator.run_for(20ms);
+  const EventNumber held_end = create_backlog();
   silence_source();
-  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
-  ASSERT_LT(cluster->get_run().decided_below, held_end);
-  command_filters(Command::kUndrain);
-  wait_for_events(300);
-  for (const BlockOutcome& outcome : get_outcomes()) {
-    for (const MissingRange& range : outcome.missing)
-      EXPECT_GE(outcome.first_event + range.first_index, held_end);
-  }
+  expect_mask_after_backlog(held_end);
   get_faults().on_fragments = nullptr;
   wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
   finish_test();
@@ -473,6 +537,42 @@ TEST_P(SourceFailureRace, MaskOnceAlthoughNewManagerLacksTheTriggerStatus) {
   EXPECT_EQ(std::ranges::count(get_steps(), "source_masked readout:1"), 1);
   command_filters(Command::kUndrain);
   get_faults().on_fragments = nullptr;
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, MaskSilentSourceAfterHeldFragmentsAcrossFailover) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
+  const EventNumber held_end = create_backlog();
+  silence_source();
+  // The managers fail before the readout reports the silence, or between the two commits.
+  if (GetParam() % 2 == 0) {
+    run_into_step(1200ms, 10ms);
+  } else {
+    for (int step = 0; step < 30'000 && get_records<SourceChange>().empty(); ++step)
+      simulator.run_for(100us);
+  }
+  std::vector<NodeId> managers = cluster->get_nodes();
+  std::erase_if(managers, [](NodeId node) { return node.role != Role::kManager; });
+  for (const NodeId manager : managers) cluster->stop_node(manager, StopMode::kKill);
+  simulator.run_for(600ms);
+  for (const NodeId manager : managers) cluster->start_node(manager);
+  expect_mask_after_backlog(held_end);
+  get_faults().on_fragments = nullptr;
+  wait_for_steps(2);
+  finish_test();
+  require_steps({"source_masked readout:1", "source_unmasked readout:1"});
+}
+
+TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {
+  start_hardware({"fragments.required=false", "manager.auto_resync=false", kLargeBuffers});
+  const EventNumber held_end = create_backlog();
+  break_front_end();
+  wait_for_steps(1);
+  get_hardware().should_miss_trigger = nullptr;
+  if (GetParam() % 2 == 0) execute_command(*cluster, {Command::kResync});
+  expect_mask_after_backlog(held_end);
+  if (GetParam() % 2 == 1) execute_command(*cluster, {Command::kResync});
   wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
   finish_test();
 }

@@ -41,9 +41,10 @@ SourceMonitor::SourceMonitor(const ManagerSettings& settings, const LedgerState&
 void SourceMonitor::handle_status(SourceId source, const ReadoutStatus& status, Time now) {
   Source& state = sources_[source];
   const uint64_t previous_bytes = state.status.mean_fragment_bytes;
-  if (status.run != state.status.run) state.held_end = 0;
+  const bool stays_silent =
+      status.run == state.status.run && status.is_source_silent && state.status.is_source_silent;
   // A readout that has just restarted holds nothing.
-  if (!status.is_source_silent) state.held_end = status.held_bytes > 0 ? status.resolved_below : 0;
+  if (!stays_silent) state.held_end = status.held_bytes > 0 ? status.resolved_below : 0;
   state.update(status, now);
   state.fired_end = fired_end_;
   state.contacts.handle_status(status.run == ledger_.run && status.capacity_end == 0, now);
@@ -152,10 +153,14 @@ bool SourceMonitor::needs_valid_fragment(SourceId source) const {
          !(status.run == ledger_.run && status.has_valid_fragment);
 }
 
+bool SourceMonitor::is_awaiting_first_status(SourceId source, Time now) const {
+  return !sources_[source].status_time && now - start_time_ <= get_probe_delay();
+}
+
 EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
   const Source& state = sources_[source];
   return state.status.run == ledger_.run && state.has_reported_within(get_contact_timeout(), now) &&
-                 ledger_.is_down(source) && !is_abandoned_by_filters(source, now)
+                 !is_abandoned_by_filters(source, now)
              ? state.held_end
              : 0;
 }

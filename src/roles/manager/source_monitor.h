@@ -61,8 +61,10 @@ class SourceMonitor {
   std::vector<SourceId> list_serving_sources(Time now) const;
   /// True during a run if the ledger has `source` as silent, and no valid fragment has followed.
   bool needs_valid_fragment(SourceId source) const;
-  /// Returns the event below which the readout of the down `source` still serves the fragments that
-  /// arrived before the failure, or 0.
+  /// True while this manager is too new to expect a report of `source`, and has none.
+  bool is_awaiting_first_status(SourceId source, Time now) const;
+  /// Returns the event below which the readout of the failed `source` still serves the fragments
+  /// that arrived before the failure, or 0.
   EventNumber get_held_end(SourceId source, Time now) const;
   /// False once a report of `source` is overdue.
   bool has_recent_status(SourceId source, Time now) const;
@@ -76,7 +78,7 @@ class SourceMonitor {
 
  private:
   struct Source : PeerState<ReadoutStatus> {
-    EventNumber held_end = 0;  // `resolved_below` of its last status in the run without silence.
+    EventNumber held_end = 0;  // Its last `resolved_below`, up to the first report of a silence.
     SourceContacts contacts{Time{}};
     EventNumber fired_end = 0;          // At the time of its report.
     std::optional<Time> blocking_time;  // When it was last both indispensable and out of contact.

@@ -220,6 +220,11 @@ bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) c
         !may_mask(source, masked_sources, step.now)) {
       continue;
     }
+    // Only its report shows which fragments the readout holds.
+    if (sources_.is_awaiting_first_status(source, step.now)) {
+      if (sources.empty()) return true;
+      break;
+    }
     masked_sources.push_back(source);
     sources.push_back(source);
     // The backlog keeps the fragments that the readout holds.

@@ -190,10 +190,10 @@ Broadcaster::Limit Broadcaster::get_limit() const {
   return lowest;
 }
 
-EventNumber Broadcaster::find_next_hold(EventNumber next_event, bool needs_credit) const {
+EventNumber Broadcaster::find_next_hold(EventNumber next_event, bool is_busy) const {
   EventNumber lowest = UINT64_MAX;
   for (const Link& link : links_) {
-    if (needs_credit && link.failure && link.failure->needs_test_triggers) continue;
+    if (is_busy && link.failure && link.failure->needs_test_triggers) continue;
     if (link.has_failed() && link.mask_end > next_event) lowest = std::min(lowest, link.mask_end);
   }
   return lowest;

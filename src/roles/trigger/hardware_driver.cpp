@@ -200,8 +200,8 @@ class HardwareDriver final : public DeviceDriver {
       if (!is_held && has_capacity && stall_end_time_ > now - kMaxPollDelay) cause = kTriggerId;
       if (!is_held && (!hold_reason_.empty() || (has_capacity && cause != kTriggerId)))
         cause = BusyCause::kHardware;
-      needs_credit_ =
-          !has_capacity && mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
+      is_busy_ = mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
+      needs_credit_ = is_busy_ && !has_capacity;
       checker_.add_reading(
           {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
     }

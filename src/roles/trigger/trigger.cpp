@@ -395,8 +395,8 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
 // triggers that fire until it takes effect are safe.
 EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit,
                                 Time now) {
-  limit = std::min(limit, broadcaster_.find_next_hold(run_.driver->get_next_event(),
-                                                      run_.driver->needs_credit()));
+  limit = std::min(
+      limit, broadcaster_.find_next_hold(run_.driver->get_next_event(), run_.driver->is_busy()));
   if (!hold || !hold->test_limit || manager_.get_status().state != RunState::kRunning) {
     run_.test_triggers.restart_interval(now);
     return hold ? 0 : limit;
