@@ -3,10 +3,13 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 
 namespace talvik {
 namespace {
+
+constexpr size_t kMaxDiscardSize = size_t{1} << 20;
 
 bool has_failed(ssize_t receive_result) {
   return receive_result == 0 || (receive_result < 0 && errno != EAGAIN);
@@ -15,7 +18,7 @@ bool has_failed(ssize_t receive_result) {
 }  // namespace
 
 FrameReader::Result FrameReader::read_frames(FrameHandler& handler, MutableByteView scratch) {
-  if (payload_remaining_ > 0) return read_payload(handler, scratch);
+  if (payload_remaining_ > 0) return read_payload(handler);
   const ssize_t size = recv(socket_, scratch.data(), scratch.size(), 0);
   if (has_failed(size)) return kClosed;
   ByteView input = scratch.first(std::max<ssize_t>(size, 0));
@@ -32,7 +35,7 @@ FrameReader::Result FrameReader::read_frames(FrameHandler& handler, MutableByteV
   } else {
     partial_.assign(input.begin(), input.end());
   }
-  return result == kOpen && payload_remaining_ > 0 ? read_payload(handler, scratch) : result;
+  return result == kOpen && payload_remaining_ > 0 ? read_payload(handler) : result;
 }
 
 // Leaves in `input` what partial_ must keep.
@@ -66,11 +69,14 @@ FrameReader::Result FrameReader::parse_frames(FrameHandler& handler, ByteView& i
   return kClosed;
 }
 
-FrameReader::Result FrameReader::read_payload(FrameHandler& handler, MutableByteView scratch) {
-  // On a TCP socket, MSG_TRUNC discards the bytes without writing to the buffer.
+FrameReader::Result FrameReader::read_payload(FrameHandler& handler) {
+  // On a TCP socket, MSG_TRUNC discards the bytes without writing to the buffer, so all threads
+  // share it. AddressSanitizer still requires a buffer of the length that recv is given.
+  static std::array<uint8_t, kMaxDiscardSize> discard_buffer;
   const ssize_t size = payload_cursor_ != nullptr
                            ? recv(socket_, payload_cursor_, payload_remaining_, 0)
-                           : recv(socket_, scratch.data(), payload_remaining_, MSG_TRUNC);
+                           : recv(socket_, discard_buffer.data(),
+                                  std::min(payload_remaining_, kMaxDiscardSize), MSG_TRUNC);
   if (size <= 0) return has_failed(size) ? kClosed : kOpen;
   if (payload_cursor_ != nullptr) payload_cursor_ += size;
   payload_remaining_ -= size;

@@ -33,7 +33,7 @@ class FrameReader {
 
  private:
   Result parse_frames(FrameHandler& handler, ByteView& input);
-  Result read_payload(FrameHandler& handler, MutableByteView scratch);
+  Result read_payload(FrameHandler& handler);
 
   int socket_;
   Bytes partial_;  // The start of the next frame; or, during a payload, the body of its frame.
