@@ -9,7 +9,8 @@
 
 Credit proves nothing during a hold, as under the storage limit.
 
-Such hardware still fires a burst for each test, because a level cannot admit exactly one trigger. The manual now says so.
+Such hardware still fires a burst for each test, because a level cannot admit exactly one trigger. That is open
+(`readers/busy_level_fires_test_bursts`). A change of the manual that allowed the burst was undone, since it weakened the promise.
 
 **Test.** `ChargeFailedSourceWithinMarginOfBusyLevel`. Its first form wrongly expected 7.5 s of 8 s under one reason: only 7.5 s are
 dead, and 0.17 s of them are the same readout's lag. It requires that no dead time has another node.
