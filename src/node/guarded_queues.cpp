@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
+#include "base/expected_mount.h"
 #include "ledger/ledger_id_file.h"
 #include "roles/storage/file_io.h"
 
@@ -69,8 +72,12 @@ Bytes read_identity_file(FileSystem& disk, const char* path) {
 
 class DiskBinding {
  public:
-  /// Throws if the directory is on another disk. Once the ledger is known, it reads the files only
-  /// after a mount.
+  explicit DiskBinding(const std::filesystem::path& directory)
+      : label_path_(directory / storage::kLabelPath),
+        initial_mount_points_(list_ancestor_mounts(label_path_)) {}
+
+  /// Throws if the directory is on another disk, or is an empty mount point. Once the ledger is
+  /// known, it reads the files only after a mount or an unmount.
   void check_disk(FileSystem& disk) {
     const uint64_t directory_id = disk.get_directory_id();
     if (ledger_id_ != 0 && directory_id == directory_id_) return;
@@ -81,12 +88,19 @@ class DiskBinding {
       throw std::system_error(std::make_error_code(std::errc::no_such_device),
                               "the disk of another node or ledger is mounted on the directory");
     }
+    if (directory_id != directory_id_ &&
+        !std::ranges::includes(list_ancestor_mounts(label_path_), initial_mount_points_)) {
+      throw std::system_error(std::make_error_code(std::errc::no_such_device),
+                              "the disk of the directory is not mounted");
+    }
     if (label_.empty()) label_ = label;
     if (ledger_id_ == 0) ledger_id_ = ledger_id;
     directory_id_ = directory_id;
   }
 
  private:
+  std::filesystem::path label_path_;
+  std::vector<std::string> initial_mount_points_;
   Bytes label_;
   LedgerId ledger_id_ = 0;
   uint64_t directory_id_ = 0;
@@ -105,10 +119,11 @@ std::unique_ptr<DiskQueue> create_read_only_queue(std::unique_ptr<DiskQueue> que
       });
 }
 
-std::unique_ptr<DiskQueue> create_bound_queue(std::unique_ptr<DiskQueue> queue) {
+std::unique_ptr<DiskQueue> create_bound_queue(std::unique_ptr<DiskQueue> queue,
+                                              const std::filesystem::path& directory) {
   return std::make_unique<WrappingQueue>(
       std::move(queue),
-      [binding = DiskBinding()](const DiskQueue::Job& job, FileSystem& disk) mutable {
+      [binding = DiskBinding(directory)](const DiskQueue::Job& job, FileSystem& disk) mutable {
         binding.check_disk(disk);
         job(disk);
       });

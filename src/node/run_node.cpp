@@ -74,7 +74,8 @@ class NodeProcess {
   }
 
   void run_trigger() {
-    const auto disk = create_bound_queue(create_disk_queue(node_.data_directory, loop_));
+    const auto disk =
+        create_bound_queue(create_disk_queue(node_.data_directory, loop_), node_.data_directory);
     DataServer server(config_, id_);
     const auto device = load_trigger_device(config_);
     const Time unix_epoch = std::chrono::steady_clock::now() - get_unix_time();

@@ -26,6 +26,12 @@ def simulate_missing_mount(node_directory: Path) -> None:
     record.write_text(f"{node_directory.resolve()}\n")
 
 
+def mount_directory(disk: Path, mount_point: Path) -> None:
+    disk.mkdir(exist_ok=True)
+    if subprocess.run(["mount", "--bind", disk, mount_point], capture_output=True).returncode:
+        pytest.skip("this user cannot mount a directory")
+
+
 def read_files(directory: Path) -> dict[Path, bytes]:
     return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
 
@@ -87,6 +93,38 @@ def test_leave_another_disk_under_a_running_trigger_unchanged(cluster, tmp_path:
     stop_run(cluster)
 
 
+@pytest.mark.parametrize("next_disk, has_old_label", [("own", False), ("own", True),
+                                                      ("new", False)])
+def test_write_no_trigger_record_into_a_mount_point(cluster, tmp_path: Path, next_disk: str,
+                                                    has_old_label: bool) -> None:
+    mount_point = cluster.data_directory / "trigger-0"
+    cluster.up(SETTINGS)
+    cluster.down()
+    shutil.copytree(mount_point, tmp_path / "own")
+    if not has_old_label:
+        shutil.rmtree(mount_point)
+        mount_point.mkdir()
+    expected_files = read_files(mount_point)
+    mount_directory(tmp_path / "own", mount_point)
+    try:
+        cluster.up(SETTINGS)
+        cluster.control("start")
+        cluster.wait_for_events(100)
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+        cluster.wait_for_status(lambda status: list(mount_point.glob("run-*/*"))
+                                or find_alarm(status, "trigger_disk_unwritable"))
+        assert read_files(mount_point) == expected_files
+        mount_directory(tmp_path / next_disk, mount_point)
+        cluster.wait_for_status(lambda status: not find_alarm(status, "trigger_disk_unwritable"))
+        cluster.wait_for_events(100)
+        stop_run(cluster)
+        if next_disk == "own":
+            cluster.wait_for_status(lambda status: status["settled"])
+            cluster.call("audit", "--config", cluster.config_path)
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
+
+
 def test_copy_no_trigger_file_to_a_disk_that_is_mounted_during_a_pass(cluster, tmp_path) -> None:
     cluster.up(THREE_NODE_SETTINGS)
     take_run(cluster)
@@ -130,10 +168,7 @@ class SharedMount:
             for index, directory in enumerate(self.directories)]})
 
     def mount_disk(self, name: str) -> None:
-        disk = self.cluster.directory / name
-        disk.mkdir(exist_ok=True)
-        if subprocess.run(["mount", "--bind", disk, self.path], capture_output=True).returncode:
-            pytest.skip("this user cannot mount a directory")
+        mount_directory(self.cluster.directory / name, self.path)
 
     def unmount_disk(self, check: bool = True) -> None:
         subprocess.run(["umount", "--lazy", self.path], capture_output=True, check=check)

@@ -1,0 +1,18 @@
+# The trigger wrote its record into the mount point of its disk
+
+- **Found by** a tester (model), ledgers part. Script: `ledgers/trigger_writes_into_empty_mount_point`.
+- **Showed as** events with `trigger_record_lost` and no alarm, after the disk had been unmounted for 8 s.
+- **Cause.** [The trigger's check](new-foreign-disk-under-running-trigger.md) took a directory without `identity` for a new disk.
+
+**Fix.** After a change of the directory's inode, it lists the mounts above it, as storage nodes and etcd members do at their start.
+Its disk jobs fail while one is missing that it had at its start.
+
+**Rejected.** Requiring `identity`, as a running storage node does: a new disk under the running trigger has none, and a mount point
+may have one from an earlier start.
+
+**Test.** `test_write_no_trigger_record_into_a_mount_point`.
+
+**Cost.** Dead time while the disk is unmounted.
+
+**Not covered.** A trigger that starts without its mount takes the mount point for a new disk, so that data taking goes on after a disk
+has died. If that disk returns, it counts as a replaced one.
