@@ -14,7 +14,7 @@ bug, so it is undone. A library that crashes or hangs while it loads keeps statu
 
 **The fix for `create`.** The launcher exits with 2 only if the node's last log line reports a failed `create`, and `talvik.service` restarts after
 that status too. This also covers a selection whose `create` fails at boot. A service with a wrong cluster file is now retried every 2 s.
-Test: `test_exit_with_status_2_and_restart_service_after_failed_create`.
+Test: `test_exit_with_status_2_and_restart_service_after_failed_create`. [An exit status](new-create-errors-in-launcher.md) has since replaced that search.
 
 **Rejected.** Loading them in the launcher's own process: their constructors and threads would stay in the supervisor.
 

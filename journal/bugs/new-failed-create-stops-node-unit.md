@@ -8,6 +8,6 @@
 
 **A wrong fix.** `talvik node` first exited with 1 after a failed `create`. That broke the manual's promise of status 2, so it is undone.
 
-**Test.** `test_restart_node_unit_after_failed_create`. It reads the unit's rule and does not run systemd; it fails with the former unit.
+**Test.** `test_restart_node_unit_after_failed_create`. It runs `talvik node`, reads the unit's rule and does not run systemd; it fails with the former unit.
 
 **Cost.** A node with a wrong cluster file or disk is retried, and logs its error, about ten times a second until the cause is gone.

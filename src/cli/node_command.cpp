@@ -1,6 +1,7 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
 #include "node/run_node.h"
+#include "plugin/plugin_table.h"
 #include "runtime/node_log.h"
 #include "testbed/faults/faulty_source.h"
 
@@ -13,6 +14,7 @@ struct NodeOptions {
   std::string log_path;
   uint16_t index = 0;
   bool has_fragment_faults = false;
+  int create_error_status = 2;
 };
 
 SubcommandAction define_node(CLI::App& parser) {
@@ -27,6 +29,8 @@ SubcommandAction define_node(CLI::App& parser) {
                     "Log to this file, which rotates (default: stderr)");
   parser.add_option("--run-lock", options->paths.run_lock,
                     "A file that a readout locks while a run needs its buffer");
+  parser.add_option("--create-error-status", options->create_error_status,
+                    "The exit status if a plug-in's create fails (default: 2)");
   parser.add_flag("--fragment-faults", options->has_fragment_faults,
                   "For tests: apply the file's [[fault]] actions on fragments");
   return [options] {
@@ -35,8 +39,13 @@ SubcommandAction define_node(CLI::App& parser) {
     const Config config = load_config(options->paths.config_file);
     const NodeId node{*role, options->index};
     start_node_log(format_node_id(node), options->log_path);
-    return run_node(config, node, options->paths,
-                    options->has_fragment_faults ? add_fragment_faults : nullptr);
+    try {
+      return run_node(config, node, options->paths,
+                      options->has_fragment_faults ? add_fragment_faults : nullptr);
+    } catch (const PluginCreateError& error) {
+      report_fatal_error(error.what());
+      return options->create_error_status;
+    }
   };
 }
 

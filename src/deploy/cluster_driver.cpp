@@ -6,7 +6,6 @@
 #include "deploy/launcher_command.h"
 #include "deploy/status_text.h"
 #include "http/access_policy.h"
-#include "plugin/plugin_table.h"
 
 namespace talvik {
 namespace {
@@ -225,7 +224,7 @@ void ClusterDriver::check_startup() {
   }
   if (failure == crashes.end()) throw Interrupted("interrupted during start-up");
   const std::string message = "the cluster did not start: " + failure->description;
-  if (message.find(kCreateFailureText) != std::string::npos) throw InputError(message);
+  if (failure->is_create_error) throw InputError(message);
   throw std::runtime_error(message);
 }
 

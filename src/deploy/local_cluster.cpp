@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <sched.h>
 #include <sys/wait.h>
+#include <sysexits.h>
 
 #include <algorithm>
 #include <thread>
@@ -14,6 +15,9 @@ namespace {
 
 constexpr Duration kStopTimeout = 2s;
 constexpr Duration kSpawnRetryDelay = 2s;
+constexpr Duration kMinCreateRetryDelay = 2s;
+/// Distinguishes a failed `create` from the other causes of a node's exit status 2.
+constexpr int kCreateErrorStatus = EX_TEMPFAIL;
 /// The roles that others depend on start first.
 constexpr std::array kStartOrder = {Role::kEtcd,    Role::kManager, Role::kStorage,
                                     Role::kTrigger, Role::kReadout, Role::kAggregator,
@@ -90,6 +94,11 @@ Time LocalCluster::supervise(Time now) {
   return next_time;
 }
 
+bool LocalCluster::has_pending_starts() const {
+  return std::ranges::any_of(pending_starts_,
+                             [](const auto& entry) { return !entry.second.is_create_retry; });
+}
+
 void LocalCluster::stop_all() {
   pending_starts_.clear();
   processes_.stop_all(kStopTimeout);
@@ -108,6 +117,8 @@ bool LocalCluster::start_node(NodeId node) {
                          return descriptor < 0 || setns(descriptor, CLONE_NEWNET) == 0;
                        }};
   std::vector<std::string>& arguments = options.arguments;
+  if (node.role == Role::kReadout || node.role == Role::kTrigger)
+    arguments.push_back(fmt::format("--create-error-status={}", kCreateErrorStatus));
   if (node.role == Role::kReadout)
     arguments.insert(arguments.end(), {"--run-lock", get_run_lock_path(directory)});
   if (node.role == Role::kReadout && deployment_.applies_fragment_faults)
@@ -131,16 +142,27 @@ void LocalCluster::handle_crash(const NodeExit& exit, Time now) {
   const bool is_enabled = restart.policy == RestartPolicy::kOnFailure;
   Crash crash{.node = exit.node,
               .restarted = is_enabled && times.size() < restart.budget,
-              .is_signal = WIFSIGNALED(exit.wait_status)};
+              .is_signal = WIFSIGNALED(exit.wait_status),
+              .is_create_error = WIFEXITED(exit.wait_status) &&
+                                 WEXITSTATUS(exit.wait_status) == kCreateErrorStatus};
+  // The plug-in's device may be ready at any later time, so a service spends no budget on it.
+  const bool is_create_retry = crash.restarted && crash.is_create_error && deployment_.is_service;
+  if (is_create_retry) {
+    pending_starts_[exit.node] = {.time = now + std::max(restart.delay, kMinCreateRetryDelay),
+                                  .is_create_retry = true};
+    Time& report_time = next_retry_report_times_[exit.node];
+    if (now < report_time) return;
+    report_time = now + restart.window;
+  } else if (crash.restarted) {
+    times.push_back(now);
+    pending_starts_[exit.node] = {now + restart.delay};
+  }
   crash.description =
       fmt::format("{} {}; last line of {}: {}", format_node_id(exit.node),
                   describe_wait_status(exit.wait_status), get_log_path(exit.node).string(),
                   describe_log_end(get_log_path(exit.node)));
   console_.print_message(crash.description);
-  if (crash.restarted) {
-    times.push_back(now);
-    pending_starts_[exit.node] = {now + restart.delay};
-  } else if (is_enabled) {
+  if (is_enabled && !crash.restarted) {
     console_.print_message(fmt::format("{} stays down: it has used restart.budget={} within {} s",
                                        format_node_id(exit.node), restart.budget,
                                        to_seconds(restart.window)));

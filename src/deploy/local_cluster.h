@@ -15,7 +15,8 @@ class LocalCluster {
     NodeId node;
     std::string description;
     bool restarted = false;
-    bool is_signal = false;  ///< A signal ended the node; it did not exit.
+    bool is_signal = false;        ///< A signal ended the node; it did not exit.
+    bool is_create_error = false;  ///< The `create` of its plug-in failed.
   };
 
   using EnvironmentSource = std::function<ProcessEnvironment(NodeId)>;
@@ -37,7 +38,8 @@ class LocalCluster {
   Time supervise(Time now);
   void stop_all();
 
-  bool has_pending_starts() const { return !pending_starts_.empty(); }
+  /// Ignores the retries of a failed `create`, which may never end.
+  bool has_pending_starts() const;
   Time get_last_start_time() const { return last_start_time_; }
   const std::vector<Crash>& get_crashes() const { return crashes_; }
   ProcessTable& get_processes() { return processes_; }
@@ -46,6 +48,7 @@ class LocalCluster {
   struct PendingStart {
     Time time;
     std::function<void()> before_start;
+    bool is_create_retry = false;
   };
 
   /// Returns false, after a message, if no process could be created.
@@ -60,6 +63,7 @@ class LocalCluster {
   ProcessTable processes_;
   std::map<NodeId, PendingStart> pending_starts_;
   std::map<NodeId, std::deque<Time>> restart_times_;
+  std::map<NodeId, Time> next_retry_report_times_;
   std::vector<Crash> crashes_;
   Time last_start_time_;
 };

@@ -44,7 +44,7 @@ PluginInstance call_plugin_create(const char* name,
   } catch (...) {
     message = "an exception of unknown type";
   }
-  throw InputError(fmt::format("plug-in {}{}{}", name, kCreateFailureText, message));
+  throw PluginCreateError(fmt::format("plug-in {} failed in create: {}", name, message));
 }
 
 void set_fragment_checksum(FragmentHeader* header) {

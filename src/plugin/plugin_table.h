@@ -52,8 +52,10 @@ Table copy_sized_table(const void* source, const std::filesystem::path& path) {
 
 using PluginInstance = std::unique_ptr<void, void (*)(void*)>;
 
-/// Part of the error of `call_plugin_create`. The launcher looks for it in the log of a node.
-inline constexpr std::string_view kCreateFailureText = " failed in create: ";
+/// The error of `call_plugin_create`. A later call may succeed, once the plug-in's device is ready.
+struct PluginCreateError : InputError {
+  using InputError::InputError;
+};
 
 /// Returns the result of `create(error, error_capacity)`, or throws with the plug-in's message.
 PluginInstance call_plugin_create(const char* name,

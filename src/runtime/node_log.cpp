@@ -9,6 +9,7 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <csignal>
 #include <deque>
@@ -119,8 +120,10 @@ class NodeLog final : public spdlog::sinks::sink {
   /// False in a forked child, which lacks the threads.
   bool is_running() const { return getpid() == process_id_; }
 
-  void log_fatal_error(const std::string& message) {
-    wait_until_written();  // The launcher reports the last line.
+  void log_fatal_error(std::string message) {
+    // The launcher reports the last line.
+    std::ranges::replace(message, '\n', ' ');
+    wait_until_written();
     enqueue_line({name_, spdlog::level::critical, message}, nullptr);
   }
 

@@ -189,9 +189,12 @@ def test_let_service_restart_if_device_of_source_is_not_ready(cluster, fails_in_
 
 
 def test_restart_node_unit_after_failed_create(cluster):
-    result = cluster.call("up", write_unready_scenario(cluster), "--data", cluster.data_directory,
-                          "--foreground", check=False)
-    assert "with status 2" in result.stderr and is_restarted("talvik-node@", 2)
+    cluster.call("up", write_unready_scenario(cluster), "--data", cluster.data_directory,
+                 "--foreground", check=False)
+    result = cluster.call("node", "readout", "--id", 0, "--config", cluster.config_path,
+                          check=False)
+    assert result.returncode == 2 and "failed in create" in result.stderr
+    assert is_restarted("talvik-node@", 2)
 
 
 @pytest.mark.parametrize("command", ["run", "up"])
