@@ -7,8 +7,10 @@
 **Fix.** After a change of the directory's inode, it lists the mounts above it, as storage nodes and etcd members do at their start.
 Its disk jobs fail while one is missing that it had at its start.
 
-**Rejected.** Requiring `identity`, as a running storage node does: a new disk under the running trigger has none, and a mount point
+**Rejected.** Requiring `identity`, as a running storage node does: data taking would then stop on a new disk, and a mount point
 may have one from an earlier start.
+
+**A wrong guess.** A run on a new disk does not settle until the trigger restarts, with or without this fix.
 
 **Test.** `test_write_no_trigger_record_into_a_mount_point`.
 

@@ -55,8 +55,8 @@ def test_retry_create_beyond_restart_budget(cluster: Cluster, settings: dict,
     device.unlink()
     cluster.signal_node("readout:0", signal.SIGKILL)
     wait_until(lambda: count_in_log("readout-0", "failed in create") > settings["restart.budget"]
-               or count_in_log("supervisor", "stays down"))
-    assert count_in_log("supervisor", "stays down") == 0
+               or count_in_log("launcher", "stays down"))
+    assert count_in_log("launcher", "stays down") == 0
     if device_returns:
         device.touch()
         wait_until(lambda: count_in_log("readout-0", "info: started") == 2)

@@ -112,13 +112,14 @@ def test_write_no_trigger_record_into_a_mount_point(cluster, tmp_path: Path, nex
         cluster.wait_for_events(100)
         subprocess.run(["umount", "--lazy", mount_point], check=True)
         cluster.wait_for_status(lambda status: list(mount_point.glob("run-*/*"))
-                                or find_alarm(status, "trigger_disk_unwritable"))
+                                or status["trigger"]["disk_error"] == "No such device")
         assert read_files(mount_point) == expected_files
+        cluster.wait_for_status(lambda status: find_alarm(status, "trigger_disk_unwritable"))
         mount_directory(tmp_path / next_disk, mount_point)
         cluster.wait_for_status(lambda status: not find_alarm(status, "trigger_disk_unwritable"))
-        cluster.wait_for_events(100)
-        stop_run(cluster)
-        if next_disk == "own":
+        cluster.control("stop", "--no-wait")
+        cluster.wait_for_status(lambda status: status["state"] == "stopped")
+        if next_disk == "own":  # A new disk is served only after a restart has labeled it.
             cluster.wait_for_status(lambda status: status["settled"])
             cluster.call("audit", "--config", cluster.config_path)
     finally:
