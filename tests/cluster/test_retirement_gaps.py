@@ -28,9 +28,10 @@ def test_retire_no_run_after_a_rollback_of_one_destination(cluster, tmp_path):
     shutil.rmtree(destinations[1])
     snapshot.rename(destinations[1])
 
-    result = call_transfer(cluster, *destinations, *RETIRE, check=False)
-    assert result.returncode == 1 and "was pruned to this destination" in result.stderr
-    assert not read_summary(cluster)["retired"]
+    for options in ([], ["--allow-removed-files"]):
+        result = call_transfer(cluster, *destinations, *RETIRE, *options, check=False)
+        assert result.returncode == 1 and "was pruned to this destination" in result.stderr
+        assert not read_summary(cluster)["retired"]
     call_transfer(cluster, *destinations, *RETIRE, "--new-destination")
     assert read_summary(cluster)["retired"]
 

@@ -238,7 +238,12 @@ std::map<uint32_t, std::set<DestinationId>> read_block_destinations(const Ledger
 /// Throws std::runtime_error for an unaccepted gap among the blocks that a transfer has pruned, if
 /// all `directories` lack that block, or if it was pruned to the one that lacks it.
 void check_gaps(const std::vector<ClaimedDirectory>& directories, const Ledger& ledger,
-                const RunIndex& run, bool allow_removed_files) {
+                const RunIndex& run) {
+  // This process has pruned the later blocks to all `directories`, after it read `ledger`.
+  const LedgerSummary& summary = ledger.get_summary();
+  const uint32_t recorded_count = summary.is_pruned(run.start.run)
+                                      ? UINT32_MAX
+                                      : summary.retention.get_prune(run.start.run).block_count;
   std::vector<size_t> gap_counts(run.luminosity_blocks.size());
   for (const ClaimedDirectory& directory : directories) {
     for (const uint32_t block : directory.list_gaps(gap_counts.size())) ++gap_counts[block];
@@ -246,13 +251,14 @@ void check_gaps(const std::vector<ClaimedDirectory>& directories, const Ledger& 
   for (const ClaimedDirectory& directory : directories) {
     const std::vector<uint32_t> gaps = directory.list_unaccepted_gaps(gap_counts.size());
     if (gaps.empty()) continue;
-    const auto destinations = read_block_destinations(ledger, run.start.run);
+    auto destinations = read_block_destinations(ledger, run.start.run);
     // A claim is later than a receipt only if --new-destination has accepted the run's removal.
     const uint32_t first_block = directory.read_claim().value_or(RunIdentity{}).first_block;
     for (const uint32_t block : gaps) {
+      if (block >= recorded_count) destinations[block].insert(directory.get_destination().id);
       if (!destinations.contains(block)) continue;
-      const bool is_lost = !allow_removed_files && block >= first_block &&
-                           destinations.at(block).contains(directory.get_destination().id);
+      const bool is_lost =
+          block >= first_block && destinations.at(block).contains(directory.get_destination().id);
       if (!is_lost && gap_counts[block] < directories.size()) continue;
       throw std::runtime_error(fmt::format(
           "run={} lacks an intact file at its destination: {} is missing, {}. Restore the block's "
@@ -379,7 +385,7 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
     publish_completion(directory, partial, run.luminosity_blocks.size());
     result.lacks_blocks |= !directory.is_complete();
   }
-  if (is_retirement) check_gaps(directories, ledger, run, options.allow_removed_files);
+  if (is_retirement) check_gaps(directories, ledger, run);
   check_durable_files(result.files, options);
   return result;
 }

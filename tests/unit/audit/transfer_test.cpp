@@ -692,6 +692,21 @@ TEST_F(TransferGapTest, take_no_accepted_gap_for_a_copy_of_the_block) {
   EXPECT_THAT(commands_, IsEmpty());
 }
 
+TEST_F(TransferTest, excuse_no_gap_whose_receipt_is_later_than_the_ledger_snapshot) {
+  run_.append_entry(RunStart{.run = 2});
+  run_.write_files(directory_);
+  options_.retire = true;
+  options_.last_run = 1;
+  options_.print_progress = [this](const std::string& text) {
+    if (text.ends_with("is pruned below luminosity_block=5"))
+      fs::remove(run_directory_.get_manifest_path(1));
+  };
+  EXPECT_FALSE(transfer_and_prune());
+  ASSERT_FALSE(commands_.empty());
+  EXPECT_EQ(commands_.back().kind, Command::kPrune);
+  EXPECT_THAT(errors_, match_error("was pruned to this destination"));
+}
+
 TEST_F(TransferGapTest, retire_a_run_that_a_copy_has_pruned) {
   run_.entries.resize(run_.entries.size() - 3);  // A copy commits no BlockPrune.
   prune_run_and_start_next();
