@@ -129,6 +129,11 @@ InitialOutages RunIndex::get_initial_outages(size_t index) const {
           {down_sources.begin(), down_sources.end()}};
 }
 
+void RunIndex::erase_removed_source_outages() {
+  std::erase_if(outages,
+                [this](const SourceOutage& outage) { return outage.source >= start.source_count; });
+}
+
 bool RunIndex::needs_replaced_outages() const {
   const auto is_initial = [this](const SourceOutage& outage) {
     return outage.kind != SourceChange::kGap && outage.first_event <= start.first_event;
@@ -288,6 +293,8 @@ void LedgerIndexBuilder::add_record(const RunStart& start) {
                          .end_sequence = sequence,
                          .last_sequence = sequence,
                          .outages = inherited_outages_});
+  index_.runs.back().erase_removed_source_outages();
+  inherited_outages_ = index_.runs.back().outages;
   unclosed_events_.clear();
   unclosed_accepted_.clear();
   unclosed_incomplete_.clear();

@@ -130,6 +130,8 @@ struct RunIndex {
   /// Returns them as of the entry that closed block `index`, or as of now if it is not closed.
   /// With `lacks_replaced_outages`, returns all that may have applied.
   InitialOutages get_initial_outages(size_t index) const;
+  /// Erases the `outages` of the sources at or above `start.source_count`, as LedgerState does.
+  void erase_removed_source_outages();
   /// True if `outages` alone does not determine the InitialOutages of its empty first blocks.
   bool needs_replaced_outages() const;
   /// True if it comes from a run summary that lacks a field which the ledger files would give.

@@ -27,6 +27,7 @@ std::optional<RunIndex> read_summary_record(ByteView& input) {
     if (format.version < kRunSummaryFormat.version) Encoder(extended).write(Version2Fields{});
     if (lacks_details) Encoder(extended).write(TriggerDetails{});
     std::optional<RunIndex> run = decode<RunIndex>(extended);
+    if (run) run->erase_removed_source_outages();  // Earlier releases wrote them.
     if (run && lacks_details) run->lacks_replaced_outages = run->needs_replaced_outages();
     return run;
   }

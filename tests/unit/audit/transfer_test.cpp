@@ -902,6 +902,32 @@ TEST(ReferenceBlock, take_the_masks_of_the_start_before_the_first_event) {
   EXPECT_EQ(find_good_blocks(run, {.sources = {0}}).size(), 1);
 }
 
+TEST(ReferenceBlock, ignore_the_outages_of_a_removed_source) {
+  for (const auto kind : {SourceChange::kMask, SourceChange::kDown}) {
+    LedgerIndexBuilder builder;
+    const auto add_record = [&](LedgerRecord record) {
+      builder.add_entry({.records = {std::move(record)}}, {});
+    };
+    add_record(RunStart{.run = 1, .source_count = 3});
+    add_record(SourceChange{1, 2, kind});
+    add_record(RunStart{.run = 2, .source_count = 2});
+    add_record(LuminosityBlock{.run = 2, .interval = {.end_time = 1s}});
+    add_record(LuminosityBlock{
+        .run = 2, .interval = {.luminosity_block = 1, .end_time = 1s, .end_event = 10}});
+    add_record(RunStart{.run = 3, .source_count = 3});
+    const RunIndex& run = builder.get_index().get_run(2);
+    const std::vector<BlockRange> all_blocks{{0, 1}};
+    EXPECT_EQ(find_good_blocks(run, {}), all_blocks);
+    EXPECT_THAT(builder.get_index().get_run(3).outages, IsEmpty());
+
+    RunIndex released_run = run;
+    released_run.outages = {{2, kind}};
+    const Bytes summary = encode_run_summary(released_run);
+    EXPECT_EQ(find_good_blocks(parse_run_summary(summary, 2).value(), {}), all_blocks);
+    EXPECT_TRUE(is_summary_of(summary, run));
+  }
+}
+
 TEST(ReferenceBlock, count_each_event_of_an_outage_once_although_none_lacks_the_source) {
   RunIndex run{.start = {.source_count = 2}, .block_qualities = std::vector<BlockQuality>(4)};
   for (const auto& [first, end] : {EventInterval{0, 10}, {10, 20}, {20, 20}, {20, 30}}) {

@@ -17,7 +17,7 @@ constexpr uint16_t kNodeCount = 3;
 class RetentionTest : public testing::Test {
  protected:
   RetentionTest() {
-    cluster.commit(RunStart{.run = 1});
+    cluster.commit(RunStart{.run = 1, .source_count = 1});
     expect_settled();
   }
 

@@ -5,6 +5,7 @@ import bisect
 import csv
 import math
 from collections import Counter, defaultdict
+from typing import Any
 
 from client import FINAL_OUTCOMES
 from workload import PATHS, RATE_HZ
@@ -803,6 +804,19 @@ def check_blame(checker):
                         )
 
 
+def overlaps_outage(checker: Any, block: Any) -> bool:
+    """Returns whether a source is masked or down at any event of `block`, whatever its type."""
+    changes = [change for _, change in checker.ledger["source"]]
+    candidates = {(change.source, block.first_event) for change in changes} | {
+        (change.source, change.event) for change in changes if change.run == block.run
+    }
+    return any(
+        checker.is_masked((block.run, event), source) or checker.is_down((block.run, event), source)
+        for source, event in candidates
+        if block.first_event <= event < block.end_event
+    )
+
+
 def summarize_block(checker, block):
     outcomes = [
         checker.outcomes[key]
@@ -839,6 +853,7 @@ def summarize_block(checker, block):
         (outcomes or active_time > get_dead_time(block))
         and get_dead_time(block) <= 0.05 * active_time
         and not any(o.missing for o in outcomes)
+        and not overlaps_outage(checker, block)
         and not summary["selection_errors"]
         and uncertain_count <= 0.001 * len(outcomes)
         and progress.uncertain_time <= 0.001 * active_time
