@@ -89,7 +89,8 @@ std::vector<Duration> TriggerWindow::get_recorded_times(EventInterval events) co
   std::vector<Duration> times;
   while (events.first < events.end) {
     const TriggerSpan span = slice_span(*find_span(events.first), events);
-    if (span.times.empty()) break;
+    // A substitute's stamp can exceed that of a later trigger which a masked readout has returned.
+    if (span.times.empty() || (!times.empty() && span.times.front() < times.back())) break;
     times.insert(times.end(), span.times.begin(), span.times.end());
     events.first = span.events.end;
   }

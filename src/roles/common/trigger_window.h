@@ -31,7 +31,7 @@ class TriggerWindow {
   /// Returns the time of each of `events`; -1 ns where the record is lost or not in the window.
   std::vector<Duration> get_times(EventRange events) const;
   /// Returns the times of the first of `events`, which must be in the window: up to the first lost
-  /// record, and at most as many as one message carries.
+  /// record or descending stamp, and at most as many as one message carries.
   std::vector<Duration> get_recorded_times(EventInterval events) const;
   /// Returns the type of each of `events`, or none if all are 0. It is kUnknownTriggerType where
   /// get_times has no time.

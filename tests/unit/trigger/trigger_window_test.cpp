@@ -23,5 +23,14 @@ TEST(TriggerWindowTest, free_the_records_of_events_that_overtook_a_backlog) {
   EXPECT_EQ(window.find_unfired_event(1998ns), 1999);
 }
 
+TEST(TriggerWindowTest, end_recorded_times_before_a_descending_stamp) {
+  TriggerWindow window;
+  window.add_span({.events = {0, 1}, .times = {100ns}});
+  window.add_span({.events = {1, 2}, .times = {997ns}, .types = {kUnknownTriggerType}});
+  window.add_span({.events = {2, 4}, .times = {300ns, 400ns}});
+  EXPECT_THAT(window.get_recorded_times({0, 4}), ElementsAre(100ns, 997ns));
+  EXPECT_THAT(window.get_recorded_times({2, 4}), ElementsAre(300ns, 400ns));
+}
+
 }  // namespace
 }  // namespace talvik
