@@ -21,6 +21,16 @@ Each fix has a directed test that fails without it. Seed 61780 had failed at an 
 
 Seeds 11036507, 12012065, 12028184 and 12047670 replay at commit 5f32b3b with `git diff 3d75ba1 51e845b` applied, except for `src/roles/storage` and `trace.cpp`.
 
+## The 100,000 seeds from 30,000,000 at commit 4c73c539
+
+Four failed. Seed 30091811 is an error of the simulator. None was reproduced on the real programs.
+
+| Seed, check | Cause | Fix | Test |
+|---|---|---|---|
+| 30026848, `unjustified loss` | The hardware lost power after the record of event 3 had arrived, but before a reading confirmed it. The only surviving fragment of that trigger had the number 4, so the run got an event 4. In the directed test, such an event even reaches the selection as complete. The first guess was the undecidable case of seed 8010322, but here the record had the fragment's stamp | A fragment with the stamp of the last counted record proves that record's event. Ignoring all stamps up to an unconfirmed record was rejected: one wrong time would omit events. A restarted trigger has no such record in memory, and still ignores only stamps at least 1 ms before its last reading | `EvidenceRace.CountMisnumberedFragmentOfLastRecordOnlyOnceAfterPowerLoss` |
+| 30027492, `false alarm` | The record queue overflowed while the trigger was down, and both front ends missed two triggers. The new process disputed the last two events, [as documented](loosened-checks.md#a-dispute-when-every-front-end-lags). It then compared them with its own credit limit of 0, reported an overrun and held the hardware | A count that was reached under the limit of an earlier process is no overrun, even while it is disputed | `EvidenceRace.DecideEventsWithoutRecordsIfEveryFrontEndLags` |
+| 30074227, `malformed` | A generator without its disk sent a readout substitutes for events 303 to 327, with the latest possible stamps. A later process sent it the original triggers from 328 on, with earlier stamps. The readout returned both in one `TriggerBatch` to a further process, which refused it | A batch ends before a descending stamp, in both directions | `TriggerWindowTest.end_recorded_times_before_a_descending_stamp` |
+
 ## Errors of the simulator
 
 - Its probes of a readout asked for events that no trigger process had counted, which no filter does. Now that a request is evidence,
@@ -34,6 +44,9 @@ Seeds 11036507, 12012065, 12028184 and 12047670 replay at commit 5f32b3b with `g
 - Seed 10006472, `wrong mask`: a masked readout gave a replaced trigger back to a later process. The check knew only the substitute's type.
 - Seed 13019316, `unjustified mask`: an operator's mask ended at the next trigger, so it rightly did not count toward `max_masked`. The check
   assumed that the next trigger lies within some credit, but the generator reserves beyond it. Its bound now includes the reservation.
+- Seed 30091811, `no progress`: after a power loss, no readout, manager or trigger process knew of events 15 to 19. A probe for event 19 then proved them,
+  4.9 s into the stop, and their `source_timeout` began only then. After a power loss, a probe now needs an event that the ledger has counted
+  or that the readout holds, so every held fragment is probed as before. Test: `EvidenceRace.GetNoEvidenceFromProbesAfterPowerLoss`.
 - Seed 11018373 exceeds the CPU limit while the copies of a failed disk are restored. Its trace shows steady progress, with one file for every few events.
   Seed 13001168 did so in the same phase on a loaded host, and passed when it ended within the limit.
   So do seeds 104733 and 106762 at 0fab92f4. Stack samples of the first are in the simulator's own scans of all files after each rename.

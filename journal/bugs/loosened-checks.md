@@ -51,6 +51,13 @@ A tester (model), hardware part, [read them](../../tests/reproductions/hardware/
 | `no progress` | The backoff of masks starts again after a minute without one |
 | `wrong mask` | Two restarts of the trigger, without which no readout can give a replaced trigger back. It still does not show which readout held it |
 
+## A dispute when every front end lags
+
+`false alarm` allowed no `reading_error` with correct hardware. In [seed 30027492](failing-seeds.md), the last events had no records, and the
+counters of all front ends lagged. In general no node can tell that from a jump of the hardware's counter, and the manual prescribes a dispute.
+The check now allows only that message, for a count whose last event overflowed the record queue and follows a missed trigger in every
+front end, by the hardware's own log. It still caught the false overrun that followed in the same seed. `unbalanced` is unchanged.
+
 ## Failures of unchanged checks
 
 One of ten histories with `--crash` (seed 122, `--duration 5`) failed `reported_counts`. While no manager was active, the status showed 1,139 vetoes

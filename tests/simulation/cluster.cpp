@@ -77,7 +77,7 @@ Cluster::Cluster(Simulator& simulator, const ClusterSettings& settings)
     checker_.check_message(message);
     if (const auto status = message.decode_as<TriggerStatus>()) {
       is_trigger_driving_ = status->run_time.has_value();
-      simulator_.require(status->reading_error.empty() || (hardware_ && hardware_->has_faulted()),
+      simulator_.require(status->reading_error.empty() || is_alarm_justified(status->reading_error),
                          "false alarm: {}", status->reading_error);
     }
     if (const auto records = message.decode_as<TriggerRecords>(); records && records->span)
@@ -196,6 +196,23 @@ void Cluster::corrupt_disk(NodeId storage_node) {
   get_disk(storage_node).corrupt_file();
 }
 
+// If an event has no record and the counters of all front ends lag at it, every node has the same
+// input as after a jump of the hardware's counter. The alarm may outlast that run.
+bool Cluster::is_alarm_justified(std::string_view reading_error) {
+  if (!hardware_) return false;
+  if (hardware_->has_faulted()) return true;
+  for (RunNumber run = 1; run <= checker_.get_events().get_run(); ++run) {
+    for (const EventNumber event : hardware_->get_run(run).unrecorded_events) {
+      SourceId source = 0;
+      while (hardware_->is_counter_wrong(source, run, event)) ++source;
+      if (source == config_.cluster.readouts &&
+          reading_error.starts_with(fmt::format("next_event={} has no trigger record", event + 1)))
+        return true;
+    }
+  }
+  return false;
+}
+
 // Asks for an undecided event, so that a premature release shows soon after the step that makes it.
 // Half of the probes take the oldest one.
 void Cluster::probe_readout(NodeId readout) {
@@ -210,6 +227,12 @@ void Cluster::probe_readout(NodeId readout) {
   // them.
   const std::pair event(checker_.get_events().get_run(), run.first_event + index);
   if (!run.events[index].trigger_time_ns || (hardware_ && event >= counted_end_)) return;
+  // After a power loss, it would add an event to the run that no node may know any more.
+  if (hardware_ && hardware_->get_run(event.first).has_lost_power &&
+      event.second >= run.reserved_end &&
+      (run.events[index].holding_sources >> readout.index & 1) == 0) {
+    return;
+  }
   const FragmentRequest request{event.first, {event.second, 1}, 1};
   // No request of a real filter may wait behind it.
   network_.probe_node({Network::kProbeId, readout, FragmentRequest::kType, encode(request)});

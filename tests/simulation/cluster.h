@@ -65,6 +65,7 @@ class Cluster {
   bool has_pending_commands() const { return !pending_requests_.empty(); }
 
  private:
+  bool is_alarm_justified(std::string_view reading_error);
   void probe_readout(NodeId readout);
   void sample_outages();
   void send_command(const Command& command);

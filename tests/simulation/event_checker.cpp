@@ -142,7 +142,8 @@ bool EventChecker::precedes_record_loss(RunNumber number, EventNumber event) {
 // A record that the hardware has handed over dies with the process.
 bool EventChecker::may_lose_hardware_records(RunNumber run) const {
   return hardware_ != nullptr &&
-         (runs_.at(run).trigger_stop_count > 0 || hardware_->get_run(run).overflow_count > 0 ||
+         (runs_.at(run).trigger_stop_count > 0 ||
+          !hardware_->get_run(run).unrecorded_events.empty() ||
           hardware_->get_run(run).has_lost_power || hardware_->has_corrupted_records());
 }
 

@@ -531,6 +531,76 @@ TEST_P(EvidenceRace, CountMisnumberedLastFragmentOnlyOnceAfterPowerLoss) {
   EXPECT_EQ(cluster->get_run().decided_below, end_event);
 }
 
+TEST_P(EvidenceRace, CountMisnumberedFragmentOfLastRecordOnlyOnceAfterPowerLoss) {
+  start_hardware({"cluster.readouts=1", "trigger.rate=200Hz"});
+  simulator.run_for(100ms);
+  get_hardware().faulty_sources = 1;
+  const EventNumber last_event = get_hardware_run().get_next_event();
+  get_faults().on_fragments = [=](SourceId, const talvik_fragment_batch& batch, size_t& count) {
+    for (FragmentHeader* header : std::span(batch.fragments, count)) {
+      if (header->event != last_event) continue;
+      ++header->event;
+      header->checksum = compute_fragment_checksum(*header);
+    }
+  };
+  bool has_last_record = false;
+  get_faults().on_records = [&](std::span<talvik_trigger_record> records, size_t& count) {
+    has_last_record |= count > 0 && records[count - 1].event == last_event;
+  };
+  simulator.run_until([&] { return get_hardware_run().get_next_event() > last_event; }, 1s, 10us);
+  get_hardware().set_credit_margin(1'000'000);
+  simulator.run_until([&] { return has_last_record; }, 1s, 10us);
+  // With an odd seed, one more reading arrives and confirms the one that counts `last_event`.
+  if (GetParam() % 2 == 1) simulator.run_for(3ms);
+  get_hardware().lose_power();
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, last_event + 1);
+}
+
+TEST_P(EvidenceRace, DecideEventsWithoutRecordsIfEveryFrontEndLags) {
+  start_hardware({"cluster.readouts=2", "trigger.rate=200Hz", "manager.source_timeout=1s"},
+                 {.record_capacity = 8});
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 2;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return event == missed_event + source;
+  };
+  simulator.run_for(200ms);
+  make_hardware_busy();
+  get_hardware().should_miss_trigger = nullptr;
+  cluster->start_node(kTriggerId);
+  wait_for("the count is disputed", [&] { return !get_trigger_status().reading_error.empty(); });
+  // With an even seed, the run stops during the dispute.
+  if (GetParam() % 2 == 1) {
+    get_hardware().set_credit_margin(0);
+    wait_for_events(100);
+  }
+  finish_exact_run();
+}
+
+TEST_P(EvidenceRace, GetNoEvidenceFromProbesAfterPowerLoss) {
+  start_hardware();
+  stop_run();
+  cluster->get_network().should_delay = [](const Message& message) {
+    const auto status = message.decode_as<TriggerStatus>();
+    return message.type == Assignment::kType || (status && status->totals.end_time > 0ns);
+  };
+  bool has_counted_events = false;
+  cluster->on_send = [&](const Message& message) {
+    const auto records = message.decode_as<TriggerRecords>();
+    has_counted_events |= records && records->run == 2 && records->span;
+  };
+  execute_command(*cluster, {Command::kStart});
+  simulator.run_until([&] { return has_counted_events; }, 1s, 10us);
+  get_hardware().lose_power();
+  restart_cluster(StopMode::kEmptyDisk);
+  cluster->get_network().should_delay = nullptr;
+  // No node knows of a trigger, so the run starts again.
+  wait_for_events(100);
+  EXPECT_EQ(cluster->get_run().state, RunState::kRunning);
+  finish_test();
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
 }  // namespace

@@ -394,7 +394,7 @@ void TriggerHardware::offer_trigger() {
   if (records_.size() < settings_.record_capacity) {
     records_.push_back({trigger.event, time_ns_, trigger.type});
   } else {
-    ++run.overflow_count;
+    run.unrecorded_events.insert(trigger.event);
   }
   if (on_fire) on_fire(trigger);
   for (const auto& [source, front_end] : front_ends_) front_end->handle_trigger(trigger);

@@ -37,9 +37,9 @@ struct HardwareRun {
   uint64_t vetoed_count = 0;
   int64_t dead_time_ns = 0;  ///< Pauses included.
   Duration paused_time{};
-  Duration skipped_time{};                ///< By steps of the clock.
-  uint64_t overflow_count = 0;            ///< The records that it had no room for.
-  std::vector<EventNumber> reset_events;  ///< The next event at each reset of the front ends.
+  Duration skipped_time{};                  ///< By steps of the clock.
+  std::set<EventNumber> unrecorded_events;  ///< Its record queue was full when they fired.
+  std::vector<EventNumber> reset_events;    ///< The next event at each reset of the front ends.
   std::set<std::pair<SourceId, EventNumber>> missed_triggers;  ///< By the front ends.
   /// Of the `faulty_sources`: those that a stall has delayed, or whose read a fault has changed.
   std::set<std::pair<SourceId, EventNumber>> faulty_fragments;

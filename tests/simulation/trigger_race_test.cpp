@@ -129,7 +129,7 @@ TEST_P(TriggerRace, BuildEventsWhoseRecordsDiedWithTrigger) {
   for (const TriggerRestart& loss : run.trigger_restarts) {
     declared_count += loss.known_end - loss.recorded_end;
   }
-  simulator.require(declared_count >= get_hardware_run().overflow_count,
+  simulator.require(declared_count >= get_hardware_run().unrecorded_events.size(),
                     "undeclared loss: the ledger declares {} lost records", declared_count);
 }
 

@@ -98,9 +98,9 @@ CountEvidence EvidenceCollector::check_start(EventNumber first_event, Time now) 
 }
 
 // Each answer has only the highest fragments, so the search descends in steps.
-std::optional<ProvenEnd> EvidenceCollector::find_proven_end(EventNumber first_event,
-                                                            int64_t min_stamp_ns, Time min_time,
-                                                            Time now) {
+std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
+    EventNumber first_event, int64_t min_stamp_ns, std::optional<talvik_trigger_record> last_record,
+    Time min_time, Time now) {
   if (now < min_time) return std::nullopt;
   const EventInterval events{first_event, search_end_};
   send_requests({run_, events, kMaxEvidenceFragmentCount, min_stamp_ns}, now);
@@ -120,8 +120,8 @@ std::optional<ProvenEnd> EvidenceCollector::find_proven_end(EventNumber first_ev
     if (fragments.size() >= kMaxEvidenceFragmentCount)
       listed_first = std::max(listed_first, std::min(fragments.back().event, search_end_ - 1));
   }
-  search_result_ =
-      std::ranges::max(search_result_, find_majority_end(first_event), {}, &ProvenEnd::end_event);
+  search_result_ = std::ranges::max(search_result_, find_majority_end(first_event, last_record), {},
+                                    &ProvenEnd::end_event);
   if (search_result_.end_event <= listed_first && listed_first > first_event) {
     search_end_ = listed_first;
     return std::nullopt;
@@ -164,7 +164,8 @@ void EvidenceCollector::send_requests(const EvidenceRequest& request, Time now) 
 // A readout votes on a stamp if it has a fragment with it, or would have one. If most of them hold
 // it, but under different numbers, a counter has missed a trigger or has jumped. The fragments that
 // precede it in one readout then give its number, which no jump raises.
-ProvenEnd EvidenceCollector::find_majority_end(EventNumber first_event) const {
+ProvenEnd EvidenceCollector::find_majority_end(
+    EventNumber first_event, std::optional<talvik_trigger_record> last_record) const {
   struct Votes {
     std::map<EventNumber, size_t> counts_by_event;
     size_t holder_count = 0;
@@ -197,6 +198,9 @@ ProvenEnd EvidenceCollector::find_majority_end(EventNumber first_event) const {
       if (2 * count > voter_count) end_event = event + 1;
     }
     if (end_event > result.end_event) result = {end_event, stamp_ns};
+    // Only an equal stamp shows that the record's is right. All lower stamps precede its event.
+    if (last_record && stamp_ns == last_record->time_ns)
+      result = {last_record->event + 1, stamp_ns};
   }
   return result;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "talvik/trigger.h"
 #include "wire/evidence_messages.h"
 #include "wire/manager_messages.h"
 
@@ -49,8 +50,10 @@ class EvidenceCollector {
   CountEvidence check_start(EventNumber first_event, Time now);
   /// Returns the end of the highest event from `first_event` on whose stamp most readouts agree on,
   /// or that a trigger process has counted. The lower events have stamps below `min_stamp_ns`.
-  /// Uses only answers to requests from `min_time` on.
+  /// Uses only answers to requests from `min_time` on. Fragments with the stamp of `last_record`
+  /// prove its event, whatever their number is.
   std::optional<ProvenEnd> find_proven_end(EventNumber first_event, int64_t min_stamp_ns,
+                                           std::optional<talvik_trigger_record> last_record,
                                            Time min_time, Time now);
 
   /// Notes that every trigger up to `stamp_ns` is counted, so such a fragment proves no further
@@ -75,7 +78,8 @@ class EvidenceCollector {
   };
 
   void send_requests(const EvidenceRequest& request, Time now);
-  ProvenEnd find_majority_end(EventNumber first_event) const;
+  ProvenEnd find_majority_end(EventNumber first_event,
+                              std::optional<talvik_trigger_record> last_record) const;
 
   Transport& transport_;
   std::vector<Link> links_;

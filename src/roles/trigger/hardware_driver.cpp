@@ -379,9 +379,6 @@ class HardwareDriver final : public DeviceDriver {
     talvik_trigger_counters counters = builder_.get_counters();
     if (!checker_.get_corrections().dispute)
       evidence_.mark_counted(counters.time_ns - kMaxCounterSkew.count());
-    const std::optional<ProvenEnd> proven =
-        evidence_.find_proven_end(counters.next_event, counters.time_ns + 1, next_count_time_, now);
-    if (!proven) return;
     const EventNumber previous_end = counters.next_event;
     const int64_t start_ns = counters.time_ns;
     const int64_t max_time_ns = start_ns + (has_lost_run_ ? kMaxUncountedTime.count() : 0);
@@ -389,11 +386,16 @@ class HardwareDriver final : public DeviceDriver {
     // A record that follows a lost one needs the counter as a second witness.
     const EventNumber confirmed_end =
         std::max(recorded_end, has_lost_run_ ? latest_counters_.next_event : 0);
+    std::optional<talvik_trigger_record> last_record = records_.get_last_counted_record();
     for (const talvik_trigger_record& record : records_.find_records(previous_end, max_time_ns)) {
       if (record.event >= confirmed_end) break;
       counters.next_event = record.event + 1;
       counters.time_ns = record.time_ns;
+      last_record = record;
     }
+    const std::optional<ProvenEnd> proven =
+        evidence_.find_proven_end(previous_end, start_ns + 1, last_record, next_count_time_, now);
+    if (!proven) return;
     if (proven->last_stamp_ns <= max_time_ns)
       counters.time_ns = std::max(counters.time_ns, proven->last_stamp_ns);
     counters.next_event = std::max({counters.next_event, proven->end_event,

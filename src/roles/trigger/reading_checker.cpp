@@ -247,7 +247,7 @@ CounterDefect ReadingChecker::find_count_defect(const talvik_trigger_counters& c
             fmt::format("next_event={} at time_ns={} contradicts the trigger records", end,
                         counters.time_ns)};
   }
-  const uint64_t excess = end - std::min(end, std::max(first, limit));
+  const uint64_t excess = end - std::min(end, std::max({first, limit, inherited_count_}));
   const bool is_count_valid = std::min(excess, end - first - records_.count_records(first, end)) <=
                               settings_.buffer_event_count + kMaxUnrecordedExcess;
   if (is_count_valid && (excess == 0 || !is_limit_known_)) return {};
@@ -434,6 +434,8 @@ Reading ReadingChecker::accept_reading(EventNumber next_event, Time now) {
   reading.unmeasured_vetoed_count = std::exchange(unmeasured_vetoed_count_, 0);
   update_luminosity_block(counters, now);
   update_clock(reading, now);
+  if (!is_limit_known_ || counters.next_event < inherited_count_)
+    inherited_count_ = counters.next_event;
   reading.disputed_event_count = std::exchange(counters.next_event, next_event) - next_event;
   update_count_state(raw, reading, now);
   // The limit of an acknowledged transition has replaced that of the earlier process.

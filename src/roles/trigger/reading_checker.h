@@ -119,7 +119,8 @@ class ReadingChecker {
   double offered_rate_ = 0;  // The peak of the accepted readings, in Hz. It decays.
 
   bool is_limit_known_;
-  bool had_last_record_ = false;    // The last accepted event had a record.
+  EventNumber inherited_count_ = 0;  // Under the limit of an earlier process, even if disputed.
+  bool had_last_record_ = false;     // The last accepted event had a record.
   bool is_count_disputed_ = false;  // A record contradicts the counter, so only records confirm it.
   std::string count_fault_;         // While it is set, the records give the count.
   // Set while the counter is ahead of the records and fragments: the highest count that was so.

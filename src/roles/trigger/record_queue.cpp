@@ -42,6 +42,7 @@ void RecordQueue::release_records(const talvik_trigger_counters& counters, Time 
   const auto passed_end =
       std::ranges::lower_bound(records_, counters.time_ns, {}, &Record::time_ns);
   if (counted_end < passed_end) report_record(*counted_end, now);
+  if (counted_end != records_.begin()) last_counted_record_ = *std::prev(counted_end);
   records_.erase(records_.begin(), std::max(counted_end, passed_end));
 }
 

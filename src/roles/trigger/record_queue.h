@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "config/trigger_config.h"
@@ -25,6 +26,10 @@ class RecordQueue {
   void release_records(const talvik_trigger_counters& counters, Time now);
 
   std::span<const talvik_trigger_record> get_records() const { return records_; }
+  /// The last record that release_records has removed because the counters include its event.
+  std::optional<talvik_trigger_record> get_last_counted_record() const {
+    return last_counted_record_;
+  }
   /// After the last record, or 0 if there is none.
   EventNumber get_end_event() const { return records_.empty() ? 0 : records_.back().event + 1; }
   /// Returns the records from `first_event` on that are not later than `time_ns`.
@@ -43,6 +48,7 @@ class RecordQueue {
   ReadingErrors& errors_;
   std::span<const TriggerTypeConfig> types_;
   std::vector<talvik_trigger_record> records_;
+  std::optional<talvik_trigger_record> last_counted_record_;
 };
 
 }  // namespace talvik
