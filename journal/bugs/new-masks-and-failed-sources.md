@@ -11,17 +11,14 @@ Found by testers (models), ledgers and readers parts. The tests are in `SourceFa
 | None; a lead | A backlog that was selected without fragments that the readout held | An automatic mask began after the highest decided event | If the readout works, it begins after the events that the readout had resolved when it reported the failure | `MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds` |
 | None; a review | The same after a failover | A new manager had no report from before the silence, or none at all | The first report of the silence counts too, and a new manager waits for one | `MaskSilentSourceAfterHeldFragmentsAcrossFailover` |
 | None; a review | The same for a desynchronized source | The rule covered only down sources | It covers every failure | `MaskDesynchronizedSourceAfterHeldFragments`, and on real processes `test_keep_backlog_of_desynchronized_source_out_of_its_mask` |
-| None; the simulator | Hardware with a busy level stopped for good, 100 events before a scheduled unmask of a silent source | The third fix gave way only to hardware that needed credit, but with empty buffers it counts as busy by itself. So no hold began, and no test trigger fired | It gives way while the hardware is busy for any cause | `ReachScheduledUnmaskOfSilentSourceWithBusyLevel` |
+| None; the simulator | Hardware with a busy level stopped for good, 100 events before a scheduled unmask of a silent source | The third fix gave way only to hardware that needed credit, but with empty buffers it counts as busy by itself. So no hold began, and no test trigger fired | [The hold begins early](new-busy-level-stalls-before-scheduled-unmask.md) | `ReachScheduledUnmaskOfSilentSourceWithBusyLevel` |
 
 **Rejected.** A mask record that keeps the failure would change the meaning of released ledgers. No release wrote `kSilent` without a response.
 
-**Open.** Each has a test that is expected to fail.
+**Open.** It has a test that is expected to fail.
 
 - Between runs no source can deliver a fragment, so a restart of its readout permits the `unmask`
   (`ReportMaskedSourceAsSilentAfterRestartBetweenRuns`). A refusal by the ledger's cause would also hit every source that was repaired between runs.
-- Hardware with a busy level stops before the mask's end, where no test trigger would ever fire. So busy hardware may pass the end of a silent
-  source's mask until a reading shows it (`FireNothingBeyondMaskOfSilentSourceWithBusyLevel`: up to 54 events at 2 kHz, which are stored as incomplete).
-  The last row shows what an exact limit does, and the plug-in does not report its margin.
 
 **Cost.** A source that is repaired during a pause needs `unmask --force`. The events of an optional source's first 0.5 s of silence, which a
 failover prolongs, or of its desynchronization before the mask, are stored as incomplete even if they were in a backlog. A new manager delays the

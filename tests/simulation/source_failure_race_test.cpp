@@ -95,7 +95,7 @@ class SourceFailureRace : public HardwareFixture {
     get_faults().on_fragments = nullptr;
     wait_for_steps(step_count + 2);
     wait_for_events(200);
-    return held_event - end_event;
+    return std::max(held_event, end_event) - end_event;
   }
 
   void command_filters(Command::Kind kind) {
@@ -486,14 +486,13 @@ TEST_P(SourceFailureRace, ReachScheduledUnmaskOfSilentSourceWithBusyLevel) {
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});
 }
 
-// Expected failure: journal/bugs/new-masks-and-failed-sources.md.
 TEST_P(SourceFailureRace, FireNothingBeyondMaskOfSilentSourceWithBusyLevel) {
   start_hardware();
   uint64_t excess_count = 0;
   // The hardware may stop at the mask's end by chance.
   for (int attempt = 0; attempt < 5 && excess_count == 0; ++attempt)
     excess_count = unmask_silent_source_with_busy_level();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0), "excess_count");
+  EXPECT_EQ(excess_count, 0);
   finish_test();
 }
 
@@ -509,6 +508,33 @@ TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
   simulator.run_for(1s);
   const bool is_source_silent = get_status().readouts[1].status.is_source_silent;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_source_silent), "is_source_silent");
+}
+
+TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmask) {
+  const bool is_required = GetParam() % 2 == 0;
+  const bool is_silent = GetParam() % 4 < 2;
+  start_hardware({is_required ? "fragments.required=true" : kOptionalGroup, kLargeBuffers,
+                  "manager.source_timeout=1s"});
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const EventNumber end_event = get_seen_end() + 6003;
+  execute_command(*cluster,
+                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  is_silent ? silence_source() : cluster->stop_node(kReadout1, StopMode::kKill);
+  get_hardware().set_credit_margin(200);
+  wait_for_steps(1);
+  simulator.run_for(500ms);
+  require_steps({is_required ? "trigger_held readout:1" : "source_masked readout:1"});
+  if (GetParam() >= 4) {
+    restart_node(GetParam() < 8 ? kTriggerId : cluster->get_leader(), StopMode::kKill);
+    simulator.run_for(3s);
+  }
+  EXPECT_EQ(get_status().readouts[1].holds_trigger, is_required);
+  EXPECT_EQ(get_next_event() <= end_event, is_required);
+  get_faults().on_fragments = nullptr;
+  if (!is_silent) cluster->start_node(kReadout1);
+  wait_for("triggers fire with the source",
+           [&] { return !is_masked(kReadout1) && get_next_event() > end_event + 100; });
+  finish_test();
 }
 
 TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) {

@@ -190,10 +190,9 @@ Broadcaster::Limit Broadcaster::get_limit() const {
   return lowest;
 }
 
-EventNumber Broadcaster::find_next_hold(EventNumber next_event, bool is_busy) const {
+EventNumber Broadcaster::find_next_hold(EventNumber next_event) const {
   EventNumber lowest = UINT64_MAX;
   for (const Link& link : links_) {
-    if (is_busy && link.failure && link.failure->needs_test_triggers) continue;
     if (link.has_failed() && link.mask_end > next_event) lowest = std::min(lowest, link.mask_end);
   }
   return lowest;

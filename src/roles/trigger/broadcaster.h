@@ -55,9 +55,8 @@ class Broadcaster {
 
   Limit get_limit() const;
   /// Returns the first event after `next_event` at which the mask of a failed source ends, so that
-  /// a hold begins, or UINT64_MAX. Hardware with a busy level stops before that event, so while it
-  /// `is_busy`, a source that only the test triggers of that hold can prove is ignored.
-  EventNumber find_next_hold(EventNumber next_event, bool is_busy) const;
+  /// a hold begins, or UINT64_MAX.
+  EventNumber find_next_hold(EventNumber next_event) const;
   /// Returns a readout that has not answered the query, is not down, and is unmasked for some
   /// undecided or future event.
   std::optional<SourceId> find_awaited_source() const;
