@@ -338,6 +338,28 @@ TEST_P(EvidenceRace, AnnounceLostTriggersOfGeneratorWhileReadoutIsDown) {
   finish_test();
 }
 
+TEST_P(EvidenceRace, ReportDownReadoutAsCauseWhileLostTriggersWait) {
+  start_cluster({"cluster.readouts=2", "manager.source_timeout=1s"});
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender == kTriggerId && message.receiver == kReadout0;
+  };
+  simulator.run_for(100ms);
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  for (const NodeId node : cluster->get_nodes())
+    cluster->get_network().break_connection(kTriggerId, node, 1ms);
+  cluster->get_network().should_delay = nullptr;
+  cluster->start_node(kTriggerId);
+  wait_for("it is down", [&] { return cluster->get_run().excluded_sources != 0; });
+  simulator.run_for(3s);
+  const ClusterStatus status = get_status();
+  EXPECT_GT(status.oldest_event_age, 2s);
+  EXPECT_EQ(status.bottleneck, BusyCause(kReadout1));
+  cluster->start_node(kReadout1);
+  wait_for_events(300);
+  finish_test();
+}
+
 TEST_P(EvidenceRace, KeepFragmentsOfPausedReadoutIfGeneratorLosesItsDisk) {
   start_cluster({"cluster.readouts=2", "manager.source_timeout=1s"});
   bool is_readout_delayed = GetParam() % 2 == 0;

@@ -391,14 +391,22 @@ uint16_t BottleneckMonitor::find_slow_storage_node() const {
 }
 
 BusyCause BottleneckMonitor::find_stall_cause() const {
+  BusyCause default_cause = bottleneck_;
+  // A generator announces its lost triggers only when every unmasked readout has answered.
+  if (bottleneck_ == BusyCause::kUnknown || bottleneck_.reason == BusyCause::kReadoutBuffer) {
+    for (const SourceFailure& failure : ledger_.source_failures) {
+      if (failure.response == SourceFailure::kHold && ledger_.is_down(failure.source))
+        default_cause = {BusyCause::kReadout, failure.source};
+    }
+  }
   const std::optional<EventHolder> holder = inputs_.scheduler.find_oldest_holder();
   if (!holder || bottleneck_.get_node() || measurement_time_ < outage_.recovery_end_time)
-    return bottleneck_;
+    return default_cause;
   const FilterPool::Filter& filter = inputs_.scheduler.get_filters().get_filter(holder->filter);
   if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};
   if (get_storing_seconds() > to_seconds(kMaxRecoveryTime)) return explain_slow_storage();
   if (filter.status.is_selection_stalled) return {BusyCause::kSelection, holder->filter};
-  return bottleneck_;
+  return default_cause;
 }
 
 Duration BottleneckMonitor::get_response_lag(SourceId source) const {
