@@ -9,3 +9,4 @@
 - **Tests.** `SourceFailureRace.MaskOnceAlthoughNewManagerLacksTheTriggerStatus`. The simulator's `unjustified mask` now refuses any second automatic mask.
 - **Remains**, by reading. A mask by `auto_mask_after` has no SourceFailure, so a new manager can still extend it to the backlog. One `unmask` ends both.
 - **Cost.** None.
+- **Script.** A tester (model) of the substitutes part showed it on real processes: `failover_makes_automatic_mask_permanent`.
