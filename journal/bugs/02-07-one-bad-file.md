@@ -28,3 +28,5 @@ The same assumption was in five more places:
 `prune_other_files_beside_one_that_cannot_be_removed`. The last four places have no directed test.
 
 **Cost.** None.
+
+**Open.** A file that can be neither read nor renamed needs an operator. No test is expected to fail for that.

@@ -16,5 +16,6 @@ that nodes that have returned are read.
 
 **Cost.** As for 5.1.
 
-**Still open.** A tester (model), pruning part, showed that a ledger file in an empty mount point passes for a mounted disk, so intact
+**Found later.** A tester (model), pruning part, showed that a ledger file in an empty mount point passes for a mounted disk, so intact
 events are pruned as lost (`pruning/unmounted_disks_confirm_loss`).
+That is [fixed](new-unmounted-disk-confirms-loss.md).

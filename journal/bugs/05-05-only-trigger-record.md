@@ -25,5 +25,6 @@ also excuses lost files by itself after a scenario's disk fault.
 **Cost.** The trigger files of `records/` are parsed again. A run with a lost trigger file is not retired while
 a storage node is down.
 
-**Still open.** A tester (model), retirement part, showed two further inputs that delete the only intact file:
+**Found later.** A tester (model), retirement part, showed two further inputs that delete the only intact file:
 `retirement/retirement_keeps_placeholder` and `retirement/retirement_trusts_unmounted_disk`.
+Both are fixed: [the first](new-retirement-keeps-placeholder.md) and [the second](new-unmounted-disk-confirms-loss.md).

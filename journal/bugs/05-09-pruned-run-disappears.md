@@ -20,3 +20,5 @@ then find a run without records.
 `test_stop_a_running_transfer_when_a_pruned_run_disappears` in `tests/cluster/test_verification.py`.
 
 **Cost.** One `stat` for each pruned run that is not retired, at each deletion and destination.
+
+**Open.** The promise also covers retired runs, which the check skips. No test is expected to fail for that.

@@ -28,7 +28,7 @@ backlog, makes many of those at once. This slow count finds a front end whose co
 suspect source, and so reset its back-off; `UnmaskNoSourceThatStaysDesynchronized` showed a third resync after 1 s instead of 4 s.
 Outcomes no longer clear a source whose readout reports a wrong count.
 
-I also made the unit tests' source checksum payloads that it had not written, which crashed an older test, and I landed that.
+I also made the unit tests' source checksum payloads that it had not written, which crashed an older test, and I committed that.
 I had searched the output for failures instead of reading the exit status.
 
 **Tests.** `SourceSampleRace.ResyncBeforeAnyOutcomeShowsMissedTrigger`, and `ReadoutTest.report_each_kind_of_lost_count`.

@@ -14,3 +14,5 @@ the cluster still lists the block: a disk may return, and no record says otherwi
 **Test.** `test_omit_blocks_that_were_pruned_without_lost_events`.
 
 **Cost.** One record type, and 16 bytes in each later ledger file for each range of such blocks.
+
+**Open.** Between the transfer and the prune, the cluster and the destination disagree. No test is expected to fail for that.

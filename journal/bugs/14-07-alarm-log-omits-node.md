@@ -14,3 +14,5 @@ format is unchanged, so a new manager repeats an open alarm of several nodes onc
 `record_only_changed_alarm_of_replaced_manager`. `DiagnosisTest.group_alarms_of_large_cluster` expects the ranges.
 
 **Cost.** Up to one more entry for each node of an alarm, and one a second at most.
+
+**Open.** Nodes beyond the 16 ranges are only counted, although an alarm promises to name its nodes. No test is expected to fail for that.

@@ -31,6 +31,17 @@ Four failed. Seed 30091811 is an error of the simulator. None was reproduced on 
 | 30027492, `false alarm` | The record queue overflowed while the trigger was down, and both front ends missed two triggers. The new process disputed the last two events, [as documented](loosened-checks.md#a-dispute-when-every-front-end-lags). It then compared them with its own credit limit of 0, reported an overrun and held the hardware | A count that was reached under the limit of an earlier process is no overrun, even while it is disputed | `EvidenceRace.DecideEventsWithoutRecordsIfEveryFrontEndLags` |
 | 30074227, `malformed` | A generator without its disk sent a readout substitutes for events 303 to 327, with the latest possible stamps. A later process sent it the original triggers from 328 on, with earlier stamps. The readout returned both in one `TriggerBatch` to a further process, which refused it | A batch ends before a descending stamp, in both directions | `TriggerWindowTest.end_recorded_times_before_a_descending_stamp` |
 
+## An earlier sweep
+
+At commit 2552c5e, 4 of the 100,000 seeds from 7,000,000 fail. None of them gives an event a wrong outcome.
+
+| Seed | Check | What the trace shows | State |
+|---|---|---|---|
+| 7003285 | `unjustified down` | A readout with a full buffer delays a resync until it is declared down | Fixed in cf49d21 |
+| 7041889 | `no progress` | A masked source whose front end holds only 6 fragments keeps losing some, and is not unmasked in 24 s. The trigger ignores the credit of a masked source | Fixed: the readout samples the fragments that do arrive |
+| 7091543 | `no progress` | An event of a large trigger type needs half of a filter's memory. Smaller events keep taking that memory, so the filter returns it again and again | Fixed |
+| 7091206 | The seed's CPU limit | One event is assigned 804 times, because the blocks that its filter already has fill the memory | Fixed: the filter restarts them |
+
 ## Errors of the simulator
 
 - Its probes of a readout asked for events that no trigger process had counted, which no filter does. Now that a request is evidence,

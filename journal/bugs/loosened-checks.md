@@ -27,7 +27,7 @@ a loaded host, where its buffer of 30 kB really was too small: 3.5 s were `reado
 measurement shows; it and one that misnumbers every fragment have rows now. A stall of the host excuses five times its length, and at most
 0.5 s more than that length. Before the run, only the alarms of a node that has not started yet are ignored.
 
-## Checks that this round had loosened
+## Checks that the fixes had loosened
 
 - **Paused time.** A stopped run was allowed its whole drain, or anything if the launcher had stopped it. It is now allowed the time from the
   stop to its end. There was no lower bound, so a pause that counted as dead time passed. `start_delay` and `paused_vetoed` had no upper bound.
@@ -66,8 +66,8 @@ cause is that dead time now waits in memory until a manager confirms that the ru
 
 One history with frequent pauses (profile `options`, seed 311) failed `real_loss`. The generator lost its disk, and a readout went down before it
 returned. The 38 events that it had counted and not yet sent lacked all 16 sources, although the manual says that they stay complete. No source had
-taken a fragment for them. This is **open**: [6.4](06-04-empty-trigger-disk.md) sends no substitute while a readout is down, and W8 excuses that in
-the simulator. `test_keep_healthy_sources_if_trigger_disk_is_lost_while_a_readout_is_down` is expected to fail.
+taken a fragment for them. [6.4](06-04-empty-trigger-disk.md) sent no substitute while a readout was down, and the
+simulator excused that. It is [fixed](new-lost-trigger-while-readout-is-down.md).
 
 ## The planted bug `lost_hold`
 

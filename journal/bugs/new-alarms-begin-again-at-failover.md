@@ -1,6 +1,6 @@
 # Three alarms lose their state at a failover
 
-**Found by** a fixer (model), by comparing each alarm with its documented condition, and for the backlog by a tester (model), supervision
+**Found by** a developer (model), by comparing each alarm with its documented condition, and for the backlog by a tester (model), supervision
 part. They have no script. In each case only the active manager's memory had the state.
 
 | Showed as | Fix | Test |

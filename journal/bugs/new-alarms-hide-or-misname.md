@@ -1,6 +1,6 @@
 # Alarms that are missing, or name no node or the wrong one
 
-**Found by** a fixer (model), by comparing each alarm with its documented condition. They have no script.
+**Found by** a developer (model), by comparing each alarm with its documented condition. They have no script.
 
 | Showed as | Cause | Fix | Test |
 |---|---|---|---|

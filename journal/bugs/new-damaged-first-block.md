@@ -1,6 +1,6 @@
 # A flipped bit in `run.json` made the audit and the retirement skip missing stream files
 
-**Found by** a tester (model), operator part: `operator/damaged_first_block_hides_missing_files`.
+**Found by** a tester (model), operator part: `operations/damaged_first_block_hides_missing_files`.
 
 **Symptom.** `first_block` became 4, and the stream files of blocks 0 to 3 were lost. The audit passed, and the run was retired.
 

@@ -1,7 +1,7 @@
 # Dead readouts are never declared down if most filters died with them
 
 - **Found by** a tester (model), attacking the fix of [3.3](03-03-control-isolation.md), which caused it. Script:
-  `sources2/dead_readouts_never_down`.
+  `sources/dead_readouts_never_down`.
 - **Showed as** a run that could not stop, with 284 undecided events, after 3 of 4 readouts and 2 of 3 filters were lost.
   The last readout's fragments stayed in its memory.
 - **Cause.** A manager that missed most readouts and most filters took itself for cut off, and ignored every filter's misses.

@@ -1,6 +1,6 @@
 # A discarded payload aborts a filter under AddressSanitizer
 
-- **Found by** the lead developer (model), with scenarios/failures.toml on a build with AddressSanitizer and UBSan. It has no script.
+- **Found by** a developer (model), with scenarios/failures.toml on a build with AddressSanitizer and UBSan. It has no script.
   The demo's 35 processes had no report; nor had the other 442 of this run, and both audits were clean.
 - **Showed as** `heap-buffer-overflow` in `recv`: 67,131 bytes for a buffer of 65,536.
 - **Cause.** To discard a payload, `FrameReader` gave `recv` the scratch buffer with the length of the whole payload and `MSG_TRUNC`.

@@ -1,6 +1,6 @@
 # `talvik down` ends the supervisor if `api_token` is absent
 
-- **Found by** a tester (model), operator's tools. Script: `operator/down_without_token_file_kills_readouts`.
+- **Found by** a tester (model), operator's tools. Script: `operations/down_without_token_file_kills_readouts`.
 - **Showed as** "the supervisor ended without a result", and about 70% incomplete events, at commit 96d4b4e.
 - **Cause.** The client of the stop command threw when it could not read the token. Nothing caught that, and the
   destructor of the process table killed every node.

@@ -11,3 +11,5 @@ The export takes them from the outcomes, if the path has any.
 **Test.** `test_flag_blocks_and_events_that_lost_their_trigger_types`.
 
 **Cost.** 16 bytes of memory for each stored event with a flag.
+
+**Open.** An export from files without outcomes still lacks the other flags. No test is expected to fail for that.

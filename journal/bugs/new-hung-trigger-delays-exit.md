@@ -1,6 +1,6 @@
 # A hung trigger node delays a storage node's exit
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/hung_trigger_delays_storage_shutdown`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/hung_trigger_delays_storage_shutdown`.
 - **Showed as** 9.2 s from SIGTERM to the exit, instead of 0.2 s. The fix of 6.6 introduced it.
 - **Cause.** The data server joined the copier's thread, which waited in a request with a timeout of 10 s.
 

@@ -8,7 +8,7 @@
 
 Both list them for every event. The history checks expected the omission, and now expect the ledger's sources.
 
-The fix landed without a run of `test_released_data.py`, whose four comparisons with the releases' tables then failed in CI. They now
+The fix was committed without a run of `test_released_data.py`, whose four comparisons with the releases' tables then failed in CI. They now
 expect the masked source in the rejected rows, from the first masked event that the audit by 96d4b4e gives.
 
 **Test.** `test_list_masked_source_of_rejected_event`.

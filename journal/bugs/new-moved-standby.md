@@ -4,7 +4,7 @@
 - **Showed as** a status without alarms, and no decision once the other two managers were paused.
 - **Cause.** The other nodes still dialed the old address. The status covered only the connections between the managers.
 
-**Fix.** The procedure says that every node restarts. A standby that lacks a node's connection for 3 s reports its number of
+**Fix.** The README says to restart every node. A standby that lacks a node's connection for 3 s reports its number of
 connections every second. If that stays below the active manager's for 3 s, the alarm `standby_cut_off` names it. This also
 covers a firewall or a route that separates a node from one standby.
 
@@ -13,3 +13,5 @@ covers a firewall or a route that separates a node from one standby.
 **Test.** `test_name_standby_whose_new_address_the_nodes_do_not_know`.
 
 **Cost.** One small message a second between the managers, while a node is absent.
+
+**Open.** The procedure of 96d4b4e, which restarts only the supervisors and managers, still leaves the moved manager cut off. No test is expected to fail for that.

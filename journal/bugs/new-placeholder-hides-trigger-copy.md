@@ -1,6 +1,6 @@
 # The trigger's replacement file without times hides intact copies
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/placeholder_hides_trigger_copy`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/placeholder_hides_trigger_copy`.
 - **Showed as** 250 of 250 records lost in a block that both storage nodes had copied.
 - **Cause.** A trigger on an empty disk writes chunks without times for each block with a backlog. That file is whole, so no reader looked further.
 

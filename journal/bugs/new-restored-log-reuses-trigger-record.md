@@ -1,6 +1,6 @@
 # After `restore-log`, a new run adopts the trigger record of a lost run
 
-- **Found by** a tester (model), identity part. Script: `identity2/restored_log_reuses_trigger_record`.
+- **Found by** a tester (model), identity part. Script: `identity/restored_log_reuses_trigger_record`.
 - **Showed as** 1,598 incomplete events in a run in which the hardware fired none, with a clean audit.
 - **Cause.** No archive had the start of run 2, so the restored ledger gave that number again. The first trigger process of a run
   continued any record under its number.

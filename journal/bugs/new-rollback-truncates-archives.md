@@ -1,6 +1,6 @@
 # One start of the previous release erases the newer ledger entries
 
-- **Found by** a tester (model), operator's tools. Script: `operator/rollback_truncates_ledger_archives`.
+- **Found by** a tester (model), operator's tools. Script: `operations/rollback_truncates_ledger_archives`.
 - **Showed as** "run=2 is not in the ledger" after an upgrade, a run, 3 s of the previous release, and the new build
   again. All 2,146 outcomes of that run were gone from every storage node.
 - **Cause.** At its start, a storage node cuts off the torn tail of its last ledger file. An intact entry of an unknown

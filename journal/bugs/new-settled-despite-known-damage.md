@@ -1,6 +1,6 @@
 # `settled` is true while the scrub knows of damage that it cannot repair
 
-- **Found by** a tester (model), storage part. Script: `storage2/settled_despite_known_damage`.
+- **Found by** a tester (model), storage part. Script: `disks/settled_despite_known_damage`.
 - **Showed as** `settled` without `single_copy`, while a batch was damaged on a disk too full to rewrite its file.
 - **Cause.** Such damage only zeroed `checked_sequence`, which `settled` does not read.
 

@@ -1,6 +1,6 @@
 # `settled` is true although a storage node skipped the trigger record
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/settled_without_trigger_copy`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/settled_without_trigger_copy`.
 - **Showed as** 3,126 of 3,126 records lost after two documented replacements of storage disks.
 - **Cause.** `TriggerFiles` skips a storage node that does not answer, and the copier took the result for "exists nowhere".
 

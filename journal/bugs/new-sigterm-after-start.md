@@ -1,6 +1,6 @@
 # SIGTERM in a host's first second kills readouts that hold undecided events
 
-- **Found by** a tester (model), operator's tools. Script: `operator/sigterm_after_start_kills_readouts`.
+- **Found by** a tester (model), operator's tools. Script: `operations/sigterm_after_start_kills_readouts`.
 - **Showed as** "interrupted during start-up", and 108 of 403 incomplete events, when a readout host returned to a
   waiting run and was stopped 0.85 s later.
 - **Cause.** During start-up, a stop request or a failed node ended all nodes unless the status showed a run that takes

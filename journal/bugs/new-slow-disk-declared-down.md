@@ -1,6 +1,6 @@
 # A slow disk that completes every operation is declared down
 
-- **Found by** a tester (model), storage part. Script: `storage2/slow_disk_is_declared_down`. It is a regression of
+- **Found by** a tester (model), storage part. Script: `disks/slow_disk_is_declared_down`. It is a regression of
   [2.2](02-02-hung-disk.md).
 - **Showed as** a node that was committed as down after about 20 successful syncs of 5 s each, and returned seconds later.
 - **Cause.** The disk was stalled while any of four queues had waited for 3 s. Those waits overlap, so the state outlasted

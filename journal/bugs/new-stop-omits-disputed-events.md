@@ -1,7 +1,7 @@
 # A stop ends the run below a correct hardware count
 
 - **Found by** a tester (model), who attacked the [fix of 6.3](06-03-counter-jumps.md). It is a regression of that fix. Script:
-  `trigger2/stop_omits_events_with_late_fragments`.
+  `witnesses/stop_omits_events_with_late_fragments`.
 - **Showed as** 1,785 outcomes for 3,785 triggers. The records were lost, and every front end was more than
   `manager.source_timeout` late.
 - **Cause.** Readouts that get nothing agree on their last fragment, so they disputed a correct count. A later record or fragment
@@ -26,9 +26,9 @@ The simulator now allows an omission without a power loss only if a fault was in
 **Cost.** A stop during a dispute takes one more `manager.source_timeout`. A jump that fits the live time, and that no trigger
 follows before the stop, becomes incomplete events.
 
-**Not fixed.** A trigger node that restarts during the dispute does not know which earlier events the live time explained. They get an
-outcome only if their fragments arrive before the run ends. Also, without any records, a jump of 16 that later fragments support put
+**Not fixed.** Without any records, a jump of 16 that later fragments support put
 16 to 20 events into the previous luminosity block, beyond its `uncertain_events`. The second test therefore has one block.
 
-**Still open.** A tester (model), trigger part, showed that a restart during the dispute omits the events again
-(`counters/restart_in_dispute_omits_events`), because `plausible_end_` is not durable. 96d4b4e passes that script.
+**Found later.** A tester (model), trigger part, showed that a restart during the dispute omits the events again
+(`counters/restart_in_dispute_omits_events`), because `plausible_end_` was not durable. 96d4b4e passes that script.
+That is [fixed](new-restart-in-dispute.md).

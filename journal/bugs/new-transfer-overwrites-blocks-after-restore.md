@@ -1,6 +1,6 @@
 # After a restoration from a backup, a transfer overwrote the only copies of pruned events
 
-**Found by** a tester (model), operator part: `operator/transfer_overwrites_blocks_after_restore`.
+**Found by** a tester (model), operator part: `operations/transfer_overwrites_blocks_after_restore`.
 
 **Symptom.** A cluster was restored from a snapshot of an open run that had since been transferred and pruned. It closed the
 run as interrupted, and the usual transfer replaced the stream files of the last block by shorter ones, with exit status 0.

@@ -1,6 +1,6 @@
 # Luminosity blocks that end during a pause are not copied
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/closed_block_is_not_copied_in_pause`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/closed_block_is_not_copied_in_pause`.
 - **Showed as** 1,599 of 1,599 records lost and a failed audit, after the trigger's disk was replaced in a pause.
 - **Cause.** A block counted as final only once the event after it was decided, and that event had not fired.
 

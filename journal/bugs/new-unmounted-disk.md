@@ -1,7 +1,7 @@
 # A failed disk that is unmounted makes the status healthy
 
 - **Found by** a tester (model), storage part, who attacked [2.1](02-01-dead-disk.md). Script:
-  `storage2/unmounted_disk_keeps_status_healthy`.
+  `disks/unmounted_disk_keeps_status_healthy`.
 - **Showed as** `settled` without an alarm 0.2 s after the unmount, while over 200 of 318 events had one copy. The
   documented replacement of another node then lost over 100. At the next scrub, the node refilled the mount point.
 - **Cause.** The probe creates its file, so any directory passed. The counts from before the failure stayed valid.

@@ -1,6 +1,6 @@
 # One unreadable copy of the trigger record keeps the cluster unsettled
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/unreadable_trigger_copy_blocks_settled`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/unreadable_trigger_copy_blocks_settled`.
 - **Showed as** `settled: false` without an alarm, and no copy of any later run. The fix of 6.6 introduced it.
 - **Cause.** The copier had one position for all runs, and tried the file at which it had failed for ever.
 

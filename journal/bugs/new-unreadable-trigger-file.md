@@ -1,6 +1,6 @@
 # An unreadable file on the trigger's disk hides its intact copies
 
-- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `trigger2/unreadable_trigger_file_hides_copies`.
+- **Found by** a tester (model) who attacked the fix of [6.6](06-06-replaced-trigger-host.md). Script: `witnesses/unreadable_trigger_file_hides_copies`.
 - **Showed as** status 1 from `transfer` and `outcomes`, although both storage nodes had the file.
 - **Cause.** `TriggerFiles` let the trigger's errors propagate before it tried a copy.
 
