@@ -84,6 +84,34 @@ TEST_P(TriggerTypeRace, RecordDeadTimeOfTypeAtItsLimitAcrossRestart) {
   finish_test();
 }
 
+TEST_P(TriggerTypeRace, SplitDeadTimeOfTypeAmongBlocksOfOutage) {
+  start_cluster({"cluster.readouts=3", "trigger.rate=1kHz", "trigger.luminosity_block=200ms",
+                 "readout.buffer_size=200kB"},
+                {.has_trigger_types = true}, HardwareSettings{});
+  stop_run();
+  get_hardware().types = {std::vector<TypeFraction>{{kCalibrationType, 1}}, 0};
+  start_run(*cluster);
+  simulator.run_for(1s);
+  if (GetParam() % 2 == 0) cluster->get_process(kTriggerId).pause();
+  if (GetParam() % 2 == 1) get_hardware().loss_probability = 1;
+  simulator.run_for(900ms);
+  if (GetParam() % 2 == 0) cluster->get_process(kTriggerId).resume();
+  get_hardware().loss_probability = 0;
+  simulator.run_for(1s);
+  stop_run();
+  Duration total{};
+  for (const TriggerProgress& progress : get_records<TriggerProgress>()) {
+    if (progress.run != 2 || !progress.ends_luminosity_block) continue;
+    const Duration previous_total = total;
+    for (const TypeDeadTime& dead_time : progress.corrections.type_dead_times)
+      total = dead_time.duration;
+    EXPECT_GE(total, previous_total);
+    EXPECT_LE(total - previous_total, get_live_time(progress.interval))
+        << "luminosity_block=" << progress.interval.luminosity_block;
+  }
+  EXPECT_GT(total, 800ms);
+}
+
 TEST_P(TriggerTypeRace, MeasureRateOfTypeThatOftenReachesItsLimit) {
   start_cluster({"cluster.readouts=3", "trigger.rate=200Hz", "readout.buffer_size=200kB"},
                 {.has_trigger_types = true},

@@ -434,7 +434,8 @@ void Trigger::record_chunks(const RunPauses& pauses) {
   std::vector<TriggerChunk> chunks = run_.classifier.take_chunks(pauses);
   if (chunks.empty()) return;
   for (TriggerChunk& chunk : chunks) {
-    chunk.corrections.type_dead_times = run_.type_credits.get_dead_times();
+    chunk.corrections.type_dead_times =
+        run_.type_credits.accumulate_dead_times(chunk.interval.end_time);
     run_.has_dead_time = !chunk.interval.dead_times.empty();
     run_.classified_totals.add_interval(chunk.interval, chunk.ends_luminosity_block);
     recorder_.append(std::move(chunk));

@@ -88,10 +88,25 @@ void TypeCredits::add_dead_times(TimeInterval interval, EventNumber released_bel
     const Duration duration =
         limited.end - limited.start - sum_overlap(inactive_intervals, limited);
     if (duration <= 0ns || released_below >= releases.front().event) continue;
-    auto total = std::ranges::find(dead_times_, type.id, &TypeDeadTime::type);
-    if (total == dead_times_.end()) total = dead_times_.insert(total, {type.id});
+    pending_intervals_.push_back(
+        {limited, type.id, {inactive_intervals.begin(), inactive_intervals.end()}});
+  }
+}
+
+const std::vector<TypeDeadTime>& TypeCredits::accumulate_dead_times(Duration end_time) {
+  for (LimitedInterval& limited : pending_intervals_) {
+    if (limited.start >= end_time) continue;
+    const TimeInterval part{limited.start, std::min(limited.end, end_time)};
+    limited.start = part.end;
+    const Duration duration = part.end - part.start - sum_overlap(limited.inactive_intervals, part);
+    if (duration <= 0ns) continue;
+    auto total = std::ranges::find(dead_times_, limited.type, &TypeDeadTime::type);
+    if (total == dead_times_.end()) total = dead_times_.insert(total, {limited.type});
     total->duration += duration;
   }
+  std::erase_if(pending_intervals_,
+                [end_time](const LimitedInterval& limited) { return limited.end <= end_time; });
+  return dead_times_;
 }
 
 void TypeCredits::check_overruns(EventNumber decided_below, Time now) {

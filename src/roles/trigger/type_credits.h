@@ -28,7 +28,8 @@ class TypeCredits {
   /// Adds the live time of `reading` in which a type had no credit to its dead time. The spans of
   /// `reading` must have been added.
   void add_reading(TimeInterval reading, std::span<const TimeInterval> inactive_intervals);
-  const std::vector<TypeDeadTime>& get_dead_times() const { return dead_times_; }
+  /// Returns the run's totals up to `end_time`, which must not decrease between calls.
+  const std::vector<TypeDeadTime>& accumulate_dead_times(Duration end_time);
   /// Continues from the totals of an earlier process.
   void set_dead_times(std::vector<TypeDeadTime> dead_times) { dead_times_ = std::move(dead_times); }
   /// Reports a device that has exceeded every credit that `decided_below` allows.
@@ -52,6 +53,12 @@ class TypeCredits {
     void add_possible_event(EventNumber event, Duration time);
   };
 
+  /// An interval in which `type` had no credit. It may span several luminosity blocks.
+  struct LimitedInterval : TimeInterval {
+    TriggerType type = 0;
+    std::vector<TimeInterval> inactive_intervals;
+  };
+
   void add_dead_times(TimeInterval interval, EventNumber released_below,
                       std::span<const TimeInterval> inactive_intervals);
   void add_unknown_events(EventNumber end_event);
@@ -61,6 +68,7 @@ class TypeCredits {
   // Their `released_below`. The first one was in force at the end of the last reading.
   std::deque<TimedEvent> grants_{TimedEvent{}};
   std::vector<TypeDeadTime> dead_times_;
+  std::vector<LimitedInterval> pending_intervals_;  // Not yet in `dead_times_`.
   ReadingErrors errors_;
 };
 
