@@ -149,6 +149,17 @@ def test_read_past_a_truncated_file(cluster, streams: Path) -> None:
     assert rates_hz == {compute_rate_hz(path.parent)}
 
 
+def test_report_a_damaged_header_with_the_good_blocks(cluster, streams: Path) -> None:
+    _, path = find_largest_file(streams)
+    path.unlink()
+    expected_output = cluster.call("good-blocks", path.parent).stdout
+    path.touch()
+    result = cluster.call("good-blocks", path.parent, check=False)
+    assert result.returncode == 1 and result.stderr.count(path.name) == 1
+    assert result.stdout == expected_output
+    assert path.name in cluster.call("good-blocks", path.parent, "--run", 2, check=False).stderr
+
+
 def test_name_the_range_of_an_export(cluster, streams: Path) -> None:
     output_path = cluster.directory / "run.h5"
     cluster.call("export", streams.parent, "--run", 1, "--output", output_path,

@@ -312,7 +312,8 @@ class TransferredRun final : public RunReader::State,
 
 }  // namespace
 
-std::vector<RunNumber> list_transferred_runs(const fs::path& path) {
+std::vector<RunNumber> list_transferred_runs(const fs::path& path,
+                                             std::set<std::string>* header_errors) {
   if (is_data_directory(path)) return {};
   if (std::vector<RunNumber> runs = list_run_directories(path); !runs.empty()) return runs;
   std::set<RunNumber> runs;
@@ -321,6 +322,7 @@ std::vector<RunNumber> list_transferred_runs(const fs::path& path) {
         runs.insert(header.description.start.run);
       });
   if (runs.empty() && !errors.empty()) throw std::runtime_error(*errors.begin());
+  if (header_errors != nullptr) *header_errors = errors;
   return {runs.begin(), runs.end()};
 }
 

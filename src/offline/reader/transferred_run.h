@@ -2,12 +2,16 @@
 // stream file, or any directory with stream files.
 #pragma once
 
+#include <set>
+
 #include "offline/reader/run_state.h"
 
 namespace talvik {
 
-/// Returns no run for a data directory.
-std::vector<RunNumber> list_transferred_runs(const std::filesystem::path& path);
+/// Returns no run for a data directory. Sets `header_errors`, if given, to the errors of the stream
+/// files whose run is unknown.
+std::vector<RunNumber> list_transferred_runs(const std::filesystem::path& path,
+                                             std::set<std::string>* header_errors = nullptr);
 
 /// Throws InputError if `path` has no file of `run`.
 std::shared_ptr<const RunReader::State> open_transferred_run(const std::filesystem::path& path,

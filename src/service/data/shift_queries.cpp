@@ -287,11 +287,13 @@ json answer_transferred_query(const std::filesystem::path& destination, std::str
   ParameterReader reader(parameters);
   const RunNumber first_run = reader.take_integer("first_run", 0);
   const RunNumber last_run = reader.take_integer("last_run", UINT32_MAX);
-  std::vector<RunNumber> runs = list_transferred_runs(destination);
+  std::set<std::string> header_errors;
+  std::vector<RunNumber> runs = list_transferred_runs(destination, &header_errors);
   std::ranges::copy(list_unidentified_runs(destination), std::back_inserter(runs));
   std::ranges::sort(runs);
   std::erase_if(runs, [&](RunNumber run) { return run < first_run || run > last_run; });
   if (runs.empty()) {
+    if (!header_errors.empty()) throw std::runtime_error(*header_errors.begin());
     throw InputError(
         fmt::format("{} has no run from {} to {}", destination.string(), first_run, last_run));
   }
@@ -305,6 +307,9 @@ json answer_transferred_query(const std::filesystem::path& destination, std::str
     throw;
   } catch (const std::runtime_error& error) {
     page["errors"].push_back(fmt::format("run={} is omitted: {}", number, error.what()));
+  }
+  if (runs.size() == 1) {  // Only the last page reports them.
+    for (const std::string& error : header_errors) page["errors"].push_back(error);
   }
   page["next_last_run"] = runs.size() > 1 ? json(number - 1) : json();
   return page;
