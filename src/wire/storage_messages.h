@@ -147,6 +147,8 @@ struct TriggerCopyProgress {
   /// Each run up to this one is stopped, and has every file that the nodes that are up had.
   RunNumber last_copied_run = 0;
   TriggerCopyCheck check;
+  /// The open run, if the same holds for each of its blocks with a LuminosityBlock record; else 0.
+  RunNumber copied_open_run = 0;
 };
 
 /// Storage to the active manager, in answer to each ManagerStatus (about every 50 ms).
@@ -176,7 +178,7 @@ struct StorageStatus {
   /// The counts of batches above are complete as of this entry. 0 while the node has yet to
   /// compare some ledger file with its disk, or cannot.
   uint64_t checked_sequence = 0;
-  bool lacks_trigger_record = false;  ///< It has yet to copy a part of a stopped run's.
+  bool lacks_trigger_record = false;  ///< It has yet to copy the file of a closed block.
   TriggerCopyCheck trigger_copy;
   TALVIK_FIELDS(incarnation, received_sequence, archived, writable, published_sequence,
                 missing_batch_count, single_copy_batch_count, free_bytes, capacity_bytes,

@@ -1,6 +1,7 @@
 """The trigger record outlives the trigger's disk, and an event without one is marked."""
 
 import json
+import os
 import shutil
 import signal
 import sys
@@ -270,3 +271,51 @@ def test_copy_the_record_from_a_node_that_a_reload_has_added(cluster):
         directory.unlink()
     cluster.wait_for_status(lambda status: status["settled"])
     assert list(map(list_files, directories)) == [names] * 3
+
+
+def wait_for_uncopied_record(cluster, is_expected: bool) -> None:
+    def is_reported() -> bool:
+        alarm = find_alarm(cluster.wait_for_status(bool), "trigger_record_uncopied")
+        return bool(alarm) and "storage:0" in alarm["message"]
+
+    wait_until(lambda: is_reported() == is_expected, timeout=40)
+
+
+def test_report_uncopied_blocks_of_the_open_run(cluster):
+    cluster.up(SETTINGS)
+    directory = cluster.data_directory / "storage-0/triggers"
+    directory.touch()  # No copy can be written below a regular file.
+    cluster.control("start")
+    wait_for_uncopied_record(cluster, True)
+    block_count = cluster.wait_for_status(bool)["luminosity_blocks"]
+    directory.unlink()
+    wait_for_uncopied_record(cluster, False)
+    assert len(list_files(directory)) >= block_count - 1 > 0
+
+
+def test_report_an_uncopied_run_as_soon_as_its_holder_returns(cluster):
+    take_run(cluster)
+    names = list_files(cluster.data_directory / "trigger-0")
+    for name in ("trigger-0", "storage-0/triggers"):
+        shutil.rmtree(cluster.data_directory / name)
+    path = cluster.data_directory / "storage-1/triggers/run-000001"
+    original_path = make_unreadable(path)
+    cluster.up({**SETTINGS, "restart.policy": "never", "storage.timeout": "3s"})
+    cluster.signal_node("storage:1", signal.SIGKILL)
+    cluster.wait_for_status(
+        lambda status: status["storage_nodes"][0]["trigger_copy_awaited_nodes"] == [1])
+    path.unlink()
+    original_path.rename(path)
+    # Opening this FIFO blocks the pass that follows the holder's return.
+    fifo_path = cluster.data_directory / "storage-0/triggers/run-000001" / names[0]
+    fifo_path.parent.mkdir(parents=True)
+    os.mkfifo(fifo_path)
+    cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 1)
+    try:
+        cluster.wait_for_status(lambda status: status["storage_nodes"][1]["up"])
+        wait_for_uncopied_record(cluster, True)
+    finally:
+        with open(fifo_path, "r+b", buffering=0):
+            fifo_path.unlink()
+    cluster.wait_for_status(lambda status: status["settled"])
+    assert list_files(fifo_path.parents[1]) == names

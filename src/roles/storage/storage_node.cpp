@@ -165,10 +165,6 @@ class StorageNode final : public Node {
     const DiskHealth disk_health = monitor_.sample_health(now);
     const LedgerPosition archived = context_.ledger.position;
     const TriggerCopyProgress copy_progress = get_copy_progress_();
-    // The archive of a full disk may lack the stop of its last run.
-    const LedgerSummary& latest_ledger = context_.get_pruning_ledger();
-    const bool is_last_run_open =
-        latest_ledger.run == context_.ledger.run && latest_ledger.state != RunState::kStopped;
     context_.follower.send(StorageStatus{
         .incarnation = context_.incarnation,
         .received_sequence = archive_.get_received_sequence(),
@@ -195,9 +191,22 @@ class StorageNode final : public Node {
         .mean_event_bytes = static_cast<uint64_t>(mean_event_bytes_.get_value()),
         .disk_health = disk_health,
         .checked_sequence = get_checked_sequence(),
-        .lacks_trigger_record =
-            copy_progress.last_copied_run + (is_last_run_open ? 1ULL : 0ULL) < context_.ledger.run,
+        .lacks_trigger_record = !has_trigger_record(copy_progress),
         .trigger_copy = copy_progress.check});
+  }
+
+  bool has_trigger_record(const TriggerCopyProgress& progress) const {
+    const LedgerSummary& latest_ledger = context_.get_pruning_ledger();
+    // `progress` excuses the files of nodes that were down, so it is void once one returns.
+    for (const uint16_t index : progress.check.awaited_nodes) {
+      const StorageNodeSummary node = latest_ledger.get_storage_node(index);
+      if (!node.down && node.incarnation != 0) return false;
+    }
+    const RunNumber run = context_.ledger.run;
+    // The archive of a full disk may lack the stop of its last run.
+    const bool has_open_run = progress.copied_open_run == run && latest_ledger.run == run &&
+                              latest_ledger.state != RunState::kStopped;
+    return progress.last_copied_run + (has_open_run ? 1ULL : 0ULL) >= run;
   }
 
   /// Returns the payload that `peer` has just sent, if it is an intact batch with `key`.

@@ -454,10 +454,11 @@ class DataServer::Implementation {
     index_reader_.load_index(ledger, summary.run);
   }
 
-  /// Returns 0 while the index is in use.
-  size_t count_summarized_blocks(const Ledger& ledger, RunNumber run) {
+  /// Returns `std::nullopt` while the index is in use.
+  std::optional<size_t> count_summarized_blocks(const Ledger& ledger, RunNumber run) {
     const std::unique_lock lock(index_mutex_, std::try_to_lock);
-    return lock ? index_reader_.load_index(ledger, run).luminosity_blocks.size() : 0;
+    if (!lock) return std::nullopt;
+    return index_reader_.load_index(ledger, run).luminosity_blocks.size();
   }
 
   /// After a restart, indexing a long run takes minutes. Queries must not hold every thread

@@ -46,6 +46,7 @@ void TriggerRecordCopier::update_copies(uint64_t directory_id) {
   } catch (const std::runtime_error& error) {
     report_failure(last_copied_run_ + 1, error);
   }
+  last_copied_run_ = (pending_runs_.empty() ? next_run_ : pending_runs_.begin()->first) - 1;
   if (probes_nodes) {
     const Time end_time = get_monotonic_time();
     next_probe_time_ = end_time + kMinProbeInterval;
@@ -56,7 +57,29 @@ void TriggerRecordCopier::update_copies(uint64_t directory_id) {
   if (std::exchange(has_failed_, false)) cluster_.reset();
   const std::lock_guard lock(mutex_);
   progress_ = {last_copied_run_,
-               {is_complete ? storage_change_sequence_ : 0, list_awaited_nodes()}};
+               {is_complete ? storage_change_sequence_ : 0, list_awaited_nodes()},
+               get_copied_open_run()};
+}
+
+RunNumber TriggerRecordCopier::get_copied_open_run() const {
+  const size_t required_count = open_run_.summarized_block_count.value_or(SIZE_MAX);
+  return open_run_.copied_block_count >= required_count ? open_run_.run : 0;
+}
+
+void TriggerRecordCopier::update_open_run(const Ledger& ledger) {
+  const LedgerSummary& summary = ledger.get_summary();
+  if (summary.run == 0 || summary.state == RunState::kStopped) return;
+  if (open_run_.run != summary.run) open_run_ = {summary.run};
+  try {
+    if (const auto block_count = count_summarized_blocks_(ledger, summary.run))
+      open_run_.summarized_block_count = block_count;
+  } catch (const std::runtime_error& error) {
+    open_run_.summarized_block_count.reset();
+    report_failure(summary.run, error);
+  }
+  // The rest of the pass may take minutes.
+  const std::lock_guard lock(mutex_);
+  progress_.copied_open_run = get_copied_open_run();
 }
 
 TriggerCopyProgress TriggerRecordCopier::get_copy_progress() const {
@@ -146,6 +169,7 @@ void TriggerRecordCopier::copy_runs(Time now) {
     storage_change_sequence_ = summary.storage_change_sequence;
     reopen_awaiting_runs();
   }
+  update_open_run(ledger);
   for (auto entry = pending_runs_.begin(); entry != pending_runs_.end();) {
     auto& [run, progress] = *entry;
     bool is_finished = run <= last_retired_run;
@@ -154,11 +178,14 @@ void TriggerRecordCopier::copy_runs(Time now) {
     } catch (const std::runtime_error& error) {
       report_failure(run, error);
     }
+    if (run == open_run_.run) {
+      open_run_.copied_block_count =
+          progress.pending_blocks.empty() ? progress.next_block : *progress.pending_blocks.begin();
+    }
     entry = is_finished ? pending_runs_.erase(entry) : std::next(entry);
   }
   // The next pass copies these runs, so the node reports them as uncopied meanwhile.
   reopen_incomplete_runs();
-  last_copied_run_ = (pending_runs_.empty() ? next_run_ : pending_runs_.begin()->first) - 1;
   if (last_removed_run_ < last_retired_run) remove_retired_runs(last_retired_run);
 }
 
@@ -179,7 +206,8 @@ bool TriggerRecordCopier::copy_blocks(const Ledger& ledger, RunNumber run, RunPr
       next_block + 1 >= cluster.trigger->count_trigger_records(run, origin)) {
     return false;
   }
-  const size_t final_block_count = is_stopped ? SIZE_MAX : count_summarized_blocks_(ledger, run);
+  const size_t final_block_count =
+      is_stopped ? SIZE_MAX : open_run_.summarized_block_count.value_or(0);
   const TriggerFiles sources(cluster, run, origin);
   for (; next_block + (is_stopped ? 0 : 1) < sources.count_blocks(); ++next_block)
     pending_blocks.insert(next_block);

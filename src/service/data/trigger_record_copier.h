@@ -16,8 +16,8 @@ namespace talvik {
 /// retired. It takes them from the trigger, or from other copies if the trigger has lost them.
 class TriggerRecordCopier {
  public:
-  /// Returns at most the number of the run's LuminosityBlock records.
-  using BlockCounter = std::function<size_t(const Ledger&, RunNumber)>;
+  /// Returns the number of the run's LuminosityBlock records, or `std::nullopt` if it is busy.
+  using BlockCounter = std::function<std::optional<size_t>(const Ledger&, RunNumber)>;
 
   TriggerRecordCopier(Config config, NodeId node, BlockCounter count_summarized_blocks);
 
@@ -47,6 +47,16 @@ class TriggerRecordCopier {
     uint32_t trigger_block_count = 0;
   };
 
+  struct OpenRun {
+    RunNumber run = 0;
+    std::optional<size_t> summarized_block_count;
+    uint32_t copied_block_count = 0;  ///< As of the end of the latest pass.
+  };
+
+  /// Reads the number of blocks that the copy of the open run must have, and publishes a lack.
+  void update_open_run(const Ledger& ledger);
+  /// See TriggerCopyProgress::copied_open_run.
+  RunNumber get_copied_open_run() const;
   std::vector<uint16_t> list_awaited_nodes() const;
   bool has_awaited_node_returned() const;
   void reopen_awaiting_runs();
@@ -95,6 +105,7 @@ class TriggerRecordCopier {
   Time scrub_time_;
   RunNumber last_removed_run_ = 0;
   RunNumber last_copied_run_ = 0;
+  OpenRun open_run_;
   mutable std::mutex mutex_;
   TriggerCopyProgress progress_;       // Guarded by `mutex_`.
   std::optional<Config> next_config_;  // Likewise.
