@@ -40,16 +40,18 @@ function createRunRow(run) {
 const refreshRuns = createRefresher(REFRESH_INTERVAL_MS, async () => {
   const lastRun = Math.max(0, currentRun - runPageIndex * RUNS_PER_PAGE);
   const runs = [];
+  const errors = [];
   for (let next = lastRun; next !== null && runs.length < RUNS_PER_PAGE;) {
     const page = await fetchResource(`/v1/runs?last_run=${next}&limit=${RUNS_PER_PAGE - runs.length}`);
     runs.push(...page.runs);
+    errors.push(...(page.errors ?? []));
     next = page.next_last_run;
   }
   setTable("runs", ["run", "start (UTC)", "duration", "state", "triggered", "accepted", "incomplete",
     "dead time", "user and comment"], runs.map(createRunRow));
   getElement("newer-runs").disabled = runPageIndex === 0;
   getElement("older-runs").disabled = lastRun <= RUNS_PER_PAGE;
-  setNote("runs-note", "");
+  setNote("runs-note", errors.join("; "), errors.length > 0);
 }, (error) => setNote("runs-note", `This list is out of date: ${error.message}`, true));
 
 function describeSummary(summary) {

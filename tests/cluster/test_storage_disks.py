@@ -107,7 +107,8 @@ def test_report_the_last_disk_as_needed_and_then_as_lost(cluster):
         assert cluster.control("start", check=False).returncode != 0
 
 
-def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster):
+@pytest.mark.parametrize("restores_files_later", [False, True])
+def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster, restores_files_later):
     settings = {"storage.repair_rate": "1kB/s", "storage.timeout": "3s", "restart.policy": "never",
                 "selection.accept_fraction": 1}
     cluster.up(settings)
@@ -121,7 +122,17 @@ def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster):
     shutil.rmtree(cluster.data_directory / "storage-0/events")
     cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 0)
     wait_until(lambda: "stored events" in wait_for_alarm(cluster, "data_loss")["message"])
+    directory = cluster.data_directory / "storage-1/events/run-000001"
+    if restores_files_later:
+        directory.rename(cluster.directory / "backup")
     cluster.spawn("node", "storage", "--config", cluster.config_path, "--id", 1)
+    if restores_files_later:
+        sequence = cluster.wait_for_status(
+            lambda status: status["storage_nodes"][1]["up"])["sequence"]
+        cluster.wait_for_status(lambda status: all(
+            node["checked_sequence"] >= sequence for node in status["storage_nodes"]
+        ) and "single_copy" not in [alarm["code"] for alarm in status["alarms"]])
+        (cluster.directory / "backup").rename(directory)
 
     def list_copy_alarms() -> set[str]:
         alarms = cluster.wait_for_status(bool)["alarms"]

@@ -342,6 +342,26 @@ def test_need_no_ledger_file_of_an_earlier_run(cluster, tmp_path):
     assert result.returncode == 1 and "000000001.tvl" in result.stdout
 
 
+def test_list_the_other_runs_if_one_has_lost_a_ledger_file_before_its_summary(cluster):
+    settings = {"cluster.managers": 1}
+    cluster.up(settings)
+    fill_ledger_files(cluster, 2)
+    cluster.down()
+    for path in cluster.data_directory.glob("storage-*/ledger/*/000000001.tvl"):
+        path.unlink()
+    cluster.up(settings)
+    take_run(cluster)
+    outputs = []
+    for command in (["runs", "--json"], ["log", "--json"], ["good-blocks", "--max-dead-time", 1]):
+        result = cluster.call(*command, "--config", cluster.config_path, check=False)
+        assert result.returncode == 1 and "run=1 is omitted" in result.stderr
+        outputs.append(json.loads(result.stdout))
+    runs, entries, blocks = outputs
+    assert [run["run"] for run in runs] == [2]
+    assert {entry["run"] for entry in entries} == {2}
+    assert list(blocks) == ["2"]
+
+
 def count_read_bytes():
     return int(Path(f"/proc/{os.getpid()}/io").read_text().split()[1])
 

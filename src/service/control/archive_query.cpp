@@ -46,10 +46,17 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
   if (indices.empty()) indices = rank_storage_nodes(status);
   const Time deadline = get_monotonic_time() + kQueryTimeout;
   std::string failure = "none is reporting";
+  std::optional<json> partial_answer;  // Another node may have the files that its sender lacks.
   for (size_t attempt = 0; !indices.empty() && get_monotonic_time() < deadline; ++attempt) {
+    if (partial_answer && attempt >= indices.size()) break;
     const NodeId node{Role::kStorage, indices[attempt % indices.size()]};
     const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
-    if (result && result->status == 200) return json::parse(result->body);
+    if (result && result->status == 200) {
+      json answer = json::parse(result->body);
+      if (!answer.contains("errors")) return answer;
+      if (!partial_answer) partial_answer = std::move(answer);
+      continue;
+    }
     if (result && result->status == 404) return std::nullopt;
     if (result && (result->status == 400 || result->status == 409 || result->status == 410)) {
       throw HttpError(result->status, get_error_message(result->status, result->body));
@@ -57,6 +64,7 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
     failure = describe_http_failure(config, node, result);
     std::this_thread::sleep_for(kRetryInterval);
   }
+  if (partial_answer) return partial_answer;
   throw HttpError(502, "no storage node with an up-to-date ledger archive answers: " + failure);
 }
 

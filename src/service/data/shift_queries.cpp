@@ -143,6 +143,10 @@ class ParameterReader {
   QueryParameters parameters_;
 };
 
+std::string describe_omission(RunNumber run, const std::runtime_error& error) {
+  return fmt::format("run={} is omitted: {}", run, error.what());
+}
+
 class ShiftQuery {
  public:
   ShiftQuery(const Ledger& ledger, RunIndexReader& reader, QueryParameters parameters)
@@ -194,6 +198,9 @@ class ShiftQuery {
     return page;
   }
 
+  /// Returns a message for each run that could not be read.
+  const std::vector<std::string>& get_omissions() const { return omissions_; }
+
  private:
   /// Returns the next run that it would have visited, or null. Take every parameter before.
   json visit_runs(const std::function<bool()>& needs_more,
@@ -202,21 +209,25 @@ class ShiftQuery {
     const Time deadline = get_monotonic_time() + kPageTime;
     for (RunNumber run = last_run_; run > 0 && run >= first_run_; --run) {
       if (!needs_more() || (run < last_run_ && get_monotonic_time() > deadline)) return run;
-      visit(read_run_index(run));
+      if (const std::optional<RunIndex> index = read_run_index(run)) visit(*index);
     }
     return nullptr;
   }
 
   /// A lost ledger file must not hide the other runs, so an outdated summary then stands for it.
-  RunIndex read_run_index(RunNumber run) {
+  /// Returns `std::nullopt` if the run has no summary either.
+  std::optional<RunIndex> read_run_index(RunNumber run) {
     try {
       return reader_.read_index(ledger_, run);
     } catch (const std::runtime_error& error) {
       std::optional<RunIndex> summary = ledger_.read_stored_summary(run);
-      if (!summary) throw;
+      if (!summary) {
+        omissions_.push_back(describe_omission(run, error));
+        return std::nullopt;
+      }
       ledger_.set_retention(*summary);
       read_failures_[run] = error.what();
-      return std::move(*summary);
+      return summary;
     }
   }
 
@@ -237,6 +248,7 @@ class ShiftQuery {
   RunNumber first_run_;
   RunNumber last_run_;
   std::map<RunNumber, std::string> read_failures_;  // Of the runs that have only such a summary.
+  std::vector<std::string> omissions_;
 };
 
 void add_transferred_run(const std::filesystem::path& destination, RunNumber number,
@@ -278,8 +290,11 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber num
 json answer_shift_query(const Ledger& ledger, RunIndexReader& reader, std::string_view path,
                         QueryParameters parameters) {
   ShiftQuery query(ledger, reader, std::move(parameters));
-  if (path == kRunsPath) return query.list_runs();
-  return path == kLogPath ? query.read_log() : query.list_good_blocks();
+  json page = path == kRunsPath  ? query.list_runs()
+              : path == kLogPath ? query.read_log()
+                                 : query.list_good_blocks();
+  for (const std::string& message : query.get_omissions()) page["errors"].push_back(message);
+  return page;
 }
 
 json answer_transferred_query(const std::filesystem::path& destination, std::string_view path,
@@ -306,7 +321,7 @@ json answer_transferred_query(const std::filesystem::path& destination, std::str
   } catch (const UnknownGroupError&) {
     throw;
   } catch (const std::runtime_error& error) {
-    page["errors"].push_back(fmt::format("run={} is omitted: {}", number, error.what()));
+    page["errors"].push_back(describe_omission(number, error));
   }
   if (runs.size() == 1) {  // Only the last page reports them.
     for (const std::string& error : header_errors) page["errors"].push_back(error);
