@@ -16,9 +16,10 @@ with a dead disk, the cluster would never settle.
 **Cause.** `lacks_trigger_record` excluded the whole open run.
 
 **Fix.** The copier compares its files with the run's LuminosityBlock records before and after each pass. Until that has succeeded, the node reports a lack.
+A pass has 2 s for new blocks: without that, a loaded cluster with blocks of 100 ms raised the alarm.
 It still needs the trigger to copy an open run, because `TriggerFiles` takes the number of blocks from it; the alarm lasts until then.
 
 **Test.** `test_report_uncopied_blocks_of_the_open_run`.
 
 **Cost.** Each pass updates the open run's index. The alarm also rises if the trigger dies between a block's summary and its copy, until a trigger answers,
-and if the passes take longer than a block, as with blocks of under 3 s and a retired machine that is powered off.
+and during a pause with blocks of 100 ms or less, because a file is copied only once the next one has a chunk.

@@ -10,6 +10,8 @@ namespace {
 
 // A pass reads every copy, at 1.4 GB for each hour of triggers at 100 kHz.
 constexpr Duration kScrubInterval = 24h;
+// A block that the current pass has yet to copy counts as lacking after this time.
+constexpr Duration kBlockCopyTimeout = 2s;
 constexpr Duration kLogInterval = 1min;
 constexpr Duration kMinProbeInterval = 1s;
 // A probe may time out, or have a run read again in vain, so the next one waits this much longer.
@@ -56,6 +58,7 @@ void TriggerRecordCopier::update_copies(uint64_t directory_id) {
   // A client that has timed out refuses its next requests.
   if (std::exchange(has_failed_, false)) cluster_.reset();
   const std::lock_guard lock(mutex_);
+  copy_deadline_ = kNever;
   progress_ = {last_copied_run_,
                {is_complete ? storage_change_sequence_ : 0, list_awaited_nodes()},
                get_copied_open_run()};
@@ -79,12 +82,14 @@ void TriggerRecordCopier::update_open_run(const Ledger& ledger) {
   }
   // The rest of the pass may take minutes.
   const std::lock_guard lock(mutex_);
-  progress_.copied_open_run = get_copied_open_run();
+  if (get_copied_open_run() == 0) copy_deadline_ = get_monotonic_time() + kBlockCopyTimeout;
 }
 
 TriggerCopyProgress TriggerRecordCopier::get_copy_progress() const {
   const std::lock_guard lock(mutex_);
-  return progress_;
+  TriggerCopyProgress progress = progress_;
+  if (get_monotonic_time() >= copy_deadline_) progress.copied_open_run = 0;
+  return progress;
 }
 
 std::vector<uint16_t> TriggerRecordCopier::list_awaited_nodes() const {

@@ -53,7 +53,7 @@ class TriggerRecordCopier {
     uint32_t copied_block_count = 0;  ///< As of the end of the latest pass.
   };
 
-  /// Reads the number of blocks that the copy of the open run must have, and publishes a lack.
+  /// Reads the number of blocks that the copy of the open run must have, and sets its deadline.
   void update_open_run(const Ledger& ledger);
   /// See TriggerCopyProgress::copied_open_run.
   RunNumber get_copied_open_run() const;
@@ -109,6 +109,7 @@ class TriggerRecordCopier {
   mutable std::mutex mutex_;
   TriggerCopyProgress progress_;       // Guarded by `mutex_`.
   std::optional<Config> next_config_;  // Likewise.
+  Time copy_deadline_ = kNever;        // Likewise. It voids `progress_.copied_open_run`.
   bool has_failed_ = false;            // In the current pass.
   Time next_log_time_;
 };
