@@ -590,6 +590,63 @@ TEST_P(SourceFailureRace, MaskSilentSourceAfterHeldFragmentsAcrossFailover) {
   require_steps({"source_masked readout:1", "source_unmasked readout:1"});
 }
 
+TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughTriggerAndManagerFail) {
+  const bool is_required = GetParam() % 2 == 0;
+  start_hardware({is_required ? "manager.auto_mask_after=1s" : "fragments.required=false",
+                  "manager.source_timeout=1s"});
+  const EventNumber held_end = create_backlog();
+  silence_source();
+  if (is_required) wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  run_into_step(100ms, 20ms);
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(4s);
+  cluster->start_node(kTriggerId);
+  expect_mask_after_backlog(held_end);
+  EXPECT_EQ(get_steps().size(), is_required ? 2 : 1);
+  get_faults().on_fragments = nullptr;
+  if (is_required) execute_command(*cluster, {Command::kUnmask, kReadout1});
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughReadoutStalls) {
+  start_hardware({"manager.auto_mask_after=1s", "manager.source_timeout=2s"});
+  const EventNumber held_end = create_backlog();
+  silence_source();
+  wait_for_steps(1);
+  run_into_step(100ms, 50ms);
+  cluster->get_process(kReadout1).pause();
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  cluster->get_process(kReadout1).resume();
+  expect_mask_after_backlog(held_end);
+  get_faults().on_fragments = nullptr;
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, DecideBacklogBeforeAutomaticMaskIfFiltersMissTheReadout) {
+  start_cluster({"fragments.required=false", "manager.source_timeout=1s", kLargeBuffers});
+  const auto set_blocked = [this](Role role, bool is_blocked) {
+    const auto method = is_blocked ? &Network::block_link : &Network::unblock_link;
+    for (const NodeId peer : cluster->get_nodes()) {
+      if (peer.role != role) continue;
+      (cluster->get_network().*method)(kReadout1, peer);
+      (cluster->get_network().*method)(peer, kReadout1);
+    }
+  };
+  set_blocked(Role::kFilter, true);
+  run_into_step(3s, 200ms);
+  set_blocked(Role::kTrigger, true);
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  const EventNumber backlog_end = get_seen_end();
+  wait_for("the backlog is decided",
+           [&] { return cluster->get_run().decided_below > backlog_end; });
+  set_blocked(Role::kFilter, false);
+  set_blocked(Role::kTrigger, false);
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {
   start_hardware({"fragments.required=false", "manager.auto_resync=false", kLargeBuffers});
   const EventNumber held_end = create_backlog();

@@ -159,8 +159,7 @@ bool SourceMonitor::is_awaiting_first_status(SourceId source, Time now) const {
 
 EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
   const Source& state = sources_[source];
-  return state.status.run == ledger_.run && state.has_reported_within(get_contact_timeout(), now) &&
-                 !is_abandoned_by_filters(source, now)
+  return state.status.run == ledger_.run && state.connected && may_serve_backlog(source, now)
              ? state.held_end
              : 0;
 }
@@ -289,7 +288,8 @@ void SourceMonitor::update_probed_sources(Time now) {
 
 // True if a mask has begun, and has no end.
 bool SourceMonitor::is_masked(SourceId source) const {
-  return ledger_.find_mask_end(source, ledger_.get_decided_end()) == SourceMask::kOpen;
+  const EventNumber next_trigger = std::max(fired_end_, ledger_.get_decided_end());
+  return ledger_.find_mask_end(source, next_trigger) == SourceMask::kOpen;
 }
 
 // True if the run goes on without `source`: it is masked, or its group has room for its mask and
@@ -316,18 +316,20 @@ bool SourceMonitor::is_abandoned_by_filters(SourceId source, Time now) const {
 }
 
 // To give up the backlog of a readout takes the same evidence as to declare it down.
+bool SourceMonitor::may_serve_backlog(SourceId source, Time now) const {
+  const Source& state = sources_[source];
+  const bool may_be_alive =
+      now - state.status_time.value_or(start_time_) <= get_probe_delay() ||
+      (ledger_.is_run_open() && !state.contacts.has_failed(settings_.source_timeout, now));
+  return may_be_alive && !is_abandoned_by_filters(source, now);
+}
+
 std::vector<SourceId> SourceMonitor::list_serving_sources(Time now) const {
   std::vector<SourceId> sources;
   const std::vector<SourceId> unneeded_sources = list_unneeded_sources(ledger_);
   for (const SourceId id : ledger_.down_sources) {
-    const Time status_time = sources_[id].status_time.value_or(start_time_);
-    const bool may_be_alive =
-        now - status_time <= get_probe_delay() ||
-        (ledger_.is_run_open() && !sources_[id].contacts.has_failed(settings_.source_timeout, now));
-    if (may_be_alive && !std::ranges::binary_search(unneeded_sources, id) &&
-        !is_abandoned_by_filters(id, now)) {
+    if (!std::ranges::binary_search(unneeded_sources, id) && may_serve_backlog(id, now))
       sources.push_back(id);
-    }
   }
   return sources;
 }

@@ -104,6 +104,7 @@ class SourceMonitor {
   bool is_masked(SourceId source) const;
   bool is_dispensable(SourceId source) const;
   bool is_abandoned_by_filters(SourceId source, Time now) const;
+  bool may_serve_backlog(SourceId source, Time now) const;
   std::optional<SourceChange> check_source(SourceId id, const TriggerStatus& trigger, Time now);
 
   const ManagerSettings& settings_;

@@ -53,6 +53,7 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
   const IndexList recovered_sources = find_recovered_sources(step);
   if (!ledger_.is_run_open()) return unmask_.clear_request();
   const Failures failures = find_failures(step);
+  if (needs_trigger_count(failures, step)) return unmask_.clear_request();
   // After the last trigger, only a mask can still help: its events are selected instead of stored.
   if (!accepts_resync(ledger_.state) || trigger.finished) {
     collect_masks(failures, step);
@@ -132,6 +133,17 @@ SourceRecovery::Failures SourceRecovery::find_failures(const Step& step) const {
       failures[source] = is_silent(source) ? SourceFailure::kSilent : SourceFailure::kDown;
   }
   return failures;
+}
+
+// Until the trigger reports its count, `next_trigger` may precede the backlog of a failed source.
+// A new mask would cover that backlog, and an existing one would seem not to have begun.
+bool SourceRecovery::needs_trigger_count(const Failures& failures, const Step& step) const {
+  if (step.trigger.run == ledger_.run && (step.trigger.run_time || step.trigger.finished))
+    return false;
+  return std::ranges::any_of(failures, [&](const auto& failure) {
+    return sources_.is_awaiting_first_status(failure.first, step.now) ||
+           sources_.get_held_end(failure.first, step.now) > step.next_trigger;
+  });
 }
 
 bool SourceRecovery::are_all_sources_masked(const Step& step) const {

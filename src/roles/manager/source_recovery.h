@@ -45,6 +45,7 @@ class SourceRecovery {
   Failures find_failures(const Step& step) const;
   IndexList find_recovered_sources(const Step& step);
   SampleResult get_sample_result(SourceId source, const Step& step) const;
+  bool needs_trigger_count(const Failures& failures, const Step& step) const;
   bool are_all_sources_masked(const Step& step) const;
   bool is_silent(SourceId source) const;
   bool is_verified(SourceId source) const;
