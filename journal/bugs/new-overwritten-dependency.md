@@ -8,6 +8,7 @@
 - **Rejected.** Anonymous copies of the mappings would keep the run going, but cost each worker the size of all dependencies. Build ids alone miss
   a library without one, and a `cp` of the same build, which resets its relocations and variables.
 - **Remains.** A write without truncation that leaves the build id equal or absent.
+  `test_give_no_verdict_from_dependency_overwritten_without_truncation` is expected to fail.
 - **The script changed.** Its description allowed `filter_mismatched`, but it compared only totals, which the events stored with `selection_error` at
   the stop exceed. After that alarm it now checks each event's outcome.
 - **Test.** `test_give_no_verdict_from_overwritten_dependency`.

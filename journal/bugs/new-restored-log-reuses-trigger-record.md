@@ -14,6 +14,7 @@ reservation. The status of an outdated manager would make either hide the record
 **Test.** `adopt_no_record_of_a_lost_run_with_the_same_number`. **Cost.** 16 bytes for each run.
 
 **Not fixed.** A lost run's record from before lineages existed is still adopted.
+`adopt_no_record_of_a_lost_run_without_a_lineage` is expected to fail.
 
 ## The old disk returns later
 

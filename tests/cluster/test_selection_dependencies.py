@@ -5,7 +5,7 @@ import signal
 
 import pytest
 
-from harness import wait_until
+from harness import count_decided, wait_until
 from selection_support import (compile_library, find_alarm, install_library, list_accepted,
                                stop_run)
 
@@ -134,6 +134,29 @@ def test_give_no_verdict_from_overwritten_dependency(cluster, worker_start, buil
     cluster.wait_for_status(lambda status: all(node["slots"] for node in status["filters"]))
     stop_run(cluster)
     check_verdicts(cluster, 0)
+
+
+@pytest.mark.xfail(strict=False, reason="a worker notices only a truncation or another build id")
+@pytest.mark.parametrize("build_id", ["none", "0x" + "ab" * 20], ids=["absent", "equal"])
+def test_give_no_verdict_from_dependency_overwritten_without_truncation(cluster, build_id):
+    # A constant stays in a page of the file, whereas relocations make the data page private.
+    helper, update = (compile_library(
+        cluster.directory / f"site-{remainder}/libhelper.so",
+        f"const int remainder_value = {remainder};", "-Wl,-soname,libhelper.so",
+        f"-Wl,--build-id={build_id}") for remainder in (0, 1))
+    cluster.up({**create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}"),
+                "trigger.duration": None})
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    with helper.open("r+b") as file:
+        file.write(update.read_bytes())
+    end_event = cluster.wait_for_status(bool)["triggered"] + 200
+    cluster.wait_for_status(lambda status: find_alarm(status, "filter_mismatched")
+                            or count_decided(status) >= end_event)
+    stop_run(cluster)
+    accepted = [int(row["event"]) for row in cluster.read_outcomes()
+                if row["outcome"] == "accepted" and "selection_error" not in row["flags"]]
+    assert [event for event in accepted if 0 not in (event % 4, event % 10)] == []
 
 
 def test_run_the_release_of_the_latest_configure_or_edit(cluster):

@@ -625,5 +625,22 @@ TEST_P(EvidenceRace, GetNoEvidenceFromProbesAfterPowerLoss) {
 
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
+/// Each test expects the simulator's checks to fail.
+class KnownEvidenceIssue : public EvidenceRace {
+ protected:
+  void TearDown() override {}
+};
+
+TEST_P(KnownEvidenceIssue, KeepEventsInTheirBlocksAfterSmallJumpWithoutRecords) {
+  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
+  simulator.run_for(2s);
+  ASSERT_EQ(simulator.get_failure(), "");
+  change_counters([](auto& counters) { counters.next_event += 16; });
+  simulator.run_for(3s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(simulator.get_failure(), ""), "events of other blocks");
+}
+
+INSTANTIATE_TEST_SUITE_P(Timing, KnownEvidenceIssue, testing::Range<uint64_t>(0, 1));
+
 }  // namespace
 }  // namespace talvik::simulation

@@ -13,11 +13,13 @@ def list_ledger_sizes(cluster):
             for path in sorted(cluster.directory.glob("host-*/storage-*/ledger/*/*.tvl"))]
 
 
-def check(directory):
-    release = Path(os.environ.get("TALVIK_RELEASE_DIRECTORY", "")) / "92b5397/build/bin/talvik"
+def check(directory, commit="92b5397"):
+    release = Path(os.environ.get("TALVIK_RELEASE_DIRECTORY", "")) / commit / "build/bin/talvik"
     if not release.is_file():
-        raise SetupError("TALVIK_RELEASE_DIRECTORY must hold a built checkout 92b5397")
-    cluster = Cluster(directory / "cluster", create_example_hosts(), program=str(release))
+        raise SetupError(f"TALVIK_RELEASE_DIRECTORY must hold a built checkout {commit}")
+    # The present build creates the credentials, because those of cbf6d5c lack api.crt.
+    cluster = Cluster(directory / "cluster", create_example_hosts())
+    cluster.program = str(release)
     cluster.start_hosts()
     cluster.wait_until_ready()
     cluster.take_run(1)
@@ -50,4 +52,5 @@ def check(directory):
         f"{actual_count}: {json.dumps(result.stderr.strip()[:200])}")
 
 
-run_script(check)
+if __name__ == "__main__":
+    run_script(check)

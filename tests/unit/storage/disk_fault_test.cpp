@@ -1,4 +1,6 @@
 // Disks and single files that fail under a running node, and what the node then reports.
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include "format/segment_file.h"
@@ -250,6 +252,16 @@ TEST_F(DiskFaultTest, relocate_other_files_beside_one_that_cannot_be_opened_or_m
   EXPECT_EQ(cluster.get_status(0).checked_sequence, 0);
   cluster.get_disk(0).inject_fault = nullptr;
   expect_convergence();
+}
+
+// A known issue, so the check is expected to fail.
+TEST_F(DiskFaultTest, replace_event_file_that_can_be_neither_read_nor_renamed) {
+  store_segment();
+  damage_file(0, cluster.list_files(0, ".tve").at(0), {"open", "rename", "remove"});
+  const auto get_missing_count = [&] { return cluster.get_status(0).missing_batch_count; };
+  ASSERT_TRUE(cluster.run_until([&] { return get_missing_count() > 0; }));
+  cluster.run_for(30s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_missing_count(), 0), "get_missing_count()");
 }
 
 TEST_F(DiskFaultTest, prune_other_files_beside_one_that_cannot_be_removed) {

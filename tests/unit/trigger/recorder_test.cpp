@@ -172,6 +172,18 @@ TEST_F(RecorderTest, keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_th
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 
+// A known issue, so the check is expected to fail.
+TEST_F(RecorderTest, adopt_no_record_of_a_lost_run_without_a_lineage) {
+  open_run();
+  write_chunks(0, 3);
+  disk.remove_file(get_trigger_lineage_path(1));
+  disk.sync_directory(get_run_directory_name(1));
+  incarnation = 0;
+  ++run_id;
+  const size_t chunk_count = open_run().chunks.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
+}
+
 TEST_F(RecorderTest, keep_a_record_without_a_lineage) {
   open_run();
   write_chunks(0, 3);
