@@ -191,9 +191,11 @@ bool ClusterDriver::is_settled(const ClusterStatus& status) {
 }
 
 bool ClusterDriver::has_all_reports(const ClusterStatus& status) {
-  const auto is_running = [&](NodeId node) { return cluster_.get_processes().is_running(node); };
+  const auto is_report_expected = [&](NodeId node) {
+    return cluster_.get_processes().is_running(node) && !cluster_.is_create_retry(node);
+  };
   return !cluster_.has_pending_starts() &&
-         std::ranges::none_of(find_silent_nodes(status), is_running);
+         std::ranges::none_of(find_silent_nodes(status), is_report_expected);
 }
 
 void ClusterDriver::read_snapshot(Time now) {

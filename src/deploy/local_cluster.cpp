@@ -60,6 +60,7 @@ void LocalCluster::request_start(NodeId node, std::function<void()> before_start
 
 void LocalCluster::kill_node(NodeId node) {
   pending_starts_.erase(node);
+  create_retry_nodes_.erase(node);
   processes_.kill_node(node);
 }
 
@@ -96,7 +97,7 @@ Time LocalCluster::supervise(Time now) {
 
 bool LocalCluster::has_pending_starts() const {
   return std::ranges::any_of(pending_starts_,
-                             [](const auto& entry) { return !entry.second.is_create_retry; });
+                             [this](const auto& entry) { return !is_create_retry(entry.first); });
 }
 
 void LocalCluster::stop_all() {
@@ -141,15 +142,16 @@ void LocalCluster::handle_crash(const NodeExit& exit, Time now) {
   while (!times.empty() && times.front() + restart.window <= now) times.pop_front();
   const bool is_enabled = restart.policy == RestartPolicy::kOnFailure;
   Crash crash{.node = exit.node,
-              .restarted = is_enabled && times.size() < restart.budget,
               .is_signal = WIFSIGNALED(exit.wait_status),
               .is_create_error = WIFEXITED(exit.wait_status) &&
                                  WEXITSTATUS(exit.wait_status) == kCreateErrorStatus};
   // The plug-in's device may be ready at any later time, so a service spends no budget on it.
-  const bool is_create_retry = crash.restarted && crash.is_create_error && deployment_.is_service;
-  if (is_create_retry) {
-    pending_starts_[exit.node] = {.time = now + std::max(restart.delay, kMinCreateRetryDelay),
-                                  .is_create_retry = true};
+  const bool retries_create = is_enabled && crash.is_create_error && deployment_.is_service;
+  crash.restarted = retries_create || (is_enabled && times.size() < restart.budget);
+  create_retry_nodes_.erase(exit.node);
+  if (retries_create) {
+    create_retry_nodes_.insert(exit.node);
+    pending_starts_[exit.node] = {now + std::max(restart.delay, kMinCreateRetryDelay)};
     Time& report_time = next_retry_report_times_[exit.node];
     if (now < report_time) return;
     report_time = now + restart.window;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "deploy/deployment.h"
 #include "deploy/host_scheduling.h"
@@ -40,6 +41,8 @@ class LocalCluster {
 
   /// Ignores the retries of a failed `create`, which may never end.
   bool has_pending_starts() const;
+  /// True if the pending or running process of `node` follows a failed `create`.
+  bool is_create_retry(NodeId node) const { return create_retry_nodes_.contains(node); }
   Time get_last_start_time() const { return last_start_time_; }
   const std::vector<Crash>& get_crashes() const { return crashes_; }
   ProcessTable& get_processes() { return processes_; }
@@ -48,7 +51,6 @@ class LocalCluster {
   struct PendingStart {
     Time time;
     std::function<void()> before_start;
-    bool is_create_retry = false;
   };
 
   /// Returns false, after a message, if no process could be created.
@@ -64,6 +66,7 @@ class LocalCluster {
   std::map<NodeId, PendingStart> pending_starts_;
   std::map<NodeId, std::deque<Time>> restart_times_;
   std::map<NodeId, Time> next_retry_report_times_;
+  std::set<NodeId> create_retry_nodes_;
   std::vector<Crash> crashes_;
   Time last_start_time_;
 };
