@@ -117,10 +117,13 @@ def test_write_no_trigger_record_into_a_mount_point(cluster, tmp_path: Path, nex
         cluster.wait_for_status(lambda status: find_alarm(status, "trigger_disk_unwritable"))
         mount_directory(tmp_path / next_disk, mount_point)
         cluster.wait_for_status(lambda status: not find_alarm(status, "trigger_disk_unwritable"))
+        cluster.wait_for_events(100)
         cluster.control("stop", "--no-wait")
         cluster.wait_for_status(lambda status: status["state"] == "stopped")
-        if next_disk == "own":  # A new disk is served only after a restart has labeled it.
-            cluster.wait_for_status(lambda status: status["settled"])
+        if next_disk == "new":  # A new disk is served only after a restart has labeled it.
+            cluster.signal_node("trigger:0", signal.SIGTERM)
+        cluster.wait_for_status(lambda status: status["settled"])
+        if next_disk == "own":
             cluster.call("audit", "--config", cluster.config_path)
     finally:
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
