@@ -58,6 +58,12 @@ At commit 2552c5e, 4 of the 100,000 seeds from 7,000,000 fail. None of them give
 - Seed 30091811, `no progress`: after a power loss, no readout, manager or trigger process knew of events 15 to 19. A probe for event 19 then proved them,
   4.9 s into the stop, and their `source_timeout` began only then. After a power loss, a probe now needs an event that the ledger has counted
   or that the readout holds, so every held fragment is probed as before. Test: `EvidenceRace.GetNoEvidenceFromProbesAfterPowerLoss`.
+- Seed 31002421 at fa32e170, `reused number`: a damaged chunk held a trigger that no readout had received, more than 16 luminosity blocks beyond the ledger.
+  The check allowed substitutes only below the new process's first reservation. It now also allows those that a `TriggerRestart` declares lost, and still
+  requires an injected loss and no witness. Test: `EvidenceRace.ReplaceDamagedTriggersThatLedgerHasNotCounted`.
+- Seed 31002559 at fa32e170, `release before commit`: an optional readout that was down and masked held the fragments of replaced triggers. Asked for the
+  substitutes' stamps, it answered that it had none, and released nothing. The check now allows that answer from a readout that is down, for a trigger
+  that it received before the replacement. Test: `EvidenceRace.ServeNoReplacedTriggerFromFullReadoutThatIsDown`.
 - Seed 11018373 exceeds the CPU limit while the copies of a failed disk are restored. Its trace shows steady progress, with one file for every few events.
   Seed 13001168 did so in the same phase on a loaded host, and passed when it ended within the limit.
   So do seeds 104733 and 106762 at 0fab92f4. Stack samples of the first are in the simulator's own scans of all files after each rename.

@@ -58,6 +58,8 @@ counters of all front ends lagged. In general no node can tell that from a jump 
 The check now allows only that message, for a count whose last event overflowed the record queue and follows a missed trigger in every
 front end, by the hardware's own log. It still caught the false overrun that followed in the same seed. `unbalanced` is unchanged.
 
+Seeds 31002421 and 31002559 added [one case each](failing-seeds.md#errors-of-the-simulator) to `reused number` and `release before commit`.
+
 ## Failures of unchanged checks
 
 One of ten histories with `--crash` (seed 122, `--duration 5`) failed `reported_counts`. While no manager was active, the status showed 1,139 vetoes

@@ -186,7 +186,12 @@ void EventChecker::replace_trigger(const talvik_trigger& trigger) {
   const RunHistory& run = runs_.at(trigger.run);
   const SourceSet witnesses =
       event.triggered_sources & ~get_excluded_sources(trigger.run, trigger.event);
-  simulator_.require(trigger.event < run.lost_record_end &&
+  // A damaged chunk may hold triggers that the ledger counts only after the restart.
+  const bool is_declared_lost =
+      std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& restart) {
+        return restart.recorded_end <= trigger.event && trigger.event < restart.known_end;
+      });
+  simulator_.require((trigger.event < run.lost_record_end || is_declared_lost) &&
                          precedes_record_loss(trigger.run, trigger.event) &&
                          (event.is_decided || witnesses == 0),
                      "reused number: run={} event={} is replaced", trigger.run, trigger.event);
@@ -399,9 +404,12 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
         follows_misnumbered_fragment(source, response.run, event)) {
       continue;
     }
+    // A readout that is down does not wait for a fragment with the stamp of a substitute.
+    const bool is_outdated = response.is_source_down &&
+                             contains(get_event(response.run, event).outdated_sources, source);
     const bool may_be_lost =
-        may_skip_trigger(source, event) &&
-        workload_.get_fault(source, response.run, event) == FragmentFault::kDelay;
+        is_outdated || (may_skip_trigger(source, event) &&
+                        workload_.get_fault(source, response.run, event) == FragmentFault::kDelay);
     simulator_.require(
         fragment.event == event &&
             (fragment.flags == kFragmentLost ? may_be_lost : workload_.is_authentic(fragment)),

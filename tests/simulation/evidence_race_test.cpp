@@ -623,6 +623,55 @@ TEST_P(EvidenceRace, GetNoEvidenceFromProbesAfterPowerLoss) {
   finish_test();
 }
 
+TEST_P(EvidenceRace, ReplaceDamagedTriggersThatLedgerHasNotCounted) {
+  start_cluster({"trigger.rate=500Hz", "trigger.arrivals=periodic", "trigger.lookahead=500ms",
+                 "trigger.luminosity_block=50ms", "readout.buffer_size=400kB",
+                 "manager.source_timeout=5s"});
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender == kTriggerId && message.receiver.role == Role::kManager;
+  };
+  // The record gains more luminosity blocks than the first status of the next process reports.
+  simulator.run_for(1200ms);
+  const auto files = cluster->get_disk(kTriggerId).get_file_system().get_durable_files();
+  const auto& [path, inode] = *std::prev(files.lower_bound("run-000001/lineage"), 2);
+  inode->durable.at(10) ^= 1;
+  cluster->stop_node(kTriggerId, StopMode::kPowerLoss);
+  cluster->get_checker().get_events().observe_record_damage(path);
+  for (const NodeId node : cluster->get_nodes())
+    cluster->get_network().break_connection(kTriggerId, node, 1ms);
+  cluster->get_network().should_delay = nullptr;
+  cluster->start_node(kTriggerId);
+  wait_for_events(1000);
+  const RunHistory& run = finish_test();
+  EXPECT_EQ(run.incomplete_count, 0);
+  EXPECT_TRUE(std::ranges::any_of(run.events, &EventHistory::is_replaced));
+}
+
+TEST_P(EvidenceRace, ServeNoReplacedTriggerFromFullReadoutThatIsDown) {
+  start_cluster({"cluster.readouts=2", "manager.source_timeout=1s", "readout.buffer_size=192B",
+                 "fragments.required=false"},
+                {.max_payload_size = 8, .large_fraction = 1});
+  // Only readout:0 gets the last announcements, and the next trigger process cannot ask it.
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.sender == kTriggerId && message.receiver == kReadout1;
+  };
+  simulator.run_for(300ms);
+  cluster->stop_node(kTriggerId, StopMode::kEmptyDisk);
+  for (const NodeId node : cluster->get_nodes()) {
+    cluster->get_network().break_connection(kTriggerId, node, 1ms);
+    if (node.role == Role::kManager || node.role == Role::kFilter)
+      restart_node(node, StopMode::kKill);
+  }
+  cluster->get_network().should_delay = nullptr;
+  cluster->get_network().block_link(kTriggerId, kReadout0);
+  cluster->start_node(kTriggerId);
+  wait_for("it is down", [&] { return cluster->get_run().excluded_sources != 0; });
+  execute_command(*cluster, {Command::kStop});
+  wait_for_events(1);
+  cluster->get_network().unblock_link(kTriggerId, kReadout0);
+  EXPECT_TRUE(std::ranges::any_of(finish_test().events, &EventHistory::is_replaced));
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
 /// Each test expects the simulator's checks to fail.
