@@ -9,6 +9,7 @@ from typing import Any
 import pytest
 
 SCENARIOS = Path(__file__).resolve().parents[3] / "scenarios"
+FARMS = SCENARIOS.parent / "bench/farms"
 
 
 def simulate_farm(scenario: str, settings: list[str], *options: str) -> Any:
@@ -34,3 +35,23 @@ def test_long_path_with_small_queues_is_in_time_from_the_start() -> None:
         ["network.loss=0", "network.delay=10ms", "cluster.readouts=10",
          "fragments.mean_size=100kB", "trigger.rate=250Hz", "trigger.duration=4s"])
     assert report["latency_ms"]["p999"] < 250, report["decided_by_second"]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="15.2: recovery takes over 1 s")
+def test_whole_farm_recovers_within_a_second_after_all_managers_return() -> None:
+    return_time_s = 4.3
+    report = simulate_farm(
+        str(FARMS / "scenarios/whole_farm.toml"),
+        ["trigger.duration=6s", 'fault=[{action="kill", target="manager", at="1s", for="3.3s"}]'],
+        f"--model={FARMS / 'models/tunnel_rate.toml'}", "--set-model=trigger_hardware=true")
+    assert max(end_s for _, end_s in report["late_periods"]) - return_time_s <= 1
+
+
+@pytest.mark.xfail(strict=False, reason="15.3: requests queue in the tunnels of the 84 machines")
+def test_whole_topology_meets_latency_limit_at_its_lowest_measured_rate() -> None:
+    # A whole second takes 12 GB, so the first 200 ms get the allowance of a run of 60 s.
+    report = simulate_farm(
+        str(FARMS / "scenarios/full_events.toml"),
+        ["cluster.filters=1500", "filter.memory=128MiB", "trigger.rate=6.4kHz",
+         "trigger.duration=200ms"], f"--model={FARMS / 'models/tunnel_events.toml'}")
+    assert report["late"] <= 0.001 * 60 * report["rate_hz"]
