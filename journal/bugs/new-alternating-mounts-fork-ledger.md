@@ -17,6 +17,7 @@ missing mount would stop every cold start.
 **Cost.** If two members have run in their mount points and get their disks back at once, the cold start waits for the operator.
 
 **Limit.** A member that stops during a cold start, before the others have recorded their mounts, has their earlier mounts.
+[A later fix](new-old-log-on-returned-mount.md) covers that and restored logs.
 
 ## A damaged name of the key
 

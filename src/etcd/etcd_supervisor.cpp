@@ -78,7 +78,6 @@ class Supervisor {
         command_(settings, index),
         directory_(settings.members.at(index).data_directory),
         store_(directory_),
-        mounts_(read_mount_report(directory_)),
         exchange_(settings, index, command_.get_listen_address(EtcdPort::kSupervisor),
                   [this] { return is_interrupted(); }),
         admin_(settings, [this] { return is_interrupted(); }) {
@@ -133,7 +132,7 @@ class Supervisor {
                .highest_generation = log.highest_generation,
                .damaged = log.damaged,
                .timeout_level = next_timeout_level,
-               .mounts = mounts_};
+               .mounts = read_mount_report(directory_)};
     for (size_t member = 0; member < member_count_; ++member)
       status_.recorded_mounts.push_back(get_member_mounts(log.keys, member));
     exchange_.publish_status(status_);
@@ -234,10 +233,12 @@ class Supervisor {
                    launch.timeout_level);
     }
     set_timeout_level(launch.timeout_level);
+    // Once all members have published `plan`, it may be seeded, so the disk must show it first.
+    launch.data_directory = store_.create_member_directory(plan.generation);
     status_ = {.timeout_level = launch.timeout_level, .plan = plan};
     exchange_.publish_status(status_);
     stored_log_ = {};
-    launch.data_directory = store_.create_member_directory(plan.generation);
+    mounts_ = read_mount_report(directory_);
     launch.seed_size_bytes = plan.seed_size_bytes;
     incarnation_ = {launch.data_directory,
                     std::make_unique<EtcdProcess>(command_.build_arguments(launch),
@@ -323,8 +324,7 @@ class Supervisor {
     if (!result) return false;
     KeyValueMap stored;
     for (const etcd::KeyValue& pair : result->pairs()) stored[pair.key()] = pair.value();
-    const auto recorded = get_member_mounts(stored, index_).value_or(std::vector<std::string>{});
-    return recorded == mounts_.mount_points ||
+    return get_member_mounts(stored, index_) == mounts_.mount_points ||
            admin_.commit_transaction(contact,
                                      build_mounts_transaction(index_, mounts_.mount_points));
   }

@@ -115,7 +115,8 @@ StoredLog MemberStore::read_log() const {
   StoredLog log;
   fs::path best_directory;
   std::vector<fs::path> failed_starts;
-  for (const auto& [directory, generation] : list_member_directories()) {
+  std::map<fs::path, uint64_t> directories = list_member_directories();
+  for (const auto& [directory, generation] : directories) {
     log.highest_generation = std::max(log.highest_generation, generation);
     const bool caught_up = fs::exists(directory / kCaughtUpMarker);
     if (!caught_up) failed_starts.push_back(directory);
@@ -131,7 +132,12 @@ StoredLog MemberStore::read_log() const {
     }
   }
   for (const fs::path& directory : failed_starts) {
-    if (directory != best_directory) fs::remove_all(directory);
+    if (directory == best_directory) continue;
+    directories.erase(directory);
+    // The last directory of highest_generation remains, so that each later call reports it too.
+    const bool is_last = std::ranges::none_of(
+        directories, [&](const auto& other) { return other.second == log.highest_generation; });
+    fs::remove_all(is_last ? directory / "member" : directory);
   }
   return log;
 }

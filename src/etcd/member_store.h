@@ -34,6 +34,7 @@ class MemberStore {
   int get_lock_descriptor() const { return lock_.get(); }
 
   /// Call while etcd is stopped. Removes the directories of failed starts, except the best one.
+  /// One directory of the highest generation remains, if necessary as an empty one.
   StoredLog read_log() const;
   /// Returns a new, empty member directory whose name is durable.
   std::filesystem::path create_member_directory(uint64_t generation) const;

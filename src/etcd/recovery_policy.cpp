@@ -75,16 +75,27 @@ std::optional<std::string> find_mount_change(const ClusterView& view, size_t mem
 
 /// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted or covered
 /// disk has. Each such write is on at least two disks, so one absent disk hides none.
+/// Every member has a directory of a generation before its first write, so a member without one
+/// lacks its disk too. That includes a generation of which no present disk has received the log.
 std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t seed_member) {
   std::vector<std::string> reasons;
   size_t absent_disk_count = 0;
+  uint64_t highest_generation = 0;
+  const LogPosition& position = view[seed_member]->position;
   for (size_t member = 0; member < view.size(); ++member) {
     const SupervisorStatus& status = *view[member];
-    const auto advice = find_mount_change(view, member, view[seed_member]->position);
-    if (advice || status.damaged || status.position == LogPosition{}) ++absent_disk_count;
+    const auto advice = find_mount_change(view, member, position);
+    if (advice || status.damaged || status.position == LogPosition{} ||
+        status.highest_generation < position.generation) {
+      ++absent_disk_count;
+    }
+    highest_generation = std::max(highest_generation, status.highest_generation);
     if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
   }
-  if (absent_disk_count <= 1 || reasons.empty()) return std::nullopt;
+  const auto outdated_disk_count = std::ranges::count_if(view, [&](const OptionalStatus& status) {
+    return status->highest_generation < highest_generation;
+  });
+  if ((absent_disk_count <= 1 && outdated_disk_count <= 1) || reasons.empty()) return std::nullopt;
   return fmt::format("{}", fmt::join(reasons, ". "));
 }
 

@@ -38,12 +38,12 @@ class MountedCluster(EtcdCluster):
     def get_supervisor_command(self, member: int) -> list:
         command = super().get_supervisor_command(member)
         if member not in self.mounted_members:
-            return command
+            return ["unshare", "-Urm", *command]
         return ["unshare", "-Urm", "sh", "-ec", 'mount --bind "$0" "$1"; shift; exec "$@"',
                 self.get_disk(member), self.get_mount_point(member), *command]
 
     def check_wait_for_mount(self, member: int, cause: str = "was not mounted") -> None:
-        self.start(*self.members)
+        self.start(*(member for member in self.members if member not in self.supervisors))
         message = f"etcd:{member}: {self.get_mount_point(member)} {cause}"
         wait_until(lambda: any(text in self.read_supervisor_log(2) for text in (message, "forms")))
         assert self.is_unavailable() and "forms" not in self.read_supervisor_log(2)
@@ -108,6 +108,62 @@ def test_wait_for_log_below_mount(members: MountedCluster, other_disk: str,
     members.mounted_members = {0, 1, 2} if other_disk == "unmounted" else {1, 2}
     members.start_all()
     assert len(members.check_log()) == 30 + shared_entry_count
+
+
+def test_wait_after_interrupted_cold_start(members: MountedCluster) -> None:
+    directory, backup = members.get_data_directory(2), members.directory / "backup-etcd-2"
+    shutil.copytree(directory, backup)
+    members.mounted_members.remove(0)
+    members.start_all()
+    members.kill(2)
+    # etcd:2 has created the directory of the generation, but has not received the log.
+    for path in directory.glob("member-*"):
+        (backup / path.name).mkdir(exist_ok=True)
+    shutil.rmtree(directory)
+    backup.rename(directory)
+    members.append_entries(10)
+    members.kill(0, 1)
+    members.mounted_members = {0, 2}
+    for _ in range(2):  # A supervisor's start cleans up the directory of a failed start.
+        members.check_wait_for_mount(1)
+    members.mounted_members.add(1)
+    members.start_all()
+    assert len(members.check_log()) == 30
+
+
+def test_wait_after_mount_under_running_member(members: MountedCluster) -> None:
+    members.start_all()
+    members.kill(0)
+    members.mounted_members.remove(0)
+    members.start_all()
+    members.kill(2)
+    members.append_entries(10)
+    members.kill(1)
+    subprocess.run(["nsenter", f"--target={members.supervisors[0].pid}", "--user", "--mount",
+                    "--preserve-credentials", "mount", "--bind", members.get_disk(0),
+                    members.get_mount_point(0)], check=True)
+    members.mounted_members = {0, 2}
+    members.check_wait_for_mount(0, "covers the directory")
+    members.mounted_members.add(1)
+    members.start_all()
+    assert len(members.check_log()) == 30
+
+
+def test_record_member_without_mount_in_log_without_mounts_keys(members: MountedCluster) -> None:
+    for path in list(members.directory.glob("disk-?/etcd-?/member-*")):
+        shutil.rmtree(path)
+    members.mounted_members.remove(0)
+    members.start_all()
+    wait_until(lambda: "is a voter with a quorum" in members.read_supervisor_log(0))
+    members.kill(1)
+    members.append_entries(5)  # etcd:2 now has the mounts of etcd:0.
+    members.start_all()
+    members.kill(2)
+    members.append_entries(5)
+    members.kill(0, 1)
+    members.mounted_members.add(0)
+    members.replace_disk(1, "empty")
+    members.check_wait_for_mount(0, "covers the directory")
 
 
 @pytest.mark.parametrize("action", ["move_files", "remove_line"])
