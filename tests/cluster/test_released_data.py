@@ -21,9 +21,10 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import count_decided, wait_until
 from record_released_transfer import SETTINGS as TRANSFER_SETTINGS
 from transfer_support import take_run
+from test_udp_detector import stop_run
 
 PRUNE_AND_RETIRE = ["--prune", "--redundant", "--retire"]
 ARCHIVE = Path(__file__).with_name("data") / "release-0.1.0.tar.xz"
@@ -45,8 +46,15 @@ def audit_runs(cluster, *arguments):
     return json.loads(cluster.call("audit", cluster.data_directory, "--json", *arguments).stdout)
 
 
+def run_until_events_are_decided(cluster, run, settings=None):
+    """A run of a fixed length has no event if a loaded host takes as long to start it."""
+    launcher = cluster.start_run({**(settings or {}), "trigger.duration": "10min"})
+    cluster.wait_for_status(lambda status: status["run"] == run and count_decided(status) >= 500)
+    return stop_run(cluster, launcher)
+
+
 def check_continuation(cluster):
-    report = cluster.run()
+    report = run_until_events_are_decided(cluster, 3)
     assert report["incomplete"] == 0 and len(cluster.read_outcomes(3)) == report["triggered"] > 0
     assert cluster.read_outcomes(1) == read_released_outcomes(cluster, 1)
     released = read_released_outcomes(cluster, 2)
@@ -133,7 +141,7 @@ def test_repeat_released_answers_for_runs_with_faults_and_masks(five_runs):
 
 
 def test_continue_released_open_run_with_its_mask(five_runs):
-    report = five_runs.run({"cluster.storage_nodes": 3})
+    report = run_until_events_are_decided(five_runs, 6, {"cluster.storage_nodes": 3})
     assert report["runs"][-1]["run"] == 6
     assert list(report["runs"][-1]["missing_sources"]) == ["3"]
     check_stopped_runs(five_runs)
