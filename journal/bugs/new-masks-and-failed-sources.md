@@ -15,10 +15,11 @@ Found by testers (models), ledgers and readers parts. The tests are in `SourceFa
 
 **Rejected.** A mask record that keeps the failure would change the meaning of released ledgers. No release wrote `kSilent` without a response.
 
-**Open.** It has a test that is expected to fail.
+**Open.** Each has a test that is expected to fail.
 
 - Between runs no source can deliver a fragment, so a restart of its readout permits the `unmask`
   (`ReportMaskedSourceAsSilentAfterRestartBetweenRuns`). A refusal by the ledger's cause would also hit every source that was repaired between runs.
+- [Busy hardware may pass the end of a mask](new-busy-level-stalls-before-scheduled-unmask.md).
 
 **Cost.** A source that is repaired during a pause needs `unmask --force`. The events of an optional source's first 0.5 s of silence, which a
 failover prolongs, or of its desynchronization before the mask, are stored as incomplete even if they were in a backlog. A new manager delays the

@@ -105,12 +105,6 @@ bool SourceRecovery::is_verified(SourceId source) const {
          status.resync_count == ledger_.trigger.resync_count;
 }
 
-// True if `source` is unmasked, or hardware with a busy level has stopped before the mask's end.
-bool SourceRecovery::is_needed(SourceId source, const Step& step) const {
-  return ledger_.find_mask_end(source, step.next_trigger) <=
-         std::max(step.next_trigger, step.trigger.unmask_event);
-}
-
 SourceRecovery::Failures SourceRecovery::find_failures(const Step& step) const {
   Failures failures;
   for (const SourceId source : resyncs_.find_desynchronized_sources(step.next_trigger)) {
@@ -129,7 +123,7 @@ SourceRecovery::Failures SourceRecovery::find_failures(const Step& step) const {
     if (failure.is_held_until_resync()) failures[failure.source] = failure.cause;
   }
   for (const SourceId source : ledger_.down_sources) {
-    if (is_needed(source, step))
+    if (!ledger_.is_masked(source, step.next_trigger))
       failures[source] = is_silent(source) ? SourceFailure::kSilent : SourceFailure::kDown;
   }
   return failures;
@@ -231,7 +225,6 @@ bool SourceRecovery::collect_unattributed_resync(const Step& step) {
 bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) const {
   if (failures.empty()) return false;
   IndexList masked_sources = ledger_.get_masked_sources(step.next_trigger);
-  std::erase_if(masked_sources, [&](SourceId source) { return is_needed(source, step); });
   IndexList sources;
   EventNumber first_event = UINT64_MAX;
   for (const auto& [source, cause] : failures) {

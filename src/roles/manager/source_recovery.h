@@ -41,7 +41,6 @@ class SourceRecovery {
   };
   using Failures = std::map<SourceId, SourceFailure::Cause>;
 
-  bool is_needed(SourceId source, const Step& step) const;
   Failures find_failures(const Step& step) const;
   IndexList find_recovered_sources(const Step& step);
   SampleResult get_sample_result(SourceId source, const Step& step) const;

@@ -63,8 +63,8 @@ class DeviceDriver {
   bool has_stopped_firing() const { return is_finished_ || is_draining_; }
   /// True if hardware is busy for lack of credit, although it may have some left.
   bool needs_credit() const { return needs_credit_; }
-  /// True if hardware stays busy although it has credit and every event is decided.
-  virtual bool has_unusable_credit() const { return false; }
+  /// True if enabled hardware had no live time in its last reading, for whatever cause.
+  bool is_busy() const { return is_busy_; }
   /// The time at which the device last gave new counters.
   Time get_reading_time() const { return reading_time_; }
   const std::string& get_error() const { return error_; }
@@ -97,6 +97,7 @@ class DeviceDriver {
   uint32_t mode_ = 0;  // RESUME, PAUSE, HOLD or STOP; 0 while it is unknown.
   bool was_paused_;    // At the end of the last reading.
   bool needs_credit_ = false;
+  bool is_busy_ = false;
   CounterCorrections corrections_;
   bool has_record_ended_;
   bool is_draining_ = false;  // Only fragments that have yet to arrive can add events.

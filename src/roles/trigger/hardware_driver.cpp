@@ -79,10 +79,6 @@ class HardwareDriver final : public DeviceDriver {
     return kPollInterval;
   }
 
-  bool has_unusable_credit() const override {
-    return busy_start_time_ && reading_time_ - *busy_start_time_ >= kBusyLevelTime;
-  }
-
  private:
   enum class Phase : uint8_t { kJoining, kStarting, kRunning, kCountingFragments };
 
@@ -204,8 +200,8 @@ class HardwareDriver final : public DeviceDriver {
       if (!is_held && has_capacity && stall_end_time_ > now - kMaxPollDelay) cause = kTriggerId;
       if (!is_held && (!hold_reason_.empty() || (has_capacity && cause != kTriggerId)))
         cause = BusyCause::kHardware;
-      needs_credit_ =
-          !has_capacity && mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
+      is_busy_ = mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
+      needs_credit_ = is_busy_ && !has_capacity;
       checker_.add_reading(
           {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
     }

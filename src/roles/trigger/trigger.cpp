@@ -287,8 +287,7 @@ void Trigger::poll_device(Time now) {
   // No trigger after a lost record can be announced yet, so even a masked readout ends the credit.
   if (awaited_source && run_.announcements.has_pending_spans())
     credit = {std::nullopt, awaited_source};
-  const auto hold =
-      broadcaster_.check_readouts(std::max(driver.get_next_event(), run_.early_hold_event), now);
+  const auto hold = broadcaster_.check_readouts(driver.get_next_event(), now);
   if (!hold && broadcaster_.is_awaiting_heartbeat()) {
     poll_time_ = now + kHeartbeatPollInterval;
     return;
@@ -396,11 +395,9 @@ EventNumber Trigger::extend_limit(EventNumber credit_limit) {
 // triggers that fire until it takes effect are safe.
 EventNumber Trigger::apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit,
                                 Time now) {
-  const EventNumber hold_event =
-      broadcaster_.find_next_hold(std::max(run_.driver->get_next_event(), run_.early_hold_event));
-  // Hardware with a busy level stops before its limit, and would never reach `hold_event`.
-  if (hold_event < limit && run_.driver->has_unusable_credit()) run_.early_hold_event = hold_event;
-  limit = std::min(limit, hold_event);
+  // Hardware with a busy level stops before its limit, and would never reach the hold.
+  if (!run_.driver->is_busy())
+    limit = std::min(limit, broadcaster_.find_next_hold(run_.driver->get_next_event()));
   if (!hold || !hold->test_limit || manager_.get_status().state != RunState::kRunning) {
     run_.test_triggers.restart_interval(now);
     return hold ? 0 : limit;
@@ -521,7 +518,6 @@ void Trigger::send_status(Time now) {
       if (get_control().state.is_resync_requested) status.final_count = driver->get_final_count();
     }
     driver->fill_status(status, now);
-    status.unmask_event = std::max(status.unmask_event, run_.early_hold_event);
     if (status.reading_error.empty()) status.reading_error = run_.type_credits.get_error(now);
     if (health_error_.empty()) status.device_error = driver->get_error();
   } else if (run_.is_read && !status.finished) {

@@ -63,8 +63,7 @@ class Trigger final : public Node {
     EventNumber deliverable_end = 0;  // The manager may get the lower events.
     EventNumber delivered_end = 0;    // On the present connection to the manager.
     StorageLimit storage_limit;
-    EventNumber extended_limit = 0;    // Outlasts a stall, while the credit catches up.
-    EventNumber early_hold_event = 0;  // A mask that ends by this event prevents no hold.
+    EventNumber extended_limit = 0;  // Outlasts a stall, while the credit catches up.
     TestTriggerPacer test_triggers;
     TypeCredits type_credits;
     BusyCauseFinder cause_finder;
