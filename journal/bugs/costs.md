@@ -47,3 +47,17 @@ new one ran second. The cause was not traced.
 | `production_farm`: CPU seconds | 378, 348, 351 | 352, 351, 349 |
 
 The saturated farm again builds about 3% fewer events in the median. The host's other load decides the p99, so these runs say nothing about it.
+
+## With the fixes of masks, mounts and trigger copies
+
+96d4b4e against 904c44a, by the same method. Every audit was clean, no event was incomplete, and `production_farm` had no dead time.
+
+| Figure | 96d4b4e | 904c44a |
+|---|---|---|
+| Seconds that the CPUs waited for their host | 126, 75, 44 | 63, 64, 23 |
+| `reference`, saturated: GB/s | 13.06, 12.25, 13.74 | 12.45, **12.30**, 12.53 |
+| `reference`: CPU seconds | 794, 366, 360 | 366, 361, 358 |
+| `production_farm`: p99, ms | 1,577, 1,351, 1,163 | 1,314, **1,684**, 254 |
+| `production_farm`: CPU seconds | 383, 351, 341 | 358, 352, 351 |
+
+The saturated throughput is 4.7% lower in the median, which lies within the range of 96d4b4e. Three comparisons in a row have now shown 3 to 5%.
