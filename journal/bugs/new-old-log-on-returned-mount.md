@@ -16,7 +16,7 @@ member now creates its directory before that.
 the directory's name already shows what is needed.
 
 **Cost.** One key for each member without a mount. If the first cold start without one mount is interrupted when only the seed member has
-begun it, the next one waits for the operator.
+begun it, the next one waits for the operator. [A later fix](new-failed-cold-starts-and-mounts.md) narrows that.
 
 ## Open: two returned mounts
 

@@ -8,6 +8,7 @@
 #include <deque>
 #include <thread>
 
+#include "base/expected_mount.h"
 #include "base/paths.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_process.h"
@@ -121,9 +122,16 @@ class Supervisor {
     spdlog::info("member {}", state);
   }
 
+  /// Throws if the disk of `directory_` has been unmounted. The restarted node waits for it.
+  void check_mount() const {
+    if (find_missing_mount(directory_))
+      throw std::runtime_error(fmt::format("the disk of {} is not mounted", directory_.string()));
+  }
+
   void stop_etcd(uint8_t next_timeout_level) {
     incarnation_.reset();
     exchange_.publish_status({});
+    check_mount();
     const StoredLog& log = stored_log_ = store_.read_log();
     status_ = {.nonce = draw_system_random() | 1,
                .position = log.position,
@@ -233,8 +241,11 @@ class Supervisor {
                    launch.timeout_level);
     }
     set_timeout_level(launch.timeout_level);
+    check_mount();
     // Once all members have published `plan`, it may be seeded, so the disk must show it first.
     launch.data_directory = store_.create_member_directory(plan.generation);
+    if (plan.seed_member == index_ && !launch.joins_existing_cluster)
+      MemberStore::mark_seed_directory(launch.data_directory);
     status_ = {.timeout_level = launch.timeout_level, .plan = plan};
     exchange_.publish_status(status_);
     stored_log_ = {};

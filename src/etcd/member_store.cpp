@@ -20,6 +20,7 @@ namespace fs = std::filesystem;
 constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
+constexpr const char* kSeedMarker = "seed-member";
 constexpr Duration kLockTimeout = 5s;
 constexpr const char* kRestoredKeysFile = "restored-keys";
 
@@ -117,10 +118,13 @@ StoredLog MemberStore::read_log() const {
   std::vector<fs::path> failed_starts;
   std::map<fs::path, uint64_t> directories = list_member_directories();
   for (const auto& [directory, generation] : directories) {
-    log.highest_generation = std::max(log.highest_generation, generation);
     const bool caught_up = fs::exists(directory / kCaughtUpMarker);
     if (!caught_up) failed_starts.push_back(directory);
     std::optional<MemberContents> contents = read_seeded_contents(directory);
+    // A generation has no write if the etcd of its seed member never created a WAL.
+    const bool is_unused = !caught_up && !contents && fs::exists(directory / kSeedMarker) &&
+                           !fs::exists(directory / "member/wal");
+    if (!is_unused) log.highest_generation = std::max(log.highest_generation, generation);
     if (!contents) {
       if (caught_up) spdlog::error("the log in {} is damaged", directory.string());
       log.damaged |= caught_up;
@@ -133,11 +137,14 @@ StoredLog MemberStore::read_log() const {
   }
   for (const fs::path& directory : failed_starts) {
     if (directory == best_directory) continue;
-    directories.erase(directory);
+    const bool is_highest = directories.extract(directory).mapped() == log.highest_generation;
     // The last directory of highest_generation remains, so that each later call reports it too.
     const bool is_last = std::ranges::none_of(
         directories, [&](const auto& other) { return other.second == log.highest_generation; });
-    fs::remove_all(is_last ? directory / "member" : directory);
+    const bool is_kept = is_highest && is_last;
+    // Without its WAL, a marked directory would count as unused.
+    if (is_kept && fs::remove(directory / kSeedMarker)) sync_path(directory);
+    fs::remove_all(is_kept ? directory / "member" : directory);
   }
   return log;
 }
@@ -152,6 +159,10 @@ fs::path MemberStore::create_member_directory(uint64_t generation) const {
     sync_path(created.parent_path());
   }
   return path;
+}
+
+void MemberStore::mark_seed_directory(const fs::path& directory) {
+  open_or_create(directory / kSeedMarker);
 }
 
 void MemberStore::retire_old_directories(const fs::path& current, const LogHead& head) const {

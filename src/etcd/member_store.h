@@ -38,6 +38,9 @@ class MemberStore {
   StoredLog read_log() const;
   /// Returns a new, empty member directory whose name is durable.
   std::filesystem::path create_member_directory(uint64_t generation) const;
+  /// Marks `directory` as that of its generation's seed member. read_log then ignores that
+  /// generation unless etcd has created its WAL.
+  static void mark_seed_directory(const std::filesystem::path& directory);
   /// Records that `current` has caught up with a log that ends at `head`. Removes the other member
   /// directories, but keeps each whose log may have a commit that this one lacks.
   void retire_old_directories(const std::filesystem::path& current, const LogHead& head) const;

@@ -73,6 +73,27 @@ std::optional<std::string> find_mount_change(const ClusterView& view, size_t mem
   return std::nullopt;
 }
 
+/// Returns advice for each member whose mount may cover a directory of `generation`, provided that
+/// another member has lost its log. Only these two may have recorded the change of that mount.
+std::vector<std::string> list_unrecorded_mount_changes(const ClusterView& view,
+                                                       uint64_t generation) {
+  std::vector<std::string> reasons;
+  bool has_lost_log = false;
+  for (size_t member = 0; member < view.size(); ++member) {
+    const SupervisorStatus& status = *view[member];
+    if (status.highest_generation == generation) continue;
+    if (status.position == LogPosition{}) {
+      has_lost_log = true;
+    } else if (const auto advice = describe_mount_change(member, status.mounts, {})) {
+      reasons.push_back(fmt::format("etcd:{}: {}. Remove the line if it has always had that mount",
+                                    member, *advice));
+    } else {
+      return {};  // `member` never began `generation`, which therefore has no write.
+    }
+  }
+  return has_lost_log ? reasons : std::vector<std::string>{};
+}
+
 /// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted or covered
 /// disk has. Each such write is on at least two disks, so one absent disk hides none.
 /// Every member has a directory of a generation before its first write, so a member without one
@@ -92,6 +113,8 @@ std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t se
     highest_generation = std::max(highest_generation, status.highest_generation);
     if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
   }
+  if (reasons.empty() && highest_generation > position.generation)
+    reasons = list_unrecorded_mount_changes(view, highest_generation);
   const auto outdated_disk_count = std::ranges::count_if(view, [&](const OptionalStatus& status) {
     return status->highest_generation < highest_generation;
   });

@@ -1,6 +1,8 @@
 """etcd hosts whose whole data directories are mounts that /etc/fstab does not list."""
 
+import os
 import shutil
+import signal
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
@@ -8,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from etcd_cluster import EtcdCluster, LoopbackNetwork
-from harness import wait_until
+from harness import TIMEOUT_SECONDS, wait_until
 
 
 class MountedCluster(EtcdCluster):
@@ -110,7 +112,8 @@ def test_wait_for_log_below_mount(members: MountedCluster, other_disk: str,
     assert len(members.check_log()) == 30 + shared_entry_count
 
 
-def test_wait_after_interrupted_cold_start(members: MountedCluster) -> None:
+def interrupt_cold_start(members: MountedCluster) -> None:
+    """Stops with 10 more entries, which only disk-1 and the mount point of etcd:0 have."""
     directory, backup = members.get_data_directory(2), members.directory / "backup-etcd-2"
     shutil.copytree(directory, backup)
     members.mounted_members.remove(0)
@@ -123,12 +126,63 @@ def test_wait_after_interrupted_cold_start(members: MountedCluster) -> None:
     backup.rename(directory)
     members.append_entries(10)
     members.kill(0, 1)
+
+
+def test_wait_after_interrupted_cold_start(members: MountedCluster) -> None:
+    interrupt_cold_start(members)
     members.mounted_members = {0, 2}
     for _ in range(2):  # A supervisor's start cleans up the directory of a failed start.
         members.check_wait_for_mount(1)
     members.mounted_members.add(1)
     members.start_all()
     assert len(members.check_log()) == 30
+
+
+def test_wait_with_new_disk_after_interrupted_cold_start(members: MountedCluster) -> None:
+    interrupt_cold_start(members)
+    members.mounted_members.add(0)
+    members.replace_disk(1, "empty")
+    members.check_wait_for_mount(0, "covers the directory")
+    members.mounted_members.remove(0)
+    members.start_all()
+    assert len(members.check_log()) == 30
+
+
+def test_start_after_crash_of_seed_member(members: MountedCluster) -> None:
+    program = members.directory / "hanging-etcd"
+    program.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd "$1"\nexec sleep infinity\n')
+    program.chmod(0o755)
+    config = members.config_path.read_text()
+    members.config_path.write_text(f'[etcd]\nprogram = "{program}"\n{config}')
+    members.mounted_members.remove(0)
+    members.start(*members.members)
+    members.wait_for_message(1, "forms generation")
+    members.kill(*members.members)
+    members.config_path.write_text(config)
+    members.start_all()
+    assert len(members.check_log()) == 20
+
+
+def test_exit_after_unmount_under_supervisor(members: MountedCluster,
+                                             monkeypatch: pytest.MonkeyPatch) -> None:
+    mount_point = members.get_mount_point(0) / "etcd-0"
+    mount_point.mkdir()
+    paths = {members.get_disk(0): members.get_data_directory(0), mount_point.parent: mount_point}
+    command = [paths.get(argument, argument) for argument in members.get_supervisor_command(0)]
+    with monkeypatch.context() as patch:
+        patch.setattr(members, "get_supervisor_command", lambda _: command)
+        members.start(0)
+    members.start_all()
+    supervisor = members.supervisors[0]
+    etcd_process_id = members.get_etcd_process_id(0)
+    os.kill(etcd_process_id, signal.SIGSTOP)
+    subprocess.run(["nsenter", f"--target={supervisor.pid}", "--user", "--mount",
+                    "--preserve-credentials", "umount", "--lazy", mount_point], check=True)
+    os.kill(etcd_process_id, signal.SIGKILL)
+    wait_until(lambda: "is not mounted" in members.read_supervisor_log(0)
+               or any(mount_point.glob("member-*")))
+    assert not any(mount_point.glob("member-*"))
+    assert members.supervisors.pop(0).wait(TIMEOUT_SECONDS) == 1
 
 
 def test_wait_after_mount_under_running_member(members: MountedCluster) -> None:
