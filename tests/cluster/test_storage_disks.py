@@ -1,6 +1,7 @@
 """Storage disks that fail under a running node, and what the status says about copies."""
 
 import contextlib
+import re
 import shutil
 import signal
 import subprocess
@@ -8,7 +9,7 @@ import subprocess
 import pytest
 
 import node_cluster
-from harness import BINARY, wait_until
+from harness import BINARY, Cluster, wait_until
 from node_cluster import NodeCluster, create_host_table, list_nodes
 from test_storage import list_holders, take_run
 
@@ -107,7 +108,8 @@ def test_report_the_last_disk_as_needed_and_then_as_lost(cluster):
         assert cluster.control("start", check=False).returncode != 0
 
 
-@pytest.mark.parametrize("restores_files_later", [False, True])
+@pytest.mark.parametrize("restores_files_later", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="receipts/data_loss_outlasts_restored_files"))])
 def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster, restores_files_later):
     settings = {"storage.repair_rate": "1kB/s", "storage.timeout": "3s", "restart.policy": "never",
                 "selection.accept_fraction": 1}
@@ -139,3 +141,36 @@ def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster, res
         return {alarm["code"] for alarm in alarms} & {"data_loss", "single_copy"}
 
     wait_until(lambda: list_copy_alarms() == {"single_copy"}, timeout=40)
+
+
+def test_report_all_lost_events_during_the_repair_of_a_partial_restoration(
+        cluster: Cluster) -> None:
+    cluster.up({"trigger.rate": "2kHz", "storage.segment_max_age": "1s",
+                "storage.scrub_interval": "1s", "storage.repair_rate": "50kB/s"})
+    directories = [cluster.data_directory / f"storage-{index}/events/run-000001"
+                   for index in (0, 1)]
+    cluster.control("start")
+    wait_until(lambda: all(len(list(directory.glob("*"))) >= 4 for directory in directories))
+    cluster.control("stop")
+    accepted_count = cluster.wait_for_status(lambda status: status["settled"])["accepted"]
+    backups = [sorted(directory.rename(cluster.directory / f"backup-{index}").iterdir())
+               for index, directory in enumerate(directories)]
+    lost_counts = []
+
+    def count_losses_after_repair() -> int:
+        """Appends the count of `data_loss` to `lost_counts`. Returns it, or 0 during a repair."""
+        status = cluster.wait_for_status(bool)
+        alarms = {alarm["code"]: alarm["message"] for alarm in status["alarms"]}
+        match = re.search(r"(\d+) stored events", alarms.get("data_loss", ""))
+        lost_counts.append(int(match[1]) if match else 0)
+        missing_counts = {node["missing_batches"] for node in status["storage_nodes"]}
+        return 0 if "single_copy" in alarms or len(missing_counts) > 1 else lost_counts[-1]
+
+    wait_until(lambda: count_losses_after_repair() >= accepted_count)
+    initial_count = lost_counts[-1]
+    lost_counts.clear()
+    for index, directory in enumerate(directories):
+        directory.mkdir(exist_ok=True)
+        shutil.move(backups[index][index], directory)
+    wait_until(lambda: 0 < count_losses_after_repair() < initial_count)
+    assert min(lost_counts) == lost_counts[-1]

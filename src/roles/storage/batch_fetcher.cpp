@@ -47,7 +47,6 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
         response.is_final && peer.index == fetch.placement.other_holder;
     return waiting_.push_front(std::move(fetch));
   }
-  fetched_keys_.emplace(key.run, *fetch.placement.other_holder);
   largest_size_ = std::max(largest_size_, arrival->header.size);
   next_request_time_ = std::max(next_request_time_, now - kRateLimitBurst) +
                        get_transfer_time(arrival->header.size, context_.config.repair_rate);
@@ -84,14 +83,6 @@ void BatchFetcher::record_loss(const Fetch& fetch) {
                   {fetch.key.run, *placement.other_holder, 1, std::max(placement.event_count, 1U),
                    fetch.key.first_event + placement.first_index,
                    fetch.key.first_event + placement.last_index});
-}
-
-LostEventTable BatchFetcher::revise_lost_events(LostEventTable previous_losses) const {
-  for (const auto& key : fetched_keys_) {
-    if (previous_losses.erase(key) > 0 && lost_events_.contains(key))
-      previous_losses.emplace(key, lost_events_.at(key));
-  }
-  return previous_losses;
 }
 
 Time BatchFetcher::advance(Time now) {

@@ -32,13 +32,7 @@ class BatchFetcher {
   /// Returns the number of batches that no peer supplied since the last call.
   uint64_t take_failure_count() { return std::exchange(failure_count_, 0); }
   /// Returns those of the failures whose other holder is down or has no copy either.
-  LostEventTable take_lost_events() {
-    fetched_keys_.clear();
-    return std::exchange(lost_events_, {});
-  }
-  /// Returns `previous_losses`, which are of an earlier attempt at the same batches. If a batch of
-  /// an entry's run and holder has arrived, the losses since `take_lost_events` replace that entry.
-  LostEventTable revise_lost_events(LostEventTable previous_losses) const;
+  LostEventTable take_lost_events() { return std::exchange(lost_events_, {}); }
   void discard_lost_events(uint16_t other_holder) { erase_lost_events(lost_events_, other_holder); }
 
   /// `arrival` is `std::nullopt` if `peer` sent no valid batch.
@@ -71,8 +65,7 @@ class BatchFetcher {
   std::map<uint16_t, Time> retry_times_;
   uint64_t failure_count_ = 0;
   LostEventTable lost_events_;
-  std::set<LostEventTable::key_type> fetched_keys_;  // Since `take_lost_events`.
-  uint64_t largest_size_ = 0;                        // Of the batches fetched so far.
+  uint64_t largest_size_ = 0;  // Of the batches fetched so far.
   Time next_request_time_;
 };
 

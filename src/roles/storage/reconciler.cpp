@@ -59,10 +59,7 @@ uint64_t Reconciler::get_unavailable_count() const {
 std::vector<LostEvents> Reconciler::list_lost_events() const {
   LostEventTable table;
   for (const auto& [file_index, backlog] : backlogs_) {
-    const LostEventTable losses = check_ && check_->file_index == file_index
-                                      ? parts_.fetcher.revise_lost_events(backlog.lost_events)
-                                      : backlog.lost_events;
-    for (const auto& [key, events] : losses) add_lost_events(table, events);
+    for (const auto& [key, events] : backlog.lost_events) add_lost_events(table, events);
   }
   std::vector<LostEvents> list;
   for (const auto& [key, events] : table) {

@@ -47,9 +47,9 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
   const Time deadline = get_monotonic_time() + kQueryTimeout;
   std::string failure = "none is reporting";
   std::optional<json> partial_answer;  // Another node may have the files that its sender lacks.
-  for (size_t attempt = 0; !indices.empty() && get_monotonic_time() < deadline; ++attempt) {
-    if (partial_answer && attempt >= indices.size()) break;
-    const NodeId node{Role::kStorage, indices[attempt % indices.size()]};
+  while (!indices.empty() && get_monotonic_time() < deadline) {
+    const NodeId node{Role::kStorage, indices.front()};
+    indices.erase(indices.begin());
     const httplib::Result result = send_http_request(config, node, target, kNodeTimeout);
     if (result && result->status == 200) {
       json answer = json::parse(result->body);
@@ -62,6 +62,7 @@ std::optional<json> query_archive(const Config& config, const ClusterStatus& sta
       throw HttpError(result->status, get_error_message(result->status, result->body));
     }
     failure = describe_http_failure(config, node, result);
+    indices.push_back(node.index);
     std::this_thread::sleep_for(kRetryInterval);
   }
   if (partial_answer) return partial_answer;

@@ -63,6 +63,23 @@ class ControlServerTest : public FakeCluster {
   std::vector<std::unique_ptr<HttpServer>> archives_;
 };
 
+TEST_F(ControlServerTest, retry_a_lagging_archive_after_a_partial_list_of_runs) {
+  for (uint16_t index = 0; index < 2; ++index) {
+    auto& server = archives_.emplace_back(
+        std::make_unique<HttpServer>(config_, NodeId{Role::kStorage, index}, 2));
+    server->Get("/v1/runs", [index, request_count = std::make_shared<std::atomic<int>>(0)](
+                                const httplib::Request& /*request*/, httplib::Response& response) {
+      if (index == 1 && ++*request_count < 3) throw HttpError(503, "behind");
+      json page = {{"runs", json::array()}};
+      if (index == 0) page["errors"].push_back("run=1 is omitted");
+      set_json_body(response, page);
+    });
+    server->start();
+  }
+  start_managers();
+  EXPECT_EQ(json::parse(get("/v1/runs").body), json::parse(R"({"runs": []})"));
+}
+
 TEST_F(ControlServerTest, redirect_from_standby) {
   start_managers();
   const httplib::Result result = connect_to_manager(0).Get("/v1/status?nodes=all");
