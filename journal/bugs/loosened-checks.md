@@ -60,6 +60,16 @@ front end, by the hardware's own log. It still caught the false overrun that fol
 
 Seeds 31002421 and 31002559 added [one case each](failing-seeds.md#errors-of-the-simulator) to `reused number` and `release before commit`.
 
+## Three exemptions that were wider than their reasons
+
+A tester (model), generations part, found them by reading. No planted bug exercises the added conditions.
+
+| Check | It had allowed | It now also requires |
+|---|---|---|
+| `false alarm` | An endless alarm, any `from event`, a single readout and unequal lags | The run stopped at most 30.1 s ago, if at all. At least two front ends, and most, lag equally. The trigger process has read no record of the disputed events |
+| `reused number` | A replacement within the interval of any `TriggerRestart` | The restart has `is_record_lost`, and a fault has corrupted a byte of that run's record. `damaged_blocks` was tried as the condition, but it omits the blocks of the lookahead |
+| `release before commit` | "Lost" from a readout that is down and ever had the replaced trigger | Its present process has taken no fragment with the event's current stamp |
+
 ## Failures of unchanged checks
 
 One of ten histories with `--crash` (seed 122, `--duration 5`) failed `reported_counts`. While no manager was active, the status showed 1,139 vetoes

@@ -12,6 +12,8 @@ namespace {
 
 constexpr Duration kSampleInterval = 20ms;
 constexpr Duration kCommandRetryInterval = 60ms;
+// ReadingErrors::kAlarmTime, and a margin for the drift of the trigger's clock.
+constexpr Duration kMaxAlarmTime = 30s + 100ms;
 
 // Small sizes and short timeouts, so that a few simulated seconds reach every limit.
 constexpr std::string_view kBaseConfig = R"(
@@ -51,6 +53,19 @@ void add_trigger_types(const Workload& workload, std::vector<std::string>& overr
         fmt::format("{{sources = {}, trigger_types = [{}]}},", source, fmt::join(types, ", "));
   }
   overrides.push_back("fragments.group=[" + groups + "]");
+}
+
+// True if every front end lags at `event`, and at least two and a majority by the same count.
+bool has_common_lag(const TriggerHardware& hardware, size_t source_count, RunNumber run,
+                    EventNumber event) {
+  std::map<size_t, size_t> counts_by_lag;
+  size_t agreeing_count = 0;
+  for (size_t source = 0; source < source_count; ++source) {
+    const size_t lag = hardware.count_missed_triggers(source, run, event);
+    if (lag == 0) return false;
+    agreeing_count = std::max(agreeing_count, ++counts_by_lag[lag]);
+  }
+  return agreeing_count >= 2 && 2 * agreeing_count > source_count;
 }
 
 }  // namespace
@@ -196,18 +211,27 @@ void Cluster::corrupt_disk(NodeId storage_node) {
   get_disk(storage_node).corrupt_file();
 }
 
-// If an event has no record and the counters of all front ends lag at it, every node has the same
-// input as after a jump of the hardware's counter. The alarm may outlast that run.
+// If an event has no record and the counters of all front ends lag at it, most of them equally,
+// every node has the same input as after a jump of the hardware's counter.
 bool Cluster::is_alarm_justified(std::string_view reading_error) {
   if (!hardware_) return false;
   if (hardware_->has_faulted()) return true;
   for (RunNumber run = 1; run <= checker_.get_events().get_run(); ++run) {
+    const RunHistory& history = checker_.get_events().get_history(run);
+    if (history.state == RunState::kStopped &&
+        simulator_.get_time() > history.stop_time + kMaxAlarmTime) {
+      continue;
+    }
     for (const EventNumber event : hardware_->get_run(run).unrecorded_events) {
-      SourceId source = 0;
-      while (hardware_->is_counter_wrong(source, run, event)) ++source;
-      if (source == config_.cluster.readouts &&
-          reading_error.starts_with(fmt::format("next_event={} has no trigger record", event + 1)))
-        return true;
+      const std::string prefix =
+          fmt::format("next_event={} has no trigger record and no fragment", event + 1);
+      if (!reading_error.starts_with(prefix) ||
+          !has_common_lag(*hardware_, config_.cluster.readouts, run, event)) {
+        continue;
+      }
+      for (EventNumber first = hardware_->find_read_end(run, event); first <= event; ++first) {
+        if (reading_error == fmt::format("{} from event={} on", prefix, first)) return true;
+      }
     }
   }
   return false;

@@ -188,8 +188,10 @@ void EventChecker::replace_trigger(const talvik_trigger& trigger) {
       event.triggered_sources & ~get_excluded_sources(trigger.run, trigger.event);
   // A damaged chunk may hold triggers that the ledger counts only after the restart.
   const bool is_declared_lost =
+      run.has_damaged_record &&
       std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& restart) {
-        return restart.recorded_end <= trigger.event && trigger.event < restart.known_end;
+        return restart.is_record_lost && restart.recorded_end <= trigger.event &&
+               trigger.event < restart.known_end;
       });
   simulator_.require((trigger.event < run.lost_record_end || is_declared_lost) &&
                          precedes_record_loss(trigger.run, trigger.event) &&
@@ -197,6 +199,7 @@ void EventChecker::replace_trigger(const talvik_trigger& trigger) {
                      "reused number: run={} event={} is replaced", trigger.run, trigger.event);
   if (!std::exchange(event.is_replaced, true)) event.original_type = event.trigger_type.value_or(0);
   event.outdated_sources |= event.triggered_sources | event.holding_sources;
+  if (event.trigger_time_ns != trigger.time_ns) event.current_sources = 0;
   event.trigger_time_ns = trigger.time_ns;
   event.trigger_type = trigger.type;
 }
@@ -243,6 +246,8 @@ void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigge
 void EventChecker::observe_fragment(SourceId source, const talvik_trigger& trigger) {
   EventHistory& event = get_event(trigger.run, trigger.event);
   event.holding_sources |= get_bit(source) & ~event.uncredited_sources;
+  if (event.trigger_time_ns == trigger.time_ns)
+    event.current_sources |= get_bit(source) & event.holding_sources;
 }
 
 void EventChecker::observe_misnumbered_fragment(const talvik_trigger& trigger) {
@@ -320,6 +325,7 @@ void EventChecker::observe_readout_stop(SourceId source) {
   for (EventHistory& event : runs_.back().events) {
     event.triggered_sources &= ~get_bit(source);
     event.holding_sources &= ~get_bit(source);
+    event.current_sources &= ~get_bit(source);
   }
 }
 
@@ -342,6 +348,7 @@ void EventChecker::observe_record_loss(const std::string& path) {
 
 void EventChecker::observe_record_damage(const std::string& path) {
   observe_record_loss(path);
+  runs_.back().has_damaged_record |= path.starts_with(get_run_directory_name(get_run()));
   const Duration run_time = simulator_.get_time() - runs_.back().get_earliest_origin();
   const int64_t last_block = run_time / config_.trigger.luminosity_block + 1;
   for (uint32_t block = 0; block <= last_block; ++block) {
@@ -405,8 +412,9 @@ void EventChecker::check_response(SourceId source, const FragmentResponse& respo
       continue;
     }
     // A readout that is down does not wait for a fragment with the stamp of a substitute.
+    const EventHistory& history = get_event(response.run, event);
     const bool is_outdated = response.is_source_down &&
-                             contains(get_event(response.run, event).outdated_sources, source);
+                             contains(history.outdated_sources & ~history.current_sources, source);
     const bool may_be_lost =
         is_outdated || (may_skip_trigger(source, event) &&
                         workload_.get_fault(source, response.run, event) == FragmentFault::kDelay);
@@ -622,6 +630,7 @@ void EventChecker::change_state(const RunStateChange& change) {
       get_run_state_name(change.state));
   run.state = change.state;
   if (run.state != RunState::kStopped) return;
+  run.stop_time = simulator_.get_time();
   for (const auto& [source, event] : std::exchange(unexplained_losses_, {})) {
     simulator_.require(is_covered(gaps_, source, event) || is_covered(down_outages_, source, event),
                        "unrecorded loss: no SourceChange covers source={} event={}", source, event);

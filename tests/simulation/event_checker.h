@@ -37,6 +37,7 @@ struct EventHistory {
   SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
   SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
   SourceSet outdated_sources = 0;   ///< They have received it with a stamp that was replaced.
+  SourceSet current_sources = 0;    ///< The `holding_sources` whose fragment has the current stamp.
   /// The hardware fired it beyond their credit, in an overrun or after they were down or masked.
   SourceSet uncredited_sources = 0;
 };
@@ -51,6 +52,7 @@ struct RunHistory {
   uint64_t vetoed_count = 0;         ///< Of the committed blocks.
   Duration inactive_time{};          ///< Their dead and paused time.
   Duration start_time{};             ///< The simulated time of the RunStart's commit.
+  Duration stop_time{};              ///< The simulated time at which `state` became kStopped.
   Duration command_time{};           ///< The simulated time that the RunStart names.
   bool has_lost_start_time = false;  ///< A manager that missed that commit has been active.
   uint32_t luminosity_block_count = 0;
@@ -64,6 +66,7 @@ struct RunHistory {
   /// first credit.
   std::map<SourceId, EventNumber> restart_events;
   bool has_lost_record = false;     ///< A fault has changed or removed one of its trigger files.
+  bool has_damaged_record = false;  ///< Such a fault has corrupted a byte.
   Duration record_loss_time{};      ///< The simulated time of the latest such fault.
   EventNumber lost_record_end = 0;  ///< `reserved_end` at the last restart after that fault.
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.

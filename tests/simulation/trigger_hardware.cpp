@@ -66,6 +66,7 @@ class TriggerHardware::Device final : public TriggerDevice {
     size_t count = 0;
     for (; count < records.size() && !records_.empty(); records_.pop_front()) {
       records[count++] = records_.front();
+      hardware_.read_records_.push_back(records_.front());
     }
     call_if_set(hardware_.plugin_faults.on_records, records, count);
     return count;
@@ -271,6 +272,7 @@ TriggerHardware::TriggerHardware(Simulator& simulator, const HardwareSettings& s
 }
 
 std::unique_ptr<TriggerDevice> TriggerHardware::create_device(Process& trigger) {
+  read_records_.clear();
   return std::make_unique<Device>(*this, trigger);
 }
 
@@ -305,6 +307,19 @@ size_t TriggerHardware::count_missed_triggers(SourceId source, RunNumber number,
   const EventNumber origin = next_reset == run.reset_events.begin() ? 0 : *std::prev(next_reset);
   return std::distance(run.missed_triggers.lower_bound({source, origin}),
                        run.missed_triggers.upper_bound({source, event}));
+}
+
+EventNumber TriggerHardware::find_read_end(RunNumber number, EventNumber event) const {
+  const HardwareRun& run = runs_.at(number);
+  EventNumber end_event = run.first_event;
+  for (const talvik_trigger_record& record : read_records_) {
+    // The stamp identifies the run of a record.
+    if (end_event <= record.event && record.event <= event &&
+        record.time_ns == run.trigger_times_ns.at(record.event - run.first_event)) {
+      end_event = record.event + 1;
+    }
+  }
+  return end_event;
 }
 
 std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& write) {

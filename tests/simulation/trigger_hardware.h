@@ -118,6 +118,8 @@ class TriggerHardware {
   bool is_fragment_faulty(SourceId source, RunNumber run, EventNumber event) const {
     return runs_.contains(run) && runs_.at(run).faulty_fragments.contains({source, event});
   }
+  /// The end of the records up to `event` that the present trigger process has read.
+  EventNumber find_read_end(RunNumber number, EventNumber event) const;
   EventNumber get_credit_limit() const { return credit_limit_; }
 
   /// An empty log if the hardware never started `run`.
@@ -163,6 +165,7 @@ class TriggerHardware {
   std::deque<talvik_trigger_record> records_;
   std::pair<uint64_t, uint64_t> last_write_;  // Its token and number.
   Duration ready_time_{};
+  std::vector<talvik_trigger_record> read_records_;  // By the present trigger process.
   bool has_faulted_ = false;
   bool has_corrupted_records_ = false;
   bool has_corrupted_counters_ = false;
