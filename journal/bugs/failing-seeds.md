@@ -42,6 +42,15 @@ At commit 2552c5e, 4 of the 100,000 seeds from 7,000,000 fail. None of them give
 | 7091543 | `no progress` | An event of a large trigger type needs half of a filter's memory. Smaller events keep taking that memory, so the filter returns it again and again | Fixed |
 | 7091206 | The seed's CPU limit | One event is assigned 804 times, because the blocks that its filter already has fill the memory | Fixed: the filter restarts them |
 
+## The seeds from 40,000,000 at commit 520ca67e
+
+Two of about the first 50,000 failed. By their traces, both are errors of checks. Both are open: no correction was tried, so none confirms the cause.
+
+| Seed, check | What the trace shows | Error of the check |
+|---|---|---|
+| 40028727, `wrong restart` | The generator lost its disk before the first event, so the lost interval has dead time but no event. Events 0 to 23 fired afterwards. After a power loss, the next process declared the empty interval [0, 0) again, as it does every loss in its uncommitted record | `check_restart` takes event 0 as the last event of that interval, and event 0 follows the loss. By the code, the index merges no repeated empty interval, so the audit would repeat its warning |
+| 40051806, `wrong type` | The records of events 0 to 254 were lost, and declared so. The trigger restarted again. 2.4 ms after the new reservation committed, a filter received event 165 with the previous process's substitute stamp and the unknown type | `check_assignment` skips an assignment of an earlier trigger incarnation. Before that, it sets `lacks_type` only for a missing stamp, not for a substitute |
+
 ## Errors of the simulator
 
 - Its probes of a readout asked for events that no trigger process had counted, which no filter does. Now that a request is evidence,
