@@ -18,7 +18,7 @@ fragment), `short_busy_holds_trigger_for_masked_source`, `unmask_refused_after_e
 
 **Test.** `SourceFailureRace.HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmask`: required or optional, killed or silent, with a restart of
 the trigger or a failover. With the undone fix it required no event beyond the mask. It now allows 100 when the hold has begun; a check after
-the restart failed with one timing, probably by the bursts of test triggers.
+the restart failed with one timing, probably by the bursts of test triggers. It remains for a killed readout, which gets none.
 
 **Cost, open.** Busy hardware fires up to 54 events at 2 kHz without a required source, which are stored as incomplete.
 `FireNothingBeyondMaskOfSilentSourceWithBusyLevel` has the exact limit, and is expected to fail.

@@ -532,6 +532,10 @@ TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmas
     simulator.run_for(3s);
   }
   EXPECT_EQ(get_status().readouts[1].holds_trigger, is_required);
+  // A silent source gets bursts of test triggers: readers/busy_level_fires_test_bursts.
+  if (!is_silent) {
+    EXPECT_EQ(get_next_event() <= end_event + 100, is_required);
+  }
   get_faults().on_fragments = nullptr;
   if (!is_silent) cluster->start_node(kReadout1);
   wait_for("triggers fire with the source",
