@@ -99,7 +99,7 @@ CountEvidence EvidenceCollector::check_start(EventNumber first_event, Time now) 
 
 // Each answer has only the highest fragments, so the search descends in steps.
 std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
-    EventNumber first_event, int64_t min_stamp_ns, std::span<const talvik_trigger_record> records,
+    EventNumber first_event, int64_t min_stamp_ns, std::optional<talvik_trigger_record> last_record,
     Time min_time, Time now) {
   if (now < min_time) return std::nullopt;
   const EventInterval events{first_event, search_end_};
@@ -120,7 +120,7 @@ std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
     if (fragments.size() >= kMaxEvidenceFragmentCount)
       listed_first = std::max(listed_first, std::min(fragments.back().event, search_end_ - 1));
   }
-  search_result_ = std::ranges::max(search_result_, find_majority_end(first_event, records), {},
+  search_result_ = std::ranges::max(search_result_, find_majority_end(first_event, last_record), {},
                                     &ProvenEnd::end_event);
   if (search_result_.end_event <= listed_first && listed_first > first_event) {
     search_end_ = listed_first;
@@ -165,7 +165,7 @@ void EvidenceCollector::send_requests(const EvidenceRequest& request, Time now) 
 // it, but under different numbers, a counter has missed a trigger or has jumped. The fragments that
 // precede it in one readout then give its number, which no jump raises.
 ProvenEnd EvidenceCollector::find_majority_end(
-    EventNumber first_event, std::span<const talvik_trigger_record> records) const {
+    EventNumber first_event, std::optional<talvik_trigger_record> last_record) const {
   struct Votes {
     std::map<EventNumber, size_t> counts_by_event;
     size_t holder_count = 0;
@@ -199,10 +199,8 @@ ProvenEnd EvidenceCollector::find_majority_end(
     }
     if (end_event > result.end_event) result = {end_event, stamp_ns};
     // Only an equal stamp shows that the record's is right. All lower stamps precede its event.
-    const auto end =
-        std::ranges::upper_bound(records, stamp_ns, {}, &talvik_trigger_record::time_ns);
-    if (end != records.begin() && std::prev(end)->time_ns == stamp_ns)
-      result = {std::prev(end)->event + 1, stamp_ns};
+    if (last_record && stamp_ns == last_record->time_ns)
+      result = {last_record->event + 1, stamp_ns};
   }
   return result;
 }

@@ -50,10 +50,10 @@ class EvidenceCollector {
   CountEvidence check_start(EventNumber first_event, Time now);
   /// Returns the end of the highest event from `first_event` on whose stamp most readouts agree on,
   /// or that a trigger process has counted. The lower events have stamps below `min_stamp_ns`.
-  /// Uses only answers to requests from `min_time` on. Fragments with the stamp of one of
-  /// `records`, which ascend, prove its event, whatever their number is.
+  /// Uses only answers to requests from `min_time` on. Fragments with the stamp of `last_record`
+  /// prove its event, whatever their number is.
   std::optional<ProvenEnd> find_proven_end(EventNumber first_event, int64_t min_stamp_ns,
-                                           std::span<const talvik_trigger_record> records,
+                                           std::optional<talvik_trigger_record> last_record,
                                            Time min_time, Time now);
 
   /// Notes that every trigger up to `stamp_ns` is counted, so such a fragment proves no further
@@ -79,7 +79,7 @@ class EvidenceCollector {
 
   void send_requests(const EvidenceRequest& request, Time now);
   ProvenEnd find_majority_end(EventNumber first_event,
-                              std::span<const talvik_trigger_record> records) const;
+                              std::optional<talvik_trigger_record> last_record) const;
 
   Transport& transport_;
   std::vector<Link> links_;

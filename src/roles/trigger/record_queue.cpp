@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <array>
 
-#include "roles/trigger/counter_rules.h"
-
 namespace talvik {
 namespace {
 
@@ -15,16 +13,6 @@ constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxBatchCount = 1 << 16;
 
 }  // namespace
-
-void append_recent_records(std::vector<Record>& recent_records, std::span<const Record> records) {
-  if (records.empty()) return;
-  const int64_t min_time_ns = records.back().time_ns - kMaxCounterSkew.count();
-  recent_records.erase(recent_records.begin(),
-                       std::ranges::lower_bound(recent_records, min_time_ns, {}, &Record::time_ns));
-  recent_records.insert(recent_records.end(),
-                        std::ranges::lower_bound(records, min_time_ns, {}, &Record::time_ns),
-                        records.end());
-}
 
 void RecordQueue::read_records(TriggerDevice& device, const talvik_trigger_counters& previous,
                                Time now) {
@@ -54,7 +42,7 @@ void RecordQueue::release_records(const talvik_trigger_counters& counters, Time 
   const auto passed_end =
       std::ranges::lower_bound(records_, counters.time_ns, {}, &Record::time_ns);
   if (counted_end < passed_end) report_record(*counted_end, now);
-  add_counted_records({records_.begin(), counted_end});
+  if (counted_end != records_.begin()) last_counted_record_ = *std::prev(counted_end);
   records_.erase(records_.begin(), std::max(counted_end, passed_end));
 }
 

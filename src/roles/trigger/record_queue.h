@@ -1,6 +1,6 @@
 #pragma once
 
-#include <span>
+#include <optional>
 #include <vector>
 
 #include "config/trigger_config.h"
@@ -8,10 +8,6 @@
 #include "roles/trigger/reading_errors.h"
 
 namespace talvik {
-
-/// Appends `records` to `recent_records`, which keeps those within kMaxCounterSkew of the last one.
-void append_recent_records(std::vector<talvik_trigger_record>& recent_records,
-                           std::span<const talvik_trigger_record> records);
 
 /// The trigger records that wait for the counters that count them. They ascend strictly in event
 /// and time: a record that contradicts its neighbours is discarded, and its event has no record.
@@ -30,10 +26,9 @@ class RecordQueue {
   void release_records(const talvik_trigger_counters& counters, Time now);
 
   std::span<const talvik_trigger_record> get_records() const { return records_; }
-  /// The latest records whose events the counters include; see append_recent_records.
-  const std::vector<talvik_trigger_record>& get_counted_records() const { return counted_records_; }
-  void add_counted_records(std::span<const talvik_trigger_record> records) {
-    append_recent_records(counted_records_, records);
+  /// The last record that release_records has removed because the counters include its event.
+  std::optional<talvik_trigger_record> get_last_counted_record() const {
+    return last_counted_record_;
   }
   /// After the last record, or 0 if there is none.
   EventNumber get_end_event() const { return records_.empty() ? 0 : records_.back().event + 1; }
@@ -53,7 +48,7 @@ class RecordQueue {
   ReadingErrors& errors_;
   std::span<const TriggerTypeConfig> types_;
   std::vector<talvik_trigger_record> records_;
-  std::vector<talvik_trigger_record> counted_records_;
+  std::optional<talvik_trigger_record> last_counted_record_;
 };
 
 }  // namespace talvik
