@@ -61,8 +61,8 @@ class UdpTrigger {
       sequence_ = transition.sequence;
       transition_serial_ = command_.serial + 1;
       result_ = TALVIK_PENDING;
+      command_.operation = *operation;
     }
-    command_.operation = *operation;
     command_.run = transition.run;
     command_.fencing_token = transition.fencing_token;
     command_.run_id = transition.run_id;
