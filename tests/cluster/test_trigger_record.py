@@ -9,7 +9,7 @@ import time
 
 import numpy as np
 
-from harness import BINARY, create_fault, wait_until
+from harness import BINARY, Cluster, create_fault, wait_until
 from selection_support import find_alarm, stop_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
@@ -319,3 +319,22 @@ def test_report_an_uncopied_run_as_soon_as_its_holder_returns(cluster):
             fifo_path.unlink()
     cluster.wait_for_status(lambda status: status["settled"])
     assert list_files(fifo_path.parents[1]) == names
+
+
+def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None:
+    cluster.up({"cluster.storage_nodes": 3, "trigger.luminosity_block": "500ms",
+                "storage.timeout": "3s", "restart.policy": "never"})
+    cluster.control("start")
+    cluster.wait_for_events(1)
+    cluster.signal_node("storage:2", signal.SIGSTOP)
+    uncopied_counts = []
+
+    def count_copies() -> int:
+        block_count = cluster.wait_for_status(bool)["luminosity_blocks"]
+        copy_count = len(list_files(cluster.data_directory / "storage-0/triggers"))
+        uncopied_counts.append(block_count - copy_count)
+        return copy_count
+
+    wait_until(lambda: count_copies() >= 20)
+    cluster.signal_node("storage:2", signal.SIGKILL)
+    assert max(uncopied_counts) < 16  # One request to storage:2 lasts for 20 blocks.

@@ -53,6 +53,15 @@ TriggerFile parse_trigger_file(std::optional<Bytes> contents, RunNumber run, uin
   return file;
 }
 
+TriggerFile try_read_trigger_file(const NodeFiles& node, RunNumber run, uint32_t block,
+                                  TriggerOrigin origin) {
+  try {
+    return parse_trigger_file(node.read_trigger_record(run, block, origin), run, block);
+  } catch (const std::runtime_error&) {
+    return {};
+  }
+}
+
 TriggerFiles::TriggerFiles(const Dataset& dataset, RunNumber run, TriggerOrigin origin)
     : trigger_(dataset.trigger), run_(run), origin_(origin) {
   try {

@@ -26,6 +26,9 @@ struct TriggerFile {
 };
 
 TriggerFile parse_trigger_file(std::optional<Bytes> contents, RunNumber run, uint32_t block);
+/// Returns a file without contents if `node` cannot be read.
+TriggerFile try_read_trigger_file(const NodeFiles& node, RunNumber run, uint32_t block,
+                                  TriggerOrigin origin);
 
 /// The methods throw std::runtime_error if the trigger's files cannot be read, and no copy replaces
 /// them. They skip a storage node whose copies cannot be read.

@@ -17,6 +17,15 @@ constexpr Duration kMinProbeInterval = 1s;
 // A probe may time out, or have a run read again in vain, so the next one waits this much longer.
 constexpr int kProbeBackoffFactor = 10;
 
+/// Returns 0 if `node` cannot be read.
+uint32_t try_count_blocks(const NodeFiles& node, RunNumber run, TriggerOrigin origin) {
+  try {
+    return node.count_trigger_records(run, origin);
+  } catch (const std::runtime_error&) {
+    return 0;
+  }
+}
+
 }  // namespace
 
 TriggerRecordCopier::TriggerRecordCopier(Config config, NodeId node,
@@ -213,6 +222,23 @@ bool TriggerRecordCopier::copy_blocks(const Ledger& ledger, RunNumber run, RunPr
   }
   const size_t final_block_count =
       is_stopped ? SIZE_MAX : open_run_.summarized_block_count.value_or(0);
+  // A silent storage node delays every request, so none is asked while the trigger has the
+  // originals.
+  const uint32_t trigger_block_count = try_count_blocks(*cluster.trigger, run, origin);
+  while (pending_blocks.empty() && next_block + (is_stopped ? 0 : 1) < trigger_block_count) {
+    const TriggerFile file = try_read_trigger_file(*cluster.trigger, run, next_block, origin);
+    if (!file.is_original()) break;
+    try {
+      if (stop_source_.stop_requested() ||
+          !store_better_file(summary, file, read_own_copy(run, next_block), final_block_count))
+        return false;
+    } catch (const std::runtime_error&) {
+      break;  // The loop below reports it, and continues with the later blocks.
+    }
+    ++next_block;
+    if (!is_stopped && next_block + 1 == trigger_block_count) return false;
+    if (next_block == trigger_block_count && file.chunks.back().ends_run) return true;
+  }
   const TriggerFiles sources(cluster, run, origin);
   for (; next_block + (is_stopped ? 0 : 1) < sources.count_blocks(); ++next_block)
     pending_blocks.insert(next_block);
@@ -241,24 +267,27 @@ bool TriggerRecordCopier::copy_block(const LedgerSummary& summary, const Trigger
   if (own_copy.is_original()) return true;
   check_free_space();
   const TriggerFile file = sources.read_file(block);
-  if (file.is_better_than(own_copy)) {
-    // Once the block has its summary or a later event is decided, no process on another disk can
-    // give it other contents.
-    const EventNumber next_event = file.chunks.back().interval.end_event;
-    if (block >= final_block_count && !summary.is_decided(run, {next_event, next_event + 1}))
-      return false;
-    write_copy(run, block, *file.contents);
-  }
+  if (!store_better_file(summary, file, own_copy, final_block_count)) return false;
   await_original(summary, sources, file);
   return true;
 }
 
+bool TriggerRecordCopier::store_better_file(const LedgerSummary& summary, const TriggerFile& file,
+                                            const TriggerFile& own_copy, size_t final_block_count) {
+  if (own_copy.is_original() || !file.is_better_than(own_copy)) return true;
+  const TriggerChunk& chunk = file.chunks.back();
+  const uint32_t block = chunk.interval.luminosity_block;
+  // Once the block has its summary or a later event is decided, no process on another disk can
+  // give it other contents.
+  const EventNumber next_event = chunk.interval.end_event;
+  if (block >= final_block_count && !summary.is_decided(chunk.run, {next_event, next_event + 1}))
+    return false;
+  write_copy(chunk.run, block, *file.contents);
+  return true;
+}
+
 TriggerFile TriggerRecordCopier::read_own_copy(RunNumber run, uint32_t block) const {
-  try {
-    return parse_trigger_file(files_->read_trigger_record(run, block, {}), run, block);
-  } catch (const std::runtime_error&) {
-    return {};
-  }
+  return try_read_trigger_file(*files_, run, block, {});
 }
 
 void TriggerRecordCopier::write_copy(RunNumber run, uint32_t block, ByteView contents) {

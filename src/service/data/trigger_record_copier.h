@@ -70,6 +70,9 @@ class TriggerRecordCopier {
   /// `final_block_count`, and the event after it is undecided.
   bool copy_block(const LedgerSummary& summary, const TriggerFiles& sources, uint32_t block,
                   size_t final_block_count);
+  /// Replaces `own_copy` if `file` is better. Returns false if `file` may still change.
+  bool store_better_file(const LedgerSummary& summary, const TriggerFile& file,
+                         const TriggerFile& own_copy, size_t final_block_count);
   /// An unreadable copy reads like a missing one.
   TriggerFile read_own_copy(RunNumber run, uint32_t block) const;
   /// Unless `file` is original, notes the nodes that may supply a better one later.
