@@ -108,8 +108,7 @@ def test_report_the_last_disk_as_needed_and_then_as_lost(cluster):
         assert cluster.control("start", check=False).returncode != 0
 
 
-@pytest.mark.parametrize("restores_files_later", [False, pytest.param(True, marks=pytest.mark.xfail(
-    strict=False, reason="receipts/data_loss_outlasts_restored_files"))])
+@pytest.mark.parametrize("restores_files_later", [False, True])
 def test_clear_a_loss_when_the_other_holder_returns_during_a_repair(cluster, restores_files_later):
     settings = {"storage.repair_rate": "1kB/s", "storage.timeout": "3s", "restart.policy": "never",
                 "selection.accept_fraction": 1}

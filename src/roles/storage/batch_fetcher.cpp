@@ -17,8 +17,8 @@ size_t get_max_request_count(uint64_t largest_size) {
 
 }  // namespace
 
-void BatchFetcher::add_batch(const BatchKey& key, const Placement& placement) {
-  waiting_.push_back({key, placement});
+void BatchFetcher::add_batch(const BatchKey& key, const Placement& placement, bool is_probe) {
+  waiting_.push_back({key, placement, is_probe});
 }
 
 std::optional<uint16_t> BatchFetcher::select_peer(const Fetch& fetch, Time now) const {
@@ -42,6 +42,11 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   if (request == requested_.end() || request->asked_peers.back() != peer.index) return;
   Fetch fetch = std::move(*request);
   requested_.erase(request);
+  if (response.is_present) {
+    ++failures_.batch_count;
+    failures_.has_present_batch = true;
+    return;
+  }
   if (!arrival) {
     fetch.is_absent_on_other_holder |=
         response.is_final && peer.index == fetch.placement.other_holder;
@@ -55,7 +60,7 @@ void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
   arrival->acknowledge = [this, size_bytes = arrival->header.size](bool synced, Time /*now*/) {
     --unsynced_count_;
     unsynced_bytes_ -= size_bytes;
-    if (!synced) ++failure_count_;
+    if (!synced) ++failures_.batch_count;
   };
   staging_.add_batch(std::move(*arrival), now);
   staging_.place_batch(key, fetch.placement.sequence);
@@ -76,10 +81,11 @@ void BatchFetcher::handle_disconnect(NodeId peer) {
   });
 }
 
-void BatchFetcher::record_loss(const Fetch& fetch) {
+void BatchFetcher::record_failure(const Fetch& fetch) {
   const Placement& placement = fetch.placement;
-  if (!fetch.is_absent_on_other_holder && !context_.is_down(*placement.other_holder)) return;
-  add_lost_events(lost_events_,
+  const bool is_lost = fetch.is_absent_on_other_holder || context_.is_down(*placement.other_holder);
+  ++failures_.batch_count;
+  add_lost_events(is_lost ? failures_.lost_events : failures_.unknown_events,
                   {fetch.key.run, *placement.other_holder, 1, std::max(placement.event_count, 1U),
                    fetch.key.first_event + placement.first_index,
                    fetch.key.first_event + placement.last_index});
@@ -92,13 +98,13 @@ Time BatchFetcher::advance(Time now) {
     waiting_.pop_front();
     if (context_.get_pruning_ledger().is_pruned(fetch.key)) continue;
     const std::optional<uint16_t> peer = select_peer(fetch, now);
-    if (!peer ||
-        !writer_.has_room(largest_size_, context_.follower.get_status().repair_reserve_bytes)) {
-      ++failure_count_;
-      if (!peer) record_loss(fetch);
+    if (!peer) {
+      record_failure(fetch);
       continue;
     }
-    context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key});
+    fetch.is_probe |=
+        !writer_.has_room(largest_size_, context_.follower.get_status().repair_reserve_bytes);
+    context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key, fetch.is_probe});
     fetch.asked_peers.push_back(*peer);
     fetch.deadline = now + get_transfer_timeout(0);
     requested_.push_back(std::move(fetch));

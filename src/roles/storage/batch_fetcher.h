@@ -25,15 +25,25 @@ class BatchFetcher {
   BatchFetcher(Context& context, const SegmentWriter& writer, StagingArea& staging)
       : context_(context), writer_(writer), staging_(staging) {}
 
-  /// `placement.other_holder` must be set.
-  void add_batch(const BatchKey& key, const Placement& placement);
+  /// The batches that were not restored.
+  struct Failures {
+    uint64_t batch_count = 0;
+    bool has_present_batch = false;  ///< A probe has found one on a peer.
+    LostEventTable
+        lost_events;  ///< No peer has them, and their other holder is down or denies them.
+    LostEventTable unknown_events;  ///< Their other holder is up, and has given no final answer.
+  };
+
+  /// `placement.other_holder` must be set. With `is_probe`, or if the disk has no room, it only
+  /// asks whether a peer has the batch, which `storage.repair_rate` does not limit.
+  void add_batch(const BatchKey& key, const Placement& placement, bool is_probe);
   /// Includes the batches that have arrived, until they are synced.
   size_t get_pending_count() const { return waiting_.size() + requested_.size() + unsynced_count_; }
-  /// Returns the number of batches that no peer supplied since the last call.
-  uint64_t take_failure_count() { return std::exchange(failure_count_, 0); }
-  /// Returns those of the failures whose other holder is down or has no copy either.
-  LostEventTable take_lost_events() { return std::exchange(lost_events_, {}); }
-  void discard_lost_events(uint16_t other_holder) { erase_lost_events(lost_events_, other_holder); }
+  /// Returns the failures since the last call.
+  Failures take_failures() { return std::exchange(failures_, {}); }
+  void discard_lost_events(uint16_t other_holder) {
+    erase_lost_events(failures_.lost_events, other_holder);
+  }
 
   /// `arrival` is `std::nullopt` if `peer` sent no valid batch.
   void handle_response(NodeId peer, const FetchResponse& response,
@@ -47,11 +57,12 @@ class BatchFetcher {
   struct Fetch {
     BatchKey key;
     Placement placement;
+    bool is_probe = false;
     std::vector<uint16_t> asked_peers;  ///< The last one has the outstanding request.
     Time deadline;
     bool is_absent_on_other_holder = false;
   };
-  void record_loss(const Fetch& fetch);
+  void record_failure(const Fetch& fetch);
   std::optional<uint16_t> select_peer(const Fetch& fetch, Time now) const;
 
   Context& context_;
@@ -63,8 +74,7 @@ class BatchFetcher {
   uint64_t unsynced_bytes_ = 0;
   /// A peer whose answer timed out is not asked until then, because its disk may hang.
   std::map<uint16_t, Time> retry_times_;
-  uint64_t failure_count_ = 0;
-  LostEventTable lost_events_;
+  Failures failures_;
   uint64_t largest_size_ = 0;  // Of the batches fetched so far.
   Time next_request_time_;
 };

@@ -56,7 +56,45 @@ ReadResult read_published_batch(FileSystem& disk, const BatchKey& key,
   return std::move(result).value_or(ReadResult{});
 }
 
+/// Reads only indices. Throws if no segment lists `key`, and one that may have it cannot be read.
+bool is_batch_published(FileSystem& disk, const BatchKey& key, BatchReader::CachedSegment& cached) {
+  bool is_listed = false;
+  try_operation(
+      [&] {
+        is_listed = cached.entries.contains(key) &&
+                    open_existing_file(disk, cached.path.to_string()) != nullptr;
+      },
+      is_file_fault);
+  if (is_listed) return true;
+  const auto search_segments = [&] {
+    for_each_despite_errors(list_segments(disk, key.run), [&](const SegmentPath& path) {
+      if (is_listed || !path.name.covers(key.first_event)) return;
+      cached = load_segment(disk, path);
+      is_listed = cached.entries.contains(key);
+    });
+  };
+  try_operation(search_segments, [&](const auto& /*error*/) { return is_listed; });
+  return is_listed;
+}
+
 }  // namespace
+
+void BatchReader::probe_batch(const BatchKey& key, ProbeCompletion completion) {
+  if (has_failed_read_ || staging_.find_batch(key)) {
+    return read(key,
+                [completion = std::move(completion)](std::optional<ByteView> batch, Time /*now*/) {
+                  completion(batch ? std::optional(!batch->empty()) : std::nullopt);
+                });
+  }
+  submit_job(
+      queue_,
+      [key, cached = cached_segment_](FileSystem& disk) {
+        return is_batch_published(disk, key, *cached);
+      },
+      [completion = std::move(completion)](std::optional<bool> is_published, Time /*now*/) {
+        completion(is_published);
+      });
+}
 
 void BatchReader::read(const BatchKey& key, Completion completion) {
   const std::optional<StagingArea::Location> staged = staging_.find_batch(key);
@@ -69,6 +107,7 @@ void BatchReader::read(const BatchKey& key, Completion completion) {
                     : read_published_batch(disk, key, *cached);
       },
       [=, this, completion = std::move(completion)](std::optional<ReadResult>& result, Time now) {
+        has_failed_read_ |= !result;
         if (result && result->damaged) {
           if (staged) staging_.discard_damaged_batch(key, staged->segment_id);
           report_loss_();

@@ -22,12 +22,18 @@ class BatchReader {
     std::map<BatchKey, SegmentEntry> entries;  ///< Outdated if the file has been rewritten.
   };
 
+  /// The argument is `std::nullopt` after a disk error.
+  using ProbeCompletion = std::function<void(std::optional<bool>)>;
+  /// Determines whether the node has the batch, if possible from a segment's index alone.
+  void probe_batch(const BatchKey& key, ProbeCompletion completion);
+
  private:
   StagingArea& staging_;
   DiskQueue& queue_;
   std::function<void()> report_loss_;
   // Used only on the maintenance queue.
   std::shared_ptr<CachedSegment> cached_segment_ = std::make_shared<CachedSegment>();
+  bool has_failed_read_ = false;  ///< An index may then list a batch that cannot be read.
 };
 
 }  // namespace talvik::storage

@@ -27,7 +27,8 @@ struct LedgerFileResponse {
 struct FetchRequest {
   static constexpr MessageType kType = get_storage_message_type(2);
   BatchKey key;
-  TALVIK_FIELDS(key)
+  bool is_probe = false;  ///< Asks only whether the receiver has the batch.
+  TALVIK_FIELDS(key, is_probe)
 };
 
 /// The payload is the batch. It is empty if the sender has no synced and intact copy.
@@ -37,7 +38,8 @@ struct FetchResponse {
   /// False if an empty payload shows no loss: the sender has not read its staging directory yet,
   /// had a disk error, or knows that the batch is pruned.
   bool is_final = true;
-  TALVIK_FIELDS(key, is_final)
+  bool is_present = false;  ///< The answer to a probe, which gets no payload.
+  TALVIK_FIELDS(key, is_final, is_present)
 };
 
 /// The surviving holder to the new one; the payload is the batch. The sender cites the result only

@@ -195,7 +195,8 @@ void find_segments(FileSystem& disk, SegmentFinder& finder, Inventory& inventory
   try_repair([&] { inventory.has_changed_files = remove_duplicate_batches(disk, search.batches); });
   for (const PublishedBatch& batch : search.batches) inventory.published.insert(batch.key);
 
-  // A second copy next to a file that reads again later would be a duplicate.
+  // A copy from a quarantined file would be a duplicate if the damaged file reads again. The check
+  // repeats until then, and removes the duplicates of fetched copies.
   const auto set_aside_unreadable = [&](const std::vector<SegmentPath>& damaged) {
     inventory.is_incomplete |= !damaged.empty();
     std::erase_if(keys, [&](const BatchKey& key) {
@@ -203,7 +204,6 @@ void find_segments(FileSystem& disk, SegmentFinder& finder, Inventory& inventory
       const bool is_unreadable = std::ranges::any_of(damaged, [&](const SegmentPath& path) {
         return path.run == key.run && path.name.covers(key.first_event);
       });
-      if (is_unreadable) inventory.unreadable.insert(key);
       return is_unreadable || !inventory.placements.at(key).other_holder;
     });
   };

@@ -39,8 +39,6 @@ struct Inventory {
   bool has_changed_files = false;
   /// An operation failed, so the disk may not be as the ledger demands, or not durably.
   bool is_incomplete = false;
-  /// Those of `placements` that may be in a file that can be neither read nor moved away.
-  std::set<BatchKey> unreadable;
   bool are_earlier_files_pruned = false;  ///< They place no batch that is still stored.
   uint64_t read_bytes = 0;                ///< Of ledger files.
 };

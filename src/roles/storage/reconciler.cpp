@@ -13,6 +13,21 @@ constexpr Duration kCheckInterval = 20ms;
 /// Bounds the size of a StorageStatus.
 constexpr size_t kMaxListedLosses = 256;
 
+/// Keeps each loss of `previous` in `current` if the batches without an answer, `unknown`, can
+/// account for its decrease.
+void keep_unrefuted_losses(const LostEventTable& previous, const LostEventTable& unknown,
+                           LostEventTable& current) {
+  const auto count_batches = [](const LostEventTable& table, const auto& key) {
+    return table.contains(key) ? table.at(key).batch_count : 0;
+  };
+  for (const auto& [key, loss] : previous) {
+    const uint64_t lost_count = count_batches(current, key);
+    if (lost_count < loss.batch_count &&
+        loss.batch_count <= lost_count + count_batches(unknown, key))
+      current[key] = loss;
+  }
+}
+
 }  // namespace
 
 uint64_t Reconciler::get_reconciled_sequence() const {
@@ -139,7 +154,8 @@ void Reconciler::start_check(uint64_t file_index, bool limits_sequence) {
       backlog != backlogs_.end() && std::exchange(backlog->second.unchecked, false);
   check_ = Check{.file_index = file_index,
                  .limits_sequence = limits_sequence || was_unchecked,
-                 .was_unchecked = was_unchecked};
+                 .was_unchecked = was_unchecked,
+                 .is_probe = backlog != backlogs_.end() && backlog->second.needs_probe};
   KnownLedger ledger{context_.get_pruning_ledger(),
                      context_.ledger.position.sequence,
                      {unarchived_entries_.begin(), unarchived_entries_.end()}};
@@ -191,11 +207,7 @@ void Reconciler::apply_inventory(Inventory& inventory) {
       if (published) removed.insert(key);
     } else if (!parts_.staging.place_batch(key, placement.sequence) && !published) {
       if (!recovery_finished_) parts_.staging.protect_missing_batch(key);
-      if (inventory.unreadable.contains(key)) {
-        ++check_->result.missing_count;
-      } else {
-        parts_.fetcher.add_batch(key, placement);
-      }
+      parts_.fetcher.add_batch(key, placement, check_->is_probe);
       check_->limits_sequence = true;
       // The fetched copy may be the only one; the next check relocates it.
       check_->result.single_copy_count += context_.must_replace(*placement.other_holder) ? 1 : 0;
@@ -236,14 +248,21 @@ void Reconciler::remove_batches(std::set<BatchKey> keys) {
 
 void Reconciler::finish_check(Time now) {
   Backlog result = check_->result;
-  result.missing_count += parts_.fetcher.take_failure_count();
-  result.lost_events = parts_.fetcher.take_lost_events();
+  BatchFetcher::Failures failures = parts_.fetcher.take_failures();
+  result.missing_count += failures.batch_count;
+  result.lost_events = std::move(failures.lost_events);
   result.due_time = now + (result.unchecked ? kRetryInterval : kBacklogInterval);
   const auto previous = backlogs_.extract(check_->file_index);
+  if (previous)
+    keep_unrefuted_losses(previous.mapped().lost_events, failures.unknown_events,
+                          result.lost_events);
+  // The other ledger files with losses are then probed before a repair begins.
+  const bool has_found_batches = check_->is_probe && failures.has_present_batch;
+  result.needs_probe = !result.lost_events.empty() && !has_found_batches;
   const bool has_new_entries = previous && previous.mapped().unchecked;
   const bool term_ended = check_->term && *check_->term != context_.get_own_term();
   if (has_new_entries || term_ended) result.due_time = now;
-  if (std::exchange(backlog_checked_, false) && !term_ended)
+  if (std::exchange(backlog_checked_, false) && !term_ended && !has_found_batches)
     next_check_time_ = now + kCheckInterval;
   result.unchecked |= has_new_entries;
   if (result.unchecked || result.missing_count > 0 || result.single_copy_count > 0 ||

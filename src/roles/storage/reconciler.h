@@ -49,12 +49,15 @@ class Reconciler {
     uint64_t single_copy_count = 0;
     uint64_t unavailable_count = 0;
     LostEventTable lost_events;
+    /// The next check only probes, so that no repair delays the end of a loss.
+    bool needs_probe = false;
   };
   struct Check {
     uint64_t file_index = 0;
     bool job_running = true;
     bool limits_sequence = false;  ///< False while it is only part of a scrub.
     bool was_unchecked = false;
+    bool is_probe = false;
     std::set<BatchKey> superseded;  ///< Named by entries that the inventory has not read.
     std::optional<uint64_t> term;   ///< In which it began a relocation.
     Backlog result;

@@ -52,7 +52,11 @@ class Scrubber::Pass {
       found_damage_ = true;
     }
     if (found_damage_) {
-      unrepaired_paths_.insert(path.to_string());
+      if (!has_readable_index(disk, path)) {
+        unrepaired_paths_.erase(path.to_string());  // The inventory counts its batches.
+      } else {
+        unrepaired_paths_.insert(path.to_string());
+      }
       rewrite_segment(disk, path, {});
       unrepaired_paths_.erase(path.to_string());
     } else if (offset != 0) {

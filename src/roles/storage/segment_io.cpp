@@ -256,6 +256,10 @@ SegmentSearch find_published_batches(FileSystem& disk, const std::set<BatchKey>&
   return SegmentFinder().find_batches(disk, keys);
 }
 
+bool has_readable_index(FileSystem& disk, const SegmentPath& path) {
+  return open_segment(disk, path.to_string(), path.run).index.has_value();
+}
+
 // An outdated listing can only hide batches, so it suffices whenever it leads to all of `keys`.
 SegmentSearch SegmentFinder::find_batches(FileSystem& disk, const std::set<BatchKey>& keys) {
   if (keys.empty()) return {};
@@ -290,8 +294,10 @@ bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<B
   return damaged;
 }
 
-bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys) {
-  const SegmentSearch search = find_published_batches(disk, keys);
+bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys,
+                              bool skips_unreadable) {
+  SegmentSearch search = find_published_batches(disk, keys);
+  if (skips_unreadable) search.damaged.clear();
   std::map<std::string, SegmentPath> paths;
   for (const PublishedBatch& batch : search.batches) paths[batch.path.to_string()] = batch.path;
   for (const SegmentPath& path : search.damaged) paths[path.to_string()] = path;

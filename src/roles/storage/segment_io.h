@@ -46,6 +46,8 @@ struct SegmentSearch {
 /// Looks `keys` up in the indexes of the published segments.
 SegmentSearch find_published_batches(FileSystem& disk, const std::set<BatchKey>& keys);
 
+bool has_readable_index(FileSystem& disk, const SegmentPath& path);
+
 /// Repeats find_published_batches without listing a directory of many segments each time.
 class SegmentFinder {
  public:
@@ -60,7 +62,9 @@ class SegmentFinder {
 /// damaged.
 bool rewrite_segment(FileSystem& disk, const SegmentPath& path, const std::set<BatchKey>& removed);
 /// Removes `keys` from all published segments. Returns true if one of them was damaged.
-bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys);
+/// `skips_unreadable` leaves the segments whose index cannot be read as they are.
+bool remove_published_batches(FileSystem& disk, const std::set<BatchKey>& keys,
+                              bool skips_unreadable = false);
 
 /// Leaves one verified copy of each key that `batches` has in several segments. Returns true if it
 /// has rewritten a segment.

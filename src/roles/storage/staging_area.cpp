@@ -8,6 +8,10 @@
 namespace talvik::storage {
 namespace {
 
+/// After this many failures, a segment is published beside the files that can be neither read nor
+/// renamed. The delay avoids duplicates after a transient error.
+constexpr uint32_t kMaxBlockedPublicationCount = 10s / kRetryInterval;
+
 /// Repairs arrive back to back, so a short silence means that no more follow.
 constexpr Duration kRepairIdleTime = 100ms;
 
@@ -311,6 +315,7 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
   submit_job(
       queue_,
       [segment_id, entries, run = segment.run, quarantines,
+       skips_unreadable = segment.failed_publication_count >= kMaxBlockedPublicationCount,
        duplicates = segment.may_duplicate ? segment.keys : std::set<BatchKey>{}](FileSystem& disk) {
         if (quarantines) {
           quarantine_segment(disk, segment_id);
@@ -319,7 +324,7 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
         // After a failure that followed the rename, the published copy is the only one. The file
         // may also have been deleted.
         const bool found_damage = open_existing_file(disk, get_staging_path(segment_id))
-                                      ? remove_published_batches(disk, duplicates)
+                                      ? remove_published_batches(disk, duplicates, skips_unreadable)
                                       : !entries.empty();
         publish_segment(disk, run, segment_id, entries);
         return found_damage;
@@ -327,6 +332,7 @@ void StagingArea::submit_publication(uint64_t segment_id, Segment& segment) {
       [this, segment_id](std::optional<bool> found_damage, Time now) {
         job_running_ = false;
         if (!found_damage) {
+          ++segments_.at(segment_id).failed_publication_count;
           segments_.at(segment_id).retry_time = now + kRetryInterval;
           return;
         }

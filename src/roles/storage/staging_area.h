@@ -77,6 +77,7 @@ class StagingArea {
     bool from_peer = false;
     bool open = true;
     bool frozen = false;  ///< A publication job has been submitted, so its batches are fixed.
+    uint32_t failed_publication_count = 0;
     bool may_duplicate = false;  ///< Its batches may be in a published segment too.
     bool is_durable = true;      ///< False if it was recovered from a read-only file system.
     bool has_gaps = false;       ///< It is recovered, and has bytes outside the intact batches.

@@ -309,6 +309,14 @@ class StorageNode final : public Node {
   void handle(NodeId peer, const FetchRequest& request, Time /*now*/) {
     const FetchResponse response{
         request.key, staging_.is_loaded() && !context_.get_pruning_ledger().is_pruned(request.key)};
+    if (request.is_probe) {
+      return reader_.probe_batch(
+          request.key, [this, peer, response](std::optional<bool> is_present) {
+            context_.transport.send(
+                peer, FetchResponse{response.key, response.is_final && is_present.has_value(),
+                                    is_present.value_or(false)});
+          });
+    }
     reader_.read(request.key, [this, peer, response](std::optional<ByteView> batch, Time /*now*/) {
       const ByteView payload = batch.value_or(ByteView{});
       context_.transport.send(peer, FetchResponse{response.key, response.is_final && batch},

@@ -1,6 +1,4 @@
 // Disks and single files that fail under a running node, and what the node then reports.
-#include <gtest/gtest-spi.h>
-
 #include <gmock/gmock.h>
 
 #include "format/segment_file.h"
@@ -254,14 +252,40 @@ TEST_F(DiskFaultTest, relocate_other_files_beside_one_that_cannot_be_opened_or_m
   expect_convergence();
 }
 
-// A known issue, so the check is expected to fail.
 TEST_F(DiskFaultTest, replace_event_file_that_can_be_neither_read_nor_renamed) {
   store_segment();
   damage_file(0, cluster.list_files(0, ".tve").at(0), {"open", "rename", "remove"});
-  const auto get_missing_count = [&] { return cluster.get_status(0).missing_batch_count; };
-  ASSERT_TRUE(cluster.run_until([&] { return get_missing_count() > 0; }));
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.list_files(0, ".tve").size() == 2; }));
   cluster.run_for(30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_missing_count(), 0), "get_missing_count()");
+  EXPECT_EQ(cluster.get_status(0).missing_batch_count, 0);
+  EXPECT_THAT(cluster.list_files(0, ".tve"), SizeIs(2));
+  cluster.replace_disk(1);
+  cluster.start_node(1);
+  EXPECT_TRUE(
+      cluster.run_until([&] { return cluster.read_published(1) == cluster.get_placed(1); }));
+  cluster.get_disk(0).inject_fault = nullptr;
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.list_files(0, ".tve").size() == 1; }));
+  expect_convergence();
+}
+
+TEST_F(DiskFaultTest, change_loss_on_full_disks_only_by_the_answers_of_peers) {
+  store_segment();
+  const MemoryFileSystem backup = cluster.get_disk(1);
+  for (const uint16_t node : {0, 1}) {
+    remove_event_files(node);
+    cluster.get_disk(node).capacity_bytes -= cluster.get_disk(node).get_free_bytes();
+  }
+  const std::vector<LostEvents>& lost = cluster.get_status(0).lost_events;
+  ASSERT_TRUE(cluster.run_until([&] { return !lost.empty(); }));
+  cluster.kill_node(1);  // It is not declared down.
+  cluster.run_for(10s);
+  ASSERT_THAT(lost, SizeIs(1));
+  EXPECT_EQ(lost[0].batch_count, kSegmentBatchCount);
+  cluster.replace_disk(1, backup);
+  cluster.start_node(1);
+  cluster.run_for(10s);
+  EXPECT_THAT(lost, IsEmpty());
+  EXPECT_EQ(cluster.get_status(0).missing_batch_count, kSegmentBatchCount);
 }
 
 TEST_F(DiskFaultTest, prune_other_files_beside_one_that_cannot_be_removed) {
