@@ -4,6 +4,11 @@
 
 namespace talvik {
 
+/// Returns a text such as "readout:3,7-9".
+inline std::string format_all_nodes(Role role, const IndexList& indices) {
+  return std::string(get_role_name(role)) + ":" + format_index_list(indices);
+}
+
 /// Returns a text such as "readout:3,7-9 and 40 more", for a message of bounded length.
 inline std::string format_nodes(Role role, IndexList indices) {
   constexpr size_t kMaxRangeCount = 16;
@@ -15,7 +20,7 @@ inline std::string format_nodes(Role role, IndexList indices) {
   }
   const size_t omitted_count = indices.size() - listed_count;
   indices.resize(listed_count);
-  return std::string(get_role_name(role)) + ":" + format_index_list(indices) +
+  return format_all_nodes(role, indices) +
          (omitted_count == 0 ? "" : " and " + std::to_string(omitted_count) + " more");
 }
 

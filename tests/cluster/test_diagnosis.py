@@ -1,12 +1,13 @@
 """Alarms and dead time name their true cause."""
 
 import json
+import re
 import signal
 
 import pytest
 
 from control_api import get_active_node, request_from_active_manager
-from harness import BINARY, create_fault, wait_until
+from harness import BINARY, Cluster, create_fault, wait_until
 from small_disks import start_with_small_disks
 from stall_probe import probe_disk
 
@@ -311,3 +312,25 @@ def test_start_on_unhealthy_nodes_needs_force(cluster):
     assert "run 1" in cluster.control("start", "--force").stdout
     result = cluster.control("stop", "--run", 7, check=False)
     assert result.returncode == 1 and "the current run is 1" in result.stderr
+
+
+def test_name_every_node_of_an_alarm(cluster: Cluster) -> None:
+    def parse_alarm(status: dict) -> tuple[list[int], int]:
+        """Returns the indices that `readout_down` names, and the number of all its nodes."""
+        message = "".join(alarm["message"] for alarm in status["alarms"]
+                          if alarm["code"] == "readout_down")
+        match = re.match(r"readout:([\d,]+)(?: and (\d+) more)?", message)
+        if not match:
+            return [], 0
+        indices = list(map(int, match[1].split(",")))
+        return indices, len(indices) + int(match[2] or 0)
+
+    cluster.up({"cluster.readouts": 33, "trigger.rate": "20Hz", "restart.policy": "never",
+                "manager.source_timeout": "3s"})
+    cluster.control("start")
+    cluster.wait_for_events(1)
+    failed_indices = list(range(0, 33, 2))
+    for index in failed_indices:
+        cluster.signal_node(f"readout:{index}", signal.SIGKILL)
+    status = cluster.wait_for_status(lambda status: parse_alarm(status)[1] == len(failed_indices))
+    assert parse_alarm(status)[0] == failed_indices

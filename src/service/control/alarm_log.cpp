@@ -23,11 +23,14 @@ bool needs_node_reports(std::string_view code) {
 /// The wall clock may step back.
 Duration get_age(int64_t time_ns, Duration unix_time) { return abs(unix_time - Duration(time_ns)); }
 
-/// A message may quote a plug-in, so it can be of any length and encoding.
-std::string sanitize_message(const std::string& message, size_t max_length) {
+/// A message may quote a plug-in, so it can be of any length and encoding. A long one keeps its
+/// end, because the condition follows the list of nodes.
+std::string sanitize_message(std::string message, size_t max_length) {
   using nlohmann::json;
-  const json prefix = message.substr(0, max_length);
-  return json::parse(prefix.dump(-1, ' ', false, json::error_handler_t::replace));
+  constexpr std::string_view kEllipsis = " ... ";
+  if (message.size() > max_length)
+    message.replace(max_length * 3 / 4, message.size() - max_length + kEllipsis.size(), kEllipsis);
+  return json::parse(json(message).dump(-1, ' ', false, json::error_handler_t::replace));
 }
 
 std::set<AlarmSubject> subtract_subjects(std::set<AlarmSubject> subjects,

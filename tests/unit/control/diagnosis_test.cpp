@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "service/control/alarm_log.h"
+#include "service/control/command_json.h"
 #include "service/control/status_document.h"
 #include "service/control/status_summary.h"
 #include "service/control/text_output.h"
@@ -198,7 +199,14 @@ TEST_F(DiagnosisTest, group_alarms_of_large_cluster) {
   ASSERT_EQ(alarms.size(), 1);
   EXPECT_EQ(alarms[0].message, "filter:2-1499 not reporting");
   for (size_t index = 0; index < 1500; index += 2) status_.filters[index] = status_.filters[0];
-  EXPECT_THAT(find_alarms(status_, {})[0].message, HasSubstr(",31,33 and 733 more not"));
+  std::string expected = "filter:3";
+  for (size_t index = 5; index < 1500; index += 2) expected += "," + std::to_string(index);
+  EXPECT_EQ(find_alarms(status_, {})[0].message, expected + " not reporting");
+  AlarmLog log;
+  log.update_alarms(find_alarms(status_, {}), 1s, /*has_all_reports=*/true);
+  const std::string logged = log.get_pending_notices().at(0).message;
+  EXPECT_LE(logged.size(), kMaxCommentLength);
+  EXPECT_THAT(logged, testing::EndsWith(",1499 not reporting"));
 }
 
 TEST_F(DiagnosisTest, compute_rates_across_runs) {

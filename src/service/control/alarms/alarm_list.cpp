@@ -49,7 +49,7 @@ void AlarmList::add_group(Severity severity, std::string_view code, Role role,
                           const std::string& advice) {
   if (indices.empty()) return;
   findings.push_back({severity, code, NodeId{role, indices.front()},
-                      fmt::format("{} {}", format_nodes(role, indices), condition), advice});
+                      fmt::format("{} {}", format_all_nodes(role, indices), condition), advice});
   add_subjects(findings.back(), role, indices);
 }
 

@@ -82,7 +82,7 @@ void check_refusals(AlarmList& alarms) {
   for (const RefusedPeer& peer : std::span(peers).subspan(1))
     others[peer.node.role].push_back(peer.node.index);
   std::string message = "Refused: " + peers.front().reason;
-  for (const auto& [role, indices] : others) message += "; also " + format_nodes(role, indices);
+  for (const auto& [role, indices] : others) message += "; also " + format_all_nodes(role, indices);
   alarms.findings.push_back({alarms.get_outage_severity(), "node_refused", peers.front().node,
                              message,
                              "Give every node the same build and cluster file, and each id one "
@@ -120,7 +120,7 @@ std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
   return Finding{Severity::kCritical, "log_unavailable",
                  NodeId{Role::kEtcd, etcd.absent_members.front()},
                  fmt::format("etcd has no majority without {}",
-                             format_nodes(Role::kEtcd, etcd.absent_members)),
+                             format_all_nodes(Role::kEtcd, etcd.absent_members)),
                  "Restart those members or restore the network to them."};
 }
 

@@ -90,7 +90,7 @@ void add_datagram_alarm(AlarmList& alarms, std::string_view code, auto DatagramF
     });
     if (indices.empty()) return;
     if (!first) first = {{role, indices[0]}, reports[indices[0]].status.counters.datagram_faults};
-    names.push_back(format_nodes(role, indices));
+    names.push_back(format_all_nodes(role, indices));
     add_subjects(alarm, role, indices);
   };
   add_nodes(Role::kReadout, alarms.status.readouts);

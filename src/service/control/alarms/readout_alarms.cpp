@@ -26,12 +26,13 @@ std::string create_mask_advice(const std::vector<ReadoutReport>& readouts) {
     return readout.masked && !readout.is_masked_automatically && is_delivering(readout);
   });
   if (!healthy.empty())
-    return fmt::format("{} responds, and can be unmasked.", format_nodes(Role::kReadout, healthy));
+    return fmt::format("{} responds, and can be unmasked.",
+                       format_all_nodes(Role::kReadout, healthy));
   const IndexList automatic =
       find_nodes_if(readouts, std::mem_fn(&ReadoutReport::is_masked_automatically));
   if (automatic.empty()) return "Unmask it once it is repaired.";
   return fmt::format("{} failed, and will be unmasked automatically once it has proved healthy.",
-                     format_nodes(Role::kReadout, automatic));
+                     format_all_nodes(Role::kReadout, automatic));
 }
 
 void check_masks(AlarmList& alarms) {

@@ -116,7 +116,7 @@ void check_availability(AlarmList& alarms) {
   const IndexList indices = find_nodes_if(nodes, std::not_fn(&StorageReport::up));
   if (!indices.empty()) {
     alarm.node = {Role::kStorage, indices.front()};
-    alarm.message += ", among " + format_nodes(Role::kStorage, indices);
+    alarm.message += ", among " + format_all_nodes(Role::kStorage, indices);
     add_subjects(alarm, Role::kStorage, indices);
   }
   alarms.findings.push_back(std::move(alarm));
@@ -172,10 +172,10 @@ void check_copies(AlarmList& alarms) {
                    "comparing its files with the ledger: events may have only one copy",
                    "Stop no storage node until this clears. If it lasts, its log has the cause.");
   if (alarms.activity.trigger_copy_delay < kMaxTriggerCopyDelay) return;
-  alarms.add_group(Severity::kWarning, "trigger_record_uncopied", Role::kStorage,
-                   find_nodes_if(nodes, lacks_trigger_record),
-                   "lacking a part of the trigger record",
-                   "Replace no disk until this clears. If it lasts, its log has the cause.");
+  alarms.add_group(
+      Severity::kWarning, "trigger_record_uncopied", Role::kStorage,
+      find_nodes_if(nodes, lacks_trigger_record), "lacking a part of the trigger record",
+      "Replace no working disk until this clears. If it lasts, its log has the cause.");
 }
 
 void check_disk_space(AlarmList& alarms) {
