@@ -31,6 +31,15 @@ std::optional<std::string> find_unmatched_key(const toml::table& first, const to
   return std::nullopt;
 }
 
+bool is_control_node(NodeId node) {
+  return node.role == Role::kManager || node.role == Role::kEtcd;
+}
+
+bool is_moved_control_node(const Config& current, const Config& next, NodeId node) {
+  return is_control_node(node) &&
+         current.nodes.at(node).endpoint.host != next.nodes.at(node).endpoint.host;
+}
+
 }  // namespace
 
 std::vector<NodeId> list_nodes(const Config& config) {
@@ -74,6 +83,7 @@ void check_membership_change(const Config& current, const Config& next) {
                       format_node_id(node)));
     }
     if (node.role == Role::kFilter || node.role == Role::kAggregator) continue;
+    if (is_moved_control_node(current, next, node)) continue;
     if (settings.failure_domain != entry->second.failure_domain) {
       throw InputError(fmt::format("{} cannot change its failure domain in a running cluster",
                                    format_node_id(node)));
@@ -86,6 +96,18 @@ void check_membership_change(const Config& current, const Config& next) {
     throw InputError(fmt::format(
         "{} would move from {} to {}; list new nodes after the others of their [[host]]",
         format_node_id(node), format_location(settings), format_location(entry->second)));
+  }
+}
+
+void check_control_hosts(const Config& current, const Config& next, NodeId running_node) {
+  if (!is_control_node(running_node)) return;
+  for (const auto& [node, settings] : current.nodes) {
+    if (!is_moved_control_node(current, next, node) ||
+        (running_node.role == Role::kEtcd && node.role == Role::kManager))
+      continue;
+    throw InputError(fmt::format("{} would move from {} to {}, which needs a restart of {}",
+                                 format_node_id(node), settings.endpoint.host,
+                                 next.nodes.at(node).endpoint.host, format_node_id(running_node)));
   }
 }
 
@@ -106,6 +128,9 @@ void adopt_members(Config& config, const Config& next) {
   config.nodes.insert(next.nodes.begin(), next.nodes.end());
   for (const NodeId node : list_moved_aggregators(config, next))
     config.nodes.at(node) = next.nodes.at(node);
+  for (auto& [node, settings] : config.nodes) {
+    if (is_moved_control_node(config, next, node)) settings = next.nodes.at(node);
+  }
   config.retired_nodes = next.retired_nodes;
 }
 

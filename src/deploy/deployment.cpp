@@ -142,6 +142,8 @@ void change_members(Deployment& deployment, const Config& next, const std::files
   if (!deployment.placement) hosts = find_hosts(config, host, deployment.addresses);
   std::vector<NodeId> nodes =
       deployment.placement ? list_nodes(config) : list_host_nodes(config, hosts);
+  for (const NodeId node : deployment.nodes) check_control_hosts(deployment.config, config, node);
+  for (const NodeId node : nodes) check_control_hosts(deployment.config, config, node);
   std::vector<NodeId> added_nodes = nodes;
   std::erase_if(added_nodes,
                 [&](NodeId node) { return std::ranges::count(deployment.nodes, node) > 0; });

@@ -193,6 +193,7 @@ class NodeProcess {
     auto next = std::make_unique<Config>(reloaded_config_ ? *reloaded_config_ : config_);
     try {
       adopt_members(*next, load_config(paths_.config_file));
+      check_control_hosts(config_, *next, id_);
     } catch (const std::exception& error) {
       return spdlog::error("the reload was refused: {}", error.what());
     }

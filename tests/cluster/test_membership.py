@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from harness import TIMEOUT_SECONDS, create_host_network, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, create_host_network, wait_until
 
 # A retirement ends only after the other nodes have closed their open segments.
 SHORT_SEGMENTS = {"storage.segment_max_age": "1s"}
@@ -207,3 +207,36 @@ def test_name_standby_whose_new_address_the_nodes_do_not_know(cluster):
     stop_hosts(2, 3)
     start_hosts(2, 3)
     cluster.wait_for_status(lambda status: status["ready"] and not status["alarms"])
+
+
+def test_fail_over_to_manager_with_new_address(cluster: Cluster) -> None:
+    network = create_host_network()
+    hosts = {2: ["trigger", "readout", "filter", "storage:0", "etcd"], 3: ["storage:1"],
+             4: ["manager:0-1"], 5: ["manager:2"]}
+
+    def start_hosts(*numbers: int) -> None:
+        cluster.config_path = cluster.write_scenario({"host": [
+            {"address": f"{network}.{number}", "nodes": nodes,
+             "data_directory": cluster.data_directory / str(number)}
+            for number, nodes in hosts.items()]})
+        for number in numbers:
+            cluster.call("up", cluster.config_path, "--host", f"{network}.{number}")
+        cluster.wait_for_status(lambda status: status["ready"])
+
+    def stop_hosts(*numbers: int) -> None:
+        for number in numbers:
+            cluster.call("down", "--data", cluster.data_directory / str(number))
+
+    start_hosts(2, 3, 4, 5)
+    stop_hosts(5, 4)
+    hosts[6] = hosts.pop(5)
+    start_hosts(4, 6)
+    for number in (2, 3):
+        cluster.call("reload", cluster.config_path, "--data", cluster.data_directory / str(number))
+    moved_path = cluster.directory / "moved.toml"
+    moved_path.write_text(
+        cluster.config_path.read_text().replace(f'{network}.6"', f'{network}.7"'))
+    result = cluster.call("reload", moved_path, "--data", cluster.data_directory / "4", check=False)
+    assert result.returncode == 2 and "needs a restart of manager:0" in result.stderr
+    stop_hosts(4)
+    wait_until(lambda: (cluster.get_status() or {}).get("ready"), 10)
