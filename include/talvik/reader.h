@@ -127,6 +127,9 @@ struct StoredEvent {
   std::optional<uint16_t> trigger_type;
   std::optional<uint32_t> luminosity_block;
   std::string conditions_version;  ///< Empty if the selection reported none.
+  /// OutcomeColumns::kLatencyBound and kTriggerRecordLost as of the event's transfer. 0 unless it
+  /// is read from a stream file.
+  uint8_t timing_flags = 0;
 };
 
 /// Consecutive rows of the outcome table, as columns.

@@ -48,8 +48,12 @@ bool try_command(ControlClient& client, Command command) {
     const CommandResult result = client.submit_command(command, kReportTimeout);
     if (result.status == CommandResult::kNotActive) return false;
     check_committed(command, result);
-  } catch (const InputError&) {
+  } catch (const InputError& error) {
     // This user may read the data, but lacks the token for commands.
+    if (!command.lost_blocks.empty()) {
+      throw std::runtime_error(
+          fmt::format("the ledger does not record that {}: {}", command.comment, error.what()));
+    }
   }
   return true;
 }

@@ -87,11 +87,32 @@ void apply_record(LedgerSummary& summary, const EventLoss& loss) {
   add_intervals(sum->blocks, loss.blocks);
 }
 
+void revoke_loss(LedgerSummary& summary, RunNumber run, EventInterval blocks) {
+  const auto sum = std::ranges::find(summary.losses, run, &EventLoss::run);
+  if (sum == summary.losses.end() || blocks.first >= blocks.end) return;
+  std::vector<EventInterval> remaining;
+  for (const EventInterval lost : sum->blocks) {
+    if (lost.first < blocks.first)
+      remaining.push_back({lost.first, std::min(lost.end, blocks.first)});
+    if (lost.end > blocks.end) remaining.push_back({std::max(lost.first, blocks.end), lost.end});
+  }
+  sum->blocks = std::move(remaining);
+  if (sum->blocks.empty()) summary.losses.erase(sum);
+}
+
+void apply_record(LedgerSummary& summary, const EventRecovery& recovery) {
+  if (summary.is_pruned(recovery.run)) return;
+  const uint64_t pruned_count = summary.retention.get_prune(recovery.run).block_count;
+  for (const EventInterval blocks : recovery.blocks)
+    revoke_loss(summary, recovery.run, {std::max(blocks.first, pruned_count), blocks.end});
+}
+
 void apply_record(LedgerSummary& summary, const DestinationRecord& record) {
   summary.destinations.apply(record);
 }
 
 void apply_record(LedgerSummary& summary, const DeletionReceipt& receipt) {
+  revoke_loss(summary, receipt.run, {receipt.first_block, receipt.end_block});
   summary.destinations.apply(receipt);
 }
 

@@ -138,6 +138,7 @@ struct LedgerState {
   void apply(const DestinationRecord& record);
   void apply(const DeletionReceipt& receipt) { destinations.apply(receipt); }
   void apply(const EventLoss& /*loss*/) {}
+  void apply(const EventRecovery& /*recovery*/) {}
   void apply(const TransferProgress& progress);
   void apply(const RunCheckpoint& /*checkpoint*/) {}
   void apply(const RunRetirement& retirement) { last_retired_run = retirement.run; }

@@ -248,13 +248,15 @@ struct NodeMounts {
 };
 
 /// The index of an alternative is its stored tag: add new ones at the end.
-using LedgerRecord = std::variant<
-    BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange, StorageChange,
-    Relocation, RunPrune, OperatorAction, FilterChange, TriggerReservation, TriggerRestart,
-    RejectedEvents, BlockPrune, RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord,
-    PrescaleChange, PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
-    TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
-    StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge, UnknownTypeCount>;
+using LedgerRecord =
+    std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
+                 StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
+                 TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
+                 RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
+                 PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
+                 SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
+                 StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
+                 UnknownTypeCount, EventRecovery>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -21,10 +21,19 @@ void add_block_prune(std::vector<BlockPrune>& sums, const BlockPrune& prune);
 /// Returns a prune of no block if `run` has none.
 BlockPrune get_block_prune(const std::vector<BlockPrune>& sums, RunNumber run);
 
-/// Follows the BlockPrune of luminosity blocks that were transferred without some kept events.
+/// Luminosity blocks that were transferred without some kept events. A later EventRecovery or
+/// DeletionReceipt revokes it for the blocks that it covers.
 struct EventLoss {
   RunNumber run = 0;
   std::vector<EventInterval> blocks;  ///< The set of their numbers.
+  TALVIK_FIELDS(run, blocks)
+};
+
+/// Luminosity blocks of an EventLoss that have since been transferred with all kept events. It has
+/// no effect on pruned blocks.
+struct EventRecovery {
+  RunNumber run = 0;
+  std::vector<EventInterval> blocks;
   TALVIK_FIELDS(run, blocks)
 };
 

@@ -217,3 +217,37 @@ def test_audit_copy_and_prune_running_cluster(talvik, cluster, tmp_path):
     assert talvik.Run(cluster.data_directory, 1).pruned
     assert len(list(talvik.Run(tmp_path / "copy", 1))) == report["accepted"]
     assert cluster.call("outcomes", cluster.data_directory, "--run", 1).stdout == outcomes
+
+
+def export_flags(cluster: Cluster, path: Path) -> dict[int, int]:
+    output_path = cluster.directory / f"{path.name}.h5"
+    cluster.call("export", path, "--run", 1, "--stream", "physics", "--output", output_path)
+    with h5py.File(output_path) as file:
+        return dict(zip(file["events/event"][:].tolist(), file["events/flags"][:].tolist()))
+
+
+def test_export_all_event_flags_from_stream_files(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run({"selection.path": [{"name": "jet", "streams": ["express", "physics"]}]})
+    for path in cluster.data_directory.rglob("*.tvt"):
+        path.unlink()
+    destination = tmp_path / "tier-0"
+    cluster.call("transfer", destination, "--data", cluster.data_directory,
+                 "--allow-lost-trigger-record")
+    expected = export_flags(cluster, destination)
+    flags = export_flags(cluster, destination / "run-000001/streams/physics")
+    assert any(expected.values()) and flags.keys() == expected.keys()
+    assert flags == expected
+
+
+def test_write_the_flags_of_the_outcomes_while_following_a_run(
+        cluster: Cluster, start_transfer, tmp_path: Path) -> None:
+    cluster.up({"storage.segment_max_age": "300ms", "selection.accept_fraction": 1,
+                "selection.path": [{"name": "jet", "streams": ["physics"]}]})
+    destination = tmp_path / "tier-0"
+    start_transfer(destination, "--run", 1)
+    cluster.control("start")
+    wait_until(lambda: len(list(destination.glob("*/blocks/*.json"))) >= 3)
+    cluster.control("stop")
+    wait_until((destination / "run-000001/complete.json").exists)
+    assert (export_flags(cluster, destination / "run-000001/streams/physics")
+            == export_flags(cluster, destination))

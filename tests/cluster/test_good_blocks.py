@@ -3,12 +3,13 @@
 import json
 import re
 import sys
+from pathlib import Path
 
 import pytest
 
-from harness import BINARY, REPOSITORY, create_fault
+from harness import BINARY, REPOSITORY, Cluster, create_fault
 from selection_support import stop_run
-from transfer_support import take_run
+from transfer_support import PRUNE, call_transfer, take_run
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -109,3 +110,32 @@ def test_read_only_the_good_blocks_in_the_recipe(cluster, tmp_path):
     with pytest.raises(RuntimeError):
         list(talvik.Run(directory, 1))
     assert compute_rate_hz(directory, max_dead_time=1)[0] > 0
+
+
+@pytest.mark.parametrize("recovery_options", [[], PRUNE])
+def test_omit_good_block_with_lost_events_before_pruning(
+        cluster: Cluster, tmp_path: Path, recovery_options: list[str]) -> None:
+    cluster.up({"storage.segment_max_age": "300ms"})
+    take_run(cluster, 750)
+    intact_blocks = list_good_blocks(cluster, cluster.data_directory)
+    call_transfer(cluster, tmp_path / "complete")
+    removed_files = {}
+    for path in cluster.data_directory.glob("storage-*/events/*/*.tve"):
+        if int(path.name.split("-")[0]) < 100:
+            removed_files[path] = path.read_bytes()
+            path.unlink()
+    call_transfer(cluster, tmp_path / "tier-0", "--run", 1, "--allow-lost-events")
+    expected = list_good_blocks(cluster, tmp_path / "tier-0")
+    assert expected != intact_blocks
+    assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
+    call_transfer(cluster, tmp_path / "complete")  # It reads no event from the cluster.
+    assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
+    assert list_good_blocks(cluster, tmp_path / "complete") == intact_blocks
+
+    destination = tmp_path / ("complete" if recovery_options else "tier-0")
+    for path in [] if recovery_options else removed_files:
+        (cluster.directory / "restored").write_bytes(removed_files[path])
+        (cluster.directory / "restored").rename(path)
+    call_transfer(cluster, destination, *recovery_options)
+    assert list_good_blocks(cluster, destination) == intact_blocks
+    assert list_good_blocks(cluster, f"--config={cluster.config_path}") == intact_blocks

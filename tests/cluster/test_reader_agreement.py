@@ -73,10 +73,10 @@ def test_give_equal_answers_from_every_source_whole_and_with_a_gap(cluster, tmp_
     cluster.call("copy", *remote, "--run", 1, "--to", copy)
     cluster.call("transfer", destination, *remote)
     sources = [remote, [directory], [copy], [destination]]
-    expected = read_answers(cluster, remote)
+    intact = read_answers(cluster, remote)
     for source in sources[1:]:
-        assert read_answers(cluster, source) == expected, source
-    kept = expected["export"]["events"]["event"]
+        assert read_answers(cluster, source) == intact, source
+    kept = intact["export"]["events"]["event"]
     assert (cluster.call("event", 1, kept[0], "--data", copy).stdout
             == cluster.call("event", 1, kept[0], "--data", directory).stdout)
 
@@ -101,12 +101,12 @@ def test_give_equal_answers_from_every_source_whole_and_with_a_gap(cluster, tmp_
     first_event = max(set(kept) - set(rest)) + 1
     expected, *others, transferred = (read_answers(cluster, source, first_event)
                                       for source in sources)
-    assert others == [expected] * 2
-    # Only the transfer has established the loss, until it prunes.
-    flags = transferred["export"]["luminosity_blocks"].pop("quality_flags")
-    assert flags[0] & talvik.QualityFlag.LOST_EVENTS
-    del expected["export"]["luminosity_blocks"]["quality_flags"]
-    assert {**transferred, "good-blocks": None} == {**expected, "good-blocks": None}
+    assert transferred == expected
+    blocks = expected["export"]["luminosity_blocks"]
+    assert blocks["quality_flags"][0] & talvik.QualityFlag.LOST_EVENTS
+    # The ledgers of the other two end before the transfer has recorded the loss.
+    blocks["quality_flags"] = intact["export"]["luminosity_blocks"]["quality_flags"]
+    assert others == [{**expected, "good-blocks": intact["good-blocks"]}] * 2
 
 
 def remove_files(pattern):

@@ -4,10 +4,11 @@ import os
 import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
-from harness import TIMEOUT_SECONDS, wait_until
+from harness import TIMEOUT_SECONDS, Cluster, wait_until
 from test_deletion import PRUNE, call_transfer, check_not_pruned, flip_byte, post_command
 from transfer_support import SETTINGS, read_summary, take_run
 
@@ -182,3 +183,20 @@ def test_stop_a_running_transfer_when_a_pruned_run_disappears(cluster, start_tra
     wait_until(lambda: any(text in output_path.read_text()
                            for text in ("run=1 was pruned to", "run=2 is pruned")))
     check_not_pruned(cluster, 2)
+
+
+@pytest.mark.parametrize("option", ["--allow-removed-files", "--new-destination"])
+def test_stop_transfer_after_retired_run_has_disappeared(
+        cluster: Cluster, tmp_path: Path, option: str) -> None:
+    destination = tmp_path / "tier-0"
+    prune_first_of_two_runs(cluster, destination)
+    call_transfer(cluster, destination, *RETIRE, "--run", 1)
+    assert read_summary(cluster)["retired"] and not read_summary(cluster, 2)["pruned"]
+    shutil.rmtree(destination / "run-000001")
+    result = call_transfer(cluster, destination, *PRUNE, check=False)
+    assert (result.returncode, read_summary(cluster, 2)["pruned"]) == (1, False)
+    assert option in result.stderr
+    call_transfer(cluster, destination, *PRUNE, option)
+    assert read_summary(cluster, 2)["pruned"]
+    result = call_transfer(cluster, destination, *PRUNE, check=False)
+    assert result.returncode == (0 if option == "--new-destination" else 1)

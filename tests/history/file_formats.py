@@ -86,6 +86,7 @@ LEDGER_RECORDS = [
                       "prescales": PRESCALE_CHANGE["prescales"]}),
     ("state_change_age", {"run": "I", "start_age": "q"}),
     ("unknown_type_count", {"run": "I", "block": "I", "event_count": "Q"}),
+    ("event_recovery", {"run": "I", "blocks": [{"first": "Q", "end": "Q"}]}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}

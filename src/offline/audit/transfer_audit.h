@@ -12,6 +12,7 @@ struct ExpectedBlock {
   BlockDescription description;
   /// The outcomes that keep events of the block. The first and last may extend beyond it.
   std::vector<DecidedBlock> outcomes;
+  TimingFlagTable timing_flags;  ///< Written but not verified, because they can change later.
 
   EventSpan get_span() const {
     return {description.block.interval.first_event, description.block.interval.end_event};

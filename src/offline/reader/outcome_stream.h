@@ -32,6 +32,12 @@ struct DecidedBlock {
   bool is_latency_exact(const TriggerTime& trigger) const {
     return commit.exact && trigger.accuracy == TriggerTime::kExact;
   }
+  /// Returns the bits OutcomeColumns::kLatencyBound and kTriggerRecordLost.
+  uint8_t get_timing_flags(const TriggerTime& trigger) const {
+    const bool is_bound = get_latency(trigger) && !is_latency_exact(trigger);
+    return (is_bound ? OutcomeColumns::kLatencyBound : 0) |
+           (trigger.is_record_lost() ? OutcomeColumns::kTriggerRecordLost : 0);
+  }
 };
 
 /// True if `outcome` has a possible size, and all its indices lie in it.

@@ -143,6 +143,12 @@ void StreamFile::read_index() {
   auto index = decode_record<StreamFileIndex>(bytes, kStreamIndexFormat);
   if (!index) throw_defect("the index is damaged");
   index_ = std::move(*index);
+  if (const ByteView rest = ByteView(bytes).subspan(get_record_size(bytes));
+      rest.size() > kStreamTrailerSize) {
+    auto flags = decode_record<TimingFlagTable>(rest, kStreamFlagsFormat);
+    if (!flags) throw_defect("the timing flags are damaged");
+    timing_flags_ = std::move(*flags);
+  }
   for (size_t position = 0; position < index_.entries.size(); ++position) {
     const StreamFileEntry& entry = index_.entries[position];
     const StreamFileEntry& previous = get_previous_entry(position);
@@ -160,7 +166,10 @@ StoredEvent StreamFile::parse_event(size_t index, ByteView bytes) const {
   const StreamFileEntry& entry = index_.entries[index];
   if (compute_crc32c(bytes, get_previous_entry(index).checksum) == entry.checksum) {
     std::optional<StoredEvent> event = decode_event(bytes, header_.description);
-    if (event && event->event == entry.event) return std::move(*event);
+    if (event && event->event == entry.event) {
+      event->timing_flags = find_timing_flags(timing_flags_, entry.event);
+      return std::move(*event);
+    }
   }
   throw_defect(fmt::format("event={} is damaged", entry.event));
 }

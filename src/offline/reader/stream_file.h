@@ -44,6 +44,7 @@ class StreamFile : public std::enable_shared_from_this<StreamFile> {
   StreamFileHeader header_;
   StreamFileEntry header_entry_;
   StreamFileIndex index_;
+  TimingFlagTable timing_flags_;
   uint32_t checksum_ = 0;
 };
 

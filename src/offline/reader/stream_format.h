@@ -1,7 +1,7 @@
 // A stream file holds the events of one stream and luminosity block (docs/formats.md):
 //
 //   a record with a StreamFileHeader; the events in order; a record with a StreamFileIndex;
-//   a record with the offset of the index.
+//   a record with a TimingFlagTable, unless that is empty; a record with the offset of the index.
 //
 // An event is an encoded EventDescription with, since version 2, an optional EventContext; its
 // fragments as the readouts sent them; and its products. The header and each part of an event are
@@ -17,6 +17,7 @@ inline constexpr RecordFormat kStreamHeaderFormat{0x58564c54, 2};  // "TLVX"
 /// Its header is followed by a BlockExtension. A block that needs none has version 2.
 inline constexpr RecordFormat kExtendedHeaderFormat{kStreamHeaderFormat.magic, 3};
 inline constexpr RecordFormat kStreamIndexFormat{0x59564c54, 1};    // "TLVY"
+inline constexpr RecordFormat kStreamFlagsFormat{0x57564c54, 1};    // "TLVW"
 inline constexpr RecordFormat kStreamTrailerFormat{0x5a564c54, 1};  // "TLVZ"
 inline constexpr size_t kStreamTrailerSize = kRecordHeaderSize + sizeof(uint64_t);
 inline constexpr size_t kStreamAlignment = 8;
@@ -90,5 +91,19 @@ struct StreamFileIndex {
   std::vector<EventNumber> lost_events;
   TALVIK_FIELDS(entries, lost_events)
 };
+
+struct EventTimingFlags {
+  EventNumber event = 0;
+  uint8_t flags = 0;  ///< See StoredEvent::timing_flags.
+  TALVIK_FIELDS(event, flags)
+};
+
+/// Sorted by event. It omits the events without a flag.
+using TimingFlagTable = std::vector<EventTimingFlags>;
+
+inline uint8_t find_timing_flags(const TimingFlagTable& table, EventNumber event) {
+  const auto entry = std::ranges::lower_bound(table, event, {}, &EventTimingFlags::event);
+  return entry != table.end() && entry->event == event ? entry->flags : 0;
+}
 
 }  // namespace talvik

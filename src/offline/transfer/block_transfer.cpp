@@ -173,7 +173,10 @@ std::vector<VerifiedCopy> write_block(const Dataset& source, const ExpectedBlock
   };
   for (const ClaimedDirectory& directory : directories) directory.check_claim();
   BlockWriter writer(expected, directories);
-  while (const std::optional<StoredEvent> event = read_event()) writer.add_event(*event);
+  while (std::optional<StoredEvent> event = read_event()) {
+    event->timing_flags = find_timing_flags(expected.timing_flags, event->event);
+    writer.add_event(*event);
+  }
   const std::vector<EventNumber> absent_events = writer.list_absent_events();
   confirm_loss(source, expected, absent_events, options);
   return writer.publish_block(absent_events);

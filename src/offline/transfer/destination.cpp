@@ -100,16 +100,16 @@ fs::path get_removal_marker_path(const Destination& destination, const LedgerSum
                          : std::to_string(ledger.retention.get_prune(run).block_count));
 }
 
-/// Returns the runs, not retired, that have a receipt of `destination` but neither a claim nor a
-/// removal marker there.
+/// Returns the runs after `last_skipped_run` that have a receipt of `destination` but neither a
+/// claim nor a removal marker there.
 std::vector<RunNumber> list_missing_runs(const Destination& destination,
-                                         const LedgerSummary& ledger) {
+                                         const LedgerSummary& ledger, RunNumber last_skipped_run) {
   const DestinationTable::Destination* recorded = ledger.destinations.find_by_id(destination.id);
   if (recorded == nullptr) return {};
   std::vector<RunNumber> missing_runs;
   for (const EventInterval& runs : recorded->runs) {
-    for (uint64_t run = std::max(runs.first, ledger.retention.last_retired_run + uint64_t{1});
-         run < runs.end; ++run) {
+    for (uint64_t run = std::max(runs.first, last_skipped_run + uint64_t{1}); run < runs.end;
+         ++run) {
       if (!fs::exists(RunDirectory(destination.path, run).get_identity_path()) &&
           !fs::exists(get_removal_marker_path(destination, ledger, run))) {
         missing_runs.push_back(run);
@@ -122,16 +122,22 @@ std::vector<RunNumber> list_missing_runs(const Destination& destination,
 
 }  // namespace
 
-void Destination::check_pruned_runs(const LedgerSummary& ledger) const {
-  const std::vector<RunNumber> runs = list_missing_runs(*this, ledger);
+void Destination::check_pruned_runs(const LedgerSummary& ledger,
+                                    const TransferOptions& options) const {
+  const RunNumber last_retired_run = ledger.retention.last_retired_run;
+  const std::vector<RunNumber> runs =
+      list_missing_runs(*this, ledger, options.allow_removed_files ? last_retired_run : 0);
   if (runs.empty()) return;
   throw std::runtime_error(fmt::format(
-      "run={} was pruned to {}, but {} has disappeared{}", runs.front(), path.string(),
-      RunDirectory(path, runs.front()).get_identity_path().string(), kNewDestinationAdvice));
+      "run={} was pruned to {}, but {} has disappeared{}{}", runs.front(), path.string(),
+      RunDirectory(path, runs.front()).get_identity_path().string(), kNewDestinationAdvice,
+      runs.front() <= last_retired_run
+          ? ". If you move retired runs away, give --allow-removed-files"
+          : ""));
 }
 
 void Destination::accept_removed_runs(const LedgerSummary& ledger) const {
-  for (const RunNumber run : list_missing_runs(*this, ledger)) {
+  for (const RunNumber run : list_missing_runs(*this, ledger, /*last_skipped_run=*/0)) {
     claim_file(get_removal_marker_path(*this, ledger, run), "--new-destination\n");
   }
 }

@@ -13,8 +13,9 @@ struct Destination {
 
   /// Throws std::runtime_error unless `path` still has the identity `id`.
   void check_identity() const;
-  /// Throws std::runtime_error if a run that was pruned to it, and is not retired, has disappeared.
-  void check_pruned_runs(const LedgerSummary& ledger) const;
+  /// Throws std::runtime_error if a run that was pruned to it has disappeared. With
+  /// `options.allow_removed_files`, it skips the retired runs.
+  void check_pruned_runs(const LedgerSummary& ledger, const TransferOptions& options) const;
   /// Makes check_pruned_runs accept the runs that have disappeared so far.
   void accept_removed_runs(const LedgerSummary& ledger) const;
   /// True if `recorded` has another identity for its path.

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "offline/transfer/records_transfer.h"
+#include "offline/transfer/timing_flags.h"
 
 namespace talvik {
 namespace {
@@ -145,7 +146,8 @@ bool RunTransfer::check_pruned_blocks(const ClaimedDirectory& directory) const {
   const auto* recorded = context_.ledger->get_summary().destinations.find_by_id(destination.id);
   const bool has_receipt =
       recorded != nullptr && intersects(recorded->runs, {run_, run_ + uint64_t{1}});
-  if (has_receipt && !claim) destination.check_pruned_runs(context_.ledger->get_summary());
+  if (has_receipt && !claim)
+    destination.check_pruned_runs(context_.ledger->get_summary(), options_);
   // Neither a claim nor a receipt says which blocks it has.
   return directory.list_unaccepted_gaps(pruned_count_).empty();
 }
@@ -267,6 +269,21 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
       fmt::format("run={} luminosity_block={} is {}: events={} lost_events={} bytes={}", run_,
                   lock_index, job.result->was_written ? "written" : "verified",
                   verified.event_count, verified.lost_count, verified.size_bytes));
+  report_loss_change(lock_index, *job.result);
+}
+
+void RunTransfer::report_loss_change(uint32_t block, const JobResult& result) {
+  if (!result.was_written) return;  // Existing files are no evidence of what the cluster has now.
+  const std::vector<EventLoss>& losses = context_.ledger->get_summary().losses;
+  const auto loss = std::ranges::find(losses, run_, &EventLoss::run);
+  const bool is_recorded =
+      loss != losses.end() && intersects(loss->blocks, {block, block + uint64_t{1}});
+  if (is_recorded == (result.verified.lost_count > 0)) return;
+  Command command{.kind = Command::kRecordTransfer, .run = run_};
+  command.comment =
+      fmt::format("luminosity_block={} has lost_events={}", block, result.verified.lost_count);
+  (is_recorded ? command.recovered_blocks : command.lost_blocks).push_back(block);
+  context_.pending_reports.push_back(std::move(command));
 }
 
 bool RunTransfer::has_manifests(uint32_t block) const {
@@ -312,8 +329,10 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
               // BatchFinder also looks on other nodes, so most relocations need not be read.
               const RunIndex header =
                   ledger->read_run_header(run_, description.block.interval.first_event);
-              return transfer_block(source, read_expected_block(*ledger, header, description),
-                                    directories_, options);
+              ExpectedBlock expected = read_expected_block(*ledger, header, description);
+              expected.timing_flags =
+                  read_timing_flags(source, *ledger, header, description.block.interval);
+              return transfer_block(source, expected, directories_, options);
             });
 }
 
@@ -470,7 +489,7 @@ bool RunTransfer::submit_deletion(Command command, const std::vector<Job*>& jobs
   const auto check_receipt = [&]() -> std::optional<Time> {
     for (const ClaimedDirectory& directory : directories_) {
       directory.check_claim();
-      directory.get_destination().check_pruned_runs(context_.ledger->get_summary());
+      directory.get_destination().check_pruned_runs(context_.ledger->get_summary(), options_);
     }
     Time expiry_time = kNever;
     for (Job* job : jobs) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <future>
 
 #include "offline/reader/run_index_reader.h"
@@ -22,6 +23,7 @@ struct TransferContext {
   std::vector<Destination> destinations;            ///< Empty until they are checked and recorded.
   Duration longest_job_duration{};                  ///< Of the blocks that succeeded.
   std::map<RunNumber, uint32_t> unreported_counts;  ///< The TransferProgress that is to be sent.
+  std::deque<Command> pending_reports;              ///< Commands that only inform the cluster.
   RunNumber last_retired_run = 0;                   ///< By this process.
   bool has_failed = false;
 
@@ -103,6 +105,8 @@ class RunTransfer {
   void discard_stale_result(Job& job) const;
   void prune_blocks();
   void report_progress();
+  /// Reports whether `block` lacks kept events, if `result` contradicts the ledger.
+  void report_loss_change(uint32_t block, const JobResult& result);
   void stop_pruning(const std::string& reason);
   /// True if records that are copied now would deny that this process has dropped raw data.
   bool is_ledger_behind() const;

@@ -50,12 +50,14 @@ void StreamWriter::add_event(const StoredEvent& event) {
   append_padded(encoded_description);
   for (const ByteView part : parts) append_padded(part);
   index_.entries.push_back({event.event, totals_.size, totals_.crc32c});
+  if (event.timing_flags != 0) timing_flags_.push_back({event.event, event.timing_flags});
 }
 
 ManifestFile StreamWriter::finish_file(std::vector<EventNumber> lost_events) {
   index_.lost_events = std::move(lost_events);
   Bytes records;
   append_record(records, kStreamIndexFormat, encode(index_));
+  if (!timing_flags_.empty()) append_record(records, kStreamFlagsFormat, encode(timing_flags_));
   append_record(records, kStreamTrailerFormat, view_object(totals_.size));
   append_bytes(records);
   write_bytes(buffer_);

@@ -29,6 +29,7 @@ class StreamWriter {
   std::vector<bool> kept_sources_;
   ManifestFile totals_;  ///< Of all appended bytes.
   StreamFileIndex index_;
+  TimingFlagTable timing_flags_;
   Bytes buffer_;
 };
 

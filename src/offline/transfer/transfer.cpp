@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <deque>
 #include <nlohmann/json.hpp>
 #include <thread>
 
@@ -196,37 +195,45 @@ class Transfer {
 
   bool has_pending_reports() const {
     return !is_destination_refused_ &&
-           (!pending_reports_.empty() || !context_.unreported_counts.empty());
+           (!context_.pending_reports.empty() || !context_.unreported_counts.empty());
   }
 
-  /// Sends the commands that only inform the cluster, and keeps them until a manager answers.
+  /// Sends the commands that only inform the cluster. A follower keeps them until a manager
+  /// answers.
   void send_reports() {
     const auto& try_command = context_.options.try_command;
     while (has_pending_reports() && get_monotonic_time() >= next_report_time_) {
-      if (pending_reports_.empty()) {
+      if (context_.pending_reports.empty()) {
         const auto progress =
             context_.unreported_counts.extract(context_.unreported_counts.begin());
-        pending_reports_.push_back({.kind = Command::kRecordTransfer,
-                                    .run = progress.key(),
-                                    .pruned_blocks = {progress.key(), progress.mapped()}});
+        context_.pending_reports.push_back({.kind = Command::kRecordTransfer,
+                                            .run = progress.key(),
+                                            .pruned_blocks = {progress.key(), progress.mapped()}});
       }
       try {
-        if (try_command && !try_command(pending_reports_.front())) {
+        if (try_command && !try_command(context_.pending_reports.front())) {
+          if (!context_.options.follow) {
+            context_.pending_reports.clear();
+            return context_.report_error(
+                "no active manager answers, so the ledger does not record which luminosity blocks "
+                "lack events; transfer again when one does");
+          }
           next_report_time_ = get_monotonic_time() + kReportRetryInterval;
-          return context_.options.print_progress(fmt::format(
-              "{} waits for an active manager", describe_command(pending_reports_.front())));
+          return context_.options.print_progress(
+              fmt::format("{} waits for an active manager",
+                          describe_command(context_.pending_reports.front())));
         }
       } catch (const std::runtime_error& error) {
         context_.report_error(error.what());
         // Blocks at a refused destination must not clear the backlog.
-        is_destination_refused_ = pending_reports_.front().kind == Command::kAddDestination;
+        is_destination_refused_ = context_.pending_reports.front().kind == Command::kAddDestination;
         next_poll_time_ = {};
       }
-      pending_reports_.pop_front();
+      context_.pending_reports.pop_front();
     }
   }
 
-  /// A single pass without pruning leaves the ledger unchanged, and needs no manager.
+  /// A single pass without pruning records no destination, and needs no manager for that.
   void add_destinations() {
     if (!context_.destinations.empty()) return;
     const TransferOptions& options = context_.options;
@@ -235,7 +242,7 @@ class Transfer {
     for (const Destination& destination : destinations) {
       if (options.is_new_destination)
         destination.accept_removed_runs(context_.ledger->get_summary());
-      destination.check_pruned_runs(context_.ledger->get_summary());
+      destination.check_pruned_runs(context_.ledger->get_summary(), options);
       update_completions(destination, *context_.ledger, options);
       Command command = destination.create_add_command();
       command.force = options.is_new_destination;
@@ -245,7 +252,7 @@ class Transfer {
       if (options.prune || (options.is_new_destination && options.has_cluster_file)) {
         options.submit_command(command);
       } else if (options.follow) {
-        pending_reports_.push_back(command);
+        context_.pending_reports.push_back(command);
       }
     }
     context_.destinations = std::move(destinations);
@@ -308,7 +315,6 @@ class Transfer {
   uint64_t next_run_;
   RunNumber last_run_;
   Time next_poll_time_;
-  std::deque<Command> pending_reports_;
   Time next_report_time_;
   uint64_t checked_sequence_ = 0;
   bool is_destination_refused_ = false;

@@ -23,6 +23,26 @@ Translation translate_destination(const Command& command, const LedgerState& led
   return Records{command.destination};
 }
 
+std::vector<EventInterval> create_block_set(const std::vector<uint32_t>& blocks) {
+  std::vector<EventInterval> intervals;
+  for (const uint64_t block : blocks)
+    add_intervals(intervals, std::array{EventInterval{block, block + 1}});
+  return intervals;
+}
+
+void append_loss(Records& records, const Command& command) {
+  if (!command.lost_blocks.empty())
+    records.emplace_back(EventLoss{command.run, create_block_set(command.lost_blocks)});
+}
+
+Records translate_transfer_report(const Command& command) {
+  Records records{TransferProgress{command.run, command.pruned_blocks.block_count}};
+  if (!command.recovered_blocks.empty())
+    records.emplace_back(EventRecovery{command.run, create_block_set(command.recovered_blocks)});
+  append_loss(records, command);
+  return records;
+}
+
 Translation translate_block_prune(const Command& command) {
   const RecordedBlocks& recorded = command.recorded_blocks;
   BlockPrune prune = command.pruned_blocks;
@@ -35,15 +55,13 @@ Translation translate_block_prune(const Command& command) {
   }
   prune.run = command.run;
   prune.end_event = std::min(prune.end_event, recorded.prunable_end);
-  EventLoss loss{command.run};
   for (const uint64_t block : command.lost_blocks) {
     if (block >= prune.block_count) {
       return fmt::format("lost_blocks has {}, which is not below block_count={}", block,
                          prune.block_count);
     }
-    add_intervals(loss.blocks, std::array{EventInterval{block, block + 1}});
   }
-  return loss.blocks.empty() ? Records{prune} : Records{prune, loss};
+  return Records{prune};
 }
 
 Translation translate_deletion(const Command& command, const LedgerState& ledger) {
@@ -99,20 +117,19 @@ std::string find_receipt_defect(const DeletionReceipt& receipt, const Command& c
 Translation translate_retention_command(const Command& command, const LedgerState& ledger) {
   if (command.kind == Command::kAddDestination) return translate_destination(command, ledger);
   if (command.run == 0 || command.run > ledger.run) return "the run has not started";
-  if (command.kind == Command::kRecordTransfer) {
-    return Records{TransferProgress{command.run, command.pruned_blocks.block_count}};
-  }
+  if (command.kind == Command::kRecordTransfer) return translate_transfer_report(command);
   Translation translation = translate_deletion(command, ledger);
   auto* records = std::get_if<Records>(&translation);
   if (records == nullptr || records->empty()) return translation;
-  if (!command.receipt) {
-    if (command.force) return translation;
+  if (command.receipt) {
+    const std::string defect = find_receipt_defect(*command.receipt, command, ledger);
+    if (!defect.empty()) return "the receipt " + defect;
+    records->emplace_back(*command.receipt);
+  } else if (!command.force) {
     return "it has no receipt of a verified copy. Use `talvik transfer --prune`, or set force to "
            "delete the only copies";
   }
-  const std::string defect = find_receipt_defect(*command.receipt, command, ledger);
-  if (!defect.empty()) return "the receipt " + defect;
-  records->emplace_back(*command.receipt);
+  append_loss(*records, command);  // After the receipt, which revokes the earlier losses.
   return translation;
 }
 

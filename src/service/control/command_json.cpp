@@ -237,8 +237,9 @@ std::string encode_command(const Command& command) {
     object["block_count"] = command.pruned_blocks.block_count;
     object["end_event"] = command.pruned_blocks.end_event;
     object["drops_raw_data"] = command.pruned_blocks.drops_raw_data;
-    if (!command.lost_blocks.empty()) object["lost_blocks"] = command.lost_blocks;
   }
+  if (!command.lost_blocks.empty()) object["lost_blocks"] = command.lost_blocks;
+  if (!command.recovered_blocks.empty()) object["recovered_blocks"] = command.recovered_blocks;
   if (command.kind == Command::kRecordTransfer) {
     object["block_count"] = command.pruned_blocks.block_count;
   }
@@ -298,6 +299,8 @@ Command decode_command(const std::string& body, const Config& config) {
   }
   if (spec.kind == Command::kRecordTransfer) {
     command.pruned_blocks.block_count = reader.take_number<uint32_t>("block_count").value_or(0);
+    command.lost_blocks = reader.take_numbers<uint32_t>("lost_blocks");
+    command.recovered_blocks = reader.take_numbers<uint32_t>("recovered_blocks");
   }
   if (spec.kind == Command::kAddDestination) {
     command.destination = {decode_destination_id(reader.take_text("destination", kMaxNameLength)),

@@ -40,11 +40,13 @@ void write_attributes(const Hdf5File& file, const RunReader& run) {
 /// The stored events whose outcome has any flag, in order, with those flags.
 using EventFlags = std::vector<std::pair<uint64_t, uint8_t>>;
 
-uint8_t get_event_flags(const EventFlags& event_flags, const StoredEvent& event) {
+/// `event_flags` is unset without outcomes. These take precedence over an older stream file.
+uint8_t get_event_flags(const std::optional<EventFlags>& event_flags, const StoredEvent& event) {
+  const uint8_t error_flag = event.selection_error ? OutcomeColumns::kSelectionError : 0;
+  if (!event_flags) return error_flag | event.timing_flags;
   const auto found =
-      std::ranges::lower_bound(event_flags, event.event, {}, &EventFlags::value_type::first);
-  if (found != event_flags.end() && found->first == event.event) return found->second;
-  return event.selection_error ? OutcomeColumns::kSelectionError : 0;
+      std::ranges::lower_bound(*event_flags, event.event, {}, &EventFlags::value_type::first);
+  return found != event_flags->end() && found->first == event.event ? found->second : error_flag;
 }
 
 uint64_t write_outcomes(const Hdf5File& file, OutcomeReader& reader, EventFlags& event_flags) {
@@ -168,7 +170,7 @@ class EventDetails {
 };
 
 uint64_t write_events(const Hdf5File& file, EventReader& reader, size_t source_count,
-                      const EventFlags& event_flags) {
+                      const std::optional<EventFlags>& event_flags) {
   Hdf5Column number(file, "events/event", H5T_NATIVE_UINT64);
   Hdf5Column outcome(file, "events/outcome", H5T_NATIVE_UINT8);
   Hdf5Column flags(file, "events/flags", H5T_NATIVE_UINT8);
@@ -216,9 +218,10 @@ ExportCounts write_file(const RunReader& run, const ExportOptions& options, cons
   if (end_event <= INT64_MAX) file.write_attribute("end_event", static_cast<int64_t>(end_event));
   write_luminosity_blocks(file, run);
   ExportCounts counts;
-  EventFlags event_flags;
+  std::optional<EventFlags> event_flags;
   if (run.get_info().has_outcomes || options.outcomes_only) {
-    counts.outcome_count = write_outcomes(file, *run.open_outcomes(options.span), event_flags);
+    counts.outcome_count =
+        write_outcomes(file, *run.open_outcomes(options.span), event_flags.emplace());
   }
   if (events)
     counts.event_count = write_events(file, *events, run.get_info().source_count, event_flags);

@@ -135,6 +135,7 @@ RECORD_LAYOUTS = [
     ("pending_edit", "Q", "file_id"),
     ("state_change_age", "Iq", "run start_age"),
     ("unknown_type_count", "IIQ", "run luminosity_block event_count"),
+    ("event_recovery", "I", "run"),
 ]
 
 
@@ -266,7 +267,7 @@ def decode_ledger_records(decoder):
         record.baselines = decoder.read_list("BHQ")
     elif kind == "pending_edit":
         record.baselines, record.prescales = decoder.read_list("BHQ"), dict(decoder.read_list("Hd"))
-    elif kind == "event_loss":
+    elif kind in ("event_loss", "event_recovery"):
         record.blocks = [decoder.read_values("QQ") for _ in range(decoder.read_values("I")[0])]
     elif kind == "node_mounts":
         record.mount_points = decoder.read_items(decoder.read_string)
