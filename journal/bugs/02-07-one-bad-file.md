@@ -29,5 +29,4 @@ The same assumption was in five more places:
 
 **Cost.** None.
 
-**Open.** A file that can be neither read nor renamed needs an operator.
-`replace_event_file_that_can_be_neither_read_nor_renamed` is expected to fail.
+**Continued** in [new-unmovable-event-file](new-unmovable-event-file.md).

@@ -21,4 +21,4 @@ then find a run without records.
 
 **Cost.** One `stat` for each pruned run that is not retired, at each deletion and destination.
 
-**Open.** The promise also covers retired runs, which the check skips. See [new-retired-run-disappears](new-retired-run-disappears.md).
+**Continued** in [new-retired-run-disappears](new-retired-run-disappears.md).

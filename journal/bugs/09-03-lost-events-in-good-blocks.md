@@ -15,4 +15,4 @@ the cluster still lists the block: a disk may return, and no record says otherwi
 
 **Cost.** One record type, and 16 bytes in each later ledger file for each range of such blocks.
 
-**Open.** Between the transfer and the prune, the cluster and the destination disagree. See [new-lost-events-flag-awaits-prune](new-lost-events-flag-awaits-prune.md).
+**Continued** in [new-lost-events-flag-awaits-prune](new-lost-events-flag-awaits-prune.md).

@@ -15,4 +15,4 @@ format is unchanged, so a new manager repeats an open alarm of several nodes onc
 
 **Cost.** Up to one more entry for each node of an alarm, and one a second at most.
 
-**Open.** Nodes beyond the 16 ranges are only counted, although an alarm promises to name its nodes. See [new-alarm-names-16-ranges](new-alarm-names-16-ranges.md).
+**Continued** in [new-alarm-names-16-ranges](new-alarm-names-16-ranges.md).

@@ -1,11 +1,18 @@
-# `data_loss` lasts after the files are restored (open)
+# `data_loss` lasts after the files are restored
 
-- **Found by** a tester (model), receipts part. Script, expected to fail: `receipts/data_loss_outlasts_restored_files`.
-- **Shows as** that alarm instead of `single_copy`, until the end of the repair.
+- **Found by** a tester (model), receipts part. Script: `receipts/data_loss_outlasts_restored_files`.
+- **Showed as** that alarm instead of `single_copy`, until the end of the repair.
 - **Cause.** A ledger file's losses are replaced only when its next check has fetched all batches, or at a StorageChange.
 
-**Tried.** In d877472c, a check's own losses replaced the earlier ones of a run and holder once it had fetched one of their batches.
-That [understated a loss](new-partial-restore-understates-data-loss.md), and is reverted.
-A fix must ask the peer which batches it has, ahead of the transfers that `storage.repair_rate` limits.
+**Fix.** While a ledger file has losses, its checks only probe: they ask the peers whether they have each batch, which
+`storage.repair_rate` does not limit. The result replaces the losses. If it has found a batch, the next check fetches.
+A peer answers from its index, and reads the batch only if one of its reads has failed before.
 
-**Test**, expected to fail: `test_clear_a_loss_when_the_other_holder_returns_during_a_repair[True]`.
+**Wrong guess.** In d877472c, one fetched batch discarded the losses of its run and holder.
+That [understated a loss](new-partial-restore-understates-data-loss.md).
+
+**Test.** `test_clear_a_loss_when_the_other_holder_returns_during_a_repair[True]`.
+
+**Cost.** One byte in `FetchRequest` and `FetchResponse`. The repair of restored batches begins 1 s later.
+
+**Open.** A node checks one ledger file at a time, so a probe waits for the repair of the files that are due before it.

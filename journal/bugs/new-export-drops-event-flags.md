@@ -12,4 +12,4 @@ The export takes them from the outcomes, if the path has any.
 
 **Cost.** 16 bytes of memory for each stored event with a flag.
 
-**Open.** An export from files without outcomes still lacks the other flags. See [new-export-without-outcomes-lacks-flags](new-export-without-outcomes-lacks-flags.md).
+**Continued** in [new-export-without-outcomes-lacks-flags](new-export-without-outcomes-lacks-flags.md).

@@ -4,7 +4,13 @@
 - **Showed as** flags of 0 from a stream's directory, where the export of the whole destination has `trigger_record_lost` for the same events.
 - **Cause.** A stream file has only the selection error. The export takes the other flags from the outcomes.
 
-**Open.** No fix was tried. Stream files would have to carry the flags.
+**Fix.** The transfer computes the other two flags with the code of the outcome table, and writes them to a record of their own
+behind the index. A file without such a flag keeps its bytes. The outcomes still take precedence where a path has them.
 
-**Test.** `test_export_all_event_flags_from_stream_files` in `tests/cluster/test_known_tool_issues.py` is expected to fail.
-It passes with an intact trigger record, apart from its check that a flag is set.
+**Rejected.** Waiting for a trigger file that no node can supply at present: an outage of the trigger would stop the pruning.
+Such a file does not count as lost. Verifying the flags was rejected too: a trigger record can be lost or return after the transfer,
+and a finished file cannot follow that.
+
+**Test.** `test_export_all_event_flags_from_stream_files`, `test_write_the_flags_of_the_outcomes_while_following_a_run`.
+
+**Cost.** Each block's job reads its trigger file, and its ledger entries a second time. 9 bytes for each event with a flag.

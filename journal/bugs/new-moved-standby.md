@@ -14,4 +14,4 @@ covers a firewall or a route that separates a node from one standby.
 
 **Cost.** One small message a second between the managers, while a node is absent.
 
-**Open.** The procedure of 96d4b4e, which restarts only the supervisors and managers, still leaves the moved manager cut off. See [new-moved-manager-cannot-take-over](new-moved-manager-cannot-take-over.md).
+**Continued** in [new-moved-manager-cannot-take-over](new-moved-manager-cannot-take-over.md).

@@ -9,4 +9,4 @@ and the alarm would still last until the end of the repair.
 
 **Test.** `test_report_all_lost_events_during_the_repair_of_a_partial_restoration`.
 
-**Cost.** [`data_loss` outlasts restored files](new-data-loss-outlasts-restored-files.md) again.
+**Cost.** `data_loss` outlasted restored files again, until [probes](new-data-loss-outlasts-restored-files.md) ended that.
