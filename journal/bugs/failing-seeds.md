@@ -27,7 +27,7 @@ Four failed. Seed 30091811 is an error of the simulator. None was reproduced on 
 
 | Seed, check | Cause | Fix | Test |
 |---|---|---|---|
-| 30026848, `unjustified loss` | The hardware lost power after the record of event 3 had arrived, but before a reading confirmed it. The only surviving fragment of that trigger had the number 4, so the run got an event 4. In the directed test, such an event even reaches the selection as complete. The first guess was the undecidable case of seed 8010322, but here the record had the fragment's stamp | A fragment with the stamp of the last counted record proves that record's event. Ignoring all stamps up to an unconfirmed record was rejected: one wrong time would omit events. A restarted trigger has no such record in memory, and still ignores only stamps at least 1 ms before its last reading | `EvidenceRace.CountMisnumberedFragmentOfLastRecordOnlyOnceAfterPowerLoss` |
+| 30026848, `unjustified loss` | The hardware lost power after the record of event 3 had arrived, but before a reading confirmed it. The only surviving fragment of that trigger had the number 4, so the run got an event 4. In the directed test, such an event even reaches the selection as complete. The first guess was the undecidable case of seed 8010322, but here the record had the fragment's stamp | A fragment with the stamp of the last counted record proves that record's event. Ignoring all stamps up to an unconfirmed record was rejected: one wrong time would omit events. [A later fix](new-counter-jump-before-power-loss.md) covers earlier records and a restarted trigger | `EvidenceRace.CountMisnumberedFragmentOfLastRecordOnlyOnceAfterPowerLoss` |
 | 30027492, `false alarm` | The record queue overflowed while the trigger was down, and both front ends missed two triggers. The new process disputed the last two events, [as documented](loosened-checks.md#a-dispute-when-every-front-end-lags). It then compared them with its own credit limit of 0, reported an overrun and held the hardware | A count that was reached under the limit of an earlier process is no overrun, even while it is disputed | `EvidenceRace.DecideEventsWithoutRecordsIfEveryFrontEndLags` |
 | 30074227, `malformed` | A generator without its disk sent a readout substitutes for events 303 to 327, with the latest possible stamps. A later process sent it the original triggers from 328 on, with earlier stamps. The readout returned both in one `TriggerBatch` to a further process, which refused it | A batch ends before a descending stamp, in both directions | `TriggerWindowTest.end_recorded_times_before_a_descending_stamp` |
 

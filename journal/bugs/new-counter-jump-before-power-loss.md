@@ -1,16 +1,52 @@
-# Open: a counter jump just before a power loss counts recorded triggers twice
+# Wrong counters or stamps just before a power loss add or omit events
 
-A tester (model), generations part, found both. The front ends' counters jump by 50, five triggers before the hardware loses power.
-The run gets about 50 outcomes of events that never fired. Its last block has `uncertain_events`. Release 92b5397 passes both scripts.
+Two testers (models), generations and stamps parts, found these. In each, 6,000 triggers fire before the hardware loses power.
 
-| Script in `generations` | Cause |
+| Script | Front ends | Outcomes |
+|---|---|---|
+| `generations/power_loss_counts_earlier_records_twice` | Jump by 50; the last fragments are not sent | 6,049 |
+| `generations/restart_after_power_loss_counts_records_twice` | Jump by 50; the trigger node restarts | 6,050 |
+| `stamps/lost_last_record_counts_counter_jump` | Jump by 50; the last record is lost | 6,050 |
+| `stamps/lagging_counters_omit_fired_triggers` | Step back by 3; three records are lost | 5,997 |
+| `stamps/stale_stamps_omit_fired_triggers` | Repeat one stamp; three records are lost | 5,997, only with 665989ee |
+
+**Cause.** A fragment's number was taken for its event, unless it had the stamp of the very last record. Fragments under the number of a
+counted event, or beyond the credit, were not listed at all.
+
+## Fix
+
+Each readout also lists its last 1,024 arrivals, held or not. `find_majority_end` gives each an event before the readouts vote:
+
+- The last fragment with the stamp of a record has that record's event. A stamp under several numbers can confirm a counter, but not correct it.
+- From there on, the counter gives only distances. Beyond the credit it gives none.
+- Each later stamp that most readouts have is at least one event further.
+- If the readouts differ in numbers or in stamps, their counts of fragments decide.
+
+The trigger node keeps its last 1,024 records, and reads them from its disk after a restart.
+
+| Rejected | Because |
 |---|---|
-| `power_loss_counts_earlier_records_twice` | `EvidenceCollector` recognizes only the stamp of the last record, whose fragments were not sent |
-| `restart_after_power_loss_counts_records_twice` | A restarted trigger node does not recover the last counted record |
+| The stamp of any recent record proves only that record's event (665989ee, undone) | Stale stamps then omit fired triggers |
+| Request the held fragments under lower numbers too | They are released with their events, and their order of arrival is lost |
+| Count every stamp after the last record's | One record with too low a stamp would add an event |
 
-**Tried and undone (665989ee).** A fragment with the stamp of any recent record proved only that record's event, also after a restart. Both scripts
-passed. But a tester (model), stamps part, froze the front ends' stamps, and three fired triggers got no outcome (`stale_stamps_omit_fired_triggers`).
-That is worse than surplus events. A next attempt could skip the rule if the fragment with the record's own number has that stamp too.
+**Tests.** `PowerLossRace` draws 300 combinations of a fault, lost records, unsent fragments and a restart; 135 fail without the fix. `FragmentVote`
+checks six properties on 3,000 seeds each. It found two errors of the first draft: one faulty readout of three could add events, and absent stamps
+shortened the count.
 
-The same tester showed two more open cases, with and without that commit: `lost_last_record_counts_counter_jump` (50 surplus events) and
-`lagging_counters_omit_fired_triggers` (3 triggers without an outcome).
+`power_loss_counts_earlier_records_twice` once passed in CI without the fix. It kills the emulator without waiting for the readouts, so a stalled
+readout never gets the misnumbered fragments. With stalls of 40 ms injected, it passed in 2 of 3 runs. CI's own run was not examined.
+
+**Cost.** A readout keeps 16 kB, and sends them with each answer after a power loss.
+
+## What the evidence cannot decide
+
+Both histories of a row give the same records and fragments, so no rule is right for both.
+
+| Taken for | But may be | Then |
+|---|---|---|
+| Triggers without records and fragments | A jump of most counters within the credit, after the last record that the trigger node has | Surplus events, in `uncertain_events` |
+| A misnumbered fragment of a counted trigger | One last trigger without a record, whose fragments repeat the previous stamp | It is omitted |
+| A counter that is right again | One that still lags by n, after exactly n triggers without records and fragments | n events are omitted |
+
+An event without a record is selected if its fragments have equal stamps. So it can hold a neighbour's fragments if all counters have made the same small step.

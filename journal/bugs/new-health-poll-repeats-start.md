@@ -6,6 +6,6 @@
 
 **Fix.** The operation is set only for a new transition.
 
-**Test.** Only the script and its control, which CI does not run. No tester has attacked the fix yet.
+**Test.** `UdpTrigger.RepeatNoStartAfterHealthPollReadsAcknowledgement`.
 
 **Cost.** None. A plug-in that was copied from the example needs the same change.

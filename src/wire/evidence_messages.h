@@ -43,7 +43,8 @@ struct FragmentEvidence {
   bool is_full = false;  ///< Further fragments may wait in the front end.
   /// The highest fragments of the requested events that it holds within its credit, descending.
   std::vector<FragmentStamp> held_fragments;
-  std::vector<FragmentStamp> latest_fragments;  ///< The last to arrive, held or not.
+  /// The last `max_fragment_count`, or at least 4, in their order of arrival, held or not.
+  std::vector<FragmentStamp> latest_fragments;
   /// The held fragments of the requested events, listed or not, with a stamp from `min_stamp_ns`.
   uint64_t counted_fragment_count = 0;
   TALVIK_FIELDS(run, known_end, receives_every_trigger, is_full, held_fragments, latest_fragments,

@@ -34,6 +34,31 @@ class EvidenceRace : public HardwareFixture {
     cluster->start_node(kTriggerId);
   }
 
+  void misnumber_fragment(EventNumber event, uint64_t offset) {
+    get_hardware().faulty_sources = 1;
+    get_faults().on_fragments = [=](SourceId, const talvik_fragment_batch& batch, size_t& count) {
+      for (FragmentHeader* header : std::span(batch.fragments, count)) {
+        if (header->event != event) continue;
+        header->event += offset;
+        header->checksum = compute_fragment_checksum(*header);
+      }
+    };
+  }
+
+  void lose_power_after_record(EventNumber last_event) {
+    bool has_last_record = false;
+    get_faults().on_records = [&](std::span<talvik_trigger_record> records, size_t& count) {
+      has_last_record |= count > 0 && records[count - 1].event == last_event;
+    };
+    simulator.run_until([&] { return get_hardware_run().get_next_event() > last_event; }, 1s, 10us);
+    get_hardware().set_credit_margin(1'000'000);
+    simulator.run_until([&] { return has_last_record; }, 1s, 10us);
+    // With an odd seed, one more reading arrives and confirms the one that counts `last_event`.
+    if (GetParam() % 2 == 1) simulator.run_for(3ms);
+    get_hardware().lose_power();
+    get_faults().on_records = nullptr;
+  }
+
   void fire_without_records_and_fragments() {
     start_hardware();
     make_hardware_busy();  // So that every front end stalls at the same event.
@@ -556,25 +581,36 @@ TEST_P(EvidenceRace, CountMisnumberedLastFragmentOnlyOnceAfterPowerLoss) {
 TEST_P(EvidenceRace, CountMisnumberedFragmentOfLastRecordOnlyOnceAfterPowerLoss) {
   start_hardware({"cluster.readouts=1", "trigger.rate=200Hz"});
   simulator.run_for(100ms);
-  get_hardware().faulty_sources = 1;
   const EventNumber last_event = get_hardware_run().get_next_event();
-  get_faults().on_fragments = [=](SourceId, const talvik_fragment_batch& batch, size_t& count) {
-    for (FragmentHeader* header : std::span(batch.fragments, count)) {
-      if (header->event != last_event) continue;
-      ++header->event;
-      header->checksum = compute_fragment_checksum(*header);
-    }
+  misnumber_fragment(last_event, 1);
+  lose_power_after_record(last_event);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, last_event + 1);
+}
+
+TEST_P(EvidenceRace, CountMisnumberedFragmentOfEarlierRecordOnlyOnceAfterPowerLoss) {
+  start_hardware({"cluster.readouts=1", "trigger.rate=200Hz"});
+  simulator.run_for(100ms);
+  const EventNumber last_event = get_hardware_run().get_next_event() + 1;
+  misnumber_fragment(last_event - 1, 2);
+  get_hardware().set_rate(20'000);
+  get_hardware().should_miss_trigger = [&](SourceId, EventNumber event) {
+    if (event == last_event) get_hardware().credit_margin = 1'000'000;
+    return event == last_event;
   };
-  bool has_last_record = false;
-  get_faults().on_records = [&](std::span<talvik_trigger_record> records, size_t& count) {
-    has_last_record |= count > 0 && records[count - 1].event == last_event;
-  };
-  simulator.run_until([&] { return get_hardware_run().get_next_event() > last_event; }, 1s, 10us);
-  get_hardware().set_credit_margin(1'000'000);
-  simulator.run_until([&] { return has_last_record; }, 1s, 10us);
-  // With an odd seed, one more reading arrives and confirms the one that counts `last_event`.
-  if (GetParam() % 2 == 1) simulator.run_for(3ms);
-  get_hardware().lose_power();
+  lose_power_after_record(last_event);
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  EXPECT_EQ(cluster->get_run().decided_below, last_event + 1);
+}
+
+TEST_P(EvidenceRace, CountMisnumberedFragmentOnlyOnceAfterPowerLossAndRestart) {
+  start_hardware({"cluster.readouts=1", "trigger.rate=200Hz", "manager.source_timeout=5s"});
+  simulator.run_for(100ms);
+  const EventNumber last_event = get_hardware_run().get_next_event();
+  misnumber_fragment(last_event, 1);
+  lose_power_after_record(last_event);
+  simulator.run_for(2s);
+  restart_trigger(StopMode::kKill, 10ms);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
   EXPECT_EQ(cluster->get_run().decided_below, last_event + 1);
 }

@@ -74,9 +74,8 @@ void EvidenceServer::send_evidence(const EvidenceRequest& request, const Fragmen
     evidence.receives_every_trigger = !is_partial && !buffer->expects_gaps(now);
     evidence.is_full = buffer->is_full();
     add_held_fragments(*buffer, request, evidence);
-    for (const auto [event, stamp_ns] : buffer->get_position().get_latest_fragments()) {
-      if (stamp_ns != INT64_MIN) evidence.latest_fragments.push_back({event, stamp_ns});
-    }
+    evidence.latest_fragments =
+        buffer->get_position().list_latest_fragments(request.max_fragment_count);
   }
   transport_.send(kTriggerId, evidence);
 }

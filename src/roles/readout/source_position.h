@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "format/fragment.h"
+#include "wire/evidence_messages.h"
 
 namespace talvik {
 
@@ -13,10 +14,7 @@ namespace talvik {
 /// cannot show that: a narrow counter wraps during an outage, and a front end may miss a trigger.
 class SourcePosition {
  public:
-  struct StampedEvent {
-    EventNumber event = 0;
-    int64_t stamp_ns = INT64_MIN;
-  };
+  using StampedEvent = FragmentStamp;
 
   /// Notes that `event` has fired with `stamp_ns`, and forgets the events below `resolved_below`.
   void add_trigger(EventNumber event, int64_t stamp_ns, EventNumber resolved_below);
@@ -25,7 +23,9 @@ class SourcePosition {
   /// Notes a fragment of that read. Returns false, and keeps a copy, if the reference was so far
   /// behind that the fragment's number lacks some periods of the front end's counter.
   bool add_fragment(const FragmentHeader& header) {
-    recent_[next_index_++ % recent_.size()] = {header.event, header.trigger_time_ns};
+    const StampedEvent fragment{header.event, header.trigger_time_ns};
+    history_[next_index_ % history_.size()] = fragment;
+    recent_[next_index_++ % recent_.size()] = fragment;
     return header.trigger_time_ns < distant_stamp_ns_ || !withhold_fragment(header);
   }
 
@@ -37,8 +37,8 @@ class SourcePosition {
   /// trigger and its fragment is among the latest.
   std::optional<EventNumber> find_delivered_number(EventNumber event) const;
 
-  /// In no order. An unused element has the default values.
-  std::span<const StampedEvent> get_latest_fragments() const { return recent_; }
+  /// Returns the last `count` fragments, or 4 if that is more, in their order of arrival.
+  std::vector<StampedEvent> list_latest_fragments(size_t count) const;
 
  private:
   EventNumber find_lowest_event(int64_t stamp_ns) const;
@@ -47,6 +47,7 @@ class SourcePosition {
   std::deque<StampedEvent> triggers_;  // About one for each ManagerStatus, ascending.
   // The latest fragments. One wild stamp does not raise their minimum.
   std::array<StampedEvent, 4> recent_{};
+  std::array<StampedEvent, kMaxEvidenceFragmentCount> history_{};  // A longer ring of the same.
   size_t next_index_ = 0;
   int64_t distant_stamp_ns_ = INT64_MAX;  // The lowest that may be far beyond the reference.
   std::vector<Bytes> withheld_;

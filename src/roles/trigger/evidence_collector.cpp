@@ -1,7 +1,6 @@
 #include "roles/trigger/evidence_collector.h"
 
 #include <map>
-#include <set>
 #include <utility>
 
 namespace talvik {
@@ -99,13 +98,14 @@ CountEvidence EvidenceCollector::check_start(EventNumber first_event, Time now) 
 
 // Each answer has only the highest fragments, so the search descends in steps.
 std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
-    EventNumber first_event, int64_t min_stamp_ns, std::optional<talvik_trigger_record> last_record,
+    EventNumber first_event, int64_t min_stamp_ns, std::span<const talvik_trigger_record> records,
     Time min_time, Time now) {
   if (now < min_time) return std::nullopt;
   const EventInterval events{first_event, search_end_};
   send_requests({run_, events, kMaxEvidenceFragmentCount, min_stamp_ns}, now);
   EventNumber known_end = first_event;
   bool has_full_readout = false;
+  std::vector<const FragmentEvidence*> answers;
   EventNumber listed_first = first_event;  // From it on, every answer lists all its fragments.
   for (const Link& link : links_) {
     known_end = std::max(known_end, link.evidence.known_end);
@@ -115,19 +115,21 @@ std::optional<ProvenEnd> EvidenceCollector::find_proven_end(
         request->message.max_fragment_count != kMaxEvidenceFragmentCount) {
       return std::nullopt;
     }
+    answers.push_back(&link.evidence);
     has_full_readout |= link.evidence.is_full;
     const std::vector<FragmentStamp>& fragments = link.evidence.held_fragments;
     if (fragments.size() >= kMaxEvidenceFragmentCount)
       listed_first = std::max(listed_first, std::min(fragments.back().event, search_end_ - 1));
   }
-  search_result_ = std::ranges::max(search_result_, find_majority_end(first_event, last_record), {},
-                                    &ProvenEnd::end_event);
+  const ProvenEnd majority_end =
+      find_majority_end(answers, {first_event, min_stamp_ns, proven_stamp_ns_, records});
+  search_result_ = std::ranges::max(search_result_, majority_end, {}, &ProvenEnd::end_event);
   if (search_result_.end_event <= listed_first && listed_first > first_event) {
     search_end_ = listed_first;
     return std::nullopt;
   }
   ProvenEnd end = std::exchange(search_result_, {});
-  if (end.end_event > 0) mark_counted(end.last_stamp_ns);
+  if (end.last_stamp_ns > 0) mark_counted(end.last_stamp_ns);
   end.end_event = std::max(end.end_event, known_end);
   end.has_full_readout = has_full_readout;
   search_end_ = UINT64_MAX;
@@ -159,50 +161,6 @@ void EvidenceCollector::send_requests(const EvidenceRequest& request, Time now) 
     link.pending_request = {request, now};
     transport_.send({Role::kReadout, static_cast<SourceId>(source)}, link.pending_request->message);
   }
-}
-
-// A readout votes on a stamp if it has a fragment with it, or would have one. If most of them hold
-// it, but under different numbers, a counter has missed a trigger or has jumped. The fragments that
-// precede it in one readout then give its number, which no jump raises.
-ProvenEnd EvidenceCollector::find_majority_end(
-    EventNumber first_event, std::optional<talvik_trigger_record> last_record) const {
-  struct Votes {
-    std::map<EventNumber, size_t> counts_by_event;
-    size_t holder_count = 0;
-    size_t extra_voter_count = 0;
-    EventNumber counted_end = 0;
-  };
-  std::map<int64_t, Votes> votes_by_stamp;
-  size_t receiving_count = 0;
-  for (const Link& link : links_) {
-    if (!link.is_required) continue;
-    receiving_count += link.evidence.receives_every_trigger ? 1 : 0;
-    uint64_t fragment_count = link.evidence.counted_fragment_count;
-    std::set<int64_t> stamps;
-    for (const FragmentStamp fragment : link.evidence.held_fragments) {
-      const EventNumber counted_end = fragment_count > 0 ? first_event + fragment_count-- : 0;
-      if (!stamps.insert(fragment.stamp_ns).second) continue;
-      Votes& votes = votes_by_stamp[fragment.stamp_ns];
-      ++votes.counts_by_event[fragment.event];
-      ++votes.holder_count;
-      votes.extra_voter_count += link.evidence.receives_every_trigger ? 0 : 1;
-      votes.counted_end = std::max(votes.counted_end, std::min(counted_end, fragment.event + 1));
-    }
-  }
-  ProvenEnd result;
-  for (const auto& [stamp_ns, votes] : votes_by_stamp) {
-    const size_t voter_count = receiving_count + votes.extra_voter_count;
-    if (2 * votes.holder_count <= voter_count || stamp_ns <= proven_stamp_ns_) continue;
-    EventNumber end_event = votes.counted_end;
-    for (const auto& [event, count] : votes.counts_by_event) {
-      if (2 * count > voter_count) end_event = event + 1;
-    }
-    if (end_event > result.end_event) result = {end_event, stamp_ns};
-    // Only an equal stamp shows that the record's is right. All lower stamps precede its event.
-    if (last_record && stamp_ns == last_record->time_ns)
-      result = {last_record->event + 1, stamp_ns};
-  }
-  return result;
 }
 
 }  // namespace talvik

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "talvik/trigger.h"
-#include "wire/evidence_messages.h"
+#include "roles/trigger/fragment_vote.h"
 #include "wire/manager_messages.h"
 
 namespace talvik {
@@ -18,13 +17,6 @@ struct CountEvidence {
   /// Set if only that agreement is missing: the last time at which it held, or else `Time{}`. Their
   /// answers may lie on either side of a trigger.
   std::optional<Time> agreement_time;
-};
-
-/// The highest event that the readouts prove without the trigger hardware.
-struct ProvenEnd {
-  EventNumber end_event = 0;
-  int64_t last_stamp_ns = 0;      ///< Of the highest event with a known stamp, or 0.
-  bool has_full_readout = false;  ///< Further fragments may wait in its front end.
 };
 
 /// Asks the readouts for their fragments' event numbers and stamps, during one run. A readout is
@@ -48,12 +40,11 @@ class EvidenceCollector {
   CountEvidence check_count(EventInterval events, int64_t min_stamp_ns, Time now);
   /// Like check_count, for any event from `first_event` on.
   CountEvidence check_start(EventNumber first_event, Time now);
-  /// Returns the end of the highest event from `first_event` on whose stamp most readouts agree on,
-  /// or that a trigger process has counted. The lower events have stamps below `min_stamp_ns`.
-  /// Uses only answers to requests from `min_time` on. Fragments with the stamp of `last_record`
-  /// prove its event, whatever their number is.
+  /// Returns the end of the highest event from `first_event` on that find_majority_end gives for
+  /// `records`, or that a trigger process has counted. The lower events have stamps below
+  /// `min_stamp_ns`. Uses only answers to requests from `min_time` on.
   std::optional<ProvenEnd> find_proven_end(EventNumber first_event, int64_t min_stamp_ns,
-                                           std::optional<talvik_trigger_record> last_record,
+                                           std::span<const talvik_trigger_record> records,
                                            Time min_time, Time now);
 
   /// Notes that every trigger up to `stamp_ns` is counted, so such a fragment proves no further
@@ -78,8 +69,6 @@ class EvidenceCollector {
   };
 
   void send_requests(const EvidenceRequest& request, Time now);
-  ProvenEnd find_majority_end(EventNumber first_event,
-                              std::optional<talvik_trigger_record> last_record) const;
 
   Transport& transport_;
   std::vector<Link> links_;

@@ -386,15 +386,15 @@ class HardwareDriver final : public DeviceDriver {
     // A record that follows a lost one needs the counter as a second witness.
     const EventNumber confirmed_end =
         std::max(recorded_end, has_lost_run_ ? latest_counters_.next_event : 0);
-    std::optional<talvik_trigger_record> last_record = records_.get_last_counted_record();
+    std::vector<talvik_trigger_record> records = records_.get_counted_records();
     for (const talvik_trigger_record& record : records_.find_records(previous_end, max_time_ns)) {
       if (record.event >= confirmed_end) break;
       counters.next_event = record.event + 1;
       counters.time_ns = record.time_ns;
-      last_record = record;
+      records.push_back(record);
     }
     const std::optional<ProvenEnd> proven =
-        evidence_.find_proven_end(previous_end, start_ns + 1, last_record, next_count_time_, now);
+        evidence_.find_proven_end(previous_end, start_ns + 1, records, next_count_time_, now);
     if (!proven) return;
     if (proven->last_stamp_ns <= max_time_ns)
       counters.time_ns = std::max(counters.time_ns, proven->last_stamp_ns);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <array>
 
+#include "wire/evidence_messages.h"
+
 namespace talvik {
 namespace {
 
@@ -13,6 +15,14 @@ constexpr size_t kBatchSize = 256;
 constexpr size_t kMaxBatchCount = 1 << 16;
 
 }  // namespace
+
+void append_recent_records(std::vector<Record>& recent_records, std::span<const Record> records) {
+  constexpr size_t kMinCount = kMaxEvidenceFragmentCount;
+  records = records.last(std::min(records.size(), kMinCount));
+  if (recent_records.size() > 2 * kMinCount)
+    recent_records.erase(recent_records.begin(), recent_records.end() - kMinCount);
+  recent_records.insert(recent_records.end(), records.begin(), records.end());
+}
 
 void RecordQueue::read_records(TriggerDevice& device, const talvik_trigger_counters& previous,
                                Time now) {
@@ -42,7 +52,7 @@ void RecordQueue::release_records(const talvik_trigger_counters& counters, Time 
   const auto passed_end =
       std::ranges::lower_bound(records_, counters.time_ns, {}, &Record::time_ns);
   if (counted_end < passed_end) report_record(*counted_end, now);
-  if (counted_end != records_.begin()) last_counted_record_ = *std::prev(counted_end);
+  add_counted_records({records_.begin(), counted_end});
   records_.erase(records_.begin(), std::max(counted_end, passed_end));
 }
 
