@@ -6,11 +6,10 @@ With --control, the process of storage:0 hangs instead of its disk.
 
 import signal
 import subprocess
-import tempfile
 import time
 
-from storage_cluster import (BINARY, IS_CONTROL, Cluster, SetupError, block_directory, poll_until,
-                             run_command, run_script)
+from storage_cluster import (BINARY, IS_CONTROL, Cluster, SetupError, block_directory,
+                             get_durable_directory, poll_until, run_command, run_script)
 
 TRANSFER_TIMEOUT_S = 40
 
@@ -20,10 +19,10 @@ def check_product(directory):
     cluster = Cluster(directory, storage_count=3, settings=settings)
     destination = directory / "destination"
     destination.mkdir()
-    with tempfile.NamedTemporaryFile(dir="/var/tmp") as image:  # `directory` is in memory.
-        run_command("truncate", "-s", "256M", image.name)
-        run_command("mkfs.ext4", "-q", image.name)
-        run_command("mount", "-o", "loop", image.name, destination)
+    image = get_durable_directory() / "destination.img"
+    run_command("truncate", "-s", "256M", image)
+    run_command("mkfs.ext4", "-q", image)
+    run_command("mount", "-o", "loop", image, destination)
     cluster.start_nodes()
     cluster.send_command("start", force=True)
     log_path = directory / "transfer.log"

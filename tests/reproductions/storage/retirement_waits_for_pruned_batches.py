@@ -7,7 +7,6 @@ With --control, no transfer runs.
 
 import json
 import subprocess
-import tempfile
 import time
 
 from storage_cluster import (
@@ -15,6 +14,7 @@ from storage_cluster import (
     Cluster,
     IS_CONTROL,
     SetupError,
+    get_durable_directory,
     poll_until,
     run_command,
     run_script,
@@ -37,10 +37,10 @@ def check_product(directory):
     cluster = Cluster(directory, storage_count=3, settings=settings)
     destination = directory / "destination"
     destination.mkdir()
-    with tempfile.NamedTemporaryFile(dir="/var/tmp") as image:  # `directory` is in memory.
-        run_command("truncate", "-s", "256M", image.name)
-        run_command("mkfs.ext4", "-q", image.name)
-        run_command("mount", "-o", "loop", image.name, destination)
+    image = get_durable_directory() / "destination.img"
+    run_command("truncate", "-s", "256M", image)
+    run_command("mkfs.ext4", "-q", image)
+    run_command("mount", "-o", "loop", image, destination)
     result = cluster.call_tool("up", cluster.config_path)
     if result.returncode != 0:
         raise SetupError(result.stdout + result.stderr)

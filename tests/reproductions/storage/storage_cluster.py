@@ -46,10 +46,18 @@ def run_command(*arguments):
     subprocess.run(list(map(str, arguments)), check=True, capture_output=True)
 
 
+def get_durable_directory() -> Path:
+    """Returns a temporary directory on a disk. The `directory` of `run_script` is in memory."""
+    return Path(os.environ["TALVIK_DURABLE_DIRECTORY"])
+
+
 def run_script(check_product):
     """Calls `check_product(directory)`, which returns (is_correct, message), and exits."""
     if "TALVIK_SCRIPT_DIRECTORY" not in os.environ:
-        with tempfile.TemporaryDirectory() as directory:
+        with (
+            tempfile.TemporaryDirectory() as directory,
+            tempfile.TemporaryDirectory(dir="/var/tmp") as durable_directory,
+        ):
             command = [
                 "unshare",
                 "--net",
@@ -62,7 +70,10 @@ def run_script(check_product):
                 "-B",
                 *sys.argv,
             ]
-            environment = os.environ | {"TALVIK_SCRIPT_DIRECTORY": directory}
+            environment = os.environ | {
+                "TALVIK_SCRIPT_DIRECTORY": directory,
+                "TALVIK_DURABLE_DIRECTORY": durable_directory,
+            }
             sys.exit(subprocess.run(command, env=environment).returncode)
     try:
         directory = Path(os.environ["TALVIK_SCRIPT_DIRECTORY"])
