@@ -1,4 +1,6 @@
 // The races of the readout's buffer. The checkers run in all of them.
+#include <gtest/gtest-spi.h>
+
 #include "simulation/race_fixture.h"
 
 namespace talvik::simulation {
@@ -134,6 +136,21 @@ TEST_P(ReadoutRace, ResolveAnnouncedTriggersBeforeLateResync) {
   simulator.run_for(100ms);
   EXPECT_EQ(cluster->get_run().events.at(origin - 1).holding_sources, 0b111);
   finish_test();
+}
+
+// Expected failure: X7 in journal/bugs/contradictions.md.
+TEST_P(ReadoutRace, UseFragmentThatIsReorderedBeyondGapTimeout) {
+  start_cluster({}, {.fault_fraction = 0.2});
+  wait_for_events(1000);
+  uint64_t lost_count = 0;
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing) {
+      const EventNumber event = outcome.first_event + range.first_index;
+      if (cluster->get_workload().get_fault(range.source, 1, event) == FragmentFault::kLate)
+        ++lost_count;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lost_count, 0), "lost_count");
 }
 
 INSTANTIATE_TEST_SUITE_P(Timing, ReadoutRace, testing::Range<uint64_t>(1, 5));

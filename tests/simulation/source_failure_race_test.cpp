@@ -666,6 +666,19 @@ TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {
   finish_test();
 }
 
+// Expected failure: X29 in journal/bugs/contradictions.md.
+TEST_P(SourceFailureRace, DeclareSilentSourceDownAfterSourceTimeout) {
+  const bool is_rate_low = GetParam() % 2 == 0;
+  start_hardware({is_rate_low ? "trigger.rate=2Hz" : "trigger.rate=2kHz"});
+  silence_source();
+  const EventNumber first_event = get_next_event();
+  wait_for("a fragment is outstanding", [&] { return get_next_event() > first_event; });
+  const Duration start_time = simulator.get_time();
+  wait_for("the source is down", [&] { return cluster->get_run().excluded_sources != 0; });
+  const Duration excess_time = simulator.get_time() - start_time - 1s;  // `source_timeout`.
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(excess_time, 200ms), "excess_time");
+}
+
 TEST_P(SourceFailureRace, ReportNoSilenceOfLateMaskedSourceAfterStop) {
   start_cluster({"manager.source_timeout=1s"});
   execute_command(*cluster, {Command::kMask, kReadout1});

@@ -55,3 +55,15 @@ def test_whole_topology_meets_latency_limit_at_its_lowest_measured_rate() -> Non
         ["cluster.filters=1500", "filter.memory=128MiB", "trigger.rate=6.4kHz",
          "trigger.duration=200ms"], f"--model={FARMS / 'models/tunnel_events.toml'}")
     assert report["late"] <= 0.001 * 60 * report["rate_hz"]
+
+
+@pytest.mark.parametrize("sigma", [0.3, pytest.param(1.0, marks=pytest.mark.xfail(
+    strict=False, raises=AssertionError, reason="X31: credit assumes the maximum fragment size"))])
+def test_readout_stall_of_500_ms_costs_no_dead_time(sigma: float) -> None:
+    report = simulate_farm(
+        str(Path(__file__).resolve().with_name("overload.toml")),
+        ["trigger.rate=2kHz", "trigger.duration=3s", "fragments.mean_size=4kB",
+         f"fragments.sigma={sigma}",
+         'fault=[{action="pause", target="readout:1", at="1s", for="500ms"}]'],
+        "--set-model=trigger_hardware=true")
+    assert report["dead_time_fraction"] == 0

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include <gmock/gmock.h>
 
 #include "roles/manager/start_conditions.h"
@@ -40,6 +42,13 @@ TEST_F(StorageAlarmsTest, report_disk_that_fails_or_hangs_also_once_its_node_is_
     nodes[0].up = false;
     EXPECT_THAT(get_alarm_codes(), ElementsAre("disk_unwritable", "storage_down"));
   }
+}
+
+// Expected failure: X16 in journal/bugs/contradictions.md.
+TEST_F(StorageAlarmsTest, report_node_that_is_silent_for_two_seconds) {
+  nodes[0].age = 2s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_alarm_codes(), Contains("storage_unreachable")),
+                          "get_alarm_codes()");
 }
 
 TEST_F(StorageAlarmsTest, report_counts_from_before_the_retirement_of_a_node_as_unchecked) {

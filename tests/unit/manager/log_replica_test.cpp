@@ -1,5 +1,6 @@
 #include "roles/manager/log_replica.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "config/load.h"
@@ -82,6 +83,17 @@ TEST_F(LogReplicaTest, wait_for_failover_timeout_when_another_standby_disconnect
   EXPECT_TRUE(claims_.empty());
   run_for(50ms);
   EXPECT_EQ(claims_.size(), 1);
+}
+
+// Expected failure: X37 in journal/bugs/contradictions.md.
+TEST_F(LogReplicaTest, take_over_after_failover_timeout_in_a_large_farm) {
+  settings_.members.filter_count = 1500;
+  entries_ = {encode(LedgerEntry{.epoch = 1, .records = {RunStart{.run = 1}}})};
+  head_.position = advance_position({}, entries_[0]);
+  run_for(200ms);
+  is_writer_alive_ = false;
+  run_for(settings_.failover_timeout + 50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(claims_.size(), 1), "claims_.size()");
 }
 
 TEST_F(LogReplicaTest, wait_four_times_as_long_between_runs) {
