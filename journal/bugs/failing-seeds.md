@@ -44,12 +44,17 @@ At commit 2552c5e, 4 of the 100,000 seeds from 7,000,000 fail. None of them give
 
 ## The seeds from 40,000,000 at commit 520ca67e
 
-Two of 100,000 failed. By their traces, both are errors of checks. Both are open: no correction was tried, so none confirms the cause.
+Two of 100,000 failed. Both are errors of checks. Both also fail at d3e89f20, and pass there with only the corrections below.
 
 | Seed, check | What the trace shows | Error of the check |
 |---|---|---|
 | 40028727, `wrong restart` | The generator lost its disk before the first event, so the lost interval has dead time but no event. Events 0 to 23 fired afterwards. After a power loss, the next process declared the empty interval [0, 0) again, as it does every loss in its uncommitted record | `check_restart` takes event 0 as the last event of that interval, and event 0 follows the loss. By the code, the index merges no repeated empty interval, so the audit would repeat its warning |
 | 40051806, `wrong type` | The records of events 0 to 254 were lost, and declared so. The trigger restarted again. 2.4 ms after the new reservation committed, a filter received event 165 with the previous process's substitute stamp and the unknown type | `check_assignment` skips an assignment of an earlier trigger incarnation. Before that, it sets `lacks_type` only for a missing stamp, not for a substitute |
+
+- `check_restart` now also accepts the exact repetition of a loss that it has accepted before. `EvidenceRace.RepeatLossThatPrecedesFirstEvent`
+  fails without that. The index is unchanged: its repeated warning is true, and it cannot tell a repetition from a second loss of dead time at the same event.
+- `check_assignment` lets the selection see a substitute's type under the same conditions as any replaced trigger (`may_replace_trigger`).
+  The check of the committed verdict is unchanged. Only the seed tests this.
 
 ## Errors of the simulator
 
@@ -76,6 +81,7 @@ Two of 100,000 failed. By their traces, both are errors of checks. Both are open
 - Seed 11018373 exceeds the CPU limit while the copies of a failed disk are restored. Its trace shows steady progress, with one file for every few events.
   Seed 13001168 did so in the same phase on a loaded host, and passed when it ended within the limit.
   So do seeds 104733 and 106762 at 0fab92f4. Stack samples of the first are in the simulator's own scans of all files after each rename.
+  So does seed 50011584 at d3e89f20, the only failure among the 25,000 from 50,000,000. It has a dead storage disk, and its trace shows steady commits.
 
 ## No fix exists: seed 8010322
 

@@ -11,7 +11,8 @@ the absent stream is an error. An export names its range of events in two attrib
 
 Rejected: giving that flag to the blocks outside an export's range. All readers must give equal tables.
 
-**Test.** `test_omit_a_block_that_lacks_one_stream_of_its_directory`, `test_name_the_range_of_an_export`.
+**Test.** `test_omit_a_block_that_lacks_one_stream_of_its_directory`, `test_name_the_range_of_an_export`,
+`test_count_no_stream_file_of_another_cluster`.
 
 **Cost.** The tables open every file instead of one for each block. After moving one stream to tape, ask the directory of
 another stream instead of the whole destination.

@@ -43,7 +43,46 @@ The product passed all of these. Further seeds found [a second automatic mask](n
 
 | Test | Why |
 |---|---|
-| `test_backlog_drains_behind_fresh_events_with_the_spare_capacity` | An [open bug](new-drain-through-full-link.md) is an expected failure. Its own seed meets the old limit at 0fab92f4 |
-| `test_overload.py`, `manager_link` | 90% of the capacity over 240 s, but only 86% over the first 12 s. 96d4b4e missed 90% there with 4 of 12 seeds |
-| Simulator, `observe_trigger` | It does not check the stamp that a masked or down readout receives for a replaced event |
-| History, `uncertain_events` | It takes `unknown_type_count` from the ledger without a recount |
+| `test_backlog_drains_behind_fresh_events_with_the_spare_capacity` | An [open bug](new-drain-through-full-link.md) is an expected failure. Its own seed meets the old limit at 0fab92f4. Each change of a message draws another schedule, so only a fix can restore the limit |
+| `test_overload.py`, `manager_link` | 90% of the capacity over 240 s, but only 86% over the first 12 s. 96d4b4e missed 90% there with 4 of 12 seeds. At d3e89f20, seeds 1 to 16 give 88.8% to 92.6%, with a mean of 90.9%, so the old limit would fail after one in eight changes of a message |
+| History, `uncertain_events` | It takes `unknown_type_count` from the ledger without a recount. The simulator now recounts it |
+
+## From c79e2d9d to d3e89f20
+
+Another reader (model), who wrote none of these changes, read each change to an existing test, check, fault injector or planted bug.
+
+| Change | Verdict |
+|---|---|
+| `false alarm` when every front end lags; `reused number` after a damaged chunk; `release before commit` for a readout that is down; all as narrowed by 2d063255 | Each accepts one more case, in which [the old check was wrong](failing-seeds.md). Each requires the injected fault at that event, and has a directed test |
+| Probes after a power loss | Every held fragment is still probed. The omitted probes gave the product evidence, so this is stricter |
+| `unrecorded_events` for `overflow_count`; `mount_directory`; `source_count` in `RetentionTest`; the credentials in `rollback_truncates_ledger_archives`; `interrupt_cold_start` (14b133c8) | Same assertions |
+| `MountedCluster` | Members without a mount get a namespace too, and `check_wait_for_mount` leaves running members alone. Same assertions |
+| `MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds`; be110d72; e819c10f | Stricter, or restored |
+| `test_restart_node_unit_after_failed_create` | Stricter: it runs the unit's own command, and checks its status and the cause |
+| `overlaps_outage` in the second history checker | An exact comparison with the present, narrower rule for good blocks |
+| Planted `stale_prescale_block`, `ignored_progress` (e46c30c0) | The same defects, tests and expected messages |
+| 0e01f06c | Weaker: any error of the setup also passed as the expected failure. The marker has ended with the fix of `receipts/data_loss_outlasts_restored_files` |
+
+Two checks of the simulator are new:
+
+- `observe_trigger` requires that a masked or down readout receives a replaced event either as a substitute or with its one original stamp and type.
+  The stamp of a substitute that such a readout receives is still unchecked.
+- `check_unknown_type_count` compares each block's `UnknownTypeCount` with the types that the winning selections got. It fails if the manager omits the rejected events.
+
+### Tests that were seen to fail with their fix reverted
+
+`replace_retired_copy_only_in_two_failure_domains` (656caf0b), `detect_member_that_returns_no_version` (f3e55afb),
+`report_no_loss_of_a_block_that_another_instance_has_taken_over_and_pruned` and `take_the_block_count_from_the_ledger_and_not_from_a_completion_file` (b107dc2d).
+The new `test_count_no_stream_file_of_another_cluster` has a failing assertion for each of the two checks that 1e15ad62 added.
+
+### Scripts whose setup failed
+
+The product is at fault in neither. Each present script shows its bug with 96d4b4e and passes with d3e89f20, and its control passes with both.
+
+| Script | Why the original fails | Change |
+|---|---|---|
+| `control/etcd_bit_flip_reuses_run_number` | It searches etcd's database for a checkpoint of version 4, and the version is now 5 | It accepts both, and flips the same bit |
+| `storage/retirement_waits_for_pruned_batches` | Its destination is a disk image in tmpfs, to which the transfer [rightly refuses to prune](05-07-overlay-on-tmpfs.md) | The image is on a disk |
+
+The first adaptation of the second deleted the image while it was mounted, which the transfer refuses since b107dc2d. So did
+`disks/hung_storage_disk_blocks_follower`. Both now keep the image until they end.

@@ -132,6 +132,21 @@ def test_omit_a_block_that_lacks_one_stream_of_its_directory(cluster, streams: P
     assert f"luminosity_block={block} lacks stream=physics" in result.stderr
 
 
+def test_count_no_stream_file_of_another_cluster(create_cluster, streams: Path) -> None:
+    other_cluster = create_cluster()
+    start_run(other_cluster, SHORT_BLOCKS)
+    wait_for_blocks(other_cluster, 2)
+    other_streams = transfer_run(other_cluster)
+    directory = shutil.copytree(streams / "physics", other_cluster.directory / "mixed")
+    shutil.copytree(streams / "errors", directory, dirs_exist_ok=True)
+    assert list_blocks_with_missing_files(directory) == []
+    shutil.copy(sorted(other_streams.glob("physics/*.tvx"))[1], directory)
+    assert list_blocks_with_missing_files(directory) == [1]
+    shutil.copy(sorted(other_streams.glob("errors/*.tvx"))[1], directory)
+    with pytest.raises(RuntimeError, match="belongs to run=1 of another cluster"):
+        list_blocks_with_missing_files(directory)
+
+
 def test_read_past_a_truncated_file(cluster, streams: Path) -> None:
     block, path = find_largest_file(streams)
     lost_lines = set(cluster.call("dump", path).stdout.splitlines())

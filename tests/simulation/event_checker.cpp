@@ -180,22 +180,24 @@ void EventChecker::attach_hardware(TriggerHardware& hardware) {
 }
 
 // The generator may do so only if no readout that it has always waited for still knows the trigger.
-void EventChecker::replace_trigger(const talvik_trigger& trigger) {
-  EventHistory& event = get_event(trigger.run, trigger.event);
-  if (event.is_replaced && event.trigger_time_ns == trigger.time_ns) return;
-  const RunHistory& run = runs_.at(trigger.run);
-  const SourceSet witnesses =
-      event.triggered_sources & ~get_excluded_sources(trigger.run, trigger.event);
+bool EventChecker::may_replace_trigger(RunNumber number, EventNumber event) {
+  const EventHistory& history = get_event(number, event);
+  const RunHistory& run = runs_.at(number);
+  const SourceSet witnesses = history.triggered_sources & ~get_excluded_sources(number, event);
   // A damaged chunk may hold triggers that the ledger counts only after the restart.
   const bool is_declared_lost =
       run.has_damaged_record &&
       std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& restart) {
-        return restart.is_record_lost && restart.recorded_end <= trigger.event &&
-               trigger.event < restart.known_end;
+        return restart.is_record_lost && restart.recorded_end <= event && event < restart.known_end;
       });
-  simulator_.require((trigger.event < run.lost_record_end || is_declared_lost) &&
-                         precedes_record_loss(trigger.run, trigger.event) &&
-                         (event.is_decided || witnesses == 0),
+  return (event < run.lost_record_end || is_declared_lost) && precedes_record_loss(number, event) &&
+         (history.is_decided || witnesses == 0);
+}
+
+void EventChecker::replace_trigger(const talvik_trigger& trigger) {
+  EventHistory& event = get_event(trigger.run, trigger.event);
+  if (event.is_replaced && event.trigger_time_ns == trigger.time_ns) return;
+  simulator_.require(may_replace_trigger(trigger.run, trigger.event),
                      "reused number: run={} event={} is replaced", trigger.run, trigger.event);
   if (!std::exchange(event.is_replaced, true)) event.original_type = event.trigger_type.value_or(0);
   event.outdated_sources |= event.triggered_sources | event.holding_sources;
@@ -233,6 +235,13 @@ void EventChecker::check_trigger(const talvik_trigger& trigger) {
 
 void EventChecker::observe_trigger(SourceId source, const talvik_trigger& trigger) {
   EventHistory& event = get_event(trigger.run, trigger.event);
+  if (trigger.type != kUnknownTriggerType) {
+    const std::pair<int64_t, TriggerType> time_and_type(trigger.time_ns, trigger.type);
+    simulator_.require(
+        !event.is_replaced || event.original_trigger.value_or(time_and_type) == time_and_type,
+        "reused number: run={} event={} has two original triggers", trigger.run, trigger.event);
+    event.original_trigger = time_and_type;
+  }
   // It received the trigger before the generator replaced it.
   if (event.is_replaced && contains(get_excluded_sources(trigger.run, trigger.event), source)) {
     if (event.trigger_time_ns != trigger.time_ns) event.outdated_sources |= get_bit(source);
@@ -364,7 +373,12 @@ void EventChecker::check_assignment(const Assignment& assignment) {
   for (uint32_t index = 0; index < assignment.events.count; ++index) {
     const EventNumber event = assignment.events.first + index;
     const Duration time = assignment.trigger_times.at(index);
-    if (time < 0ns) get_event(assignment.run, event).lacks_type = true;
+    const bool is_substitute =
+        hardware_ == nullptr &&
+        get_trigger_type(assignment.trigger_types, index) == kUnknownTriggerType;
+    // An assignment whose result cannot commit starts a selection too.
+    if (time < 0ns || (is_substitute && may_replace_trigger(assignment.run, event)))
+      get_event(assignment.run, event).lacks_type = true;
     if (is_decided(assignment.run, event) ||
         assignment.trigger_incarnation != run.trigger_incarnation) {
       continue;
@@ -378,8 +392,7 @@ void EventChecker::check_assignment(const Assignment& assignment) {
                              (event < run.lost_record_end && lacks_receiver),
                          "lost stamp: run={} event={} is assigned without it", assignment.run,
                          event);
-    } else if (hardware_ == nullptr &&
-               get_trigger_type(assignment.trigger_types, index) == kUnknownTriggerType) {
+    } else if (is_substitute) {
       replace_trigger({event, time.count(), assignment.run, kUnknownTriggerType});
     }
   }
@@ -455,6 +468,9 @@ void EventChecker::check_record(const LedgerRecord& record) {
                    runs_.back().counter_origin = *resync.counter_origin;
                  },
                  [this](const TriggerRestart& restart) { check_restart(restart); },
+                 [this](const UnknownTypeCount& count) {
+                   runs_.back().unknown_type_counts[count.luminosity_block] += count.event_count;
+                 },
                  [this](const ConditionsRecord& conditions) {
                    runs_.back().conditions.emplace(conditions.luminosity_block, conditions.version);
                  },
@@ -474,7 +490,13 @@ void EventChecker::add_reservation(const TriggerReservation& reservation) {
 void EventChecker::check_restart(const TriggerRestart& restart) {
   RunHistory& run = runs_.back();
   const EventNumber last_event = std::max(restart.known_end, run.first_event + 1) - 1;
-  simulator_.require(precedes_record_loss(restart.run, last_event) ||
+  // A restarted trigger declares all losses in its uncommitted record again.
+  const bool is_repeated =
+      std::ranges::any_of(run.trigger_restarts, [&](const TriggerRestart& earlier) {
+        return earlier.is_record_lost && earlier.recorded_end == restart.recorded_end &&
+               earlier.known_end == restart.known_end;
+      });
+  simulator_.require(is_repeated || precedes_record_loss(restart.run, last_event) ||
                          may_lose_hardware_records(restart.run) || !restart.is_record_lost,
                      "wrong restart: run={} declares an intact record lost", restart.run);
   simulator_.require(restart.possible_end == restart.known_end,
@@ -747,11 +769,32 @@ void EventChecker::check_luminosity_block(const LuminosityBlock& block) {
        event < std::min(interval.end_event, run.decided_below); ++event) {
     check_selected_block(event, interval.luminosity_block);
   }
+  check_unknown_type_count(interval);
   run.luminosity = interval;
   run.vetoed_count += interval.vetoed_count;
   run.inactive_time += interval.paused_time;
   for (const DeadTime& dead_time : interval.dead_times) run.inactive_time += dead_time.duration;
   ++run.luminosity_block_count;
+}
+
+// The winning filter may have selected an event both with and without its type.
+void EventChecker::check_unknown_type_count(const TriggerInterval& block) {
+  const auto lacks_type = [](const auto& selection) {
+    return selection.second.trigger_type == kUnknownTriggerType;
+  };
+  uint64_t min_count = 0;
+  uint64_t max_count = 0;
+  for (EventNumber event = block.first_event; event < block.end_event; ++event) {
+    const auto& selections = get_event(get_run(), event).selections;
+    if (selections.empty() || workload_.get_verdict(get_run(), event, selections[0].first).error)
+      continue;
+    min_count += std::ranges::all_of(selections, lacks_type) ? 1 : 0;
+    max_count += std::ranges::any_of(selections, lacks_type) ? 1 : 0;
+  }
+  const uint64_t count = runs_.back().unknown_type_counts[block.luminosity_block];
+  simulator_.require(min_count <= count && count <= max_count,
+                     "wrong type: block={} counts {} verdicts without a type, expected {} to {}",
+                     block.luminosity_block, count, min_count, max_count);
 }
 
 void EventChecker::check_selected_block(EventNumber event, uint32_t luminosity_block) {

@@ -34,6 +34,8 @@ struct EventHistory {
   bool has_misnumbered_fragment = false;  ///< A readout has taken one.
   /// The filter and context of each selection. After the outcome, only those of its filter.
   std::vector<std::pair<uint16_t, EventContext>> selections;
+  /// The time and type of the trigger that a readout has received, unless it was a substitute.
+  std::optional<std::pair<int64_t, TriggerType>> original_trigger;
   SourceSet triggered_sources = 0;  ///< Their present process has received the trigger.
   SourceSet holding_sources = 0;    ///< Their present process has taken the fragment.
   SourceSet outdated_sources = 0;   ///< They have received it with a stamp that was replaced.
@@ -69,6 +71,8 @@ struct RunHistory {
   bool has_damaged_record = false;  ///< Such a fault has corrupted a byte.
   Duration record_loss_time{};      ///< The simulated time of the latest such fault.
   EventNumber lost_record_end = 0;  ///< `reserved_end` at the last restart after that fault.
+  /// The sums of the committed UnknownTypeCount records, by luminosity block.
+  std::map<uint32_t, uint64_t> unknown_type_counts;
   /// The luminosity blocks with a corrupt byte. The whole time of a damaged chunk counts as dead.
   std::set<uint32_t> damaged_blocks;
   EventNumber counter_origin = 0;  ///< Of the latest resync.
@@ -152,6 +156,7 @@ class EventChecker final : public WorkloadObserver {
   bool may_lose_hardware_records(RunNumber run) const;
   bool follows_misnumbered_fragment(SourceId source, RunNumber run, EventNumber event) const;
   void check_trigger(const talvik_trigger& trigger);
+  bool may_replace_trigger(RunNumber number, EventNumber event);
   void replace_trigger(const talvik_trigger& trigger);
   void check_chunk_times(const TriggerChunk& chunk);
   void add_reservation(const TriggerReservation& reservation);
@@ -166,6 +171,7 @@ class EventChecker final : public WorkloadObserver {
   void change_state(const RunStateChange& change);
   void check_progress(const TriggerProgress& progress);
   void check_luminosity_block(const LuminosityBlock& block);
+  void check_unknown_type_count(const TriggerInterval& block);
   void check_selected_block(EventNumber event, uint32_t luminosity_block);
   void check_offered_count(const TriggerInterval& interval);
   bool may_omit_event(EventNumber event);

@@ -708,6 +708,25 @@ TEST_P(EvidenceRace, ServeNoReplacedTriggerFromFullReadoutThatIsDown) {
   EXPECT_TRUE(std::ranges::any_of(finish_test().events, &EventHistory::is_replaced));
 }
 
+TEST_P(EvidenceRace, RepeatLossThatPrecedesFirstEvent) {
+  start_cluster({"trigger.luminosity_block=60s", "manager.source_timeout=5s"});
+  stop_run();
+  cluster->get_network().should_delay = [](const Message& message) {
+    return message.type == TriggerCredit::kType;
+  };
+  execute_command(*cluster, {Command::kStart});
+  wait_for("dead time is committed",
+           [&] { return get_records<TriggerProgress>().back().run == 2; });
+  restart_node(kTriggerId, StopMode::kEmptyDisk);
+  cluster->get_network().should_delay = nullptr;
+  wait_for_events(20);
+  restart_node(kTriggerId, StopMode::kKill);
+  wait_for_events(100);
+  EXPECT_THAT(cluster->get_run().trigger_restarts,
+              AllOf(testing::SizeIs(2), Each(testing::Field(&TriggerRestart::known_end, 0))));
+  finish_test();
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
 /// Each test expects the simulator's checks to fail.
