@@ -338,3 +338,17 @@ def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None
     wait_until(lambda: count_copies() >= 20)
     cluster.signal_node("storage:2", signal.SIGKILL)
     assert max(uncopied_counts) < 16  # One request to storage:2 lasts for 20 blocks.
+
+
+def test_query_event_whose_record_only_one_storage_node_has(cluster: Cluster) -> None:
+    expected = take_run(cluster)
+    shutil.rmtree(cluster.data_directory / "trigger-0")
+    cluster.up(SETTINGS)
+    cluster.wait_for_status(lambda status: status["settled"])
+    for directory in sorted(cluster.data_directory.glob("storage-*/triggers/run-000001")):
+        moved = directory.rename(cluster.directory / "moved")
+        event = query_event(cluster, "--config", cluster.config_path)
+        assert "trigger_record_lost" not in event["flags"]
+        assert round(event["trigger_time_s"] * 1e9) == expected["trigger_time_ns"][5]
+        shutil.copytree(moved, directory, dirs_exist_ok=True)
+        shutil.rmtree(moved)

@@ -1,16 +1,19 @@
 """A deletion needs a verification that is recent, reads every file, and covers the earlier runs."""
 
+import contextlib
 import os
 import shutil
 import signal
+import subprocess
 import time
 from pathlib import Path
 
 import pytest
 
 from harness import TIMEOUT_SECONDS, Cluster, wait_until
+from selection_support import stop_run
 from test_deletion import PRUNE, call_transfer, check_not_pruned, flip_byte, post_command
-from transfer_support import SETTINGS, read_summary, take_run
+from transfer_support import SETTINGS, pause_process, read_summary, take_run
 
 RETIRE = [*PRUNE, "--retire"]
 
@@ -200,3 +203,34 @@ def test_stop_transfer_after_retired_run_has_disappeared(
     assert read_summary(cluster, 2)["pruned"]
     result = call_transfer(cluster, destination, *PRUNE, check=False)
     assert result.returncode == (0 if option == "--new-destination" else 1)
+
+
+def test_retire_no_run_to_destination_with_another_history(
+        cluster: Cluster, tmp_path: Path) -> None:
+    destination, backup = tmp_path / "tier-0", tmp_path / "backup"
+    cluster.up(SETTINGS)
+    cluster.control("start")
+    cluster.wait_for_events(300)
+    with contextlib.ExitStack() as stack:
+        for process_id in cluster.find_processes():
+            stack.enter_context(pause_process(process_id))
+        subprocess.run(["cp", "-a", cluster.data_directory, backup], check=True)
+    cluster.wait_for_events(cluster.wait_for_status(bool)["triggered"] + 1000)
+    stop_run(cluster)
+    call_transfer(cluster, destination)
+    cluster.down()
+    shutil.rmtree(cluster.data_directory)
+    backup.rename(cluster.data_directory)
+    cluster.up(SETTINGS)
+    cluster.wait_for_status(lambda status: status["settled"])
+    call_transfer(cluster, tmp_path / "other", *PRUNE)
+    take_run(cluster, 50)
+    completion = (destination / "run-000001/complete.json").read_text()
+    for name in ("streams", "blocks", "records"):
+        for options in (RETIRE, ["--run", 1]):
+            check_not_retired(cluster, "differs from the ledger", destination, *options,
+                              "--allow-removed-files")
+        assert (destination / "run-000001/complete.json").read_text() == completion
+        shutil.rmtree(destination / "run-000001" / name)
+    call_transfer(cluster, tmp_path / "other", *RETIRE, "--run", 1)
+    call_transfer(cluster, destination, *RETIRE)

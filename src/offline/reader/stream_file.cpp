@@ -215,4 +215,12 @@ std::unique_ptr<EventReader> StreamFile::open_events(EventSpan span) const {
       });
 }
 
+StreamFilePointer try_open_stream_file(const std::filesystem::path& path) {
+  try {
+    return std::make_shared<const StreamFile>(path);
+  } catch (const std::runtime_error&) {
+    return nullptr;
+  }
+}
+
 }  // namespace talvik

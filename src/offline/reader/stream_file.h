@@ -50,4 +50,7 @@ class StreamFile : public std::enable_shared_from_this<StreamFile> {
 
 using StreamFilePointer = std::shared_ptr<const StreamFile>;
 
+/// Returns null if the file is missing, or its header or index is damaged.
+StreamFilePointer try_open_stream_file(const std::filesystem::path& path);
+
 }  // namespace talvik

@@ -6,6 +6,7 @@
 #include "base/paths.h"
 #include "offline/reader/event_reader.h"
 #include "offline/transfer/durable_destination.h"
+#include "offline/transfer/history_check.h"
 #include "offline/transfer/loss_confirmation.h"
 #include "offline/transfer/stream_writer.h"
 
@@ -26,15 +27,6 @@ struct VerifiedCopy {
   VerifiedBlock verified;
   std::vector<FileStamp> files;  ///< The stream files in order, then the manifest.
 };
-
-/// Returns null if the file is missing, or its header or index is damaged.
-StreamFilePointer try_open_stream_file(const fs::path& path) {
-  try {
-    return std::make_shared<const StreamFile>(path);
-  } catch (const std::runtime_error&) {
-    return nullptr;
-  }
-}
 
 /// Renames the file at `path`, unless its index shows that it was written with the bytes of
 /// `replacement`. Any other file, even a damaged one, may hold the last copy of an event.
@@ -191,47 +183,6 @@ std::vector<fs::path> list_block_directories(const RunDirectory& directory,
   }
   paths.insert(paths.end(), {paths.back().parent_path(), directory.get_path()});
   return paths;
-}
-
-/// Throws std::runtime_error if `directory` has the block from another history of the run. A
-/// cluster that is restored from a backup of an open run ends that run differently.
-void check_same_history(const RunDirectory& directory, const BlockDescription& expected) {
-  const TriggerInterval& interval = expected.block.interval;
-  const uint32_t block = interval.luminosity_block;
-  const auto throw_conflict = [&](const fs::path& path) {
-    throw std::runtime_error(fmt::format(
-        "run={} luminosity_block={} differs from the ledger in {}, and the files there may be the "
-        "only copies of "
-        "their events; if the cluster was restored from a backup, use another destination",
-        expected.start.run, block, path.string()));
-  };
-  bool has_header = false;
-  for (const std::string& stream : expected.list_streams()) {
-    const StreamFilePointer file = try_open_stream_file(
-        directory.get_path() / get_stream_file_path(expected.start.run, block, stream));
-    if (!file) continue;
-    const BlockDescription& found = file->get_header().description;
-    if (found.start.run != expected.start.run || found.block.interval.luminosity_block != block)
-      continue;  // A misplaced file says nothing about this block.
-    if (encode(found.block) != encode(expected.block)) throw_conflict(file->get_path());
-    has_header = true;
-  }
-  if (has_header) return;
-  // These files have no checksum, so they count only if the block has no stream file.
-  std::optional<BlockManifest> manifest;
-  std::optional<uint32_t> block_count;
-  try {
-    manifest = directory.read_manifest(block);
-    block_count = directory.read_block_count();
-  } catch (const std::runtime_error&) {
-    if (!manifest) return;
-  }
-  if (manifest && (manifest->first_event != interval.first_event ||
-                   manifest->end_event != interval.end_event)) {
-    throw_conflict(directory.get_manifest_path(block));
-  }
-  if (!manifest && block_count && block >= *block_count)
-    throw_conflict(directory.get_completion_path());
 }
 
 /// Returns `std::nullopt` if the block must be written.

@@ -6,6 +6,7 @@
 #include "offline/audit/report.h"
 #include "offline/reader/trigger_files.h"
 #include "offline/scan/parallel.h"
+#include "offline/transfer/history_check.h"
 #include "offline/transfer/loss_confirmation.h"
 #include "offline/transfer/output_file.h"
 #include "offline/transfer/run_copy.h"
@@ -371,6 +372,7 @@ JobResult transfer_records(const Dataset& source, const Ledger& ledger, const Ru
   for (const ClaimedDirectory& directory : directories) {
     // Records that differ from `start` are replaced, so it must be the start of the claimed run.
     ClaimedDirectory(directory.get_destination(), start).check_claim();
+    check_same_history(directory, run);
     if (is_retirement) {
       std::ranges::move(verify_before_retirement(directory, run, options),
                         std::back_inserter(result.files));

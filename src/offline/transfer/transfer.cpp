@@ -7,6 +7,7 @@
 
 #include "offline/audit/report.h"
 #include "offline/scan/recomputer.h"
+#include "offline/transfer/history_check.h"
 #include "offline/transfer/records_transfer.h"
 #include "offline/transfer/run_transfer.h"
 
@@ -137,6 +138,7 @@ class Transfer {
         throw std::runtime_error(fmt::format("run={} is already pruned, and is not complete at {}",
                                              run, destination.path.string()));
       }
+      if (is_pruned) check_same_history(directory, index);
       try {
         if (is_pruned) {
           verify_pruned_run(directory, index);

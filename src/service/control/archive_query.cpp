@@ -101,6 +101,41 @@ const char* classify_undecided_event(const ClusterStatus& status, RunNumber run,
   return "not_triggered";
 }
 
+/// Returns the trigger's record of an event, from the first node that has its time. Returns
+/// `std::nullopt` if none knows the event, and one that may have the record does not answer.
+std::optional<json> query_trigger_record(const Config& config, const ClusterStatus& status,
+                                         RunNumber run, EventNumber event, uint64_t incarnation) {
+  std::optional<json> record;
+  bool have_all_answered = is_reporting(status.trigger) &&
+                           std::ranges::all_of(status.storage_nodes, [](const StorageReport& node) {
+                             return !node.up || is_reporting(node);
+                           });
+  const auto fetch_exact_record = [&](NodeId node, const std::string& target, Duration timeout) {
+    const httplib::Result result = send_http_request(config, node, target, timeout);
+    if (!result || result->status != 200) {
+      const bool is_down = node.role == Role::kStorage && !status.storage_nodes[node.index].up;
+      have_all_answered &= is_down || (result && result->status == 404);
+      return false;
+    }
+    return !record.emplace(json::parse(result->body)).value("trigger_record_lost", false);
+  };
+  if (is_reporting(status.trigger) &&
+      fetch_exact_record(
+          kTriggerId, fmt::format("/v1/runs/{}/events/{}?incarnation={}", run, event, incarnation),
+          kTriggerTimeout)) {
+    return record;
+  }
+  const std::string path = fmt::format("/v1/runs/{}/triggers/{}", run, event);
+  const Time deadline = get_monotonic_time() + kQueryTimeout;
+  for (const uint16_t index : rank_storage_nodes(status)) {
+    if (get_monotonic_time() >= deadline ||
+        fetch_exact_record({Role::kStorage, index}, path + "?min_sequence=0", kNodeTimeout))
+      return record;
+  }
+  if (record || !have_all_answered) return record;
+  return query_archive(config, status, path, {{"is_file_lost", "true"}});
+}
+
 }  // namespace
 
 void check_confirmation(const ClusterStatus& status, Time request_time) {
@@ -136,21 +171,9 @@ json query_event(const Config& config, const ClusterStatus& status, RunNumber ru
             {"event", event},
             {"outcome", classify_undecided_event(status, run, event, request_time)}};
   }
-  const std::string target =
-      fmt::format("{}?incarnation={}", path, extract_trigger_incarnation(*outcome));
-  bool is_file_lost = false;
-  if (is_reporting(status.trigger)) {
-    const httplib::Result result = send_http_request(config, kTriggerId, target, kTriggerTimeout);
-    if (result && result->status == 200) {
-      add_trigger_members(*outcome, json::parse(result->body));
-      return std::move(*outcome);
-    }
-    is_file_lost = result && result->status == 404;
-  }
-  const std::optional<json> copy =
-      query_archive(config, status, fmt::format("/v1/runs/{}/triggers/{}", run, event),
-                    {{"is_file_lost", is_file_lost ? "true" : "false"}});
-  if (copy) add_trigger_members(*outcome, *copy);
+  const std::optional<json> record =
+      query_trigger_record(config, status, run, event, extract_trigger_incarnation(*outcome));
+  if (record) add_trigger_members(*outcome, *record);
   return std::move(*outcome);
 }
 

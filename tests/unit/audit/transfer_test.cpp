@@ -945,5 +945,14 @@ TEST(ReferenceBlock, count_each_event_of_an_outage_once_although_none_lacks_the_
   EXPECT_EQ(find_good_blocks(run, {.sources = {0}}), all_blocks);
 }
 
+TEST_F(TransferTest, complete_no_directory_with_a_block_after_the_end_of_the_run) {
+  ASSERT_TRUE(transfer_run());
+  fs::remove(run_directory_.get_completion_path());
+  fs::copy(run_directory_.get_manifest_path(4), run_directory_.get_manifest_path(5));
+  EXPECT_FALSE(transfer_run());
+  EXPECT_THAT(errors_, testing::Contains(HasSubstr("luminosity_block=5 differs from the ledger")));
+  EXPECT_FALSE(fs::exists(run_directory_.get_completion_path()));
+}
+
 }  // namespace
 }  // namespace talvik
