@@ -16,3 +16,4 @@ That [understated a loss](new-partial-restore-understates-data-loss.md).
 **Cost.** One byte in `FetchRequest` and `FetchResponse`. The repair of restored batches begins 1 s later.
 
 **Open.** A node checks one ledger file at a time, so a probe waits for the repair of the files that are due before it.
+`test_clear_loss_of_files_that_are_restored_during_a_repair` is expected to fail.
