@@ -7,9 +7,12 @@
   discards. On a change it exits, and the event is not blamed. New workers then report the new build, so the filter is `mismatched`.
 - **Rejected.** Anonymous copies of the mappings would keep the run going, but cost each worker the size of all dependencies. Build ids alone miss
   a library without one, and a `cp` of the same build, which resets its relocations and variables.
-- **Remains.** A write without truncation that leaves the build id equal or absent.
-  `test_give_no_verdict_from_dependency_overwritten_without_truncation` is expected to fail.
+- **Second fix,** for a write without truncation that leaves the build id equal or absent. The worker also compares the file's modification time, which Linux
+  sets before it changes a page; inotify reports only afterwards. A filter refuses a new worker whose files have another checksum than its first one's.
+  `test_give_no_verdict_from_dependency_overwritten_without_truncation` shows both.
+- **Limit.** The menu still identifies a build by its id, as the manual says, so a filter that restarts accepts a patched file that has kept it. A checksum in the menu
+  cannot tell a patch from a relocation: it would exclude hosts, and refuse replays, that work with 96d4b4e.
 - **The script changed.** Its description allowed `filter_mismatched`, but it compared only totals, which the events stored with `selection_error` at
   the stop exceed. After that alarm it now checks each event's outcome.
 - **Test.** `test_give_no_verdict_from_overwritten_dependency`.
-- **Cost.** Four memory reads for each dependency and event; not measured. A run has dead time while every filter has the other build.
+- **Cost.** Two `fstat` calls for each dependency and event, and a worker that calls `create` reads its dependencies whole; not measured. A run has dead time while every filter has the other build.

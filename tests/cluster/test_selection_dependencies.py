@@ -136,7 +136,6 @@ def test_give_no_verdict_from_overwritten_dependency(cluster, worker_start, buil
     check_verdicts(cluster, 0)
 
 
-@pytest.mark.xfail(strict=False, reason="a worker notices only a truncation or another build id")
 @pytest.mark.parametrize("build_id", ["none", "0x" + "ab" * 20], ids=["absent", "equal"])
 def test_give_no_verdict_from_dependency_overwritten_without_truncation(cluster, build_id):
     # A constant stays in a page of the file, whereas relocations make the data page private.

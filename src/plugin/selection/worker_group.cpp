@@ -276,6 +276,13 @@ void WorkerGroup::handle_start_report(Process& process) {
         "the first",
         description_.name);
   }
+  if (report.error.empty() &&
+      dependency_checksums_.emplace(description_id, report.dependency_checksum).first->second !=
+          report.dependency_checksum) {
+    report.error =
+        fmt::format("the file of a dependency of plug-in {} has changed, but has kept its build id",
+                    description_.name);
+  }
   if (!report.error.empty()) {
     process.start_error = std::move(report.error);
     process.has_load_error = report.is_load_error;

@@ -111,6 +111,8 @@ class WorkerGroup {
   WorkerStart start_method_;  // kAuto until the first process is ready.
   SelectionDescription description_;
   uint64_t description_id_ = 0;
+  // By description id. Hosts do not compare them, because an installation may relocate a library.
+  std::map<uint64_t, uint64_t> dependency_checksums_;
   Duration mismatch_time_{};
   bool is_reloading_ = false;                // Until the slots are filled again after a mismatch.
   std::vector<SlotIndex> unassigned_slots_;  // The first slot of each missing worker.

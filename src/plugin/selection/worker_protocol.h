@@ -33,7 +33,8 @@ struct StartReport {
   SelectionDescription description;
   std::string spawn_reason;    ///< Why the process is not safe to fork. Empty if it is.
   bool is_load_error = false;  ///< With `error`: the library did not load, so `create` has not run.
-  TALVIK_FIELDS(error, description, spawn_reason, is_load_error)
+  uint64_t dependency_checksum = 0;  ///< See LoadedLibraries::get_checksum.
+  TALVIK_FIELDS(error, description, spawn_reason, is_load_error, dependency_checksum)
 };
 
 struct WorkerMessage {

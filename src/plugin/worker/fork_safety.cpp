@@ -28,6 +28,8 @@ DescriptorKind classify_descriptor(int descriptor) {
   struct stat status {};
   if (fstat(descriptor, &status) != 0) return DescriptorKind::kExclusive;
   const int flags = fcntl(descriptor, F_GETFL);
+  // LoadedLibraries keeps such descriptors. They have no offset.
+  if (S_ISREG(status.st_mode) && (flags & O_PATH) != 0) return DescriptorKind::kShareable;
   if (S_ISREG(status.st_mode) && (flags & O_ACCMODE) == O_RDONLY) return DescriptorKind::kInputFile;
   const bool is_log =
       S_ISREG(status.st_mode) && (flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);

@@ -5,6 +5,7 @@
 #include <fnmatch.h>
 #include <link.h>
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <cstring>
@@ -12,7 +13,6 @@
 #include <fstream>
 
 #include "base/checksum.h"
-#include "base/system.h"
 
 namespace talvik {
 namespace {
@@ -52,17 +52,27 @@ ByteView find_build_id(const dl_phdr_info& library) {
   return {};
 }
 
-std::string identify_library(const dl_phdr_info& library) {
-  if (const ByteView id = find_build_id(library); !id.empty())
-    return fmt::format("{:02x}", fmt::join(id, ""));
-  std::ifstream file(library.dlpi_name, std::ios::binary);
+std::optional<uint64_t> compute_file_checksum(const char* path) {
+  std::ifstream file(path, std::ios::binary);
   std::string chunk(64 << 10, '\0');
   uint64_t checksum = 0;
   while (file.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
     checksum = compute_crc64(view_text(chunk).first(file.gcount()), checksum);
-  if (!file.eof())
-    throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
-  return fmt::format("{:016x}", checksum);
+  return file.eof() ? std::optional(checksum) : std::nullopt;
+}
+
+std::string identify_library(const dl_phdr_info& library, std::optional<uint64_t> checksum) {
+  if (const ByteView id = find_build_id(library); !id.empty())
+    return fmt::format("{:02x}", fmt::join(id, ""));
+  if (!checksum) throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
+  return fmt::format("{:016x}", *checksum);
+}
+
+/// Returns nothing if `file` is not open, or if its file server has deleted it.
+std::optional<Duration> read_modification_time(const FileDescriptor& file) {
+  struct stat status {};
+  if (fstat(file.get(), &status) != 0) return std::nullopt;
+  return status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns;
 }
 
 /// Returns a zero byte in a private copy of the file's first page, or null if the file is gone.
@@ -92,8 +102,13 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
     };
     if (std::ranges::any_of(unchecked_patterns, matches_name)) continue;
     const ByteView id = find_build_id(library);
-    dependencies_.push_back({id, {id.begin(), id.end()}, map_canary(library.dlpi_name)});
-    dependencies.push_back(name + '=' + identify_library(library));
+    FileDescriptor file(open(library.dlpi_name, O_PATH | O_CLOEXEC));
+    const std::optional<Duration> time = read_modification_time(file);
+    dependencies_.push_back(
+        {id, {id.begin(), id.end()}, map_canary(library.dlpi_name), std::move(file), time});
+    const std::optional<uint64_t> checksum = compute_file_checksum(library.dlpi_name);
+    checksum_ += checksum.value_or(0);
+    dependencies.push_back(name + '=' + identify_library(library, checksum));
   }
   std::ranges::sort(dependencies);
   return dependencies;
@@ -101,7 +116,10 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
 
 bool LoadedLibraries::is_overwritten() const {
   return std::ranges::any_of(dependencies_, [](const Dependency& dependency) {
-    return (dependency.canary != nullptr && *dependency.canary != 0) ||
+    // Linux sets this time before a write changes any page.
+    const std::optional<Duration> time = read_modification_time(dependency.file);
+    return (time && time != dependency.modification_time) ||
+           (dependency.canary != nullptr && *dependency.canary != 0) ||
            !std::ranges::equal(dependency.mapped_build_id, dependency.build_id);
   });
 }

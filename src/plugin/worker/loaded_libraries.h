@@ -1,10 +1,12 @@
 #pragma once
 
+#include <optional>
 #include <set>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/system.h"
 #include "base/types.h"
 
 namespace talvik {
@@ -20,8 +22,10 @@ class LoadedLibraries {
   /// From then on, is_overwritten covers them.
   std::vector<std::string> list_dependencies(const std::string& plugin_path,
                                              std::span<const std::string> unchecked_patterns);
+  /// Of the files of list_dependencies. A patched file may have kept its build id.
+  uint64_t get_checksum() const { return checksum_; }
   /// True if the file of a dependency was written in place, which changes this process's code and
-  /// data. It makes no system call, and raises SIGBUS while such a file is empty.
+  /// data. It calls fstat on each file, and raises SIGBUS while such a file is empty.
   bool is_overwritten() const;
 
  private:
@@ -29,10 +33,13 @@ class LoadedLibraries {
     ByteView mapped_build_id;
     Bytes build_id;
     const volatile uint8_t* canary = nullptr;
+    FileDescriptor file;
+    std::optional<Duration> modification_time;
   };
 
   std::set<std::string> initial_paths_;
   std::vector<Dependency> dependencies_;
+  uint64_t checksum_ = 0;
 };
 
 }  // namespace talvik

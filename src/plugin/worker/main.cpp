@@ -69,10 +69,11 @@ class Worker {
     description.version = format_selection_version(
         {description.version,
          libraries_.list_dependencies(setup_.library_path, setup_.unchecked_libraries)});
-    return {{},
-            description,
-            selector_.declares_fork_safety() ? fork_safety_.find_exclusive_resource()
-                                             : "it has no reinitialize_after_fork"};
+    return {.description = description,
+            .spawn_reason = selector_.declares_fork_safety()
+                                ? fork_safety_.find_exclusive_resource()
+                                : "it has no reinitialize_after_fork",
+            .dependency_checksum = libraries_.get_checksum()};
   }
 
   void run_command(const WorkerMessage& command) {
