@@ -79,7 +79,9 @@ struct NodeSettings {
 struct MenuGeneration {
   RunNumber run = 0;
   uint64_t generation = 0;
-  std::vector<NodeSettings> baselines;  ///< What an edit is measured against; sorted by node.
+  /// What an edit is measured against; sorted by node. The entries of trigger:N, with N > 0, are
+  /// the hashes of the baselines that were replaced N changes ago.
+  std::vector<NodeSettings> baselines;
   TALVIK_FIELDS(run, generation, baselines)
 };
 

@@ -5,12 +5,8 @@
 namespace talvik {
 namespace {
 
-std::vector<NodeSettings> list_settings(const std::map<NodeId, uint64_t>& hashes) {
-  std::vector<NodeSettings> settings;
-  settings.reserve(hashes.size());
-  for (const auto& [node, hash] : hashes) settings.push_back({node, hash});
-  return settings;
-}
+// Each one is part of every checkpoint.
+constexpr size_t kMaxReplacedCount = 256;
 
 }  // namespace
 
@@ -18,7 +14,11 @@ EditDetector::EditDetector(std::span<const NodeSettings> baselines, NodeSettings
                            std::vector<NodeSettings> filters, size_t filter_count)
     : manager_(manager), filters_(std::move(filters)) {
   for (const auto& [node, hash] : baselines) {
-    if (node.role != Role::kFilter || node.index < filter_count) baselines_[node] = hash;
+    if (node.role == Role::kTrigger && node.index > 0) {
+      replaced_hashes_.emplace(node.index, hash);
+    } else if (node.role != Role::kFilter || node.index < filter_count) {
+      baselines_[node] = hash;
+    }
   }
 }
 
@@ -30,6 +30,20 @@ bool EditDetector::has_changed(const NodeSettings& settings) const {
   const auto baseline = baselines_.find(settings.node);
   return baseline == baselines_.end() ? !is_known_hash(settings.hash)
                                       : baseline->second != settings.hash;
+}
+
+// In a rollback, the filters return to a hash that was replaced together with the manager's.
+bool EditDetector::is_manager_stale(std::span<const NodeSettings> changed_filters) const {
+  if (baselines_.contains(manager_.node)) return false;
+  bool has_replaced_hash = false;
+  for (const auto& [age, hash] : replaced_hashes_) {
+    if (hash != manager_.hash) continue;
+    for (const NodeSettings& filter : changed_filters) {
+      if (replaced_hashes_.contains({age, filter.hash})) return false;
+    }
+    has_replaced_hash = true;
+  }
+  return has_replaced_hash;
 }
 
 bool EditDetector::is_edited(bool is_manager_newer) const {
@@ -45,7 +59,7 @@ bool EditDetector::is_edited(bool is_manager_newer) const {
   if (is_manager_newer) return true;
   const size_t baseline_count = std::ranges::count_if(
       baselines_, [](const auto& entry) { return entry.first.role == Role::kFilter; });
-  if (has_changed(manager_))
+  if (has_changed(manager_) && !is_manager_stale(voters))
     return has_own_baselines || baselines_.contains(manager_.node) || baseline_count == 0;
   // The filters may have changed to what the manager had already. Absent ones count against that.
   return has_own_baselines && 2 * voters.size() > baseline_count &&
@@ -63,6 +77,28 @@ std::vector<NodeSettings> EditDetector::list_connected_nodes() const {
   std::vector<NodeSettings> nodes = filters_;
   nodes.push_back(manager_);
   return nodes;
+}
+
+std::vector<NodeSettings> EditDetector::list_settings(
+    const std::map<NodeId, uint64_t>& hashes) const {
+  const bool replaces_baseline = !std::ranges::includes(hashes, baselines_);
+  ReplacedHashes replaced_hashes;
+  if (replaces_baseline) {
+    for (const auto& [node, hash] : baselines_) replaced_hashes.emplace(1, hash);
+  }
+  for (const auto& [age, hash] : replaced_hashes_)
+    replaced_hashes.emplace(age + (replaces_baseline ? 1 : 0), hash);
+  std::vector<NodeSettings> settings;
+  settings.reserve(replaced_hashes.size() + hashes.size());
+  for (const auto& [age, hash] : replaced_hashes) {
+    if (settings.size() < kMaxReplacedCount) settings.push_back({{Role::kTrigger, age}, hash});
+  }
+  for (const auto& [node, hash] : hashes) settings.push_back({node, hash});
+  return settings;
+}
+
+bool EditDetector::can_extend_baselines() const {
+  return extend_baselines().size() > list_settings(baselines_).size();
 }
 
 std::vector<NodeSettings> EditDetector::update_baselines() const {

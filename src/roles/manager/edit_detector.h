@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ledger/menu.h"
 
@@ -10,6 +11,7 @@ namespace talvik {
 ///
 /// Hosts may differ for good, as by the directory of a relative `plugin`. So a difference between
 /// two nodes is never an edit; only a difference between a node and its own baseline is.
+/// The list of baselines also keeps the hashes of earlier lists, which identify a stale manager.
 class EditDetector {
  public:
   /// `filters` has the connected ones of `filter_count`.
@@ -28,15 +30,22 @@ class EditDetector {
   std::vector<NodeSettings> replace_baselines() const;
   /// Adds each node without a baseline whose hash another node's baseline has.
   std::vector<NodeSettings> extend_baselines() const;
-  bool can_extend_baselines() const { return extend_baselines().size() > baselines_.size(); }
+  bool can_extend_baselines() const;
 
  private:
+  // Pairs of age and hash. The previous baselines have the age 1.
+  using ReplacedHashes = std::set<std::pair<uint16_t, uint64_t>>;
+
   bool is_known_hash(uint64_t hash) const;
   // A node without a baseline is compared with all of them.
   bool has_changed(const NodeSettings& settings) const;
   std::vector<NodeSettings> list_connected_nodes() const;
+  bool is_manager_stale(std::span<const NodeSettings> changed_filters) const;
+  // Returns the ledger's form of the new baselines `hashes`; see MenuGeneration.
+  std::vector<NodeSettings> list_settings(const std::map<NodeId, uint64_t>& hashes) const;
 
   std::map<NodeId, uint64_t> baselines_;
+  ReplacedHashes replaced_hashes_;
   NodeSettings manager_;
   std::vector<NodeSettings> filters_;
 };

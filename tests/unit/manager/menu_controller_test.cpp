@@ -599,6 +599,34 @@ TEST_F(MenuControllerTest, give_retired_filters_that_still_run_neither_a_vote_no
   EXPECT_FALSE(filters_.get_filter(1).is_excluded(Exclusion::kRetired));
 }
 
+TEST_F(MenuControllerTest, keep_prescale_if_manager_missed_an_edit_and_filters_have_another) {
+  for (const std::string release : {"v1", "v2", "v3"}) {
+    edit_files(release + "/selection.so");
+    take_run();
+  }
+  set_prescales("all=2");
+  for (const char* filter_library : {"v4/selection.so", "v2/selection.so"}) {
+    filter_files_.fill(filter_library);
+    activate_manager("v1/selection.so", 1);
+    EXPECT_FALSE(commit_edit());
+    take_run();
+    EXPECT_EQ(ledger_.menus.run_menu.menu.code.library, "v3/selection.so");
+    EXPECT_EQ(ledger_.menus.run_menu.menu.paths.at(0).prescale, 2);
+  }
+}
+
+TEST_F(MenuControllerTest, adopt_edit_and_rollback_under_a_standby_with_its_own_directory) {
+  uint16_t manager = 0;
+  for (const std::string release : {"v1", "v2", "v1", "v3"}) {
+    filter_files_.fill(release + "/selection.so");
+    manager = 1 - manager;
+    const std::string library = std::to_string(manager) + "/" + filter_files_[0];
+    activate_manager(library, manager);
+    take_run();
+    EXPECT_EQ(ledger_.menus.run_menu.menu.code.library, library);
+  }
+}
+
 TEST_F(MenuControllerTest, adopt_rollback_to_the_directory_of_a_stale_node) {
   for (const char* manager_library : {"v1/selection.so", "v2/selection.so"}) {
     for (const uint16_t next_manager : {0, 1}) {
