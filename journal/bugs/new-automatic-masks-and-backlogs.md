@@ -15,5 +15,4 @@ Found by a tester (model), automasks part. The tests are in `SourceFailureRace`.
 **Cost.** If a readout hangs or loses its host without closing its connection, the backlog before its mask can be stored whole as incomplete instead of
 selected. After a failover, a hold or a mask can wait for the trigger node to return.
 
-**Not fixed.** The mask still covers the backlog of a readout that has no connection to the manager, or that has not reported to a new manager within a fifth of
-`manager.source_timeout` (`automasks/LEADS.md`).
+A readout without a connection to the manager had [a later fix](new-mask-covers-backlog-of-disconnected-readout.md).

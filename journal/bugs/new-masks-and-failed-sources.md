@@ -15,12 +15,11 @@ Found by testers (models), ledgers and readers parts. The tests are in `SourceFa
 
 **Rejected.** A mask record that keeps the failure would change the meaning of released ledgers. No release wrote `kSilent` without a response.
 
-**Open.** Each has a test that is expected to fail.
+**Between runs,** a restart of the readout at first still permitted the `unmask`. The ledger's cause now counts then too while the source is masked, and is
+also recorded for a mask that follows the stop (`ReportMaskedSourceAsSilentAfterRestartBetweenRuns`).
 
-- Between runs no source can deliver a fragment, so a restart of its readout permits the `unmask`
-  (`ReportMaskedSourceAsSilentAfterRestartBetweenRuns`). A refusal by the ledger's cause would also hit every source that was repaired between runs.
-- [Busy hardware may pass the end of a mask](new-busy-level-stalls-before-scheduled-unmask.md).
+**Open,** with a test that is expected to fail: [busy hardware may pass the end of a mask](new-busy-level-stalls-before-scheduled-unmask.md).
 
-**Cost.** A source that is repaired during a pause needs `unmask --force`. The events of an optional source's first 0.5 s of silence, which a
+**Cost.** A source that is repaired during a pause or between runs needs `unmask --force`. The events of an optional source's first 0.5 s of silence, which a
 failover prolongs, or of its desynchronization before the mask, are stored as incomplete even if they were in a backlog. A new manager delays the
 mask of a dead readout by up to a fifth of `manager.source_timeout`.

@@ -57,6 +57,16 @@ class SourceFailureRace : public HardwareFixture {
     }
   }
 
+  /// Blocks or unblocks the links between `node` and all nodes of `role`.
+  void set_blocked(Role role, bool is_blocked, NodeId node = kReadout1) {
+    const auto method = is_blocked ? &Network::block_link : &Network::unblock_link;
+    for (const NodeId peer : cluster->get_nodes()) {
+      if (peer.role != role) continue;
+      (cluster->get_network().*method)(node, peer);
+      (cluster->get_network().*method)(peer, node);
+    }
+  }
+
   /// Makes readout:1 miss a trigger now, and the third one after each reset.
   void break_front_end() {
     get_hardware().faulty_sources = 1U << 1;
@@ -486,29 +496,43 @@ TEST_P(SourceFailureRace, ReachScheduledUnmaskOfSilentSourceWithBusyLevel) {
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});
 }
 
-// Expected failure: journal/bugs/new-masks-and-failed-sources.md.
-TEST_P(SourceFailureRace, FireNothingBeyondMaskOfSilentSourceWithBusyLevel) {
+TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
   start_hardware();
-  uint64_t excess_count = 0;
-  // The hardware may stop at the mask's end by chance.
-  for (int attempt = 0; attempt < 5 && excess_count == 0; ++attempt)
-    excess_count = unmask_silent_source_with_busy_level();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0), "excess_count");
+  const auto is_silent = [this] { return get_status().readouts[1].status.is_source_silent; };
+  silence_source();
+  wait_for_steps(1);
+  if (GetParam() % 2 == 0) execute_command(*cluster, {Command::kMask, kReadout1});
+  stop_run();
+  if (GetParam() % 2 == 1) execute_command(*cluster, {Command::kMask, kReadout1});
+  simulator.run_for(200ms);
+  ASSERT_TRUE(is_silent());
+  restart_node(kReadout1, StopMode::kKill);
+  if (GetParam() >= 4) restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(3s);
+  EXPECT_TRUE(is_silent());
+  get_faults().on_fragments = nullptr;
+  if (GetParam() % 4 < 2) {
+    execute_command(*cluster, {Command::kUnmask, kReadout1});
+    EXPECT_FALSE(is_silent());
+  }
+  start_run(*cluster);
+  wait_for("the source delivers", [&] { return !is_silent(); });
   finish_test();
 }
 
-// Expected failure: journal/bugs/new-masks-and-failed-sources.md.
-TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
-  start_hardware();
+TEST_P(SourceFailureRace, BlameUnreachableStorageForStallDuringHold) {
+  start_hardware({"manager.source_timeout=1s", "cluster.storage_nodes=2", kLargeBuffers});
+  constexpr NodeId kStorage1{Role::kStorage, 1};
+  set_blocked(Role::kFilter, true, kStorage1);
+  simulator.run_for(500ms);
   silence_source();
   wait_for_steps(1);
-  execute_command(*cluster, {Command::kMask, kReadout1});
-  stop_run();
-  ASSERT_TRUE(get_status().readouts[1].status.is_source_silent);
-  restart_node(kReadout1, StopMode::kKill);
-  simulator.run_for(1s);
-  const bool is_source_silent = get_status().readouts[1].status.is_source_silent;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_source_silent), "is_source_silent");
+  run_into_step(3s, 200ms);
+  EXPECT_EQ(get_status().bottleneck.get_node(), kStorage1);
+  set_blocked(Role::kFilter, false, kStorage1);
+  get_faults().on_fragments = nullptr;
+  wait_for_steps(2);
+  finish_test();
 }
 
 TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmask) {
@@ -630,16 +654,43 @@ TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughReadoutStalls) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughManagersMissTheReadout) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=5s", kLargeBuffers});
+  const EventNumber held_end = create_backlog();
+  simulator.run_for(200ms);
+  set_blocked(Role::kManager, true);
+  if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+  expect_mask_after_backlog(held_end);
+  set_blocked(Role::kManager, false);
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, DecideBacklogIfReadoutThatManagersMissDiesOrRestarts) {
+  start_cluster({"fragments.required=false", "manager.source_timeout=5s", kLargeBuffers});
+  command_filters(Command::kDrain);
+  simulator.run_for(300ms);
+  const EventNumber backlog_end = get_seen_end();
+  set_blocked(Role::kManager, true);
+  if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+  simulator.run_for(2s);
+  if (GetParam() % 4 < 2) wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  set_blocked(Role::kTrigger, true);
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  const bool restarts_in_partition = GetParam() >= 4;
+  if (restarts_in_partition) cluster->start_node(kReadout1);
+  command_filters(Command::kUndrain);
+  wait_for("the backlog is decided",
+           [&] { return cluster->get_run().decided_below > backlog_end; });
+  set_blocked(Role::kManager, false);
+  set_blocked(Role::kTrigger, false);
+  if (!restarts_in_partition) cluster->start_node(kReadout1);
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, DecideBacklogBeforeAutomaticMaskIfFiltersMissTheReadout) {
   start_cluster({"fragments.required=false", "manager.source_timeout=1s", kLargeBuffers});
-  const auto set_blocked = [this](Role role, bool is_blocked) {
-    const auto method = is_blocked ? &Network::block_link : &Network::unblock_link;
-    for (const NodeId peer : cluster->get_nodes()) {
-      if (peer.role != role) continue;
-      (cluster->get_network().*method)(kReadout1, peer);
-      (cluster->get_network().*method)(peer, kReadout1);
-    }
-  };
   set_blocked(Role::kFilter, true);
   run_into_step(3s, 200ms);
   set_blocked(Role::kTrigger, true);

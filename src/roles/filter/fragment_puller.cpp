@@ -133,6 +133,9 @@ void FragmentPuller::handle_status(const ManagerStatus& status) {
   for (size_t source = 0; source < sources_.size(); ++source) {
     sources_[source].is_down = std::ranges::binary_search(down_sources_, source);
     sources_[source].is_masked = std::ranges::binary_search(status.masked_sources, source);
+    sources_[source].serves_only_backlog =
+        std::ranges::binary_search(status.serving_sources, source) &&
+        std::ranges::binary_search(status.probed_sources, source);
   }
   prober_.set_sources(status.probed_sources);
   handle_reachability_change();
@@ -187,6 +190,7 @@ void FragmentPuller::handle_answer(PullRequest request, const FragmentResponse& 
   }
   // Sources are mostly pending together, so one of them waits for all.
   const bool is_pending = response.status == FragmentResponse::kNotYet;
+  if (is_pending) handle_pending_request(request);
   if ((is_pending || is_straggler(pull.source, now)) && progress.awaited_sources.empty())
     progress.awaited_sources = {pull.source};
   add_unsent_pull(progress, std::move(pull));
@@ -223,6 +227,14 @@ void FragmentPuller::handle_lost_request(PullRequest request) {
     transport_.reset_datagram_path({Role::kReadout, pull.source});  // Its MTU may have fallen.
   }
   add_unsent_pull(attempt->pull, std::move(pull));
+}
+
+// A readout that the manager misses does not know that its source is down, and so would wait.
+void FragmentPuller::handle_pending_request(const PullRequest& request) {
+  const SourceId source = request.pull.source;
+  if (!sources_[source].serves_only_backlog) return;
+  if (const std::shared_ptr<Attempt> attempt = find_attempt(request))
+    attempt->builder->abandon_source(source, MissingReason::kDown);
 }
 
 Time FragmentPuller::advance(Time now) {

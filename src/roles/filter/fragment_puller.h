@@ -57,11 +57,13 @@ class FragmentPuller final : private RequestTracker::Listener {
   struct Source {
     bool is_down = false;
     bool is_masked = false;
+    bool serves_only_backlog = false;
     MovingAverage mean_fragment_bytes{16};
   };
 
   void handle_answer(PullRequest request, const FragmentResponse& response, Time now) override;
   void handle_lost_request(PullRequest request) override;
+  void handle_pending_request(const PullRequest& request) override;
   void handle_stalled_connection() override { sample_bytes_ = 2 * window_.get_size(); }
   void handle_reachability_change() override;
   bool add_fragments(Attempt& attempt, const SourcePull& pull, const FragmentResponse& response);

@@ -263,6 +263,7 @@ void RequestTracker::handle_echo(const Frame& frame, const PullEcho& echo, Time 
     if (entry.id > echo.id) continue;
     const bool is_waiting = request.may_wait && std::pair(request.run, request.events.get_end()) >
                                                     std::pair(echo.awaited_run, echo.awaited_event);
+    if (is_waiting) listener_.handle_pending_request(request);
     if (!request.is_datagram && frame.datagram && !is_waiting) {
       if (!link.echo_end_id) link.echo_end_id = next_id_;
       if (echo.id >= link.echo_end_id) {

@@ -38,6 +38,8 @@ class RequestTracker {
     /// response has changed since its first part, `request.pull.response` has a size of 0.
     virtual void handle_answer(PullRequest request, const FragmentResponse& response, Time now) = 0;
     virtual void handle_lost_request(PullRequest request) = 0;
+    /// An echo says that the readout waits for a fragment before it answers `request`.
+    virtual void handle_pending_request(const PullRequest& request) = 0;
     /// A response on a connection is overtaken by two echoes, so it has probably lost a segment.
     virtual void handle_stalled_connection() = 0;
     /// The result of `is_reachable` has changed for some source.

@@ -350,13 +350,16 @@ BusyCause BottleneckMonitor::explain_late_readout(BusyCause symptom, Time now) c
 }
 
 BusyCause BottleneckMonitor::explain_slow_storage() const {
+  const BusyCause storage_cause{BusyCause::kStorage, find_slow_storage_node()};
   for (const SourceId source : ledger_.down_sources) {
-    if (!ledger_.is_masked(source, ledger_.decided_below))
-      return {BusyCause::kMissingFragments, source};
+    if (ledger_.is_masked(source, ledger_.decided_below)) continue;
+    // Its incomplete events load all storage nodes alike.
+    return storage_cause.get_node() ? storage_cause
+                                    : BusyCause{BusyCause::kMissingFragments, source};
   }
   if (const auto source = inputs_.quality.get_flooding_source())
     return {BusyCause::kMissingFragments, *source};
-  return {BusyCause::kStorage, find_slow_storage_node()};
+  return storage_cause;
 }
 
 // Returns BusyCause::kNoIndex unless a node does worse than all others, or its disk hangs while

@@ -148,7 +148,7 @@ bool SourceMonitor::is_in_contact(SourceId source, const TriggerStatus& trigger,
 
 bool SourceMonitor::needs_valid_fragment(SourceId source) const {
   const ReadoutStatus& status = sources_[source].status;
-  return ledger_.is_run_open() &&
+  return (ledger_.is_run_open() || ledger_.is_masked(source, SourceMask::kOpen - 1)) &&
          ledger_.get_source_failure(source).cause == SourceFailure::kSilent &&
          !(status.run == ledger_.run && status.has_valid_fragment);
 }
@@ -159,9 +159,11 @@ bool SourceMonitor::is_awaiting_first_status(SourceId source, Time now) const {
 
 EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
   const Source& state = sources_[source];
-  return state.status.run == ledger_.run && state.connected && may_serve_backlog(source, now)
-             ? state.held_end
-             : 0;
+  if (!may_serve_backlog(source, now)) return 0;
+  const bool is_reached = state.contacts.has_filter_contact_since_status();
+  // Without a report, only the readout's answers to the filters show what it holds.
+  if (state.status.run != ledger_.run) return is_reached ? fired_end_ : 0;
+  return state.connected || is_reached ? state.held_end : 0;
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.

@@ -59,12 +59,13 @@ class SourceMonitor {
   /// See ManagerStatus.
   const std::vector<SourceId>& get_probed_sources() const { return probed_sources_; }
   std::vector<SourceId> list_serving_sources(Time now) const;
-  /// True during a run if the ledger has `source` as silent, and no valid fragment has followed.
+  /// True if the ledger has `source` as silent, and no valid fragment has followed. Between runs,
+  /// `source` must also be masked.
   bool needs_valid_fragment(SourceId source) const;
   /// True while this manager is too new to expect a report of `source`, and has none.
   bool is_awaiting_first_status(SourceId source, Time now) const;
   /// Returns the event below which the readout of the failed `source` still serves the fragments
-  /// that arrived before the failure, or 0.
+  /// that arrived before the failure, or 0. It is an upper bound if only the filters reach it.
   EventNumber get_held_end(SourceId source, Time now) const;
   /// False once a report of `source` is overdue.
   bool has_recent_status(SourceId source, Time now) const;

@@ -51,7 +51,10 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
                                   Time now) {
   const Step step{trigger, run_time, records, now, find_next_trigger(ledger_, trigger)};
   const IndexList recovered_sources = find_recovered_sources(step);
-  if (!ledger_.is_run_open()) return unmask_.clear_request();
+  if (!ledger_.is_run_open()) {
+    collect_silent_sources(step);
+    return unmask_.clear_request();
+  }
   const Failures failures = find_failures(step);
   if (needs_trigger_count(failures, step)) return unmask_.clear_request();
   // After the last trigger, only a mask can still help: its events are selected instead of stored.
@@ -288,7 +291,11 @@ bool SourceRecovery::collect_releases(const Failures& failures, const Step& step
 
 // Records the silence of a source under an operator's mask, and its end.
 void SourceRecovery::collect_silent_sources(const Step& step) const {
-  for (const SourceId source : ledger_.down_sources) {
+  // Between runs, a source is up if its readout reports.
+  const IndexList sources =
+      ledger_.is_run_open() ? ledger_.down_sources : ledger_.get_masked_sources(step.next_trigger);
+  for (const SourceId source : sources) {
+    if (source >= ledger_.source_count) break;
     const SourceFailure failure = ledger_.get_source_failure(source);
     if (failure.response == SourceFailure::kNone && failure.cause != SourceFailure::kSilent &&
         is_silent(source)) {
