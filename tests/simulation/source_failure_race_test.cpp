@@ -567,6 +567,29 @@ TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmas
   finish_test();
 }
 
+TEST_P(SourceFailureRace, ChargeBusyLevelToUnreachableReadoutBeforeScheduledUnmask) {
+  start_hardware({"fragments.required=true", "manager.source_timeout=1s"});
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const EventNumber end_event = get_seen_end() + 6003;
+  execute_command(*cluster,
+                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  get_hardware().set_credit_margin(200);
+  cluster->get_network().block_link(kReadout1, kTriggerId);
+  wait_for("the mask's end is near", [&] { return get_next_event() + 200 >= end_event; });
+  simulator.run_for(3s);
+  EXPECT_LE(get_next_event(), end_event);
+  EXPECT_EQ(get_trigger_status().device_error, "");
+  Duration readout_time{};
+  for (const auto& [cause, duration] : get_status().dead_times) {
+    if (cause == BusyCause(kReadout1)) readout_time += duration;
+  }
+  EXPECT_GT(to_seconds(readout_time), 2.5);
+  cluster->get_network().unblock_link(kReadout1, kTriggerId);
+  wait_for("triggers fire with the source",
+           [&] { return !is_masked(kReadout1) && get_next_event() > end_event + 100; });
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MaskSilentSourceAfterTheFragmentsThatItsReadoutHolds) {
   start_hardware({"fragments.required=false", "manager.source_timeout=1s"});
   const EventNumber held_end = create_backlog();

@@ -54,6 +54,7 @@ class Broadcaster {
   bool is_awaiting_heartbeat() const { return is_awaiting_heartbeat_; }
 
   Limit get_limit() const;
+  bool is_unresponsive(SourceId source) const { return links_[source].is_unresponsive; }
   /// Returns the first event after `next_event` at which the mask of a failed source ends, so that
   /// a hold begins, or UINT64_MAX.
   EventNumber find_next_hold(EventNumber next_event) const;

@@ -36,6 +36,7 @@ class DeviceDriver {
     bool is_start_time_measured = false;     ///< Then no earlier run clock is above `start_time`.
     bool is_storage_limited = false;         ///< Not the readouts' buffers have set `credit_limit`.
     bool is_source_hold = false;             ///< Any credit is only for a test trigger.
+    bool is_mask_limited = false;  ///< `credit_limit` is the end of an unresponsive readout's mask.
   };
 
   virtual ~DeviceDriver() = default;

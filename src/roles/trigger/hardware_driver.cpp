@@ -190,6 +190,7 @@ class HardwareDriver final : public DeviceDriver {
       // Hardware that is busy while the buffers are less than half full is so by itself.
       const bool has_capacity =
           !conditions.is_storage_limited && !conditions.is_source_hold &&
+          !conditions.is_mask_limited &&
           credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
           conditions.credit_limit > counters.next_event;
       BusyCause cause = conditions.busy_cause;
@@ -310,8 +311,9 @@ class HardwareDriver final : public DeviceDriver {
     const int64_t live_time_ns = counters.time_ns - counters.dead_time_ns;
     const bool was_live = std::exchange(live_time_ns_, live_time_ns) != live_time_ns;
     if (was_live) live_reading_time_ = now;
-    if (was_live || conditions.is_storage_limited || mode_ != TALVIK_TRANSITION_RESUME ||
-        credit_.value_or(0) == 0 || conditions.status.decided_below < counters.next_event) {
+    if (was_live || conditions.is_storage_limited || conditions.is_mask_limited ||
+        mode_ != TALVIK_TRANSITION_RESUME || credit_.value_or(0) == 0 ||
+        conditions.status.decided_below < counters.next_event) {
       busy_start_time_.reset();
     } else if (!busy_start_time_) {
       busy_start_time_ = now;

@@ -301,10 +301,15 @@ void Trigger::poll_device(Time now) {
     poll_time_ = now + kHeartbeatPollInterval;
     return;
   }
+  // The credit ends with the mask of an unresponsive readout. Hardware with a busy level stops
+  // before that event, so no hold begins.
+  const bool is_mask_limited = !hold && driver.is_busy() && credit.source &&
+                               broadcaster_.is_unresponsive(*credit.source) &&
+                               credit.end_event <= run_.storage_limit.end_event;
   BusyCause cause = run_.cause_finder.find_cause(
       {.manager = manager_,
        .credit = credit,
-       .hold = hold,
+       .hold = is_mask_limited ? Broadcaster::Hold{{BusyCause::kReadout, *credit.source}} : hold,
        .tick = settings_.tick,
        .is_resyncing =
            state.is_resync_requested || (!has_queried && broadcaster_.get_resync_count()),
@@ -343,7 +348,8 @@ void Trigger::poll_device(Time now) {
                                             run_.previous_clock.get_run_time(now),
                                             run_.start_age.is_measured(),
                                             is_storage_limited && storage.cause,
-                                            hold.has_value()};
+                                            hold.has_value(),
+                                            is_mask_limited};
   poll_time_ = now + driver.poll_device(conditions, now);
   if (device_.is_software() || now >= flush_time_) {
     flush_time_ = now + settings_.tick;
