@@ -34,8 +34,9 @@ The trigger node keeps its last 1,024 records, and reads them from its disk afte
 checks six properties on 3,000 seeds each. It found two errors of the first draft: one faulty readout of three could add events, and absent stamps
 shortened the count.
 
-`power_loss_counts_earlier_records_twice` once passed in CI without the fix. It kills the emulator without waiting for the readouts, so a stalled
-readout never gets the misnumbered fragments. With stalls of 40 ms injected, it passed in 2 of 3 runs. CI's own run was not examined.
+`power_loss_counts_earlier_records_twice` once passed in CI without the fix. It killed the emulator without waiting for the readouts, so a stalled
+readout never got the misnumbered fragments. With stalls of 40 ms injected, it passed in 2 of 3 runs. CI's own run was not examined.
+The scripts in `stamps` waited 100 ms, so on a loaded host they and a control failed with the fix. All now wait until each source has read its last fragment.
 
 **Cost.** A readout keeps 16 kB, and sends them with each answer after a power loss.
 

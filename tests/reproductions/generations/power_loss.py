@@ -22,6 +22,7 @@ def check_outcome_count(cluster, unsent_fragment_count=0, restarts_trigger=False
     cluster.send_control("start")
     if not wait_until(cluster.has_lost_power, 20, 0.005):
         raise RuntimeError(f"{TRIGGER_COUNT} triggers have not fired after 20 s")
+    cluster.wait_for_last_fragments(2)
     cluster.kill_emulator()
     cluster.start_emulator("--sources", 2, "--rate", RATE_HZ)
     if restarts_trigger:

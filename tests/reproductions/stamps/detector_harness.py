@@ -32,6 +32,7 @@ FAULT_FIELDS = [
     "counter_offset",
     "has_lost_power",
     "first_stale_stamp",
+    "finished_source_count",
 ]
 
 
@@ -119,6 +120,11 @@ class Cluster:
 
     def has_lost_power(self):
         return bool(self.fault_values[FAULT_FIELDS.index("has_lost_power")])
+
+    def wait_for_last_fragments(self, source_count):
+        index = FAULT_FIELDS.index("finished_source_count")
+        if not wait_until(lambda: self.fault_values[index] >= source_count, 20, 0.005):
+            raise RuntimeError(f"fewer than source_count={source_count} reached fragment_end")
 
     def start_emulator(self, *options):
         build_detector(self.build_directory)

@@ -16,8 +16,9 @@ struct Faults {
   uint64_t fragment_end;       // The front ends lose power before they send this event.
   uint64_t first_misnumbered;  // From this event on, their counters lead by counter_offset.
   uint64_t counter_offset;
-  uint64_t has_lost_power;     // Set by the trigger plug-in.
-  uint64_t first_stale_stamp;  // From this event on, fragments repeat the preceding stamp.
+  uint64_t has_lost_power;         // Set by the trigger plug-in.
+  uint64_t first_stale_stamp;      // From this event on, fragments repeat the preceding stamp.
+  uint64_t finished_source_count;  // The sources that have read the event before fragment_end.
 };
 
 volatile Faults& get_faults() {
@@ -51,6 +52,8 @@ const talvik_source_plugin_v2* talvik_get_source_plugin_v2() {
     for (size_t index = 0; index < count; ++index) {
       talvik_fragment_header* header = batch->fragments[index];
       if (header->event >= get_faults().fragment_end) return index;
+      if (header->event + 1 == get_faults().fragment_end)
+        __atomic_add_fetch(&get_faults().finished_source_count, 1, __ATOMIC_SEQ_CST);
       if (header->event < get_faults().first_stale_stamp) last_stamp_ns = header->trigger_time_ns;
       header->trigger_time_ns = last_stamp_ns;
       if (header->event >= get_faults().first_misnumbered)
