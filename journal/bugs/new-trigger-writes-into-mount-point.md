@@ -16,5 +16,4 @@ may have one from an earlier start.
 
 **Cost.** Dead time while the disk is unmounted.
 
-**Not covered.** A trigger that starts without its mount takes the mount point for a new disk, so that data taking goes on after a disk
-has died. If that disk returns, it counts as a replaced one.
+A trigger that starts without its mount needed [another fix](new-trigger-starts-in-mount-point.md).

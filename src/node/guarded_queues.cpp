@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/expected_mount.h"
 #include "ledger/ledger_id_file.h"
@@ -127,6 +128,17 @@ std::unique_ptr<DiskQueue> create_bound_queue(std::unique_ptr<DiskQueue> queue,
         binding.check_disk(disk);
         job(disk);
       });
+}
+
+void DeferringQueue::submit(Job job, Completion completion) {
+  if (is_released_) return queue_->submit(std::move(job), std::move(completion));
+  deferred_jobs_.emplace_back(std::move(job), std::move(completion));
+}
+
+void DeferringQueue::release_jobs() {
+  is_released_ = true;
+  for (auto& [job, completion] : std::exchange(deferred_jobs_, {}))
+    queue_->submit(std::move(job), std::move(completion));
 }
 
 }  // namespace talvik

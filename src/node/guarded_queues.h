@@ -18,4 +18,18 @@ std::unique_ptr<DiskQueue> create_read_only_queue(std::unique_ptr<DiskQueue> que
 std::unique_ptr<DiskQueue> create_bound_queue(std::unique_ptr<DiskQueue> queue,
                                               const std::filesystem::path& directory);
 
+/// Holds its jobs back until `release_jobs` is called, and from then on passes each to `queue`.
+class DeferringQueue final : public DiskQueue {
+ public:
+  explicit DeferringQueue(std::unique_ptr<DiskQueue> queue) : queue_(std::move(queue)) {}
+
+  void submit(Job job, Completion completion) override;
+  void release_jobs();
+
+ private:
+  std::unique_ptr<DiskQueue> queue_;
+  std::vector<std::pair<Job, Completion>> deferred_jobs_;
+  bool is_released_ = false;
+};
+
 }  // namespace talvik

@@ -14,8 +14,10 @@ namespace talvik {
 class MountChecker final : public Node {
  public:
   /// `queue` works in the node's `directory`. The references must outlive the checker.
+  /// `on_result` runs once `server` knows whether a mount is missing, which may be in this call.
   MountChecker(Node& role, Transport& transport, DataServer& server,
-               const std::filesystem::path& directory, std::unique_ptr<DiskQueue> queue);
+               const std::filesystem::path& directory, std::unique_ptr<DiskQueue> queue,
+               std::function<void()> on_result);
 
   void handle_connect(NodeId peer, Time now) override { role_.handle_connect(peer, now); }
   void handle_disconnect(NodeId peer, Time now) override { role_.handle_disconnect(peer, now); }
@@ -38,6 +40,7 @@ class MountChecker final : public Node {
   std::unique_ptr<DiskQueue> queue_;
   MountReport report_;
   bool has_result_;
+  std::function<void()> on_result_;
 };
 
 }  // namespace talvik

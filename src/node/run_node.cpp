@@ -74,21 +74,24 @@ class NodeProcess {
   }
 
   void run_trigger() {
-    const auto disk =
+    auto queue =
         create_bound_queue(create_disk_queue(node_.data_directory, loop_), node_.data_directory);
     DataServer server(config_, id_);
+    // A record that is opened in a mount point would replace the one on the disk.
+    DeferringQueue disk(
+        create_read_only_queue(std::move(queue), [&server] { return server.has_missing_mount(); }));
     const auto device = load_trigger_device(config_);
     const Time unix_epoch = std::chrono::steady_clock::now() - get_unix_time();
     TriggerSettings settings = create_trigger_settings(config_, unix_epoch);
     settings.ledger_id = read_ledger_id(node_.data_directory);
-    Trigger trigger(settings, draw_system_random(), transport_, *disk, *device);
+    Trigger trigger(settings, draw_system_random(), transport_, disk, *device);
     loop_.add_poller([&](Time) {
       server.set_archive_state(trigger.is_foreign(), /*synced_sequence=*/0);
       server.set_ledger_id(trigger.get_ledger_id());
       return kNever;
     });
     loop_.set_coalescing_interval(kControlCoalescingInterval);
-    run_with_mount_check(trigger, server);
+    run_with_mount_check(trigger, server, [&disk] { disk.release_jobs(); });
   }
 
   void run_readout(SourceWrapper wrap_source) {
@@ -206,9 +209,10 @@ class NodeProcess {
     reloaded_config_ = std::move(next);
   }
 
-  void run_with_mount_check(Node& node, DataServer& server) {
+  void run_with_mount_check(
+      Node& node, DataServer& server, std::function<void()> on_result = [] {}) {
     MountChecker checker(node, transport_, server, node_.data_directory,
-                         create_disk_queue(node_.data_directory, loop_));
+                         create_disk_queue(node_.data_directory, loop_), std::move(on_result));
     run_loop(checker);
   }
 
