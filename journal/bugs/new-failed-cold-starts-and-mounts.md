@@ -17,7 +17,4 @@ shows the generation, and the cold start waits again. Removing the directory whe
 if a mount has changed. Where the data directories are mounts, it now also waits if a disk is lost, and only one of the two others shows
 the failed generation. The disks look the same as in the first script. No test shows these needless waits.
 
-## Open: two interrupted cold starts
-
-`generations/second_interrupted_cold_start_forks_ledger` loses a mask. A member reports only its highest generation, so a second failed
-start hides the first. No change was tried: a fix must keep and report every failed generation, which changes the supervisors' status.
+[One rule](new-cold-start-rule.md) has since replaced the first and the third fix, which left gaps and caused these waits.

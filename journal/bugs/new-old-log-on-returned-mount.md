@@ -23,3 +23,4 @@ begun it, the next one waits for the operator. [A later fix](new-failed-cold-sta
 `remounts/two_returned_mounts_block_cold_start` shows the cost of the earlier fix: with two covered logs, the cold start waits although
 the third member has every commit. No change was tried, because the three visible disks look the same if the third member stopped
 first, and the two others committed more. Undoing that fix would lose those commits.
+See [the proof](new-cold-start-rule.md#two-returned-mounts).

@@ -5,6 +5,7 @@
 #include "base/system.h"
 #include "etcd/member_assessor.h"
 #include "etcd/rpc.h"
+#include "etcd/status_exchange.h"
 
 namespace talvik {
 namespace {
@@ -30,9 +31,13 @@ EtcdMonitor::EtcdMonitor(const EtcdSettings& settings,
       thread_(std::bind_front(&EtcdMonitor::poll_members, this)) {}
 
 void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
-  RpcClient client(list_member_addresses(settings_, EtcdPort::kClient),
-                   find_tls_files(settings_, TlsIdentity::kClient),
-                   [&] { return stop_token.stop_requested(); });
+  const auto create_client = [&](EtcdPort port) {
+    return RpcClient(list_member_addresses(settings_, port),
+                     find_tls_files(settings_, TlsIdentity::kClient),
+                     [&stop_token] { return stop_token.stop_requested(); });
+  };
+  RpcClient client = create_client(EtcdPort::kClient);
+  RpcClient supervisor_client = create_client(EtcdPort::kSupervisor);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any stop_condition;
@@ -47,9 +52,15 @@ void EtcdMonitor::poll_members(const std::stop_token& stop_token) {
       publish_health(health);
       return false;
     };
-    publish_health(assess_results(
-        client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member),
-        assessor));
+    const std::vector<RpcResult> results =
+        client.call_all_servers(etcd::kStatusMethod, kPollTimeout, update_limiting_member);
+    EtcdHealth health = assess_results(results, assessor);
+    if (std::ranges::none_of(results,
+                             [](const RpcResult& result) { return result.response.has_value(); })) {
+      health.cold_start_refusal = find_cold_start_refusal(
+          fetch_supervisor_statuses(supervisor_client, settings_, kPollInterval));
+    }
+    publish_health(health);
     stop_condition.wait_for(lock, stop_token, kPollInterval, [] { return false; });
   }
 }

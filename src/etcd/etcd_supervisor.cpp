@@ -75,7 +75,6 @@ class Supervisor {
       : settings_(settings),
         cluster_name_(settings.cluster_name),
         index_(index),
-        member_count_(settings.members.size()),
         command_(settings, index),
         directory_(settings.members.at(index).data_directory),
         store_(directory_),
@@ -137,12 +136,10 @@ class Supervisor {
                .position = log.position,
                .ledger_id = get_head(log.keys).ledger_id,
                .log_size_bytes = log.get_size_bytes(),
-               .highest_generation = log.highest_generation,
+               .records = log.records,
                .damaged = log.damaged,
                .timeout_level = next_timeout_level,
                .mounts = read_mount_report(directory_)};
-    for (size_t member = 0; member < member_count_; ++member)
-      status_.recorded_mounts.push_back(get_member_mounts(log.keys, member));
     exchange_.publish_status(status_);
     report_state(fmt::format("is stopped at generation={} term={} write_count={}",
                              log.position.generation, log.position.term, log.position.write_count));
@@ -178,6 +175,9 @@ class Supervisor {
   }
 
   void form_cluster(const GenerationPlan& plan) {
+    // After a mount or an unmount, `plan` describes another directory than this one.
+    if (read_mount_report(directory_).mount_points != status_.mounts.mount_points)
+      return stop_etcd(status_.timeout_level);
     EtcdLaunch launch{.timeout_level = plan.timeout_level};
     fast_write_count_ = 0;
     for (size_t member = 0; member < plan.nonces.size(); ++member) {
@@ -186,7 +186,7 @@ class Supervisor {
     launch.own_peer_url = launch.peer_urls[index_];
     std::vector<etcd::Transaction> seed;
     if (plan.seed_member == index_)
-      seed = build_seed_transactions(stored_log_.create_seed_keys(cluster_name_));
+      seed = build_seed_transactions(stored_log_.create_seed_keys(cluster_name_, plan.mounts));
     start_etcd(plan, launch);
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
     status_.voter = true;
@@ -244,8 +244,8 @@ class Supervisor {
     check_mount();
     // Once all members have published `plan`, it may be seeded, so the disk must show it first.
     launch.data_directory = store_.create_member_directory(plan.generation);
-    if (plan.seed_member == index_ && !launch.joins_existing_cluster)
-      MemberStore::mark_seed_directory(launch.data_directory);
+    MemberStore::store_plan(launch.data_directory, plan,
+                            plan.seed_member == index_ && !launch.joins_existing_cluster);
     status_ = {.timeout_level = launch.timeout_level, .plan = plan};
     exchange_.publish_status(status_);
     stored_log_ = {};
@@ -335,9 +335,11 @@ class Supervisor {
     if (!result) return false;
     KeyValueMap stored;
     for (const etcd::KeyValue& pair : result->pairs()) stored[pair.key()] = pair.value();
-    return get_member_mounts(stored, index_) == mounts_.mount_points ||
-           admin_.commit_transaction(contact,
-                                     build_mounts_transaction(index_, mounts_.mount_points));
+    const std::optional<VoterMounts> recorded = get_member_mounts(stored, index_);
+    const VoterMounts current{mounts_.mount_points,
+                              static_cast<uint64_t>(incarnation_->join_revision)};
+    return (recorded && recorded->mount_points == current.mount_points) ||
+           admin_.commit_transaction(contact, build_mounts_transaction(index_, current));
   }
 
   /// Like commit_mounts for a voter, and then stores the mount points in its directory.
@@ -430,6 +432,7 @@ class Supervisor {
 
   void commit_seed() {
     std::deque<etcd::Transaction>& seed = incarnation_->seed;
+    if (!seed.empty()) MemberStore::record_seeding(incarnation_->directory);
     while (!seed.empty() && admin_.commit_transaction(index_, seed.front())) {
       seed.pop_front();
       incarnation_->stall_time.reset();
@@ -439,7 +442,6 @@ class Supervisor {
   EtcdConfig settings_;
   std::string cluster_name_;
   size_t index_;
-  size_t member_count_;
   EtcdCommand command_;
   std::filesystem::path directory_;
   MemberStore store_;

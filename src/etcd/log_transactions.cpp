@@ -17,8 +17,6 @@ constexpr int64_t kMaxEntriesPerRead = 64;
 constexpr int kMaxSeedOperations = 100;  // etcd's limit is 128.
 constexpr size_t kMaxSeedBytes = 1 << 20;
 constexpr size_t kVersion4HeadSize = 43;
-/// A damaged key is compared with the mounts keys of this many members. etcd advises at most 7.
-constexpr size_t kSearchedMemberCount = 32;
 
 void add_put(etcd::Transaction& transaction, const std::string& key, std::string value) {
   etcd::Put& put = *transaction.add_on_success()->mutable_put();
@@ -90,18 +88,16 @@ LogHead get_head(const KeyValueMap& contents) {
 
 std::string format_mounts_key(size_t member) { return kMountsKeyPrefix + std::to_string(member); }
 
-std::optional<std::vector<std::string>> get_member_mounts(const KeyValueMap& contents,
-                                                          size_t member) {
+std::optional<VoterMounts> get_member_mounts(const KeyValueMap& contents, size_t member) {
   const auto found = contents.find(format_mounts_key(member));
   if (found == contents.end()) return std::nullopt;
   const ByteView value = strip_checksum(found->first, found->second).value_or(ByteView{});
-  return decode<std::vector<std::string>>(value);
+  return decode<VoterMounts>(value);
 }
 
-etcd::Transaction build_mounts_transaction(size_t member,
-                                           const std::vector<std::string>& mount_points) {
+etcd::Transaction build_mounts_transaction(size_t member, const VoterMounts& mounts) {
   etcd::Transaction transaction;
-  add_checked_put(transaction, format_mounts_key(member), encode(mount_points));
+  add_checked_put(transaction, format_mounts_key(member), encode(mounts));
   return transaction;
 }
 

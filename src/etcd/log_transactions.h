@@ -34,13 +34,20 @@ std::optional<LogHead> decode_head(std::string_view value);
 /// Returns the head of `contents`, or the default one if it has no intact head.
 LogHead get_head(const KeyValueMap& contents);
 
-/// Returns the key that holds the MountReport::mount_points with which `member` last voted.
+/// The MountReport::mount_points with which a member last voted.
+struct VoterMounts {
+  std::vector<std::string> mount_points;
+  uint64_t join_revision = 0;  ///< etcd's revision when the member joined. 0 for an initial voter.
+  TALVIK_FIELDS(mount_points, join_revision)
+};
+
+/// The mounts keys of this many members are searched. etcd advises at most 7.
+inline constexpr size_t kSearchedMemberCount = 32;
+
 std::string format_mounts_key(size_t member);
-/// Returns the mount points of `member` in `contents`, unless its key is absent or damaged.
-std::optional<std::vector<std::string>> get_member_mounts(const KeyValueMap& contents,
-                                                          size_t member);
-etcd::Transaction build_mounts_transaction(size_t member,
-                                           const std::vector<std::string>& mount_points);
+/// Returns the mounts of `member` in `contents`, unless its key is absent or damaged.
+std::optional<VoterMounts> get_member_mounts(const KeyValueMap& contents, size_t member);
+etcd::Transaction build_mounts_transaction(size_t member, const VoterMounts& mounts);
 
 /// True for kClusterKey, kSeedKey or a mounts key with a damaged key or value. The log is whole
 /// without these labels, and each cold start writes them again.

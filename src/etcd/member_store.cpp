@@ -7,6 +7,7 @@
 
 #include <charconv>
 #include <fstream>
+#include <set>
 #include <thread>
 
 #include "base/paths.h"
@@ -20,7 +21,8 @@ namespace fs = std::filesystem;
 constexpr std::string_view kDirectoryPrefix = "member-";
 /// Exists in a member directory that has held the whole log.
 constexpr const char* kCaughtUpMarker = "caught-up";
-constexpr const char* kSeedMarker = "seed-member";
+constexpr const char* kUnseededMarker = "unseeded";
+constexpr const char* kPlanFile = "plan";
 constexpr Duration kLockTimeout = 5s;
 constexpr const char* kRestoredKeysFile = "restored-keys";
 
@@ -68,6 +70,37 @@ LogPosition get_position(uint64_t generation, const MemberContents& contents) {
   return {generation, contents.term, head.write_count};
 }
 
+void fill_mounts(const KeyValueMap& keys, GenerationRecord& record) {
+  for (size_t member = 0; member < kSearchedMemberCount; ++member) {
+    const std::optional<VoterMounts> mounts = get_member_mounts(keys, member);
+    if (!mounts) continue;
+    record.mounts.resize(member + 1);
+    record.mounts[member] = mounts->mount_points;
+    record.mounts_revision = std::max(record.mounts_revision, mounts->join_revision);
+  }
+}
+
+/// Returns `std::nullopt` if `directory` has no intact plan.
+std::optional<GenerationPlan> read_plan(const fs::path& directory) {
+  try {
+    const std::string text = read_file_if_exists(directory / kPlanFile).value_or("");
+    return decode<GenerationPlan>(strip_checksum(kPlanFile, text).value_or(ByteView{}));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot read the plan in {}: {}", directory.string(), error.what());
+  }
+  return std::nullopt;
+}
+
+/// Removes etcd's files from `directories`, and each directory whose plan adds no information.
+void clean_failed_starts(const std::multimap<uint64_t, fs::path, std::greater<>>& directories) {
+  std::set<std::pair<LogPosition, MemberMounts>> kept_plans;
+  for (const auto& [generation, directory] : directories) {
+    const std::optional<GenerationPlan> plan = read_plan(directory);
+    const bool is_kept = plan && kept_plans.emplace(plan->seed_position, plan->mounts).second;
+    fs::remove_all(is_kept ? directory / "member" : directory);
+  }
+}
+
 /// True if the log that ends at `current` has all that `old`, of another generation, may have
 /// acknowledged.
 bool is_superseded(const LogHead& old, const LogHead& current) {
@@ -83,8 +116,13 @@ uint64_t StoredLog::get_size_bytes() const {
   return size;
 }
 
-KeyValueMap StoredLog::create_seed_keys(const std::string& cluster_name) const {
+KeyValueMap StoredLog::create_seed_keys(const std::string& cluster_name,
+                                        const MemberMounts& mounts) const {
   KeyValueMap seed_keys = keys;
+  for (size_t member = 0; member < mounts.size(); ++member) {
+    if (const auto& mount_points = mounts[member])
+      apply_transaction(build_mounts_transaction(member, {*mount_points}), seed_keys);
+  }
   seed_keys[kClusterKey] = add_checksum(kClusterKey, view_text(cluster_name));
   seed_keys[kSeedKey] = add_checksum(kSeedKey, encode(position));
   if (keys.contains(kHeadKey)) {
@@ -115,37 +153,33 @@ MemberStore::MemberStore(fs::path directory) : directory_(std::move(directory)) 
 StoredLog MemberStore::read_log() const {
   StoredLog log;
   fs::path best_directory;
-  std::vector<fs::path> failed_starts;
-  std::map<fs::path, uint64_t> directories = list_member_directories();
-  for (const auto& [directory, generation] : directories) {
+  std::multimap<uint64_t, fs::path, std::greater<>> failed_starts;
+  for (const auto& [directory, generation] : list_member_directories()) {
     const bool caught_up = fs::exists(directory / kCaughtUpMarker);
-    if (!caught_up) failed_starts.push_back(directory);
+    if (!caught_up) failed_starts.emplace(generation, directory);
+    GenerationRecord& record = log.records.emplace_back(GenerationRecord{
+        .generation = generation, .is_unseeded = fs::exists(directory / kUnseededMarker)});
     std::optional<MemberContents> contents = read_seeded_contents(directory);
-    // A generation has no write if the etcd of its seed member never created a WAL.
-    const bool is_unused = !caught_up && !contents && fs::exists(directory / kSeedMarker) &&
-                           !fs::exists(directory / "member/wal");
-    if (!is_unused) log.highest_generation = std::max(log.highest_generation, generation);
     if (!contents) {
       if (caught_up) spdlog::error("the log in {} is damaged", directory.string());
       log.damaged |= caught_up;
-    } else if (const LogPosition position = get_position(generation, *contents);
-               position > log.position) {
+      if (const std::optional<GenerationPlan> plan = read_plan(directory)) {
+        record.position = plan->seed_position;
+        record.mounts = plan->mounts;
+      }
+      continue;
+    }
+    const LogPosition position = get_position(generation, *contents);
+    record.position = position;
+    fill_mounts(contents->keys, record);
+    if (position > log.position) {
       log.position = position;
       log.keys = std::move(contents->keys);
       best_directory = directory;
     }
   }
-  for (const fs::path& directory : failed_starts) {
-    if (directory == best_directory) continue;
-    const bool is_highest = directories.extract(directory).mapped() == log.highest_generation;
-    // The last directory of highest_generation remains, so that each later call reports it too.
-    const bool is_last = std::ranges::none_of(
-        directories, [&](const auto& other) { return other.second == log.highest_generation; });
-    const bool is_kept = is_highest && is_last;
-    // Without its WAL, a marked directory would count as unused.
-    if (is_kept && fs::remove(directory / kSeedMarker)) sync_path(directory);
-    fs::remove_all(is_kept ? directory / "member" : directory);
-  }
+  std::erase_if(failed_starts, [&](const auto& start) { return start.second == best_directory; });
+  clean_failed_starts(failed_starts);
   return log;
 }
 
@@ -161,8 +195,20 @@ fs::path MemberStore::create_member_directory(uint64_t generation) const {
   return path;
 }
 
-void MemberStore::mark_seed_directory(const fs::path& directory) {
-  open_or_create(directory / kSeedMarker);
+void MemberStore::store_plan(const fs::path& directory, const GenerationPlan& plan,
+                             bool is_unseeded) {
+  if (is_unseeded) open_or_create(directory / kUnseededMarker);
+  try {
+    replace_file(directory / kPlanFile, add_checksum(kPlanFile, encode(plan)));
+  } catch (const std::system_error& error) {
+    // etcd then cannot create its WAL either, and the supervisor retries the start.
+    if (error.code() != std::errc::no_space_on_device) throw;
+    spdlog::warn("cannot store the plan in {}: {}", directory.string(), error.what());
+  }
+}
+
+void MemberStore::record_seeding(const fs::path& directory) {
+  if (fs::remove(directory / kUnseededMarker)) sync_path(directory);
 }
 
 void MemberStore::retire_old_directories(const fs::path& current, const LogHead& head) const {

@@ -15,12 +15,13 @@ inline constexpr uint64_t kRestoredGeneration = 1;
 struct StoredLog {
   LogPosition position;
   KeyValueMap keys;
-  uint64_t highest_generation = 0;
+  std::vector<GenerationRecord> records;
   bool damaged = false;
 
   uint64_t get_size_bytes() const;
   /// Returns the keys with which to seed a generation of the cluster `cluster_name`.
-  KeyValueMap create_seed_keys(const std::string& cluster_name) const;
+  KeyValueMap create_seed_keys(const std::string& cluster_name,
+                               const MemberMounts& mounts = {}) const;
 };
 
 /// The data directory of one supervisor. Each start of etcd gets a new member directory in it,
@@ -33,14 +34,16 @@ class MemberStore {
   /// etcd inherits this descriptor, so that the lock also covers a dying etcd.
   int get_lock_descriptor() const { return lock_.get(); }
 
-  /// Call while etcd is stopped. Removes the directories of failed starts, except the best one.
-  /// One directory of the highest generation remains, if necessary as an empty one.
+  /// Call while etcd is stopped. Removes the logs of failed starts, except the best one. Their
+  /// plans remain, but only the latest of those with the same seed position and mounts.
   StoredLog read_log() const;
   /// Returns a new, empty member directory whose name is durable.
   std::filesystem::path create_member_directory(uint64_t generation) const;
-  /// Marks `directory` as that of its generation's seed member. read_log then ignores that
-  /// generation unless etcd has created its WAL.
-  static void mark_seed_directory(const std::filesystem::path& directory);
+  /// Stores `plan` durably in the new member `directory`, and GenerationRecord::is_unseeded.
+  static void store_plan(const std::filesystem::path& directory, const GenerationPlan& plan,
+                         bool is_unseeded);
+  /// Clears GenerationRecord::is_unseeded durably. Call before the first key is copied.
+  static void record_seeding(const std::filesystem::path& directory);
   /// Records that `current` has caught up with a log that ends at `head`. Removes the other member
   /// directories, but keeps each whose log may have a commit that this one lacks.
   void retire_old_directories(const std::filesystem::path& current, const LogHead& head) const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 namespace talvik {
 namespace {
@@ -11,6 +12,10 @@ using OptionalStatus = std::optional<SupervisorStatus>;
 
 bool is_running(const OptionalStatus& status, const GenerationPlan& plan) {
   return status && status->plan == plan;
+}
+
+bool is_stopped(const OptionalStatus& status) {
+  return status && !status->plan && status->nonce != 0;
 }
 
 bool can_adopt(const ClusterView& view, size_t member, const GenerationPlan& plan) {
@@ -60,97 +65,117 @@ std::optional<std::string> describe_mount_change(
   return std::nullopt;
 }
 
-/// Compares the mounts of `member` with every log at `position`, because a change of the recorded
-/// mounts does not advance the position.
-std::optional<std::string> find_mount_change(const ClusterView& view, size_t member,
-                                             const LogPosition& position) {
-  for (const OptionalStatus& status : view) {
-    const auto& recorded = status->recorded_mounts;
-    if (status->position != position || member >= recorded.size() || !recorded[member]) continue;
-    if (auto advice = describe_mount_change(member, view[member]->mounts, *recorded[member]))
-      return advice;
+std::vector<GenerationRecord> list_records(const ClusterView& view) {
+  std::vector<GenerationRecord> records;
+  for (const OptionalStatus& status : view)
+    records.insert(records.end(), status->records.begin(), status->records.end());
+  return records;
+}
+
+bool is_older(const GenerationRecord& record, const GenerationRecord& other) {
+  return std::tie(record.generation, record.position, record.mounts_revision) <
+         std::tie(other.generation, other.position, other.mounts_revision);
+}
+
+/// Returns the generations that may have an acknowledged write beyond `position`, each with the
+/// mounts on which `records` place its logs. A seed has every such write of the earlier ones.
+std::map<uint64_t, std::vector<MemberMounts>> list_candidate_generations(
+    const std::vector<GenerationRecord>& records, const LogPosition& position) {
+  GenerationRecord latest;  // Of those at `position`.
+  for (const GenerationRecord& record : records) {
+    if (record.position == position && is_older(latest, record)) latest = record;
+  }
+  const auto is_unwritten = [&](uint64_t generation) {
+    return generation > position.generation &&
+           std::ranges::any_of(records, [&](const GenerationRecord& record) {
+             if (record.generation == generation) return record.is_unseeded;
+             return record.generation > generation && record.position &&
+                    record.position->generation < generation;
+           });
+  };
+  std::map<uint64_t, std::vector<MemberMounts>> candidates;
+  for (const GenerationRecord& record : records) {
+    if (!record.position || is_older(record, latest)) continue;
+    if (!is_unwritten(record.generation)) candidates[record.generation].push_back(record.mounts);
+    if (*record.position > position)
+      candidates[record.position->generation].push_back(record.mounts);
+  }
+  return candidates;
+}
+
+std::optional<std::string> find_mount_change(size_t member, const MountReport& mounts,
+                                             const std::vector<MemberMounts>& recorded_mounts) {
+  for (const MemberMounts& recorded : recorded_mounts) {
+    if (member >= recorded.size() || !recorded[member]) continue;
+    if (auto advice = describe_mount_change(member, mounts, *recorded[member])) return advice;
   }
   return std::nullopt;
 }
 
-/// Returns advice for each member whose mount may cover a directory of `generation`, provided that
-/// another member has lost its log. Only these two may have recorded the change of that mount.
-std::vector<std::string> list_unrecorded_mount_changes(const ClusterView& view,
-                                                       uint64_t generation) {
-  std::vector<std::string> reasons;
-  bool has_lost_log = false;
-  for (size_t member = 0; member < view.size(); ++member) {
-    const SupervisorStatus& status = *view[member];
-    if (status.highest_generation == generation) continue;
-    if (status.position == LogPosition{}) {
-      has_lost_log = true;
-    } else if (const auto advice = describe_mount_change(member, status.mounts, {})) {
-      reasons.push_back(fmt::format("etcd:{}: {}. Remove the line if it has always had that mount",
-                                    member, *advice));
-    } else {
-      return {};  // `member` never began `generation`, which therefore has no write.
+/// Returns why an unmounted or covered directory may have an acknowledged write beyond `position`.
+/// Two members had that write in a directory of its generation, so both must lack that directory.
+std::optional<std::string> find_unmounted_log(const ClusterView& view,
+                                              const LogPosition& position) {
+  for (const auto& [generation, mounts] :
+       list_candidate_generations(list_records(view), position)) {
+    std::vector<std::string> reasons;
+    size_t absent_directory_count = 0;
+    for (size_t member = 0; member < view.size(); ++member) {
+      const SupervisorStatus& status = *view[member];
+      const auto advice = find_mount_change(member, status.mounts, mounts);
+      if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
+      if (advice || status.damaged ||
+          std::ranges::count(status.records, generation, &GenerationRecord::generation) == 0) {
+        ++absent_directory_count;
+      }
     }
+    if (absent_directory_count > 1 && !reasons.empty())
+      return fmt::format("{}", fmt::join(reasons, ". "));
   }
-  return has_lost_log ? reasons : std::vector<std::string>{};
+  return std::nullopt;
 }
 
-/// Returns why the log of `seed_member` may lack acknowledged writes that an unmounted or covered
-/// disk has. Each such write is on at least two disks, so one absent disk hides none.
-/// Every member has a directory of a generation before its first write, so a member without one
-/// lacks its disk too. That includes a generation of which no present disk has received the log.
-std::optional<std::string> find_unmounted_log(const ClusterView& view, size_t seed_member) {
-  std::vector<std::string> reasons;
-  size_t absent_disk_count = 0;
-  uint64_t highest_generation = 0;
-  const LogPosition& position = view[seed_member]->position;
-  for (size_t member = 0; member < view.size(); ++member) {
-    const SupervisorStatus& status = *view[member];
-    const auto advice = find_mount_change(view, member, position);
-    if (advice || status.damaged || status.position == LogPosition{} ||
-        status.highest_generation < position.generation) {
-      ++absent_disk_count;
-    }
-    highest_generation = std::max(highest_generation, status.highest_generation);
-    if (advice) reasons.push_back(fmt::format("etcd:{}: {}", member, *advice));
-  }
-  if (reasons.empty() && highest_generation > position.generation)
-    reasons = list_unrecorded_mount_changes(view, highest_generation);
-  const auto outdated_disk_count = std::ranges::count_if(view, [&](const OptionalStatus& status) {
-    return status->highest_generation < highest_generation;
-  });
-  if ((absent_disk_count <= 1 && outdated_disk_count <= 1) || reasons.empty()) return std::nullopt;
-  return fmt::format("{}", fmt::join(reasons, ". "));
+size_t find_seed_member(const ClusterView& view) {
+  const auto get_position = [](const OptionalStatus& status) { return status->position; };
+  return std::ranges::max_element(view, {}, get_position) - view.begin();
 }
 
 /// Requires that all members are stopped.
 StartDecision decide_cold_start(const ClusterView& view, size_t self, uint64_t min_generation) {
+  if (const auto refusal = find_cold_start_refusal(view)) return Wait{*refusal};
   GenerationPlan plan{.generation = min_generation};
-  bool damaged = false;
-  for (size_t member = 0; member < view.size(); ++member) {
-    const SupervisorStatus& status = *view[member];
-    if (status.position > view[plan.seed_member]->position) plan.seed_member = member;
-    plan.generation = std::max(plan.generation, status.highest_generation + 1);
-    plan.timeout_level = std::max(plan.timeout_level, status.timeout_level);
-    plan.nonces.push_back(status.nonce);
-    damaged |= status.damaged;
-  }
-  if (damaged && view[plan.seed_member]->position == LogPosition{}) {
-    return Wait{"no member has a readable log and one is damaged; restore a data directory"};
-  }
-  if (const auto reason = find_unmounted_log(view, plan.seed_member)) return Wait{*reason};
-  if (is_seed_outvoted(view, plan.seed_member)) {
-    return Wait{fmt::format(
-        "etcd:{} has the most recent log, but most members have that of another ledger; take away "
-        "the directories that are not of this cluster",
-        plan.seed_member)};
-  }
+  plan.seed_member = find_seed_member(view);
   if (plan.seed_member != self)
     return Wait{fmt::format("etcd:{} is the seed member", plan.seed_member)};
+  for (const OptionalStatus& status : view) {
+    for (const GenerationRecord& record : status->records)
+      plan.generation = std::max(plan.generation, record.generation + 1);
+    plan.timeout_level = std::max(plan.timeout_level, status->timeout_level);
+    plan.nonces.push_back(status->nonce);
+    plan.mounts.emplace_back(status->mounts.mount_points);
+  }
   plan.seed_size_bytes = view[self]->log_size_bytes;
+  plan.seed_position = view[self]->position;
   return Form{plan};
 }
 
 }  // namespace
+
+std::optional<std::string> find_cold_start_refusal(const ClusterView& view) {
+  if (view.empty() || !std::ranges::all_of(view, is_stopped)) return std::nullopt;
+  const size_t seed_member = find_seed_member(view);
+  const LogPosition& position = view[seed_member]->position;
+  if (auto reason = find_unmounted_log(view, position)) return reason;
+  if (position == LogPosition{} &&
+      std::ranges::any_of(view, [](const OptionalStatus& status) { return status->damaged; })) {
+    return "no member has a readable log and one is damaged; restore a data directory";
+  }
+  if (!is_seed_outvoted(view, seed_member)) return std::nullopt;
+  return fmt::format(
+      "etcd:{} has the most recent log, but most members have that of another ledger; take away "
+      "the directories that are not of this cluster",
+      seed_member);
+}
 
 StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_generation) {
   // A plan that is still to be adopted has no quorum, because it is not seeded.
@@ -166,7 +191,7 @@ StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_ge
     } else if (status->plan && can_adopt(view, self, *status->plan) &&
                have_predecessors_started(view, self, *status->plan)) {
       return Form{*status->plan};
-    } else if (status->plan || status->nonce == 0) {
+    } else if (!is_stopped(status)) {
       not_stopped.push_back(member);
     }
   }

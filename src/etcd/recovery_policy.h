@@ -23,6 +23,9 @@ struct LogPosition {
   auto operator<=>(const LogPosition&) const = default;
 };
 
+/// By member: the MountReport::mount_points of the directory in which it runs, if they are known.
+using MemberMounts = std::vector<std::optional<std::vector<std::string>>>;
+
 /// Defines one generation: an etcd cluster from its formation to the next cold start.
 struct GenerationPlan {
   uint64_t generation = 0;
@@ -30,8 +33,22 @@ struct GenerationPlan {
   std::vector<uint64_t> nonces;  ///< By member: the stop in which it may adopt this plan.
   uint8_t timeout_level = 0;     ///< The number of preceding generations that stalled.
   uint64_t seed_size_bytes = 0;  ///< Of the keys and values that the seed member copies.
-  TALVIK_FIELDS(generation, seed_member, nonces, timeout_level, seed_size_bytes)
+  LogPosition seed_position;
+  MemberMounts mounts;
+  TALVIK_FIELDS(generation, seed_member, nonces, timeout_level, seed_size_bytes, seed_position,
+                mounts)
   bool operator==(const GenerationPlan&) const = default;
+};
+
+/// What one member directory shows of its generation: by its log, or else by its stored plan.
+struct GenerationRecord {
+  uint64_t generation = 0;
+  std::optional<LogPosition> position;  ///< Of the log, or else of the plan's seed.
+  MemberMounts mounts;
+  bool is_unseeded = false;  ///< It is the directory of a seed member that has copied no key.
+  uint64_t mounts_revision =
+      0;  ///< Orders the changes of `mounts`, which leave `position` as it is.
+  TALVIK_FIELDS(generation, position, mounts, is_unseeded, mounts_revision)
 };
 
 inline constexpr uint8_t kMaxTimeoutLevel = 3;
@@ -42,16 +59,14 @@ struct SupervisorStatus {
   // While etcd is stopped:
   uint64_t nonce = 0;  ///< Random, and new at each stop. 0 until `position` is known.
   LogPosition position;
-  uint64_t ledger_id = 0;           ///< Of the log at `position`.
-  uint64_t log_size_bytes = 0;      ///< Of its keys and values.
-  uint64_t highest_generation = 0;  ///< Of any directory, also one without a log.
+  uint64_t ledger_id = 0;                 ///< Of the log at `position`.
+  uint64_t log_size_bytes = 0;            ///< Of its keys and values.
+  std::vector<GenerationRecord> records;  ///< Of every directory, also one without a log.
   /// A directory that once held the log is unreadable. While etcd runs: its values are damaged.
   bool damaged = false;
   /// Requested for the next generation. While etcd runs: that of this member.
   uint8_t timeout_level = 0;
   MountReport mounts;  ///< Of this member's directory.
-  /// By member: the mount points that the log at `position` has for it.
-  std::vector<std::optional<std::vector<std::string>>> recorded_mounts;
 
   // While etcd runs:
   std::optional<GenerationPlan> plan;
@@ -61,9 +76,8 @@ struct SupervisorStatus {
   bool has_quorum = false;  ///< The last linearizable read of the head succeeded.
   bool is_leader = false;   ///< Known only if `timeout_level` is above 0.
 
-  TALVIK_FIELDS(fingerprint, nonce, position, ledger_id, log_size_bytes, highest_generation,
-                damaged, timeout_level, mounts, recorded_mounts, plan, started, voter, seeded,
-                has_quorum, is_leader)
+  TALVIK_FIELDS(fingerprint, nonce, position, ledger_id, log_size_bytes, records, damaged,
+                timeout_level, mounts, plan, started, voter, seeded, has_quorum, is_leader)
 };
 
 /// By member, this one included; `std::nullopt` if the supervisor did not answer.
@@ -86,6 +100,9 @@ using StartDecision = std::variant<Wait, Form, Rejoin>;
 
 /// Decides for the stopped member `self`. A new generation is at least `min_generation`.
 StartDecision decide_start(const ClusterView& view, size_t self, uint64_t min_generation);
+
+/// Returns what the operator must do, if all members are stopped and a cold start is refused.
+std::optional<std::string> find_cold_start_refusal(const ClusterView& view);
 
 /// Returns why the running member `self` can never regain a quorum, or `std::nullopt` if it may.
 std::optional<std::string> find_stop_reason(const ClusterView& view, size_t self);

@@ -16,7 +16,21 @@ uint64_t compute_fingerprint(const EtcdSettings& settings) {
       fmt::format("{} {} {}", kProtocolVersion, settings.cluster_name, fmt::join(addresses, " "))));
 }
 
+std::optional<SupervisorStatus> parse_status(const RpcResult& result, uint64_t fingerprint) {
+  if (!result.response) return std::nullopt;
+  auto status = decode<SupervisorStatus>(view_text(*result.response));
+  return status && status->fingerprint == fingerprint ? status : std::nullopt;
+}
+
 }  // namespace
+
+ClusterView fetch_supervisor_statuses(RpcClient& client, const EtcdSettings& settings,
+                                      Duration timeout) {
+  ClusterView view;
+  for (const RpcResult& result : client.call_all_servers(kGetStatusMethod, timeout))
+    view.push_back(parse_status(result, compute_fingerprint(settings)));
+  return view;
+}
 
 StatusExchange::StatusExchange(const EtcdSettings& settings, size_t index,
                                const std::string& listen_address,
@@ -43,9 +57,8 @@ ClusterView StatusExchange::fetch_view() {
   last_error_.clear();
   for (size_t member = 0; member < view.size(); ++member) {
     const RpcResult& result = results[member];
-    if (result.response) view[member] = decode<SupervisorStatus>(view_text(*result.response));
-    if (view[member] && view[member]->fingerprint == fingerprint_) continue;
-    view[member].reset();
+    view[member] = parse_status(result, fingerprint_);
+    if (view[member]) continue;
     last_error_ = fmt::format(
         "etcd:{}: {}", member,
         result.response ? "its version, cluster.name or etcd addresses differ" : result.error);

@@ -7,6 +7,10 @@
 
 namespace talvik {
 
+/// Returns the statuses of the supervisors that `client` has channels to, within `timeout`.
+ClusterView fetch_supervisor_statuses(RpcClient& client, const EtcdSettings& settings,
+                                      Duration timeout);
+
 /// Serves this supervisor's status and fetches those of the others. The port accepts no commands.
 class StatusExchange {
  public:

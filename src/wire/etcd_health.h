@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <vector>
 
 namespace talvik {
@@ -17,6 +18,8 @@ struct EtcdHealth {
   /// An absent member without which there is no quorum or no leader. Unset if none of several
   /// members answers, because that may be the manager's fault.
   std::optional<uint16_t> limiting_member;
+  /// Why the stopped members refuse a cold start, with advice for the operator.
+  std::optional<std::string> cold_start_refusal;
 
   bool operator==(const EtcdHealth&) const = default;
 };

@@ -120,8 +120,9 @@ def interrupt_cold_start(members: MountedCluster) -> None:
     members.start_all()
     members.kill(2)
     # etcd:2 has created the directory of the generation, but has not received the log.
-    for path in directory.glob("member-*"):
-        (backup / path.name).mkdir(exist_ok=True)
+    path = max(directory.glob("member-*"))
+    (backup / path.name).mkdir()
+    shutil.copy(path / "plan", backup / path.name)
     shutil.rmtree(directory)
     backup.rename(directory)
     members.append_entries(10)
@@ -138,27 +139,64 @@ def test_wait_after_interrupted_cold_start(members: MountedCluster) -> None:
     assert len(members.check_log()) == 30
 
 
-def test_wait_with_new_disk_after_interrupted_cold_start(members: MountedCluster) -> None:
+@pytest.mark.parametrize("other_disk", ["empty", "damaged"])
+def test_wait_with_new_disk_after_interrupted_cold_start(members: MountedCluster,
+                                                         other_disk: str) -> None:
     interrupt_cold_start(members)
     members.mounted_members.add(0)
-    members.replace_disk(1, "empty")
+    if other_disk == "empty":
+        members.replace_disk(1, "empty")
+    for path in members.get_data_directory(1).glob("member-*/member/*/*"):
+        path.write_bytes(bytes(8192))
     members.check_wait_for_mount(0, "covers the directory")
     members.mounted_members.remove(0)
     members.start_all()
     assert len(members.check_log()) == 30
 
 
-def test_start_after_crash_of_seed_member(members: MountedCluster) -> None:
-    program = members.directory / "hanging-etcd"
-    program.write_text('#!/bin/sh\n[ "$1" = --version ] && exec etcd "$1"\nexec sleep infinity\n')
+def fail_cold_start(members: MountedCluster, last_member: int) -> None:
+    """Kills all members once `last_member` has begun a cold start. Its etcd creates no WAL."""
+    program, marker = members.directory / "hanging-etcd", members.directory / "etcd-hangs"
+    program.write_text(f'#!/bin/sh\ncase "$*" in */etcd-{last_member}/member-*)\n'
+                       f'touch "{marker}"; exec sleep infinity;; esac\nexec etcd "$@"\n')
     program.chmod(0o755)
     config = members.config_path.read_text()
     members.config_path.write_text(f'[etcd]\nprogram = "{program}"\n{config}')
-    members.mounted_members.remove(0)
     members.start(*members.members)
-    members.wait_for_message(1, "forms generation")
+    wait_until(marker.exists)
     members.kill(*members.members)
     members.config_path.write_text(config)
+
+
+def test_wait_after_two_interrupted_cold_starts(members: MountedCluster) -> None:
+    interrupt_cold_start(members)
+    members.mounted_members.add(0)
+    fail_cold_start(members, last_member=0)
+    # etcd:2 has begun that generation too.
+    path = max(members.get_data_directory(0).glob("member-*"))
+    shutil.copytree(path, members.get_data_directory(2) / path.name)
+    members.mounted_members.remove(1)
+    for _ in range(2):
+        members.check_wait_for_mount(1)
+    members.mounted_members.add(1)
+    members.start_all()
+    assert len(members.check_log()) == 30
+
+
+@pytest.mark.parametrize("last_member", [1, 0])
+def test_start_after_crash_of_seed_member(members: MountedCluster, last_member: int) -> None:
+    members.mounted_members.remove(0)
+    fail_cold_start(members, last_member)
+    members.replace_disk(0, "empty")  # Only the seed member, etcd:1, shows the generation.
+    members.start_all()
+    assert len(members.check_log()) == 20
+
+
+def test_start_after_replacing_the_disk_that_failed_a_cold_start(members: MountedCluster) -> None:
+    members.start_all()  # All logs are now equal, so etcd:0 is the next seed member.
+    members.kill(*members.members)
+    fail_cold_start(members, last_member=1)
+    members.replace_disk(1, "empty")
     members.start_all()
     assert len(members.check_log()) == 20
 

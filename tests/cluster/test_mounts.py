@@ -129,6 +129,55 @@ def test_write_no_trigger_record_into_a_mount_point(cluster, tmp_path: Path, nex
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
 
 
+@pytest.mark.parametrize("mounted_path", ["trigger-0", "."])
+@pytest.mark.parametrize("is_run_open", [False, True])
+def test_fire_no_trigger_after_a_start_in_a_mount_point(cluster, tmp_path: Path, mounted_path: str,
+                                                        is_run_open: bool) -> None:
+    def start_host(index: int) -> None:
+        cluster.call("up", cluster.config_path, "--host", f"{network}.{index}")
+
+    network, host_directory = create_host_network(), tmp_path.resolve() / "trigger-host"
+    cluster.config_path = cluster.write_scenario({**SETTINGS, "host": [
+        {"address": f"{network}.2", "data_directory": host_directory,
+         "nodes": ["trigger"]},
+        {"address": f"{network}.4", "data_directory": tmp_path / "storage-host",
+         "nodes": ["storage:1-2"]},
+        {"address": f"{network}.3", "data_directory": cluster.data_directory,
+         "nodes": ["storage:0", "readout", "filter", "manager", "etcd"]}]})
+    mount_point = host_directory / mounted_path
+    mount_point.mkdir(parents=True)
+    mount_directory(tmp_path / "disk", mount_point)
+    try:
+        for index in (2, 3, 4):
+            start_host(index)
+        cluster.wait_for_status(lambda status: status["ready"])
+        if mounted_path == ".":
+            wait_until((host_directory / "trigger-0/mount-points").exists)
+        if is_run_open:
+            cluster.control("start")
+            cluster.wait_for_events(100)
+        cluster.call("down", "--force", "--data", host_directory)
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+        start_host(2)
+        if not is_run_open:
+            cluster.wait_for_status(lambda status: status["ready"])
+            cluster.control("start")
+        cluster.wait_for_status(lambda status: list(host_directory.glob("trigger-0/run-*"))
+                                or find_alarm(status, "trigger_disk_unwritable"))
+        assert not list(host_directory.glob("trigger-0/run-*"))
+        cluster.call("down", "--force", "--data", host_directory)
+        mount_directory(tmp_path / "disk", mount_point)
+        start_host(2)
+        cluster.wait_for_events(100)
+        stop_run(cluster)
+        cluster.wait_for_status(lambda status: status["settled"])
+        cluster.call("audit", "--config", cluster.config_path)
+        outcomes = cluster.call("outcomes", "--config", cluster.config_path, "--run", 1)
+        assert "trigger_record_lost" not in outcomes.stdout
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
+
+
 def test_copy_no_trigger_file_to_a_disk_that_is_mounted_during_a_pass(cluster, tmp_path) -> None:
     cluster.up(THREE_NODE_SETTINGS)
     take_run(cluster)
@@ -336,3 +385,30 @@ def test_count_empty_mount_points_as_absent_at_a_cold_start(cluster) -> None:
         for index in range(3):
             cluster.spawn("node", role, "--config", cluster.config_path, "--id", index)
     assert wait_until(get_final_status).returncode != 0
+
+
+def test_name_the_mount_for_which_a_cold_start_waits(cluster, tmp_path: Path) -> None:
+    network, mount_point = create_host_network(), tmp_path.resolve() / "etcd-host"
+    cluster.config_path = cluster.write_scenario({**SETTINGS, "cluster.etcd_members": 3, "host": [
+        {"address": f"{network}.2", "data_directory": mount_point,
+         "nodes": ["etcd:0-1", "storage:1-2"]},
+        {"address": f"{network}.3", "data_directory": cluster.data_directory,
+         "nodes": ["trigger", "storage:0", "readout", "filter", "manager", "etcd:2"]}]})
+    mount_point.mkdir()
+    mount_directory(tmp_path / "disk", mount_point)
+    try:
+        for index in (2, 3):
+            cluster.call("up", cluster.config_path, "--host", f"{network}.{index}")
+        cluster.wait_for_status(lambda status: status["ready"])
+        cluster.call("down", "--data", mount_point)
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+    cluster.call("up", cluster.config_path, "--host", f"{network}.2")
+
+    def has_advice() -> bool:
+        result = cluster.call("status", "--config", cluster.config_path, "--timeout", "2s",
+                              check=False)
+        text = " ".join((result.stdout + result.stderr).split())
+        return f"etcd:1: {mount_point} was not mounted" in text
+
+    wait_until(has_advice)

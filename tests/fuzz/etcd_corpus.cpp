@@ -75,7 +75,8 @@ Bytes create_wal() {
 }  // namespace
 
 Corpus create_etcd_corpus() {
-  const SupervisorStatus stopped{.nonce = 1, .position = {1, 2, 3}, .highest_generation = 1};
+  const SupervisorStatus stopped{
+      .nonce = 1, .position = {1, 2, 3}, .records = {{1, LogPosition{1, 2, 3}}}};
   const SupervisorStatus running{
       .plan = GenerationPlan{2, 0, {1, 1, 1}}, .started = true, .voter = true};
   return {{"etcd_files", create_database()},

@@ -12,7 +12,7 @@ ClusterView create_stopped_view(const std::vector<LogPosition>& positions) {
   for (const LogPosition& position : positions) {
     view.push_back(SupervisorStatus{.nonce = kPlan.nonces.at(view.size()),
                                     .position = position,
-                                    .highest_generation = position.generation});
+                                    .records = {{position.generation, position}}});
   }
   return view;
 }
@@ -54,8 +54,12 @@ TEST(RecoveryPolicy, start_no_log_that_most_members_contradict) {
 
 TEST(RecoveryPolicy, number_a_generation_above_every_known_one) {
   ClusterView view = create_stopped_view({{5, 2, 9}, {}, {}});
-  view[2] = SupervisorStatus{.nonce = 15, .highest_generation = 40, .timeout_level = 2};
-  const GenerationPlan expected{.generation = 41, .nonces = kPlan.nonces, .timeout_level = 2};
+  view[2] = SupervisorStatus{.nonce = 15, .records = {{.generation = 40}}, .timeout_level = 2};
+  const GenerationPlan expected{.generation = 41,
+                                .nonces = kPlan.nonces,
+                                .timeout_level = 2,
+                                .seed_position = {5, 2, 9},
+                                .mounts = MemberMounts(3, std::vector<std::string>{})};
   EXPECT_EQ(std::get<Form>(decide_start(view, 0, 1)).plan, expected);
   EXPECT_EQ(std::get<Form>(decide_start(view, 0, 100)).plan.generation, 100);
 }

@@ -112,6 +112,11 @@ std::optional<Finding> find_etcd_failure(const EtcdHealth& etcd) {
                    "Restore two storage nodes, then restart all etcd members together."};
   }
   if (etcd.has_quorum) return std::nullopt;
+  if (etcd.cold_start_refusal) {
+    return Finding{Severity::kCritical, "log_unavailable", std::nullopt,
+                   "etcd's cold start waits, because it could lose commits",
+                   *etcd.cold_start_refusal + "."};
+  }
   if (etcd.absent_members.empty()) {
     return Finding{Severity::kCritical, "log_unavailable", std::nullopt,
                    "etcd has no majority that this manager reaches",
