@@ -71,8 +71,9 @@ struct Incarnation {
 
 class Supervisor {
  public:
-  Supervisor(const EtcdSettings& settings, size_t index)
-      : settings_(settings),
+  Supervisor(const EtcdSettings& settings, size_t index, std::function<void()> check_owner)
+      : check_owner_(std::move(check_owner)),
+        settings_(settings),
         cluster_name_(settings.cluster_name),
         index_(index),
         command_(settings, index),
@@ -121,8 +122,9 @@ class Supervisor {
     spdlog::info("member {}", state);
   }
 
-  /// Throws if the disk of `directory_` has been unmounted. The restarted node waits for it.
+  /// Throws if the disk of `directory_` has been unmounted, or that of another node covers it.
   void check_mount() const {
+    check_owner_();
     if (find_missing_mount(directory_))
       throw std::runtime_error(fmt::format("the disk of {} is not mounted", directory_.string()));
   }
@@ -439,6 +441,7 @@ class Supervisor {
     }
   }
 
+  std::function<void()> check_owner_;
   EtcdConfig settings_;
   std::string cluster_name_;
   size_t index_;
@@ -463,9 +466,10 @@ class Supervisor {
 
 }  // namespace
 
-int run_etcd_supervisor(const EtcdSettings& settings, uint16_t index) {
+int run_etcd_supervisor(const EtcdSettings& settings, uint16_t index,
+                        std::function<void()> check_owner) {
   install_signal_handlers();
-  Supervisor(settings, index).run();
+  Supervisor(settings, index, std::move(check_owner)).run();
   return 0;
 }
 

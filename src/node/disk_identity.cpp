@@ -68,11 +68,24 @@ FileLock lock_directory(const fs::path& directory, NodeId node) {
       format_node_id(node), find_lock_holder(path).value_or(0), directory.string()));
 }
 
+std::string format_label(const std::string& cluster_name, NodeId node) {
+  return fmt::format("{} of cluster {}", format_node_id(node), cluster_name);
+}
+
 }  // namespace
+
+void check_directory_owner(const fs::path& directory, const std::string& cluster_name,
+                           NodeId node) {
+  try {
+    check_label(directory / "identity", format_label(cluster_name, node));
+  } catch (const std::system_error& error) {
+    spdlog::warn("cannot read the label of {}: {}", directory.string(), error.what());
+  }
+}
 
 std::optional<FileLock> claim_data_directory(const fs::path& directory,
                                              const std::string& cluster_name, NodeId node) {
-  const std::string label = fmt::format("{} of cluster {}", format_node_id(node), cluster_name);
+  const std::string label = format_label(cluster_name, node);
   const fs::path label_path = directory / "identity";
   try {
     record_expected_mount(directory);

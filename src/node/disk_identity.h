@@ -14,4 +14,8 @@ namespace talvik {
 std::optional<FileLock> claim_data_directory(const std::filesystem::path& directory,
                                              const std::string& cluster_name, NodeId node);
 
+/// Throws InputError if the label of `directory` names another node or cluster. Changes nothing.
+void check_directory_owner(const std::filesystem::path& directory, const std::string& cluster_name,
+                           NodeId node);
+
 }  // namespace talvik

@@ -286,7 +286,11 @@ int run_node(const Config& config, NodeId id, const NodePaths& paths, SourceWrap
       id.role == Role::kTrigger || id.role == Role::kStorage || id.role == Role::kEtcd;
   const std::optional<FileLock> lock =
       has_disk ? claim_data_directory(node.data_directory, config.cluster.name, id) : std::nullopt;
-  if (id.role == Role::kEtcd) return run_etcd_supervisor(config, id.index);
+  if (id.role == Role::kEtcd) {
+    return run_etcd_supervisor(config, id.index, [&] {
+      check_directory_owner(node.data_directory, config.cluster.name, id);
+    });
+  }
 
   NodeProcess process(config, id, paths);
   if (id.role == Role::kTrigger) process.run_trigger();

@@ -223,6 +223,22 @@ def test_exit_after_unmount_under_supervisor(members: MountedCluster,
     assert members.supervisors.pop(0).wait(TIMEOUT_SECONDS) == 1
 
 
+def test_exit_after_mount_of_another_disk_under_supervisor(members: MountedCluster) -> None:
+    other_directory = members.directory / "other-disk/etcd-0"
+    other_directory.mkdir(parents=True)
+    (other_directory / "identity").write_text("etcd:0 of cluster other\n")
+    members.start_all()
+    subprocess.run(["nsenter", f"--target={members.supervisors[0].pid}", "--user", "--mount",
+                    "--preserve-credentials", "mount", "--bind", other_directory.parent,
+                    members.get_mount_point(0)], check=True)
+    members.kill(1, 2)
+    members.start(1, 2)  # etcd:0 stops for a cold start.
+    wait_until(lambda: members.supervisors[0].poll() is not None
+               or any(other_directory.glob("member-*")))
+    assert [path.name for path in other_directory.iterdir()] == ["identity"]
+    assert members.supervisors.pop(0).wait(TIMEOUT_SECONDS) > 0
+
+
 def test_wait_after_mount_under_running_member(members: MountedCluster) -> None:
     members.start_all()
     members.kill(0)
