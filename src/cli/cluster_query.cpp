@@ -2,6 +2,7 @@
 
 #include "base/system.h"
 #include "config/copied_directory.h"
+#include "config/load.h"
 #include "deploy/data_directory.h"
 #include "http/client.h"
 
@@ -10,29 +11,31 @@ namespace {
 
 constexpr Duration kProbeTimeout = 300ms;
 
-// The files of a running cluster lag behind its ledger, or are on other hosts.
-bool is_offline_directory(const std::filesystem::path& directory, const Config& cluster,
-                          ControlClient& client) {
+// The files of a running cluster lag behind its ledger, or are on other hosts. Reading files needs
+// neither the credentials nor a cluster file that this release could run.
+bool is_offline_directory(const std::filesystem::path& directory) {
   if (directory.empty()) return false;
-  if (is_copied_directory(directory, cluster)) return true;
-  const DirectoryState state = get_directory_state(directory);
-  return state == DirectoryState::kUnknown ? !client.get_status(kProbeTimeout)
-                                           : state == DirectoryState::kStopped;
+  const std::filesystem::path path = directory / "cluster.toml";
+  const Config recorded = parse_recorded_config(read_text_file(path, "the configuration"), path);
+  return is_copied_directory(directory, recorded) ||
+         get_directory_state(directory) == DirectoryState::kStopped;
 }
 
 }  // namespace
 
-ClusterQuery::ClusterQuery(const ClusterOptions& options)
-    : ClusterQuery(options, options.load_cluster()) {}
-
-ClusterQuery::ClusterQuery(const ClusterOptions& options, const Config& cluster)
-    : client_(cluster),
-      timeout_(options.get_timeout()),
-      is_offline_(is_offline_directory(options.get_data_directory(), cluster, client_)) {}
+ClusterQuery::ClusterQuery(const ClusterOptions& options) : timeout_(options.get_timeout()) {
+  const std::filesystem::path& directory = options.get_data_directory();
+  if (is_offline_directory(directory)) return;
+  client_ = std::make_unique<ControlClient>(options.load_cluster());
+  if (!directory.empty() && get_directory_state(directory) == DirectoryState::kUnknown &&
+      !client_->get_status(kProbeTimeout)) {
+    client_.reset();
+  }
+}
 
 std::string ClusterQuery::fetch_resource(const std::string& path) {
-  std::optional<ApiResponse> response = client_.get_resource(path, timeout_);
-  if (!response) throw std::runtime_error(client_.describe_failure());
+  std::optional<ApiResponse> response = client_->get_resource(path, timeout_);
+  if (!response) throw std::runtime_error(client_->describe_failure());
   is_last_answer_unconfirmed_ = response->is_unconfirmed;
   if (response->status == 200) return std::move(response->body);
   const std::string message = get_error_message(response->status, response->body);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <memory>
+
 #include "cli/cluster_options.h"
 #include "service/control/client.h"
 
@@ -11,7 +13,8 @@ class ClusterQuery {
   explicit ClusterQuery(const ClusterOptions& options);
 
   /// True if the options name the data directory of a cluster that is not running.
-  bool is_offline() const { return is_offline_; }
+  /// Nothing can be fetched then.
+  bool is_offline() const { return client_ == nullptr; }
   /// Returns the body of GET `path`. Throws InputError if the request is invalid, and
   /// std::runtime_error for any other failure.
   std::string fetch_resource(const std::string& path);
@@ -21,11 +24,8 @@ class ClusterQuery {
   bool has_unconfirmed_list() const { return has_unconfirmed_list_; }
 
  private:
-  ClusterQuery(const ClusterOptions& options, const Config& cluster);
-
-  ControlClient client_;
+  std::unique_ptr<ControlClient> client_;
   Duration timeout_;
-  bool is_offline_;
   bool is_last_answer_unconfirmed_ = false;
   bool has_unconfirmed_list_ = false;
 };

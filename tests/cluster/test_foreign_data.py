@@ -152,3 +152,15 @@ def test_answer_from_a_copy_and_never_from_its_original(cluster):
         next(talvik.subscribe(backup))
     assert cluster.get_status()["run"] == 2
     cluster.down()
+
+
+def test_query_a_directory_with_a_removed_key_and_without_its_credentials(cluster):
+    credentials = cluster.directory / "credentials"
+    cluster.call("credentials", credentials)
+    cluster.run({"security.api_token_file": credentials / "api_token"})
+    shutil.rmtree(credentials)
+    text = cluster.config_path.read_text()
+    assert "[manager]\n" in text
+    cluster.config_path.write_text(text.replace("[manager]\n", '[manager]\nblock_time = "5ms"\n'))
+    runs = json.loads(cluster.call("runs", "--data", cluster.data_directory, "--json").stdout)
+    assert [run["run"] for run in runs] == [1]
