@@ -1,5 +1,8 @@
 """`talvik replay` decides as the run did, unless an option says otherwise."""
 
+import json
+import re
+
 import pytest
 
 from selection_support import find_plugin
@@ -38,3 +41,22 @@ def test_refuse_another_version_of_the_same_library(cluster, replay_run):
     cluster.environment["TALVIK_TEST_REVISED"] = "1"
     result = replay_run()
     assert result.returncode == 2 and 'here it has version="2"' in result.stderr
+
+
+def test_pass_the_recorded_parameters_with_only_the_overrides(cluster):
+    def parse_parameters(output):
+        return json.loads(re.search(r'parameters=(".*")', output)[1])
+
+    def replay_run(*assignments):
+        options = [f"--set=selection.parameters{assignment}" for assignment in assignments]
+        return parse_parameters(
+            cluster.call("replay", cluster.data_directory, "--run", 1, *options).stderr)
+
+    cuts = [{"low": 1}, {"low": 2, "high": 3}]
+    cluster.run({"selection.plugin": find_plugin("uneven_selection"),
+                 "selection.parameters": {"cuts": cuts, "scale": {"x": 1}}})
+    assert replay_run() == parse_parameters(
+        "".join(path.read_text() for path in cluster.data_directory.rglob("filter*.log")))
+    assert json.loads(replay_run(".cuts.1.low=7", ".scale={y = 2}", ".new.0=text")) == {
+        "cuts": [{"low": 1}, {"low": 7, "high": 3}], "scale": {"y": 2}, "new": {"0": "text"}}
+    assert json.loads(replay_run("={z = 1}")) == {"z": 1}

@@ -29,6 +29,8 @@ talvik_add_test_plugin(future_abi_selection invalid_selection.c ABI_VERSION=99 P
 talvik_add_test_plugin(pathless_selection invalid_selection.c ABI_VERSION=1 PATH_COUNT=0)
 talvik_add_test_plugin(unchecked_path_selection unchecked_path_selection.c)
 talvik_add_test_plugin(printing_selection printing_selection.cpp)
+talvik_add_test_plugin(uneven_selection uneven_selection.cpp)
+target_link_libraries(uneven_selection PRIVATE nlohmann_json::nlohmann_json)
 talvik_add_test_plugin(parity_selection parity_selection.c)
 talvik_add_test_plugin(echo_source echo_source.c "TABLE_SIZE=sizeof kPlugin")
 # These tables end before get_properties and before read_fragments.

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/load.h"
+#include "config/units.h"
 #include "ledger/selection_version.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/selection/sealed_library.h"
@@ -14,6 +15,8 @@ namespace talvik {
 namespace {
 
 using nlohmann::json;
+
+constexpr std::string_view kParametersKey = "selection.parameters";
 
 std::vector<std::string> filter_overrides(std::vector<std::string> overrides,
                                           std::string_view key) {
@@ -31,6 +34,25 @@ json find_changes(const json& original, const json& changed) {
           previous.is_object() && value.is_object() ? find_changes(previous, value) : value;
   }
   return patch;
+}
+
+/// Applies `assignment`, an override of `selection.parameters` or of a value in it, to the
+/// parameters of a menu, which the ledger has only as JSON.
+void override_parameter(json& parameters, std::string_view assignment) try {
+  const size_t equals = assignment.find('=');
+  std::string_view path = assignment.substr(0, equals).substr(kParametersKey.size());
+  json* target = &parameters;
+  while (!path.empty()) {
+    const std::string key(path.substr(1, path.find('.', 1) - 1));
+    target = target->is_array() ? &target->at(parse_integer(key)) : &(*target)[key];
+    path.remove_prefix(key.size() + 1);
+  }
+  const Config parsed = parse_config(
+      "", "--set", {fmt::format("{}.value{}", kParametersKey, assignment.substr(equals))});
+  *target = json::parse(parsed.selection.parameters).at("value");
+} catch (const std::exception& error) {
+  throw InputError(
+      fmt::format("--set {} does not fit the run's parameters: {}", assignment, error.what()));
 }
 
 /// Returns the paths of `changed` whose prescale `overrides` sets, even to its value in `original`.
@@ -66,14 +88,13 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
 
   // The run's menu may come from `configure`, so only the overridden values replace its own.
   json parameters = json::parse(code.parameters);
-  parameters.merge_patch(
-      find_changes(json::parse(original.code.parameters), json::parse(changed.code.parameters)));
-  if (!filter_overrides(options.overrides, "selection.parameters=").empty())
-    parameters = json::object();
-  parameters.merge_patch(json::parse(
-      parse_config("", name, filter_overrides(options.overrides, "selection.parameters"))
-          .selection.parameters));
   const bool was_builtin = code.library.empty();
+  if (was_builtin || changed.code.library.empty()) {
+    parameters.merge_patch(
+        find_changes(json::parse(original.code.parameters), json::parse(changed.code.parameters)));
+  }
+  for (const std::string& assignment : filter_overrides(options.overrides, kParametersKey))
+    override_parameter(parameters, assignment);
   if (!options.plugin.empty()) {
     code.library = std::filesystem::absolute(options.plugin);
   } else if (!filter_overrides(options.overrides, "selection.plugin").empty()) {
@@ -90,7 +111,8 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
   if (was_builtin && !options.plugin.empty())
     parameters =
         json::parse(parse_config(recorded.text, name, options.overrides).selection.parameters);
-  code.parameters = parameters.dump();
+  // A selection may hash the text of its parameters, so unchanged ones keep their formatting.
+  if (parameters.dump() != json::parse(code.parameters).dump()) code.parameters = parameters.dump();
   overridden_paths_ = list_overridden_paths(original, changed, options.overrides);
 }
 
