@@ -9,7 +9,7 @@
 namespace talvik {
 namespace {
 
-std::tuple<std::vector<std::string>, std::string, std::string> read_cluster_file(
+std::tuple<std::vector<std::string>, std::string, std::string, std::string> read_cluster_file(
     const std::string& path) {
   try {
     const bool is_directory = std::filesystem::is_directory(path);
@@ -19,7 +19,8 @@ std::tuple<std::vector<std::string>, std::string, std::string> read_cluster_file
     for (uint16_t index = 0; index < config.cluster.managers; ++index) {
       manager_urls[index] = get_http_origin(config, {Role::kManager, index});
     }
-    return {manager_urls, config.security.api_token, config.security.tls_directory};
+    return {manager_urls, config.security.api_token, config.security.tls_directory,
+            compute_cluster_tag(config)};
   } catch (const InputError& error) {
     throw pybind11::value_error(error.what());
   }

@@ -22,6 +22,7 @@ class ApiClient:
     """Its requests raise ConnectionError for a failure that may pass, and otherwise InputError."""
 
     def __init__(self, cluster: PathArgument, token: str | None, ca_file: PathArgument | None):
+        self._headers: dict[str, str] = {}
         if isinstance(cluster, str) and cluster.startswith(("http://", "https://")):
             self._manager_urls = [cluster]
         else:
@@ -30,12 +31,15 @@ class ApiClient:
 
             path = os.fspath(cluster)
             try:
-                self._manager_urls, file_token, tls_directory = read_cluster_file(path)
+                self._manager_urls, file_token, tls_directory, cluster_tag = read_cluster_file(path)
             except ValueError as error:
                 raise InputError(str(error)) from None
+            # Another cluster may have taken over the ports of a stopped one.
+            self._headers["Talvik-Cluster"] = cluster_tag
             token = token or file_token
             ca_file = ca_file or (Path(tls_directory, "ca.crt") if tls_directory else None)
-        self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
+        if token:
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
         self._tls_context: ssl.SSLContext | None = None
         if self._manager_urls[0].startswith("https://"):
             if ca_file is None:
@@ -65,7 +69,9 @@ class ApiClient:
         if response.status == 200:
             return body
         message = f"{url} answered {response.status}: {body.decode(errors='replace').strip()}"
-        raise InputError(message) if 400 <= response.status < 500 else ConnectionError(message)
+        if 400 <= response.status < 500 and response.status != http.HTTPStatus.MISDIRECTED_REQUEST:
+            raise InputError(message)
+        raise ConnectionError(message)
 
     def fetch_document(self, path: str, min_run: int = 0) -> dict[str, Any]:
         """Returns the JSON of GET `path` from the active manager.

@@ -1,2 +1,2 @@
-def read_cluster_file(path: str) -> tuple[list[str], str, str]:
-    """Returns the managers' URLs, the API token and the TLS directory. Raises ValueError."""
+def read_cluster_file(path: str) -> tuple[list[str], str, str, str]:
+    """Returns the managers' URLs, API token, TLS directory and cluster tag. Raises ValueError."""

@@ -37,10 +37,13 @@ struct ManagerStatus {
   LedgerId ledger_id = 0;
   /// Set only in a status for a storage node: the free space that its repairs must leave.
   std::optional<uint64_t> repair_reserve_bytes;
+  /// Set only in a status for a storage node: the manager assigns the events from here on next.
+  std::optional<EventNumber> assigned_end;
   TALVIK_FIELDS(epoch, position, send_time, run, state, source_count, run_duration, run_time,
                 decided_below, released, down_sources, masked_sources, unneeded_sources,
                 serving_sources, probed_sources, writable_storage, bottleneck, last_retired_run,
-                fired_end, last_stamp, is_held_for_resync, trigger, ledger_id, repair_reserve_bytes)
+                fired_end, last_stamp, is_held_for_resync, trigger, ledger_id, repair_reserve_bytes,
+                assigned_end)
 };
 
 /// Any node to each manager, active or not, on connection: the latest commit that it has seen.

@@ -12,6 +12,7 @@ import pytest
 
 from control_api import get_active_node, get_active_origin
 from harness import BINARY, wait_until
+from selection_support import find_plugin
 
 sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
@@ -57,6 +58,24 @@ def test_samples_match_the_ledger_and_survive_failures(cluster):
         if stored := stored_events.get(event.number):
             assert (event.paths, event.trigger_time_ns) == (stored.paths, stored.trigger_time_ns)
             assert list(map(bytes, event.fragments)) == list(map(bytes, stored.fragments))
+
+
+def test_sample_fast_events_as_often_as_slow_ones(cluster):
+    cluster.up({"selection.plugin": find_plugin("uneven_selection"), "selection.slots": 16,
+                "selection.parameters": {"kept_event_ms": 3000}, "trigger.rate": "25Hz"})
+    subscription = talvik.subscribe(cluster.data_directory, rate=1000, timeout=120)
+    cluster.control("start")
+    # Nearly every event is sampled, and every fifth is slow.
+    assert sum(event.paths == ["jet"] for event in take_events(subscription, 150)) < 50
+
+
+def test_yield_no_event_of_another_cluster_on_the_same_ports(cluster):
+    cluster.up({"cluster.name": "test_stand"})
+    cluster.control("start")
+    other_path = cluster.directory / "physics.toml"
+    other_path.write_text(cluster.config_path.read_text().replace("test_stand", "physics"))
+    with pytest.raises(ConnectionError, match="another cluster.name"):
+        talvik.subscribe(other_path)
 
 
 def test_yield_an_event_once_although_two_filters_sampled_it():

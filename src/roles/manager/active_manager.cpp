@@ -405,6 +405,7 @@ void ActiveManager::broadcast_status(Time now) {
 
   send_trigger_status(status, now);
   status.released.limit_gaps(0);
+  status.assigned_end = scheduler_.get_next_event();
   const std::vector<uint64_t> reserves =
       storage_.list_repair_reserves(progress_.mean_event_bytes, status.fired_end, now);
   for (NodeId id{Role::kStorage}; id.index < settings_.get_node_count(id.role); ++id.index) {

@@ -72,7 +72,8 @@ bool SampleCollector::handle_message(const Frame& frame, Time now) {
 
 void SampleCollector::track_progress(const ManagerStatus& status, Time now) {
   if (status.run < run_) return;
-  const EventNumber position = std::max(status.decided_below, status.released.below);
+  // A request for events that are already assigned would get only those whose selection is slow.
+  const EventNumber position = status.assigned_end.value_or(0);
   const double interval_s = to_seconds(now - position_time_);
   if (std::exchange(run_, status.run) != status.run) {
     position_ = requested_end_ = position;

@@ -38,7 +38,7 @@ class SampleCollector final : public Node {
   SampleFetcher fetcher_;
   std::map<uint16_t, Bytes> payloads_;  // By connected filter: the sample that is arriving.
   RunNumber run_ = 0;
-  EventNumber position_ = 0;  // About the highest decided event.
+  EventNumber position_ = 0;  // The end of the assigned events.
   Time position_time_;
   EventNumber requested_end_ = 0;
   Time request_time_;
