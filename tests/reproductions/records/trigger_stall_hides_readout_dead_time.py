@@ -1,4 +1,4 @@
-"""A readout is silent for 4 s, and the trigger node stalls during the first 0.5 s of that time. The
+"""A readout is silent for 4 s, and the trigger node stalls during the first 0.7 s of that time. The
 trigger must be charged little more than its stall. The control omits that stall."""
 
 import signal
@@ -6,8 +6,8 @@ import time
 
 from node_cluster import IS_CONTROL, run_test
 
-STALL_S = 0.5
-MAX_TRIGGER_DEAD_TIME_S = 1.5
+STALL_S = 0.7
+MAX_TRIGGER_DEAD_TIME_S = 1.7
 
 
 def test_dead_time(cluster):

@@ -148,7 +148,7 @@ class SampleCollectorTest : public testing::Test, private Node, private Transpor
     uint64_t sample_count = 0;
     for (const Time end = now_ + 20s; now_ < end; now_ += 50ms) {
       if (sample_rate_hz > 0) buffer_.read_samples({}, 0, sample_rate_hz, false, now_);
-      status_.decided_below += event_rate_hz / 20;
+      status_.assigned_end = status_.assigned_end.value_or(0) + event_rate_hz / 20;
       EXPECT_TRUE(collector_.handle_message(
           {{Role::kManager}, ManagerStatus::kType, encode(status_)}, now_));
       for (; request_.count > 0; --request_.count, ++sample_count) {
