@@ -82,6 +82,30 @@ def test_separate_copies_that_were_written_to_one_host(cluster, start_hosts):
     cluster.audit()
 
 
+def test_join_domains_by_rolling_restart(cluster, start_hosts):
+    domains = [{"target": f"storage:{index}", "failure_domain": f"disk{index}"}
+               for index in range(2)]
+    with start_hosts({"node": domains}) as nodes:
+        for index in (2, 3):
+            nodes.kill_node(f"storage:{index}")
+        cluster.control("start")
+        cluster.wait_for_events()
+        cluster.config_path.write_text(cluster.config_path.read_text().replace("disk1", "disk0"))
+        for node in ("storage:0", "storage:1", "manager:0", "manager:1", "manager:2"):
+            nodes.kill_node(node)
+            nodes.start_node(node)
+        # The filters have the old file, and write every batch to the joined domain.
+        cluster.wait_for_events(1000)
+        cluster.wait_for_status(
+            lambda status: "single_copy" in [alarm["code"] for alarm in status["alarms"]])
+        cluster.control("stop")
+        for index in (2, 3):
+            nodes.start_node(f"storage:{index}")
+        wait_until(lambda: spans_hosts(list_holders(cluster)))
+        cluster.wait_for_status(lambda status: status["settled"])
+    cluster.audit()
+
+
 def test_refuse_many_hosts_with_all_storage_on_one(cluster):
     hosts = create_hosts(["storage"], OTHER_NODES)
     result = cluster.call("check", cluster.write_scenario({"host": hosts}), check=False)

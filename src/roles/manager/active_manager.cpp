@@ -121,11 +121,8 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
   };
   const auto handle_outcome = [&](OutcomeReport& report) {
     if (!is_open(report.outcome.run)) return true;
-    if (!is_well_formed(report, ledger_.source_count) ||
-        storage_.get_domains().share_domain(report.outcome.storage_nodes[0],
-                                            report.outcome.storage_nodes[1])) {
-      return false;
-    }
+    // The filter's file may have other failure domains. Storage separates copies that share one.
+    if (!is_well_formed(report, ledger_.source_count)) return false;
     scheduler_.handle_message(filter, std::move(report), now);
     return true;
   };
