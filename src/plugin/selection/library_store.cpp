@@ -12,6 +12,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr size_t kMaxCachedLibraries = 8;
+static_assert(kMaxCachedLibraries > SelectionRequest::kMaxCount);
 
 }  // namespace
 
@@ -28,7 +29,8 @@ LibraryDigest LibraryStore::get_own_digest() const {
   return own_path_.empty() ? LibraryDigest{} : own_library_->get_digest();
 }
 
-LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request) {
+LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request,
+                                                 const std::vector<LibraryDigest>& pinned_digests) {
   const SelectionCode& code = request.code;
   if (code.library.empty()) {
     return own_path_.empty() ? own_library_
@@ -45,7 +47,7 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
                                    path.string(), format_digest(library->get_digest()),
                                    code.library, format_digest(code.digest)));
     }
-    cache_library(*library);
+    cache_library(*library, pinned_digests);
     return library;
   } catch (const InputError&) {
     if (cache_directory_.empty() || !exists(get_cache_path(code.digest))) throw;
@@ -55,7 +57,8 @@ LibraryStore::Library LibraryStore::find_library(const RequestedSelection& reque
   }
 }
 
-void LibraryStore::cache_library(const SealedLibrary& library) const {
+void LibraryStore::cache_library(const SealedLibrary& library,
+                                 const std::vector<LibraryDigest>& pinned_digests) const {
   if (cache_directory_.empty()) return;
   try {
     create_directories(cache_directory_);
@@ -63,8 +66,12 @@ void LibraryStore::cache_library(const SealedLibrary& library) const {
     replace_file(get_cache_path(library.get_digest()),
                  {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
     std::multimap<fs::file_time_type, fs::path> copies;
-    for (const auto& entry : fs::directory_iterator(cache_directory_))
-      copies.emplace(entry.last_write_time(), entry.path());
+    for (const auto& entry : fs::directory_iterator(cache_directory_)) {
+      const bool is_pinned = std::ranges::any_of(pinned_digests, [&](const LibraryDigest& digest) {
+        return get_cache_path(digest) == entry.path();
+      });
+      copies.emplace(is_pinned ? fs::file_time_type::max() : entry.last_write_time(), entry.path());
+    }
     for (; copies.size() > kMaxCachedLibraries; copies.erase(copies.begin()))
       fs::remove(copies.begin()->second);
   } catch (const std::system_error& error) {

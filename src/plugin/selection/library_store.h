@@ -21,11 +21,13 @@ class LibraryStore {
   /// As in SelectionCode.
   LibraryDigest get_own_digest() const;
   /// Throws InputError if no file has the requested digest. It blocks on the disk, and is
-  /// thread-safe.
-  Library find_library(const RequestedSelection& request);
+  /// thread-safe. It deletes no copy whose digest is in `pinned_digests`.
+  Library find_library(const RequestedSelection& request,
+                       const std::vector<LibraryDigest>& pinned_digests);
 
  private:
-  void cache_library(const SealedLibrary& library) const;
+  void cache_library(const SealedLibrary& library,
+                     const std::vector<LibraryDigest>& pinned_digests) const;
   std::filesystem::path get_cache_path(const LibraryDigest& digest) const;
 
   std::filesystem::path own_path_;

@@ -157,7 +157,7 @@ bool WorkerGroup::load_library() {
   if (!library_search_.valid()) {
     is_library_from_own_path_ = request_.uses_own_path;
     library_search_ = std::async(std::launch::async, &LibraryStore::find_library,
-                                 &environment_.libraries, request_);
+                                 &environment_.libraries, request_, environment_.requested_digests);
   }
   if (library_search_.wait_for(1ms) != std::future_status::ready) return false;
   library_ = library_search_.get();

@@ -24,6 +24,7 @@ struct WorkerEnvironment {
   EventLoop::Task handle_change;  ///< Runs after a worker's message or exit.
   uint64_t lost_worker_count = 0;
   std::vector<std::future<void>> cleanups;  ///< They wait for the processes of destroyed groups.
+  std::vector<LibraryDigest> requested_digests;  ///< Of the manager's latest SelectionRequest.
 
   /// True with the settings for a device that only one process can open. A new worker then starts
   /// only once those that are ending have exited.

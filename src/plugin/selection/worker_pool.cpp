@@ -63,6 +63,9 @@ class WorkerPool final : public SelectionPool {
   MutableByteView get_event_memory() override { return event_memory_.get_bytes(); }
 
   void set_selections(const SelectionRequest& full_request) override {
+    environment_.requested_digests.clear();
+    for (const RequestedSelection& selection : full_request.selections)
+      environment_.requested_digests.push_back(selection.code.digest);
     SelectionRequest request = full_request;
     const bool may_need_device =
         environment_.has_one_process() && !request.is_run_open && !request.selections.empty();

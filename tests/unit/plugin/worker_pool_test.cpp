@@ -404,6 +404,21 @@ TEST_F(ReplacedLibraryTest, run_the_same_bytes_after_a_restart) {
   expect_errors_only_for({});
 }
 
+TEST_F(ReplacedLibraryTest, evict_only_copies_that_are_not_requested) {
+  for (int build = 0; build < 10; ++build) {
+    install_library("scripted");
+    std::ofstream(config_.selection.plugin, std::ios::app) << build;
+    const SelectionCode next_code = load_menu_request(config_).code;
+    pool_->set_selections({.selections = {{code_, true}, {next_code}}, .is_run_open = true});
+    wait_until([&] {
+      return pool_->get_status().get_state(next_code.compute_id()).phase == SelectionState::kReady;
+    });
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(directory_ / "cache"), {}), 8);
+  start_pool();
+  EXPECT_EQ(wait_for_start().error, "");
+}
+
 TEST_F(ReplacedLibraryTest, fail_without_a_copy_until_the_file_returns) {
   remove_all(directory_ / "cache");
   start_pool();
