@@ -57,7 +57,7 @@ Command create_command(const ControlOptions& options, const Config& config) {
   Command command = options.command;
   command.argument = fmt::to_string(fmt::join(options.arguments, " "));
   if (command.kind == Command::kConfigure) command.argument = read_menu(command.argument, config);
-  if (command.kind == Command::kPrescale) parse_prescales(command.argument);
+  if (command.kind == Command::kPrescale) check_prescale_syntax(command.argument);
   command.duration = parse_duration(options.duration);
   if (!options.from_event.empty()) command.from_event = parse_integer(options.from_event);
   return decode_command(encode_command(command), config);

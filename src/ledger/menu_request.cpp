@@ -15,9 +15,25 @@ namespace {
 constexpr size_t kMaxMenuSize = 768 << 10;
 constexpr size_t kMaxListedPaths = 20;
 constexpr size_t kMaxQuotedSize = 80;
+constexpr std::string_view kSeparators = ", \t\r\n";
 
 std::string_view skip_characters(std::string_view text, std::string_view characters) {
   return text.substr(std::min(text.find_first_not_of(characters), text.size()));
+}
+
+std::string_view trim_trailing_blanks(std::string_view text) {
+  return text.substr(0, text.find_last_not_of(" \t") + 1);
+}
+
+/// Returns the index of the "=" that ends the path name at the start of `text`, or npos.
+size_t find_name_end(std::string_view text, const std::set<std::string_view>& known_names) {
+  size_t name_end = text.find('=');
+  for (size_t index = name_end; index < text.size(); index = text.find('=', index + 1)) {
+    const std::string_view name = trim_trailing_blanks(text.substr(0, index));
+    if (name.size() > kMaxPathNameSize) break;
+    if (known_names.contains(name)) name_end = index;
+  }
+  return name_end;
 }
 
 }  // namespace
@@ -72,18 +88,19 @@ Menu resolve_menu(const MenuRequest& request, const SelectionDescription& select
   return menu;
 }
 
-std::vector<MenuPath> parse_prescales(std::string_view text) {
-  constexpr std::string_view kSeparators = ", \t\r\n";
+std::vector<MenuPath> parse_prescales(std::string_view text,
+                                      std::span<const std::string> path_names) {
+  const std::set<std::string_view> known_names(path_names.begin(), path_names.end());
   std::vector<MenuPath> paths;
   std::set<std::string_view> names;
   for (text = skip_characters(text, kSeparators); paths.empty() || !text.empty();) {
-    std::string_view name = text.substr(0, text.find('='));
+    std::string_view name = text.substr(0, find_name_end(text, known_names));
     if (name.empty() || name.size() == text.size() || name.size() > kMaxPathNameSize) {
       throw InputError(
           fmt::format("\"{:.{}}\" is not of the form PATH=VALUE", text, kMaxQuotedSize));
     }
     text = skip_characters(text.substr(name.size() + 1), " \t");
-    name = name.substr(0, name.find_last_not_of(" \t") + 1);
+    name = trim_trailing_blanks(name);
     const std::string_view value = text.substr(0, text.find_first_of(kSeparators));
     double prescale = -1;
     const char* value_end = value.data() + value.size();
@@ -99,6 +116,14 @@ std::vector<MenuPath> parse_prescales(std::string_view text) {
     text = skip_characters(text.substr(value.size()), kSeparators);
   }
   return paths;
+}
+
+void check_prescale_syntax(std::string_view text) {
+  // Only the last "=" cannot be part of a name, so the check starts at the word before it.
+  const std::string_view prefix = trim_trailing_blanks(text.substr(0, text.rfind('=')));
+  const size_t word_start = prefix.substr(0, prefix.size() - 1).find_last_of(kSeparators) + 1;
+  const std::string word(prefix.substr(word_start));
+  parse_prescales(text.substr(word_start), {&word, 1});
 }
 
 }  // namespace talvik

@@ -37,8 +37,13 @@ std::vector<uint16_t> find_paths(const SelectionDescription& selection,
 Menu resolve_menu(const MenuRequest& request, const SelectionDescription& selection);
 
 /// Parses "PATH=VALUE" items, separated by commas or line ends, or by spaces after a value. Throws
-/// InputError if there is none, or one is malformed or repeats a path.
-std::vector<MenuPath> parse_prescales(std::string_view text);
+/// InputError if there is none, or one is malformed or repeats a path. PATH is the longest of
+/// `path_names` that an "=" follows, or else ends at the first "=".
+std::vector<MenuPath> parse_prescales(std::string_view text,
+                                      std::span<const std::string> path_names = {});
+
+/// Throws InputError if parse_prescales refuses `text` whatever the `path_names` are.
+void check_prescale_syntax(std::string_view text);
 
 /// Returns an error message if a Menu or MenuRequest of the encoded `size` exceeds the limit.
 std::optional<std::string> check_menu_size(size_t size);

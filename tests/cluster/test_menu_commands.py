@@ -9,8 +9,9 @@ import h5py
 import pytest
 
 from control_api import get_active_node, request_from_active_manager
-from harness import BINARY, format_toml, wait_until
-from selection_support import check_prescales_in_log_stalls, find_plugin, list_accepted, stop_run
+from harness import BINARY, REPOSITORY, format_toml, wait_until
+from selection_support import (check_prescales_in_log_stalls, compile_library, find_plugin,
+                               list_accepted, stop_run)
 
 
 @pytest.fixture
@@ -195,3 +196,15 @@ def test_read_products_from_hdf5_and_from_stream_without_fragments(cluster, talv
         data = products["data"][:]
         assert [int.from_bytes(data[offset:offset + 8], "little")
                 for offset in products["offset"][:][rows].tolist()] == accepted
+
+
+def test_prescale_path_whose_name_has_equals_signs(cluster):
+    name = "njets>=2 eta<=0.5 "
+    source = (REPOSITORY / "tests/plugins/parity_selection.c").read_text()
+    library = compile_library(cluster.directory / "libcuts.so",
+                              source.replace('"odd,', f'"{name}odd,'), "-I", REPOSITORY / "include")
+    cluster.up({"selection.plugin": library})
+    cluster.control("prescale", f'{name}odd, "first" byte=10')
+    cluster.control("start")
+    cluster.wait_for_events()
+    assert list_prescales(cluster) == [10]

@@ -207,8 +207,9 @@ MenuController::Translation MenuController::translate_prescale(const Command& co
   PrescaleChange change{.run = ledger_.run};
   std::vector<MenuPath> paths;
   try {
-    paths = parse_prescales(command.argument);
-    for (const uint16_t index : find_paths(describe_selection(menus.menu), paths)) {
+    const SelectionDescription selection = describe_selection(menus.menu);
+    paths = parse_prescales(command.argument, selection.path_names);
+    for (const uint16_t index : find_paths(selection, paths)) {
       change.prescales.push_back({index, paths[change.prescales.size()].prescale});
     }
   } catch (const InputError& error) {

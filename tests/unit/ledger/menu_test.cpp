@@ -40,6 +40,22 @@ TEST(Prescales, parse_each_list_notation) {
   }
 }
 
+TEST(Prescales, parse_longest_known_name) {
+  const std::vector<std::string> names{"n", "n=2", "n>=2", "n >= 2, eta<=0.5 barrel", "=", "n=="};
+  std::string text;
+  for (const std::string& name : names) {
+    text += name + " = 2 ";
+    EXPECT_NO_THROW(check_prescale_syntax(text)) << text;
+    EXPECT_NO_THROW(check_prescale_syntax(name + "=2")) << name;
+    EXPECT_EQ(parse_prescales(name + "=2", names).at(0).name, name);
+  }
+  std::vector<std::string> parsed_names;
+  for (const MenuPath& path : parse_prescales(text, names)) parsed_names.push_back(path.name);
+  EXPECT_EQ(parsed_names, names);
+  for (const char* invalid : {"", " ", "jet", "=2", "jet=", "n>=2=0.5", "jet=2 muon"})
+    EXPECT_THROW(check_prescale_syntax(invalid), InputError) << invalid;
+}
+
 TEST(PathCounts, survive_packing) {
   Random random(1);
   std::vector<PathCount> counts(kMaxPathCount);
