@@ -80,8 +80,11 @@ void RecoveryChecker::check_proposal(const LedgerEntry& entry) const {
     const auto* change = std::get_if<SourceChange>(&record);
     if (change == nullptr || change->kind != SourceChange::kDown) continue;
     const Source& source = sources_[change->source];
-    const bool is_optional =
-        !get_policy(change->source).required || events_.is_masked(change->source, UINT64_MAX - 1);
+    const bool has_backlog_before_mask =
+        is_masked(change->source) &&
+        !events_.is_masked(change->source, events_.get_history(events_.get_run()).decided_below);
+    const bool is_optional = !get_policy(change->source).required || has_backlog_before_mask ||
+                             events_.is_masked(change->source, UINT64_MAX - 1);
     const Duration outage_time =
         get_recent_outage_time(is_optional ? source.path_outages : source.outages);
     simulator_.require(

@@ -136,6 +136,25 @@ class SourceFailureRace : public HardwareFixture {
     }
   }
 
+  void schedule_change(Command::Kind kind, EventNumber event) {
+    execute_command(*cluster, {.kind = kind, .target = kReadout1, .from_event = event});
+  }
+
+  void stall_run_by_blocking_filters() {
+    start_cluster({"manager.source_timeout=5s"});
+    set_blocked(Role::kFilter, true);
+    run_into_step(3s, 200ms);
+  }
+
+  void expect_end_of_stall(EventNumber first_masked_event) {
+    ASSERT_LT(cluster->get_run().decided_below, first_masked_event);
+    wait_for("the backlog is decided",
+             [&] { return cluster->get_run().decided_below > first_masked_event; });
+    set_blocked(Role::kFilter, false);
+    execute_command(*cluster, {Command::kUnmask, kReadout1});
+    finish_test();
+  }
+
   void kill_and_wait_for_mask(NodeId readout) {
     cluster->stop_node(readout, StopMode::kKill);
     wait_for("the source is masked", [&] { return is_masked(readout); });
@@ -725,6 +744,26 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeAutomaticMaskIfFiltersMissTheReadou
   set_blocked(Role::kTrigger, false);
   wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
   finish_test();
+}
+
+TEST_P(SourceFailureRace, DecideBacklogBeforeMaskWithScheduledUnmask) {
+  stall_run_by_blocking_filters();
+  const EventNumber first_event = get_status().readouts[1].status.resolved_below;
+  schedule_change(Command::kMask, first_event);
+  schedule_change(Command::kUnmask, first_event + 1'000'000);
+  expect_end_of_stall(first_event);
+}
+
+TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheReadout) {
+  stall_run_by_blocking_filters();
+  constexpr NodeId kDrainedFilter{Role::kFilter, 0};
+  execute_command(*cluster, {Command::kDrain, kDrainedFilter});
+  restart_node(kDrainedFilter, StopMode::kKill);
+  cluster->get_network().unblock_link(kDrainedFilter, kReadout1);
+  cluster->get_network().unblock_link(kReadout1, kDrainedFilter);
+  const EventNumber first_event = get_status().readouts[1].status.resolved_below;
+  schedule_change(Command::kMask, first_event);
+  expect_end_of_stall(first_event);
 }
 
 TEST_P(SourceFailureRace, MaskDesynchronizedSourceAfterHeldFragments) {

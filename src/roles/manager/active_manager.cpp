@@ -134,7 +134,10 @@ bool ActiveManager::handle_filter_message(const Frame& frame, Time now) {
     return menus_.handle_description(std::move(response.description));
   };
   const auto handle_contacts = [&](const ReadoutContacts& contacts) {
-    sources_.handle_contacts(contacts, scheduler_.get_filters().get_responsive_filter_count(), now);
+    const FilterPool& pool = scheduler_.get_filters();
+    const bool is_unused =
+        pool.get_filter(filter).exclusions.any() && pool.get_usable_slot_count() > 0;
+    sources_.handle_contacts(contacts, pool.get_responsive_filter_count(), is_unused, now);
   };
   const auto handle_exclusion = [&](const FilterExclusion& exclusion) {
     quality_.restore_exclusion(filter, exclusion, ledger_);

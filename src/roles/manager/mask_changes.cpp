@@ -17,11 +17,12 @@ Masks list_masks(const LedgerState& ledger, SourceId source) {
   return masks;
 }
 
-/// Returns the first event of the `masks` that have no end, or SourceMask::kOpen.
+/// Returns the event from which on `masks` have no gap and no end, or SourceMask::kOpen. Their ends
+/// do not decrease, so one pass joins them.
 EventNumber find_open_mask(const Masks& masks) {
   EventNumber first_event = SourceMask::kOpen;
-  for (const EventInterval mask : masks) {
-    if (mask.end == SourceMask::kOpen) first_event = std::min(first_event, mask.first);
+  for (size_t index = masks.size(); index-- > 0;) {
+    if (masks[index].end >= first_event) first_event = std::min(first_event, masks[index].first);
   }
   return first_event;
 }
@@ -66,8 +67,13 @@ Records create_records(const LedgerState& ledger, const Command& command, EventN
     const auto change_masks = [&](const Masks& masks) {
       return create_changes(ledger, command, source, masks, event, triggered_end);
     };
-    Records changes = change_masks(list_operator_masks(ledger, source));
+    const Masks operator_masks = list_operator_masks(ledger, source);
+    Records changes = change_masks(operator_masks);
     const bool is_scheduled = event > std::max(earliest, triggered_end);
+    // A repetition of the schedule takes over no automatic mask.
+    if (is_scheduled && changes.empty() &&
+        has_mask_from(operator_masks, std::max(earliest, triggered_end)))
+      continue;
     if (has_automatic_mask && is_scheduled && !changes.empty()) {
       // A change of the schedule leaves the automatic mask in place, which must remain the last.
       collect_automatic_unmask(ledger, source, earliest, records);

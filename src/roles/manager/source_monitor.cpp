@@ -71,12 +71,13 @@ void SourceMonitor::handle_disconnect(SourceId source) {
 }
 
 void SourceMonitor::handle_contacts(const ReadoutContacts& contacts, size_t responsive_filter_count,
-                                    Time now) {
-  const auto is_probed = [this](SourceId id) {
-    return std::ranges::binary_search(probed_sources_, id);
+                                    bool is_filter_unused, Time now) {
+  const auto is_relevant = [&](SourceId id) {
+    return std::ranges::binary_search(probed_sources_, id) &&
+           !(is_filter_unused && has_backlog_before_mask(id));
   };
   for (const SourceId id : contacts.reached_sources) {
-    if (is_probed(id)) sources_[id].contacts.handle_filter_contact(now);
+    if (is_relevant(id)) sources_[id].contacts.handle_filter_contact(now);
   }
   // A manager that misses most readouts and most filters may itself be cut off. It then accepts a
   // miss only if it still hears some readout, and the trigger misses the source too.
@@ -86,7 +87,7 @@ void SourceMonitor::handle_contacts(const ReadoutContacts& contacts, size_t resp
   for (const SourceId id : contacts.missed_sources) {
     const bool is_confirmed =
         !report_times_.empty() && std::ranges::binary_search(trigger_silent_sources_, id);
-    if (is_probed(id) && (!is_in_minority || is_confirmed))
+    if (is_relevant(id) && (!is_in_minority || is_confirmed))
       sources_[id].contacts.handle_filter_miss(
           get_contact_probe_interval(settings_.members.filter_count), now);
   }
@@ -226,6 +227,8 @@ SourceMonitor::Progress SourceMonitor::get_progress(EventNumber next_event,
 void SourceMonitor::update_times(const PeerState<TriggerStatus>& trigger, Time now) {
   if (!ledger_.is_run_open()) restart_timeouts(now);
   expire_reports(now);
+  const bool has_count = ledger_.is_run_open() && trigger.status.run == ledger_.run;
+  triggered_end_ = has_count ? trigger.status.totals.end_event : 0;
   // A source is not to blame while the trigger is silent.
   trigger_silent_sources_.clear();
   if (trigger.has_reported_within(kTriggerTimeout, now))
@@ -258,7 +261,7 @@ void SourceMonitor::update_blocking_times(Time now) {
 // source whose mask includes the next trigger, even if that mask has an end.
 bool SourceMonitor::was_run_recently_blocked(Time now) const {
   const EventNumber decided_end = ledger_.get_decided_end();
-  const EventNumber next_trigger = std::max(fired_end_, decided_end);
+  const EventNumber next_trigger = get_next_trigger();
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     const std::optional<Time> time = sources_[id].blocking_time;
     if (time && now - *time <= settings_.source_timeout && !ledger_.is_down(id) &&
@@ -276,28 +279,36 @@ void SourceMonitor::update_probed_sources(Time now) {
   const std::vector<SourceId> unneeded_sources = list_unneeded_sources(ledger_);
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     SourceContacts& contacts = sources_[id].contacts;
-    const bool precedes_mask =
-        ledger_.is_run_open() && is_masked(id) && !ledger_.is_masked(id, ledger_.decided_below);
     const bool may_serve =
         !ledger_.is_down(id) || !std::ranges::binary_search(unneeded_sources, id);
-    const bool is_probed =
-        precedes_mask || (may_serve && contacts.get_manager_silence(now) > get_probe_delay());
+    const bool is_probed = has_backlog_before_mask(id) ||
+                           (may_serve && contacts.get_manager_silence(now) > get_probe_delay());
     if (is_probed) probed_sources_.push_back(id);
     if (!is_probed || !std::ranges::binary_search(previous_sources, id))
       contacts.restart_filter_timeout();
   }
 }
 
+EventNumber SourceMonitor::get_next_trigger() const {
+  return std::max({fired_end_, triggered_end_, ledger_.get_decided_end()});
+}
+
 // True if a mask has begun, and has no end.
 bool SourceMonitor::is_masked(SourceId source) const {
-  const EventNumber next_trigger = std::max(fired_end_, ledger_.get_decided_end());
-  return ledger_.find_mask_end(source, next_trigger) == SourceMask::kOpen;
+  return ledger_.find_mask_end(source, get_next_trigger()) == SourceMask::kOpen;
+}
+
+// True if a mask, with or without an end, has begun, and earlier events still need `source`.
+bool SourceMonitor::has_backlog_before_mask(SourceId source) const {
+  const EventNumber next_trigger = get_next_trigger();
+  return ledger_.is_run_open() && ledger_.is_masked(source, next_trigger) &&
+         ledger_.find_mask_end(source, ledger_.decided_below) <= next_trigger;
 }
 
 // True if the run goes on without `source`: it is masked, or its group has room for its mask and
 // for those of the others that are out of contact.
 bool SourceMonitor::is_dispensable(SourceId source) const {
-  if (is_masked(source)) return true;
+  if (is_masked(source) || has_backlog_before_mask(source)) return true;
   const ManagerSettings::SourceGroup group = settings_.get_source_group(source);
   if (group.policy.required) return false;
   size_t absent_count = 0;

@@ -41,7 +41,9 @@ class SourceMonitor {
   bool is_any_buffer_nearly_full() const { return releases_.is_any_buffer_nearly_full(); }
   void handle_disconnect(SourceId source);
   /// `contacts` is from one of the `responsive_filter_count` filters that the manager hears.
-  void handle_contacts(const ReadoutContacts& contacts, size_t responsive_filter_count, Time now);
+  /// `is_filter_unused` means that only other filters get events, so this one builds no backlog.
+  void handle_contacts(const ReadoutContacts& contacts, size_t responsive_filter_count,
+                       bool is_filter_unused, Time now);
   /// Starts every timeout again, after a time in which the manager itself could not listen.
   void restart_timeouts(Time now);
   /// Notes which sources are healthy. Call it periodically, also while the log is unavailable.
@@ -102,7 +104,9 @@ class SourceMonitor {
   void update_probed_sources(Time now);
   void update_blocking_times(Time now);
   bool was_run_recently_blocked(Time now) const;
+  EventNumber get_next_trigger() const;
   bool is_masked(SourceId source) const;
+  bool has_backlog_before_mask(SourceId source) const;
   bool is_dispensable(SourceId source) const;
   bool is_abandoned_by_filters(SourceId source, Time now) const;
   bool may_serve_backlog(SourceId source, Time now) const;
@@ -114,6 +118,7 @@ class SourceMonitor {
   ReleaseSender releases_;
   bool is_held_for_resync_ = false;  // As of the last status.
   EventNumber fired_end_ = 0;
+  EventNumber triggered_end_ = 0;  // Includes the triggers that wait in the trigger node.
 
   // Each source is in one of these two: it has reported within the contact timeout, or not.
   IndexedSet<Time> report_times_;

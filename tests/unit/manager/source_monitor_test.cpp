@@ -35,7 +35,7 @@ TEST(SourceMonitorTest, restart_timeout_when_a_source_comes_up) {
   const auto miss_source = [&](Duration duration) {
     for (const Time end_time = now + duration; now < end_time; now += 100ms) {
       monitor.update_times({}, now);
-      monitor.handle_contacts({.missed_sources = {0}}, settings.members.filter_count, now);
+      monitor.handle_contacts({.missed_sources = {0}}, settings.members.filter_count, false, now);
     }
   };
 
@@ -68,7 +68,7 @@ TEST(SourceMonitorTest, wait_for_the_whole_timeout_of_a_masked_source) {
         monitor.handle_status(id, {.run = 1, .capacity_end = 10}, now);
       monitor.update_times({}, now);
       if (is_stalled)
-        monitor.handle_contacts({.missed_sources = {0}}, settings.members.filter_count, now);
+        monitor.handle_contacts({.missed_sources = {0}}, settings.members.filter_count, false, now);
       monitor.collect_records({}, records, now);
     }
   };
