@@ -199,6 +199,28 @@ def test_retire_the_node_with_the_only_copy(cluster):
     wait_until(lambda: not cluster.find_node("storage:0"))
 
 
+def test_repair_damaged_copies_before_releasing_a_retired_node(cluster: Cluster) -> None:
+    settings = {**SETTINGS, "cluster.storage_nodes": 3, "storage.segment_max_age": "1s"}
+    take_run(cluster)
+    shutil.rmtree(cluster.data_directory / "trigger-0")
+    cluster.up(settings)
+    cluster.wait_for_status(lambda status: status["settled"] and all(
+        node["trigger_copy_sequence"] >= status["storage_change_sequence"]
+        for node in status["storage_nodes"]))
+    paths = [cluster.data_directory / f"storage-{index}/triggers/run-000001/block-000001.tvt"
+             for index in range(2)]
+    contents = paths[0].read_bytes()
+    for path in paths:
+        path.write_bytes(contents[:-1] + bytes([contents[-1] ^ 1]))
+    audit = cluster.call("audit", "--config", cluster.config_path, check=False)
+
+    cluster.call("reload", cluster.write_scenario({**settings, "cluster.retired": ["storage:2"]}),
+                 "--data", cluster.data_directory)
+    assert [path.read_bytes() == contents for path in paths] == [True, True]
+    assert "storage:1: its copy of the trigger record" in audit.stdout
+    assert "its copy" not in cluster.call("audit", "--config", cluster.config_path).stdout
+
+
 def test_copy_blocks_that_end_during_a_pause(cluster):
     cluster.up(SETTINGS)
     cluster.control("start")

@@ -7,6 +7,7 @@
 #include "base/system.h"
 #include "ledger/run_summary_file.h"
 #include "offline/reader/ledger.h"
+#include "offline/reader/trigger_files.h"
 
 namespace talvik {
 
@@ -113,6 +114,31 @@ bool ArchiveAudit::has_intact_tail(uint16_t node) const {
   const Bytes reference = read_file(reference_node_, next_sequence);
   const auto [file_end, reference_end] = std::ranges::mismatch(file, reference);
   return file_end == file.end() || reference_end == reference.end();
+}
+
+void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger, RunNumber run,
+                          TriggerOrigin origin, Findings& findings) {
+  const TriggerFiles files(source, run, origin);
+  for (uint32_t block = files.get_own_block_count(); block < files.count_blocks(); ++block) {
+    std::vector<uint16_t> damaged_nodes;
+    size_t intact_count = 0;
+    for (const auto& [node, node_files] : source.storage_nodes) {
+      if (intact_count == 2 || ledger.get_storage_node(node).down) continue;
+      const TriggerFile file = try_read_trigger_file(*node_files, run, block, origin);
+      if (file.is_whole) {
+        ++intact_count;
+      } else if (file.contents) {
+        damaged_nodes.push_back(node);
+      }
+    }
+    if (intact_count != 1) continue;  // The reader of the run reports a lost file.
+    for (const uint16_t node : damaged_nodes) {
+      findings.warnings.add_error(
+          "storage:{}: its copy of the trigger record {} is damaged, and one intact copy is left; "
+          "restart that node to replace it",
+          node, get_trigger_record_path(run, block));
+    }
+  }
 }
 
 void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, Findings& findings) {

@@ -59,4 +59,9 @@ class ArchiveAudit {
 /// Checks that no node holds a run after the last one of `ledger`.
 void check_unknown_runs(const DataSource& source, const LedgerSummary& ledger, Findings& findings);
 
+/// Warns of the damaged copies of each file of `run` that the trigger no longer has, if one intact
+/// copy is left on the storage nodes that are up.
+void check_trigger_copies(const DataSource& source, const LedgerSummary& ledger, RunNumber run,
+                          TriggerOrigin origin, Findings& findings);
+
 }  // namespace talvik

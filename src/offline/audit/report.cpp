@@ -370,6 +370,10 @@ void ReportBuilder::read_run(const RunIndex& run, RunStatistics& statistics) {
   triggers.read_remaining_chunks();
   if (outcome_audit) outcome_audit->finish_audit(outcomes.get_next_event());
   if (storage_audit) storage_audit->finish_audit();
+  if (outcome_audit && !source_.only_run) {
+    check_trigger_copies(source_, ledger_.get_summary(), number,
+                         ledger_.find_trigger_origin(number), findings_);
+  }
   for (const std::filesystem::path& destination : options_.destinations) {
     audit_transferred_run(ledger_, run, destination, findings_);
   }

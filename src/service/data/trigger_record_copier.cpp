@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kScrubInterval = 24h;
 // A block that the current pass has yet to copy counts as lacking after this time.
 constexpr Duration kBlockCopyTimeout = 2s;
+// Bounds the delay that the verification after a storage change adds to each pass.
+constexpr Duration kMaxVerificationTime = 100ms;
 constexpr Duration kLogInterval = 1min;
 constexpr Duration kMinProbeInterval = 1s;
 // A probe may time out, or have a run read again in vain, so the next one waits this much longer.
@@ -63,7 +65,7 @@ void TriggerRecordCopier::update_copies(uint64_t directory_id) {
     next_probe_time_ = end_time + kMinProbeInterval;
     if (!awaiting_runs_.empty()) next_probe_time_ += kProbeBackoffFactor * (end_time - start_time);
   }
-  const bool is_complete = !has_failed_ && !stop_source_.stop_requested();
+  const bool is_complete = !has_failed_ && !next_verified_file_ && !stop_source_.stop_requested();
   // A client that has timed out refuses its next requests.
   if (std::exchange(has_failed_, false)) cluster_.reset();
   const std::lock_guard lock(mutex_);
@@ -155,6 +157,30 @@ void TriggerRecordCopier::reopen_incomplete_runs() {
   }
 }
 
+void TriggerRecordCopier::verify_copies(const LedgerSummary& summary) {
+  if (!next_verified_file_) return;
+  const Time deadline = get_monotonic_time() + kMaxVerificationTime;
+  for (auto& [run, block] = *next_verified_file_; run <= summary.run; ++run, block = 0) {
+    if (run <= summary.retention.last_retired_run) continue;
+    const auto pending = pending_runs_.find(run);
+    const bool is_pending = pending != pending_runs_.end();
+    // copy_blocks reads the copies from `next_block` on.
+    for (; !is_pending || block < pending->second.next_block; ++block) {
+      if (get_monotonic_time() >= deadline) return;
+      const TriggerFile file = read_own_copy(run, block);
+      if (file.is_original()) {
+        if (file.chunks.back().ends_run) break;
+      } else if (is_pending) {
+        pending->second.pending_blocks.insert(block);
+      } else {
+        pending_runs_[run] = {.next_block = block};
+        break;
+      }
+    }
+  }
+  next_verified_file_.reset();
+}
+
 const DataSource& TriggerRecordCopier::open_cluster() {
   if (!cluster_) cluster_ = open_cluster_source(config_, stop_source_.get_token());
   return *cluster_;
@@ -182,7 +208,12 @@ void TriggerRecordCopier::copy_runs(Time now) {
   if (storage_change_sequence_ != summary.storage_change_sequence) {
     storage_change_sequence_ = summary.storage_change_sequence;
     reopen_awaiting_runs();
+    // The ledger shows a retired node as down, and the check that is reported releases its disk.
+    next_verified_file_.reset();
+    if (std::ranges::any_of(summary.storage_nodes, &StorageNodeSummary::down))
+      next_verified_file_ = FilePosition{};
   }
+  verify_copies(summary);
   update_open_run(ledger);
   for (auto entry = pending_runs_.begin(); entry != pending_runs_.end();) {
     auto& [run, progress] = *entry;

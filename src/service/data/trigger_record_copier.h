@@ -21,8 +21,9 @@ class TriggerRecordCopier {
 
   TriggerRecordCopier(Config config, NodeId node, BlockCounter count_summarized_blocks);
 
-  /// Copies the files that have become final, and replaces damaged ones at the start and
-  /// once a day. Call it periodically, from one thread. It logs its failures.
+  /// Copies the files that have become final, and replaces damaged ones at the start, once a day,
+  /// and after a storage change that leaves a node down.
+  /// Call it periodically, from one thread. It logs its failures.
   /// It changes nothing unless the node's directory still has `directory_id`.
   void update_copies(uint64_t directory_id);
   uint64_t get_directory_id() { return disk_->get_directory_id(); }
@@ -47,6 +48,11 @@ class TriggerRecordCopier {
     uint32_t trigger_block_count = 0;
   };
 
+  struct FilePosition {
+    RunNumber run = 1;
+    uint32_t block = 0;
+  };
+
   struct OpenRun {
     RunNumber run = 0;
     std::optional<size_t> summarized_block_count;
@@ -62,6 +68,8 @@ class TriggerRecordCopier {
   void reopen_awaiting_runs();
   /// Reopens the incomplete runs of which the trigger now has other files, as after a late mount.
   void reopen_incomplete_runs();
+  /// Advances `next_verified_file_` for a limited time, and reopens each run with a damaged copy.
+  void verify_copies(const LedgerSummary& summary);
   const DataSource& open_cluster();
   void copy_runs(Time now);
   /// Returns true if nothing of `run` remains to be copied.
@@ -105,6 +113,8 @@ class TriggerRecordCopier {
   std::map<RunNumber, IncompleteRun> incomplete_runs_;
   uint64_t next_file_size_ = 0;  // Nonzero while a file waits for free space.
   uint64_t storage_change_sequence_ = 0;
+  /// Set until each copy has been read since the entry `storage_change_sequence_`.
+  std::optional<FilePosition> next_verified_file_;
   Time scrub_time_;
   RunNumber last_removed_run_ = 0;
   RunNumber last_copied_run_ = 0;

@@ -1,0 +1,21 @@
+# A retirement released the last intact copy of a trigger file
+
+**Found by** a tester (model), backups part, as a lead. Script: `backups/retirement_trusts_damaged_trigger_copies`.
+
+**Symptom.** After the trigger's host was replaced, one trigger file got a flipped bit on two of three storage nodes.
+The audit was clean, `talvik reload` released the third node's disk, and the file was lost.
+
+**Cause.** A node verified its copies only at its start and once a day, but reported `trigger_copy_sequence` for each
+storage change. The audit read only the first intact copy.
+
+**Fix.** After a storage change that leaves a node down, the copier reads each of its copies before it reports that
+sequence, and replaces the damaged ones. The audit warns of the damaged copies of a file that the trigger no longer has,
+if one intact copy is left.
+
+**Rejected.** Restarting the daily scrub: it reads everything in one pass, and would hold up the copies of the open run
+just after a node has failed. Verifying only when `cluster.retired` changes: this host may be reloaded last.
+
+**Test.** `test_repair_damaged_copies_before_releasing_a_retired_node`.
+
+**Cost.** After such a change each node reads its trigger record once, in slices of 100 ms, and a retirement waits for
+that. The reads may come from the page cache. The audit reads two copies of each file that the trigger lacks.
