@@ -237,6 +237,27 @@ def test_restore_without_a_retired_storage_node(cluster):
     assert cluster.read_outcomes(3)
 
 
+def test_require_storage_node_whose_directory_is_absent(cluster: Cluster) -> None:
+    cluster.run({"cluster.storage_nodes": 3})
+    node_directory = cluster.data_directory / "storage-2"
+    for directory in [*list_etcd_directories(cluster), node_directory]:
+        shutil.rmtree(directory)
+    result = restore_log(cluster, check=False)
+    assert result.returncode != 0 and "the ledger has storage:2" in result.stderr
+    assert not any(directory.exists() for directory in list_etcd_directories(cluster))
+    node_directory.mkdir()
+    restore_log(cluster)
+    cluster.run({"cluster.storage_nodes": 3})
+
+
+def test_restore_without_the_directory_of_a_retired_node(cluster: Cluster) -> None:
+    cluster.run({"cluster.storage_nodes": 3})
+    cluster.run({"cluster.storage_nodes": 3, "cluster.retired": ["storage:2"]})
+    for directory in [*list_etcd_directories(cluster), cluster.data_directory / "storage-2"]:
+        shutil.rmtree(directory)
+    restore_log(cluster)
+
+
 def test_require_retired_storage_node_that_still_holds_events(cluster: Cluster) -> None:
     settings = {"cluster.storage_nodes": 3, "storage.repair_rate": "1kB/s"}
     cluster.run(settings)

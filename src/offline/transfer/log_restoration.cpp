@@ -57,6 +57,17 @@ bool may_hold_batches(const Ledger& ledger, uint16_t node) {
 /// Returns the storage nodes that may have served outcomes from the longest archive. A retired node
 /// does so until it is empty. Throws if `ledger` lacks the archive of one of them.
 std::vector<uint16_t> check_needed_archives(const Dataset& dataset, const Ledger& ledger) {
+  const std::vector<StorageNodeSummary>& recorded_nodes = ledger.get_summary().storage_nodes;
+  for (size_t node = 0; node < recorded_nodes.size(); ++node) {
+    if (dataset.storage_nodes.contains(node)) continue;
+    const bool is_up = !recorded_nodes[node].down && recorded_nodes[node].incarnation != 0;
+    if (!is_up && !may_hold_batches(ledger, node)) continue;
+    throw std::runtime_error(fmt::format(
+        "the ledger has storage:{0}, whose archive may be longer, but the given directory or "
+        "cluster file lacks it; use --config with the current cluster file, or create an empty "
+        "subdirectory storage-{0} if its disk is lost",
+        node));
+  }
   std::vector<uint16_t> nodes;
   for (const auto& [node, archive] : dataset.storage_nodes) {
     const bool is_retired = std::ranges::count(dataset.retired_storage_nodes, node) > 0;
