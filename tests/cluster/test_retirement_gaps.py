@@ -1,9 +1,12 @@
 """The ledger's receipts decide which blocks a destination may lack at a retirement."""
 
+import json
 import shutil
+from pathlib import Path
 
 import pytest
 
+from harness import Cluster
 from selection_support import stop_run
 from test_deletion import post_command
 from transfer_support import PRUNE, SETTINGS, call_transfer, read_summary, take_run
@@ -63,3 +66,32 @@ def test_excuse_exactly_the_blocks_of_a_copy_or_force(cluster, tmp_path, is_prun
     result = call_transfer(cluster, destination, *RETIRE, check=False)
     assert result.returncode == int(is_pruned_elsewhere), result.stderr
     assert read_summary(cluster)["retired"] != is_pruned_elsewhere
+
+
+def test_read_a_run_that_is_retired_before_it_has_a_summary(cluster: Cluster,
+                                                            tmp_path: Path) -> None:
+    settings = {**SETTINGS, "storage.scrub_rate": "1kB/s", "manager.commit_interval": "1ms",
+                "manager.flush_timeout": "2ms"}
+    cluster.up(settings)
+    for sequence in (1024, 2048):  # Each run starts in another ledger file.
+        cluster.control("start")
+        cluster.wait_for_status(lambda status, minimum=sequence: status["sequence"] > minimum)
+        stop_run(cluster)
+    take_run(cluster, 50)
+    cluster.wait_for_status(lambda status: status["settled"])
+    expected_runs = json.loads(cluster.call("runs", cluster.data_directory, "--json").stdout)
+    call_transfer(cluster, tmp_path / "tier-0", *PRUNE, "--retire")
+    assert not list(cluster.data_directory.glob("storage-*/runs/*.tvr"))
+    cluster.call("runs", "--config", cluster.config_path)
+    summary = read_summary(cluster)
+    assert summary["retired"] and summary["triggered"] == expected_runs[0]["triggered"]
+
+    cluster.down()
+    runs = json.loads(cluster.call("runs", cluster.data_directory, "--json").stdout)
+    assert [run["retired"] for run in runs] == [True, True, False]
+    assert [run["triggered"] for run in runs] == [run["triggered"] for run in expected_runs]
+    shutil.rmtree(cluster.data_directory / "storage-1")
+    cluster.up(settings)
+    take_run(cluster, 500)
+    status = cluster.wait_for_status(lambda status: status["state"] == "stopped")
+    assert "ledger_loss" not in [alarm["code"] for alarm in status["alarms"]]

@@ -62,6 +62,7 @@ class Ledger {
   TriggerOrigin find_trigger_origin(RunNumber run) const {
     return {find_trigger_incarnation(run), summary_.ledger_id};
   }
+  LedgerSummary read_file_summary(uint64_t file_index) const;
 
  private:
   struct FileContent {
@@ -82,7 +83,6 @@ class Ledger {
   bool is_continued_by(const NodeFilesPointer& archive) const;
   bool is_in_last_file(LedgerPosition position) const;
   uint64_t count_entries(uint64_t file_index) const;
-  LedgerSummary read_file_summary(uint64_t file_index) const;
   uint64_t get_last_file(RunNumber run) const;
   /// Returns the index of the last file of `run` whose summary fails `is_reached`, a predicate that
   /// never changes from true to false along the ledger. It reads no file of another run. If a

@@ -3,6 +3,24 @@
 #include <fmt/core.h>
 
 namespace talvik {
+namespace {
+
+/// Like Retention::get_first_file. For a retired `run`, only the summary of a ledger file from
+/// before the retirement has the location of its checkpoint.
+uint64_t find_first_file(const Ledger& ledger, RunNumber run) {
+  if (!ledger.is_retired(run)) return ledger.get_summary().retention.get_first_file(run);
+  uint64_t file_index = ledger.get_summary().retention.get_first_kept_file();
+  while (run > 1 && file_index > 0) {
+    const LedgerSummary summary = ledger.read_file_summary(file_index);
+    const Retention& retention = summary.retention;
+    if (summary.run < run && !retention.checkpoints.empty()) return file_index;
+    if (retention.last_retired_run < run) return retention.get_first_file(run);
+    file_index = std::min(file_index - 1, retention.get_first_kept_file());
+  }
+  return 0;
+}
+
+}  // namespace
 
 RunIndex RunIndexReader::read_index(const Ledger& ledger, RunNumber run) {
   RunIndex index = load_index(ledger, run);
@@ -14,8 +32,16 @@ const RunIndex& RunIndexReader::load_index(const Ledger& ledger, RunNumber run) 
   ledger.check_run_exists(run);
   std::optional<RunIndex> index = ledger.read_stored_summary(run);
   if (!index && ledger.is_retired(run)) {
-    throw std::runtime_error(
-        fmt::format("run={} is retired, and no storage node has its summary", run));
+    try {
+      // A node keeps the ledger files of a retired run until it has built the summary.
+      return build_index(ledger, run);
+    } catch (const std::runtime_error&) {
+      index = ledger.read_stored_summary(run);
+    }
+    if (!index) {
+      throw std::runtime_error(
+          fmt::format("run={} is retired, and no storage node has its summary", run));
+    }
   }
   const bool is_outdated = index && index->is_outdated_summary() && !ledger.is_retired(run);
   if (!index && previous_run_.start.run == run) return previous_run_;
@@ -35,7 +61,7 @@ void RunIndexReader::finish_previous_run(const Ledger& ledger, RunNumber run) {
 }
 
 const RunIndex& RunIndexReader::build_index(const Ledger& ledger, RunNumber run) {
-  const uint64_t first_file = ledger.get_summary().retention.get_first_file(run);
+  const uint64_t first_file = find_first_file(ledger, run);
   if (first_file != first_file_) {
     builder_ = {};
     first_file_ = first_file;

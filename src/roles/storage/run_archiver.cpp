@@ -166,14 +166,17 @@ void RunArchiver::remove_retired_files() {
 }
 
 void RunArchiver::serve_summary(NodeId peer, RunNumber run) {
+  const bool may_build_summary = run >= visited_run_end_;
   submit_job(
       queue_,
       [run](FileSystem& disk) {
         const auto file = open_existing_file(disk, get_run_summary_path(run));
         return file ? read_range(*file, 0, kMaxPayloadSize) : Bytes{};
       },
-      [this, peer, run](std::optional<Bytes>& contents, Time /*now*/) {
+      [this, peer, run, may_build_summary](std::optional<Bytes>& contents, Time /*now*/) {
         const ByteView payload = contents ? ByteView(*contents) : ByteView{};
+        // An empty answer counts towards a loss. The peer repeats its request.
+        if (payload.empty() && may_build_summary) return;
         context_.transport.send(peer, RunSummaryResponse{run}, {&payload, 1});
       });
 }
