@@ -132,6 +132,14 @@ std::map<uint32_t, std::vector<std::string>> read_conditions(const RunReader& ru
   return versions;
 }
 
+/// A plug-in's names need not be UTF-8. Each invalid byte becomes an escape sequence.
+py::list decode_names(const std::vector<std::string>& names) {
+  py::list decoded;
+  for (const std::string& name : names)
+    decoded.append(py::bytes(name).attr("decode")("utf-8", "backslashreplace"));
+  return decoded;
+}
+
 void bind_event(py::module_& module) {
   py::class_<Memory>(module, "Memory", py::buffer_protocol()).def_buffer([](Memory& memory) {
     return py::buffer_info(memory.bytes.data(), std::ssize(memory.bytes), memory.is_read_only);
@@ -185,9 +193,13 @@ void bind_run(py::module_& module) {
   py::class_<RunReader>(module, "RunReader")
       .def(py::init<const std::filesystem::path&, uint32_t>())
       .def("get_info", &RunReader::get_info)
-      .def("list_paths", &RunReader::list_paths)
+      .def("list_paths",
+           [](const RunReader& run, uint64_t paths) { return decode_names(run.list_paths(paths)); })
       .def("list_streams", &RunReader::list_streams)
-      .def("list_event_paths", &RunReader::list_event_paths)
+      .def("list_event_paths",
+           [](const RunReader& run, const StoredEvent& event) {
+             return decode_names(run.list_event_paths(event));
+           })
       .def("list_event_tags", &RunReader::list_event_tags)
       .def("read_luminosity_blocks", &read_luminosity_blocks)
       .def("read_path_counts", &read_path_counts)

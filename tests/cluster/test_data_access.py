@@ -10,12 +10,14 @@ import signal
 import subprocess
 import uuid
 from pathlib import Path
+from types import ModuleType
 
 import h5py
 import numpy as np
 import pytest
 
 from harness import BINARY, NUMPY2_PYTHON, REPOSITORY, Cluster, create_fault, wait_until
+from selection_support import compile_library
 
 BUILD_DIRECTORY = BINARY.parents[1]
 PARITY_SELECTION = BUILD_DIRECTORY / "lib/talvik/tests/libparity_selection.so"
@@ -251,3 +253,13 @@ def test_write_the_flags_of_the_outcomes_while_following_a_run(
     wait_until((destination / "run-000001/complete.json").exists)
     assert (export_flags(cluster, destination / "run-000001/streams/physics")
             == export_flags(cluster, destination))
+
+
+def test_read_a_run_whose_path_name_is_not_utf8(cluster: Cluster, talvik: ModuleType) -> None:
+    source = (REPOSITORY / "tests/plugins/modulo_plugins.c").read_text()
+    library = compile_library(cluster.directory / "libselection.so",
+                              source.replace('"fourth"', r'"di\xb5"'))
+    cluster.run({"selection.accept_fraction": None, "selection.plugin": library})
+    run = talvik.Run(cluster.data_directory, 1)
+    assert run.paths == [r"di\xb5", "tenth"]
+    assert {path for event in run.read_events() for path in event.paths} == set(run.paths)
