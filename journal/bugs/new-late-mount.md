@@ -11,3 +11,6 @@ back or the node restarts. Device and inode numbers were rejected: they can chan
 **Test.** `DiskMonitorTest.fail_while_the_directory_shows_the_disk_of_another_process`.
 
 **Cost.** One more listing and read for each probe.
+
+**The script** later failed in its setup, because a node now refuses an empty mount point that `mounts/storage-N` records.
+It deletes that file, as the manual says for going on without the mount, and so reaches the late mount again.

@@ -25,6 +25,8 @@ def check_product(directory):
     cluster.kill_node("storage:0")
     if not IS_CONTROL:
         run_command("umount", mount_point)
+        # The node refuses the empty mount point while this file exists (docs/storage.md).
+        (cluster.data_directory / "mounts/storage-0").unlink()
     cluster.start_node("storage:0")
     time.sleep(3)
     cluster.wait_for_status(is_healthy, "healthy")
