@@ -88,6 +88,7 @@ int print_pages(const HistoryOptions& options, const char* path, const char* key
   };
   json result;
   bool is_whole = true;
+  std::optional<bool> has_run_with_sources;
   while (result.size() < options.limit.value_or(UINT32_MAX)) {
     if (options.limit) set_parameter("limit", *options.limit - result.size());
     const json page = fetch_page();
@@ -96,6 +97,8 @@ int print_pages(const HistoryOptions& options, const char* path, const char* key
         fmt::print(stderr, "talvik: {}\n", message.get<std::string>());
     }
     is_whole &= !page.contains("errors");
+    if (page.contains("has_sources") && !has_run_with_sources.value_or(false))
+      has_run_with_sources = page["has_sources"].get<bool>();
     const json& part = page.at(key);
     if (result.is_null()) result = json(part.type());
     if (part.is_array()) {
@@ -112,6 +115,8 @@ int print_pages(const HistoryOptions& options, const char* path, const char* key
                "entries\n");
     is_whole = false;
   }
+  if (is_whole && !has_run_with_sources.value_or(true))
+    throw InputError("--sources names a readout that none of the selected runs has");
   if (result.is_array()) std::reverse(result.begin(), result.end());
   fmt::print("{}", format(result));
   return is_whole ? 0 : 1;

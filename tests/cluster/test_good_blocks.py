@@ -139,3 +139,12 @@ def test_omit_good_block_with_lost_events_before_pruning(
     call_transfer(cluster, destination, *recovery_options)
     assert list_good_blocks(cluster, destination) == intact_blocks
     assert list_good_blocks(cluster, f"--config={cluster.config_path}") == intact_blocks
+
+
+def test_refuse_a_source_that_no_run_has(cluster: Cluster) -> None:
+    for readout_count in (4, 2):
+        cluster.run({"cluster.readouts": readout_count})
+    assert list(list_good_blocks(cluster, cluster.data_directory, "--sources", 3)) == ["1"]
+    for options in (["--sources", 4], ["--sources", 3, "--run", 2]):
+        result = cluster.call("good-blocks", cluster.data_directory, *options, check=False)
+        assert result.returncode == 2 and "--sources" in result.stderr

@@ -113,16 +113,16 @@ size_t get_menu_version(const BlockView& block) {
              : block.menus.get_version(interval.first_event);
 }
 
-bool has_sources(uint16_t source_count, const BlockConditions& conditions) {
-  return conditions.sources.lower_bound(source_count) == conditions.sources.end();
-}
-
 void add_block(std::vector<BlockRange>& ranges, uint32_t block) {
   if (ranges.empty() || ranges.back()[1] + 1 != block) ranges.push_back({block, block});
   ranges.back()[1] = block;
 }
 
 }  // namespace
+
+bool has_sources(uint16_t source_count, const BlockConditions& conditions) {
+  return conditions.sources.lower_bound(source_count) == conditions.sources.end();
+}
 
 std::optional<ReferenceBlock> create_reference_block(const LuminositySummary& summary,
                                                      const std::optional<BlockQuality>& quality,

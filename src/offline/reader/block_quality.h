@@ -48,6 +48,8 @@ LuminosityBlockRow create_block_row(const BlockView& block, const BlockCondition
 /// The first and the last of consecutive luminosity blocks.
 using BlockRange = std::array<uint32_t, 2>;
 
+/// False if a run with `source_count` lacks one of `conditions.sources`. It has no good block then.
+bool has_sources(uint16_t source_count, const BlockConditions& conditions);
 /// Returns the blocks of `run` without a quality flag, in order.
 std::vector<BlockRange> find_good_blocks(const RunIndex& run, const BlockConditions& conditions);
 /// Also adds the blocks with kMissingFiles to `missing`, unless that is null.

@@ -183,14 +183,17 @@ class ShiftQuery {
   json list_good_blocks() {
     const BlockRequest request = parameters_.take_block_request();
     json blocks = json::object();
-    const json next = visit_runs([] { return true; },
-                                 [&](const RunIndex& run) {
-                                   const std::vector<BlockRange> ranges =
-                                       find_good_blocks(run, request.resolve_groups(run.start));
-                                   if (!ranges.empty())
-                                     blocks[std::to_string(run.start.run)] = ranges;
-                                 });
+    std::optional<bool> has_run_with_sources;
+    const auto add_blocks = [&](const RunIndex& run) {
+      const BlockConditions conditions = request.resolve_groups(run.start);
+      if (!has_run_with_sources.value_or(false))
+        has_run_with_sources = has_sources(run.start.source_count, request.conditions);
+      const std::vector<BlockRange> ranges = find_good_blocks(run, conditions);
+      if (!ranges.empty()) blocks[std::to_string(run.start.run)] = ranges;
+    };
+    const json next = visit_runs([] { return true; }, add_blocks);
     json page = {{"blocks", std::move(blocks)}, {"next_last_run", next}};
+    if (has_run_with_sources) page["has_sources"] = *has_run_with_sources;
     for (const auto& [run, failure] : read_failures_) {
       page["errors"].push_back(
           fmt::format("run={} may have further good blocks: {}", run, failure));
@@ -273,6 +276,7 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber num
     const RunInfo& info = run.get_info();
     const BlockConditions conditions = request.resolve_groups(
         {.run = number, .source_count = info.source_count, .configuration = info.configuration});
+    page["has_sources"] = has_sources(info.source_count, request.conditions);
     std::vector<BlockRange> missing;
     const std::vector<BlockRange> ranges = find_good_blocks(run, conditions, &missing);
     for (const auto& [first, last] : missing) {
