@@ -13,6 +13,7 @@ files. A node gives no empty answer for a summary that it has yet to build.
 
 **Rejected.** Letting the transfer wait for the summaries: a node with a full disk or a lost ledger file may never write one.
 
-**Test.** `test_read_a_run_that_is_retired_before_it_has_a_summary`.
+**Tests.** `test_read_a_run_that_is_retired_before_it_has_a_summary`, and
+`RunArchiverTest.report_no_loss_while_a_peer_builds_the_summary`.
 
 **Cost.** None. `copies_unchecked` still lasts until the summary exists.

@@ -90,8 +90,3 @@ def test_read_a_run_that_is_retired_before_it_has_a_summary(cluster: Cluster,
     runs = json.loads(cluster.call("runs", cluster.data_directory, "--json").stdout)
     assert [run["retired"] for run in runs] == [True, True, False]
     assert [run["triggered"] for run in runs] == [run["triggered"] for run in expected_runs]
-    shutil.rmtree(cluster.data_directory / "storage-1")
-    cluster.up(settings)
-    take_run(cluster, 500)
-    status = cluster.wait_for_status(lambda status: status["state"] == "stopped")
-    assert "ledger_loss" not in [alarm["code"] for alarm in status["alarms"]]

@@ -181,5 +181,25 @@ TEST_F(RetentionTest, settle_and_rebuild_disk_with_old_ledger_file_lost_on_every
   EXPECT_EQ(cluster.list_files(0, ".tvl"), cluster.list_files(1, ".tvl"));
 }
 
+TEST(RunArchiverTest, report_no_loss_while_a_peer_builds_the_summary) {
+  StorageCluster cluster{2, {.memory = 64 << 10, .reserved_space = 1 << 20, .scrub_rate = 20000}};
+  cluster.commit(RunStart{.run = 1, .source_count = 1});
+  cluster.commit_empty_entries(2 * kLedgerFileEntries);
+  cluster.commit(RunStateChange{1, RunState::kStopped});
+  cluster.commit(RunStart{.run = 2});
+  cluster.commit(RunPrune{1});
+  cluster.commit(RunRetirement{1});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.is_settled(); }));
+  ASSERT_THAT(cluster.list_files(1, ".tvr"), IsEmpty());
+  cluster.trim_log();
+  cluster.replace_disk(0);
+  cluster.start_node(0);
+  for (int step = 0; step < 1000 && cluster.list_files(0, ".tvr").empty(); ++step) {
+    cluster.run_for(100ms);
+    ASSERT_EQ(cluster.get_status(0).lost_ledger_file_count, 0);
+  }
+  EXPECT_THAT(cluster.list_files(0, ".tvr"), SizeIs(1));
+}
+
 }  // namespace
 }  // namespace talvik
