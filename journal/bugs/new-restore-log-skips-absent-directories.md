@@ -7,7 +7,7 @@
 **Cause.** It required the nodes of the given directory or cluster file, not those of the ledger.
 
 **Fix.** It refuses a source that lacks a node which the ledger shows as up, or as holding batches. An empty
-subdirectory stands for a lost disk.
+subdirectory stands for a lost disk, as does an absent one if the directory's `cluster.toml` has all storage nodes there.
 
 **Rejected.** Requiring every node of the ledger: a retired node's directory may be gone. The ledger does not tell a
 retired node from one that is down, so an absent node that is down and holds no batch is still not required.
@@ -15,4 +15,4 @@ retired node from one that is down, so an absent node that is down and holds no 
 **Tests.** `test_require_storage_node_whose_directory_is_absent`, and
 `test_restore_without_the_directory_of_a_retired_node` for the opposite case.
 
-**Cost.** On one host, a lost storage directory must be created again before the command.
+**Cost.** Without such a `cluster.toml`, a lost storage directory must be created again before the command.

@@ -42,12 +42,32 @@ void check_mounted(const std::filesystem::path& directory) {
     throw std::runtime_error(*missing_mount);
 }
 
+/// If the cluster file in `directory` has all storage nodes in one directory of one host, an absent
+/// subdirectory is a lost disk. Adds those to `source` as empty nodes.
+void add_lost_nodes(const std::filesystem::path& directory, Dataset& source) {
+  Config config;
+  try {
+    config = load_config(directory / "cluster.toml");
+  } catch (const std::runtime_error&) {
+    return;  // restore_log refuses each absent node that it needs.
+  }
+  std::set<std::pair<std::string, std::filesystem::path>> locations;
+  std::map<uint16_t, NodeFilesPointer> nodes;
+  for (const auto& [node, settings] : config.nodes) {
+    if (node.role != Role::kStorage || config.retired_nodes.contains(node)) continue;
+    locations.emplace(settings.endpoint.host, settings.data_directory.parent_path());
+    nodes[node.index] = open_node_directory(directory / get_node_directory_name(node), node.role);
+  }
+  if (locations.size() == 1) source.storage_nodes.merge(nodes);
+}
+
 int run_restoration(const Arguments& arguments) {
   const DataOptions& data = arguments.data;
-  const DataSource source = data.open_nodes();
+  DataSource source = data.open_nodes();
   // An absent disk may have the longest archive, or the log itself.
   std::ranges::for_each(arguments.etcd_directories, check_mounted);
   if (data.cluster_file.empty()) {
+    add_lost_nodes(data.directory, source);
     for (const auto& [index, files] : source.storage_nodes)
       check_mounted(data.directory / get_node_directory_name({Role::kStorage, index}));
   }

@@ -242,11 +242,14 @@ def test_require_storage_node_whose_directory_is_absent(cluster: Cluster) -> Non
     node_directory = cluster.data_directory / "storage-2"
     for directory in [*list_etcd_directories(cluster), node_directory]:
         shutil.rmtree(directory)
+    # Without the cluster file, nothing shows that storage:2 has been in this directory.
+    moved_file = cluster.config_path.rename(cluster.directory / "moved.toml")
     result = restore_log(cluster, check=False)
     assert result.returncode != 0 and "the ledger has storage:2" in result.stderr
     assert not any(directory.exists() for directory in list_etcd_directories(cluster))
     node_directory.mkdir()
     restore_log(cluster)
+    moved_file.rename(cluster.config_path)
     cluster.run({"cluster.storage_nodes": 3})
 
 
