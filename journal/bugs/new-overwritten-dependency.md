@@ -16,3 +16,6 @@
   the stop exceed. After that alarm it now checks each event's outcome.
 - **Test.** `test_give_no_verdict_from_overwritten_dependency`.
 - **Cost.** Two `fstat` calls for each dependency and event, and a worker that calls `create` reads its dependencies whole; not measured. A run has dead time while every filter has the other build.
+- **Open: a regression of the second fix,** found by a tester (model) of it. `votes/touched_dependency_stops_farm`: a `touch` restarts all workers at once, so
+  events wait for one `create`. The tester proposed to accept the new time if the checksum is equal. That is unsafe: Linux sets the time first, so a write that has
+  not yet changed a page has an equal checksum too, and sets no further time. The fix stays, because wrong verdicts are worse than a delay.

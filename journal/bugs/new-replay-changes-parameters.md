@@ -7,5 +7,8 @@
   replaced table kept its old keys. The result was always serialized again, in another format.
 - **Fix.** Each override is applied to the run's own parameters. Their text is kept unless a value changes. Applying them to the recorded cluster
   file would be simpler, but a menu from `configure` has other parameters than that file.
-- **Test.** `test_pass_the_recorded_parameters_with_only_the_overrides`.
+- **The first fix was incomplete,** as a tester (model) of it showed. It still tried each override on the recorded file, which refused an array element
+  that `configure` had added (`votes/replay_refuses_configured_parameter`). It also ignored the parameters in `--set selection=TABLE`, a regression
+  (`votes/replay_ignores_selection_table`).
+- **Tests.** `test_pass_the_recorded_parameters_with_only_the_overrides`, `test_override_the_parameters_of_a_configured_menu`.
 - **Cost.** None.

@@ -43,10 +43,11 @@ def test_refuse_another_version_of_the_same_library(cluster, replay_run):
     assert result.returncode == 2 and 'here it has version="2"' in result.stderr
 
 
-def test_pass_the_recorded_parameters_with_only_the_overrides(cluster):
-    def parse_parameters(output):
-        return json.loads(re.search(r'parameters=(".*")', output)[1])
+def parse_parameters(output):
+    return json.loads(re.search(r'parameters=(".*")', output)[1])
 
+
+def test_pass_the_recorded_parameters_with_only_the_overrides(cluster):
     def replay_run(*assignments):
         options = [f"--set=selection.parameters{assignment}" for assignment in assignments]
         return parse_parameters(
@@ -60,3 +61,19 @@ def test_pass_the_recorded_parameters_with_only_the_overrides(cluster):
     assert json.loads(replay_run(".cuts.1.low=7", ".scale={y = 2}", ".new.0=text")) == {
         "cuts": [{"low": 1}, {"low": 7, "high": 3}], "scale": {"y": 2}, "new": {"0": "text"}}
     assert json.loads(replay_run("={z = 1}")) == {"z": 1}
+
+
+def test_override_the_parameters_of_a_configured_menu(cluster):
+    plugin = find_plugin("uneven_selection")
+    cluster.up({"selection.plugin": plugin, "selection.parameters": {"cuts": [{"low": 1}]}})
+    menu_path = cluster.directory / "menu.toml"
+    menu_path.write_text(f'[selection]\nplugin = "{plugin}"\n'
+                         "parameters.cuts = [{ low = 1 }, { low = 2 }]\n")
+    cluster.control("configure", menu_path)
+    take_run(cluster)
+    cluster.down()
+    for assignment, expected in (
+            ("selection.parameters.cuts.1.low=7", {"cuts": [{"low": 1}, {"low": 7}]}),
+            (f'selection={{ plugin = "{plugin}", parameters.z = 1 }}', {"z": 1})):
+        result = cluster.call("replay", cluster.data_directory, "--run", 1, "--set", assignment)
+        assert json.loads(parse_parameters(result.stderr)) == expected

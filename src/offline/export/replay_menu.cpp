@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "config/load.h"
+#include "config/toml_depth.h"
 #include "config/units.h"
 #include "ledger/selection_version.h"
 #include "plugin/selection/menu_setup.h"
@@ -40,7 +41,10 @@ json find_changes(const json& original, const json& changed) {
 /// parameters of a menu, which the ledger has only as JSON.
 void override_parameter(json& parameters, std::string_view assignment) try {
   const size_t equals = assignment.find('=');
+  if (equals == std::string_view::npos) throw InputError("expected TABLE.KEY=VALUE");
   std::string_view path = assignment.substr(0, equals).substr(kParametersKey.size());
+  if (std::cmp_greater_equal(std::ranges::count(path, '.'), kMaxTomlDepth))
+    throw InputError(fmt::format("the key is nested more than {} levels deep", kMaxTomlDepth));
   json* target = &parameters;
   while (!path.empty()) {
     const std::string key(path.substr(1, path.find('.', 1) - 1));
@@ -67,7 +71,8 @@ std::vector<MenuPath> list_overridden_paths(const MenuRequest& original, const M
     const auto previous = std::ranges::find(original.paths, path.name, &MenuPath::name);
     const std::string key = fmt::format("selection.path.{}", index);
     if (previous == original.paths.end() || previous->prescale != path.prescale ||
-        is_set("selection.path") || is_set(key) || is_set(key + ".prescale")) {
+        is_set("selection") || is_set("selection.path") || is_set(key) ||
+        is_set(key + ".prescale")) {
       paths.push_back(path);
     }
   }
@@ -81,23 +86,27 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
   const std::string name = "the recorded configuration";
   const Config recorded = parse_recorded_config(run.configuration, name);
   const MenuRequest original = make_menu_request(recorded);
-  const MenuRequest changed =
-      make_menu_request(parse_config(recorded.text, name, options.overrides));
+  std::vector<std::string> file_overrides = options.overrides;
+  std::erase_if(file_overrides, [](const auto& text) {
+    return text.starts_with(std::string(kParametersKey) + '.');
+  });
+  const MenuRequest changed = make_menu_request(parse_config(recorded.text, name, file_overrides));
   SelectionCode& code = menus_.menu.code;
   if (code.parameters.empty()) code = original.code;  // Its release recorded no menu.
 
   // The run's menu may come from `configure`, so only the overridden values replace its own.
   json parameters = json::parse(code.parameters);
   const bool was_builtin = code.library.empty();
-  if (was_builtin || changed.code.library.empty()) {
-    parameters.merge_patch(
-        find_changes(json::parse(original.code.parameters), json::parse(changed.code.parameters)));
+  parameters.merge_patch(
+      find_changes(json::parse(original.code.parameters), json::parse(changed.code.parameters)));
+  for (const std::string& assignment : options.overrides) {
+    if (assignment.starts_with("selection=")) parameters = json::parse(changed.code.parameters);
+    if (assignment.starts_with(kParametersKey)) override_parameter(parameters, assignment);
   }
-  for (const std::string& assignment : filter_overrides(options.overrides, kParametersKey))
-    override_parameter(parameters, assignment);
   if (!options.plugin.empty()) {
     code.library = std::filesystem::absolute(options.plugin);
-  } else if (!filter_overrides(options.overrides, "selection.plugin").empty()) {
+  } else if (changed.code.library != original.code.library ||
+             !filter_overrides(options.overrides, "selection.plugin").empty()) {
     code.library = changed.code.library;
   } else if (code.digest != LibraryDigest{} &&
              compute_library_digest(code.library) != code.digest) {
