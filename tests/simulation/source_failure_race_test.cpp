@@ -206,6 +206,24 @@ TEST_P(SourceFailureRace, StopTriggerSoonForSilentReadout) {
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});
 }
 
+TEST_P(SourceFailureRace, ChargeHoldToReadoutAfterStallOfTrigger) {
+  const bool is_killed = GetParam() % 2 == 0;
+  start_hardware({kLargeBuffers});
+  is_killed ? cluster->stop_node(kReadout1, StopMode::kKill)
+            : cluster->get_process(kReadout1).pause();
+  cluster->get_process(kTriggerId).pause();
+  simulator.run_for(400ms);
+  cluster->get_process(kTriggerId).resume();
+  simulator.run_for(4s);
+  EXPECT_GT(get_dead_time_share(kReadout1), 0.85);
+  if (is_killed) {
+    cluster->start_node(kReadout1);
+  } else {
+    cluster->get_process(kReadout1).resume();
+  }
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, LoseNothingToBriefStall) {
   start_hardware({kLargeBuffers, "manager.source_timeout=5s"});
   // A stall of the trigger process does not make the readouts silent.
@@ -513,6 +531,18 @@ TEST_P(SourceFailureRace, ReachScheduledUnmaskOfSilentSourceWithBusyLevel) {
   unmask_silent_source_with_busy_level();
   finish_test();
   require_steps({"trigger_held readout:1", "trigger_released readout:1"});
+}
+
+// Expected failure: journal/bugs/new-busy-level-stalls-before-scheduled-unmask.md.
+TEST_P(SourceFailureRace, FireNothingBeyondMaskOfSilentSourceWithBusyLevel) {
+  start_hardware();
+  uint64_t excess_count = 0;
+  // The hardware may stop at the mask's end by chance.
+  for (int attempt = 0; attempt < 5 && excess_count == 0; ++attempt)
+    excess_count = unmask_silent_source_with_busy_level();
+  EXPECT_LE(excess_count, 100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0), "excess_count");
+  finish_test();
 }
 
 TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {

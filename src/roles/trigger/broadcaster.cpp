@@ -87,6 +87,7 @@ void Broadcaster::handle_connect(SourceId source) {
 
 void Broadcaster::handle_disconnect(SourceId source) {
   links_[source].connected = false;
+  links_[source].is_reconnecting = true;
   links_[source].next_event.reset();
 }
 
@@ -98,7 +99,7 @@ void Broadcaster::handle_credit(SourceId source, const TriggerCredit& credit, Ti
   detect_stall(now);
   link.alive_time =
       std::max(link.alive_time, now < stall_end_time_ + kDrainTime ? stall_start_time_ : now);
-  link.is_unresponsive = false;
+  link.is_unresponsive = link.is_reconnecting = false;
   link.limit = credit.limit;
   link.announcement_limit = credit.announcement_limit.value_or(credit.limit);
   link.released_below = credit.released_below.value_or(UINT64_MAX);
@@ -128,12 +129,17 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_ev
   is_awaiting_heartbeat_ = false;
   std::optional<Hold> hold;
   size_t unresponsive_count = 0;
+  size_t required_count = 0;
+  size_t reconnecting_count = 0;
   for (size_t source = 0; source < links_.size(); ++source) {
     check_link(source, now);
     const Link& link = links_[source];
     is_awaiting_heartbeat_ |= link.limit && link.timeout_listening_time && !link.is_unresponsive &&
                               link.mask_end <= next_event && !link.down;
-    if (link.mask_end > next_event || !link.has_failed()) continue;
+    if (link.mask_end > next_event) continue;
+    required_count += link.down ? 0 : 1;
+    reconnecting_count += link.is_reconnecting && !link.down ? 1 : 0;
+    if (!link.has_failed()) continue;
     if (!hold) hold = {{BusyCause::kReadout, static_cast<SourceId>(source)}, UINT64_MAX};
     const bool is_testable = !link.is_unresponsive && link.failure->needs_test_triggers;
     hold->test_limit = std::min(hold->test_limit, is_testable ? link.limit : std::nullopt);
@@ -142,6 +148,7 @@ std::optional<Broadcaster::Hold> Broadcaster::check_readouts(EventNumber next_ev
   // The silence of most readouts points to what they share.
   if (unresponsive_count > std::max<size_t>(links_.size() / 2, 1))
     hold->cause = BusyCause::kReadout;
+  if (hold) hold->are_readouts_reconnecting = 2 * reconnecting_count > required_count;
   return hold;
 }
 

@@ -22,6 +22,8 @@ class Broadcaster {
     BusyCause cause;
     /// Set if every such source waits for a test trigger: the lowest limit of their readouts.
     std::optional<EventNumber> test_limit;
+    /// Most required readouts have granted no credit since their connections closed.
+    bool are_readouts_reconnecting = false;
   };
 
   /// The references must outlive it.
@@ -90,6 +92,7 @@ class Broadcaster {
     std::optional<Duration> timeout_listening_time;  // When `alive_time` became too old.
     Time probe_time;                                 // The earliest for its next probe.
     bool is_unresponsive = false;                    // Until its next credit.
+    bool is_reconnecting = false;                    // From a disconnect until its next credit.
     std::optional<FailedSource> failure;
     EventNumber requested_event = UINT64_MAX;  // Of its last credit, also after a disconnect.
 

@@ -49,7 +49,8 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
     return is_explained ? bottleneck : outage_cause_;
   }
   const bool lacks_credit = evidence.credit.source && !evidence.credit.end_event;
-  const bool may_be_reconnecting = evidence.hold && outage_cause_ == kTriggerId;
+  const bool may_be_reconnecting =
+      evidence.hold && evidence.hold->are_readouts_reconnecting && outage_cause_ == kTriggerId;
   awaits_readouts_ &= (lacks_credit || may_be_reconnecting) && recovery_time < kCreditTimeout;
   if (awaits_readouts_) return outage_cause_;
   outage_cause_ = {};
