@@ -13,8 +13,9 @@ reservation. The status of an outdated manager would make either hide the record
 
 **Test.** `adopt_no_record_of_a_lost_run_with_the_same_number`. **Cost.** 16 bytes for each run.
 
-**Not fixed.** A lost run's record from before lineages existed is still adopted.
-`adopt_no_record_of_a_lost_run_without_a_lineage` is expected to fail.
+A record without a lineage is renamed too, if the ledger has neither a reservation nor progress for the run. Every release writes a lineage,
+so an outdated manager hides a valid record only if both copies are damaged. The run then continues as after the loss of that disk.
+Test: `adopt_no_record_of_a_lost_run_without_a_lineage`.
 
 ## The old disk returns later
 
@@ -22,6 +23,9 @@ A tester (model), counters part, read that the lost run's confirmed luminosity b
 The files are now renamed whenever the lineage has neither `run_id` nor the last trigger process. An earlier release's replaced disk that
 returns to a run which is still open loses its times by that rule too. Test: `keep_no_confirmed_block_of_a_lost_run_on_a_disk_that_returns`.
 
-**Open** if the disk returns after the run has stopped. The same rule would hide valid times in the stopped runs of earlier releases, whose
-lineages have no `run_id`. It needs a lineage that marks the ID as such, and readers that know it; that was not built.
-`keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_the_stop` is expected to fail.
+In a stopped run, that rule would hide valid times of earlier releases, whose lineages have no `run_id`. So a lineage with one also lists
+`kRunIdMarker`, and only such a lineage is judged after the stop. Tests: `keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_the_stop`
+and `keep_confirmed_blocks_of_the_same_run_on_a_disk_that_returns_after_the_stop`.
+
+**Open, without a test.** The trigger opens only the latest run, so readers accept the confirmed blocks if the disk returns after a further
+start. They cannot compute `run_id`, which depends on the previous fencing token. They could refuse one below the run's `unix_time_ns`; that was not tried.

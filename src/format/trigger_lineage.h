@@ -9,6 +9,9 @@ namespace talvik {
 
 /// Stored beside the record of one run.
 struct TriggerLineage {
+  /// In `incarnations`, it shows that the list also has the run's `run_id`.
+  static constexpr uint64_t kRunIdMarker = UINT64_MAX;
+
   /// The trigger processes whose record this one does not contradict.
   std::vector<uint64_t> incarnations;
   /// The lower luminosity blocks were committed under one of those processes.

@@ -62,8 +62,17 @@ void rename_superseded_files(FileSystem& file_system, const RecordOrigin& origin
 
 /// `restore-log` frees the number of a run that no archive has. A missing reservation alone proves
 /// nothing, because `origin` may come from an outdated manager. The lineage of an earlier release
-/// lacks `run_id`, so it must have the last trigger process.
+/// lacks `run_id`, so it must have the last trigger process, unless the run has stopped. A record
+/// without a lineage is valid only if the ledger shows that some process has driven the run.
 bool is_record_of_lost_run(const TriggerLineage& lineage, const RecordOrigin& origin) {
+  if (lineage.incarnations.empty()) {
+    const TriggerInterval& committed = origin.pending_blocks.open.interval;
+    return origin.run_id != 0 && origin.previous_incarnation == 0 && committed.end_time == 0ns;
+  }
+  if (origin.is_stopped &&
+      std::ranges::count(lineage.incarnations, TriggerLineage::kRunIdMarker) == 0) {
+    return false;
+  }
   return lineage.is_superseded_by(origin.run_id) &&
          std::ranges::count(lineage.incarnations, origin.previous_incarnation) == 0;
 }
@@ -71,18 +80,18 @@ bool is_record_of_lost_run(const TriggerLineage& lineage, const RecordOrigin& or
 void recover_lineage(FileSystem& file_system, const RecordOrigin& origin, RecoveredRecord& record) {
   TriggerLineage& lineage = record.lineage;
   lineage = parse_lineage_file(read_contents(file_system, get_trigger_lineage_path(origin.run)));
-  if (lineage.is_superseded_by(origin.previous_incarnation)) {
+  if (!record.is_new && is_record_of_lost_run(lineage, origin)) {
+    rename_superseded_files(file_system, origin, 0);
+    lineage = {};
+    record.is_new = true;
+  } else if (lineage.is_superseded_by(origin.previous_incarnation)) {
     rename_superseded_files(file_system, origin, lineage.confirmed_block_count);
     record.is_new = true;
   }
   if (origin.is_stopped) return;
-  if (is_record_of_lost_run(lineage, origin)) {
-    rename_superseded_files(file_system, origin, 0);
-    lineage = {};
-    record.is_new = true;
-  }
+  const uint64_t marker = origin.run_id != 0 ? TriggerLineage::kRunIdMarker : 0;
   for (const uint64_t incarnation :
-       {origin.run_id, origin.previous_incarnation, origin.incarnation}) {
+       {marker, origin.run_id, origin.previous_incarnation, origin.incarnation}) {
     if (incarnation != 0 && std::ranges::count(lineage.incarnations, incarnation) == 0) {
       lineage.incarnations.push_back(incarnation);
     }

@@ -1,6 +1,5 @@
 #include "roles/trigger/recorder.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/memory_disk.h"
@@ -160,7 +159,6 @@ TEST_F(RecorderTest, keep_no_confirmed_block_of_a_lost_run_on_a_disk_that_return
   EXPECT_EQ(record.lineage.confirmed_block_count, 0);
 }
 
-// A known issue, so the check is expected to fail.
 TEST_F(RecorderTest, keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_the_stop) {
   open_run();
   write_chunks(0, 6);
@@ -169,10 +167,23 @@ TEST_F(RecorderTest, keep_no_block_of_a_lost_run_on_a_disk_that_returns_after_th
   incarnation += 10;
   ++run_id;
   const size_t chunk_count = open_run({.open = {1}}, true).chunks.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
+  EXPECT_EQ(chunk_count, 0);
 }
 
-// A known issue, so the check is expected to fail.
+TEST_F(RecorderTest, keep_confirmed_blocks_of_the_same_run_on_a_disk_that_returns_after_the_stop) {
+  for (const uint64_t listed_run_id : {0, 1000}) {  // An earlier release lists none.
+    disk = {};
+    run_id = listed_run_id;
+    open_run();
+    write_chunks(0, 6);
+    recorder->confirm_blocks(1);
+    write_chunks(6, 7);
+    incarnation += 10;
+    run_id = 1000;
+    EXPECT_EQ(open_run({.open = {1}}, true).chunks.size(), kChunksPerBlock);
+  }
+}
+
 TEST_F(RecorderTest, adopt_no_record_of_a_lost_run_without_a_lineage) {
   open_run();
   write_chunks(0, 3);
@@ -181,7 +192,7 @@ TEST_F(RecorderTest, adopt_no_record_of_a_lost_run_without_a_lineage) {
   incarnation = 0;
   ++run_id;
   const size_t chunk_count = open_run().chunks.size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
+  EXPECT_EQ(chunk_count, 0);
 }
 
 TEST_F(RecorderTest, keep_a_record_without_a_lineage) {
