@@ -17,3 +17,17 @@ A disagreement of the readouts counts only after 200 ms.
 
 **Cost.** A count without records or fragments is accepted 200 ms later if the front ends disagree. The counters may be latched 1 ms
 apart, so a lead below the triggers of about 1 ms is not seen. Those events stay within `uncertain_events`.
+
+## Events in the previous block
+
+The simulator showed that a jump of 16, which later fragments support, put 16 to 20 events into the previous luminosity block, with
+`uncertain_events` of 0.
+
+**Fix.** At the end of a block, a bound of the counter's lead is added to `uncertain_events` of both blocks. The events stay where they
+were counted. My first version used the lead of the accepted readings, and failed: they are 20 ms older than the latest fragment, which
+hides a lead below 40 events at 2 kHz. A second `CounterLead` follows all readings, and affects no count.
+
+**Test.** `EvidenceRace.BoundEventsOfOtherBlocksAfterSmallJumpWithoutRecords`. **Cost.** Front ends that all miss triggers also raise `uncertain_events`, while the hardware gives no records.
+
+**Open** for a lead below the triggers of about 1 ms, and without two readouts that agree.
+`KeepEventsInTheirBlocksAfterSmallJumpWithOneReadout` is expected to fail.

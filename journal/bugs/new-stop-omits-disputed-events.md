@@ -26,9 +26,7 @@ The simulator now allows an omission without a power loss only if a fault was in
 **Cost.** A stop during a dispute takes one more `manager.source_timeout`. A jump that fits the live time, and that no trigger
 follows before the stop, becomes incomplete events.
 
-**Not fixed.** Without any records, a jump of 16 that later fragments support put
-16 to 20 events into the previous luminosity block, beyond its `uncertain_events`. The second test therefore has one block.
-`KeepEventsInTheirBlocksAfterSmallJumpWithoutRecords` is expected to fail, and did with each of 60 seeds.
+The second test has one block, because a small jump also [moves events between blocks](new-small-counter-jump.md#events-in-the-previous-block).
 
 **Found later.** A tester (model), trigger part, showed that a restart during the dispute omits the events again
 (`counters/restart_in_dispute_omits_events`), because `plausible_end_` was not durable. 96d4b4e passes that script.

@@ -727,6 +727,18 @@ TEST_P(EvidenceRace, RepeatLossThatPrecedesFirstEvent) {
   finish_test();
 }
 
+// The checkers compare each block's `uncertain_events` with its events of other blocks.
+TEST_P(EvidenceRace, BoundEventsOfOtherBlocksAfterSmallJumpWithoutRecords) {
+  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
+  simulator.run_for(2s);
+  change_counters([](auto& counters) { counters.next_event += 16; });
+  simulator.run_for(3s);
+  EXPECT_EQ(simulator.get_failure(), "");
+  restart_node(kTriggerId, StopMode::kKill);
+  simulator.run_for(2s);
+  EXPECT_EQ(simulator.get_failure(), "");
+}
+
 INSTANTIATE_TEST_SUITE_P(Timing, EvidenceRace, testing::Range<uint64_t>(0, 5));
 
 /// Each test expects the simulator's checks to fail.
@@ -735,8 +747,8 @@ class KnownEvidenceIssue : public EvidenceRace {
   void TearDown() override {}
 };
 
-TEST_P(KnownEvidenceIssue, KeepEventsInTheirBlocksAfterSmallJumpWithoutRecords) {
-  start_hardware({"trigger.luminosity_block=1s"}, {.record_capacity = 0});
+TEST_P(KnownEvidenceIssue, KeepEventsInTheirBlocksAfterSmallJumpWithOneReadout) {
+  start_hardware({"trigger.luminosity_block=1s", "cluster.readouts=1"}, {.record_capacity = 0});
   simulator.run_for(2s);
   ASSERT_EQ(simulator.get_failure(), "");
   change_counters([](auto& counters) { counters.next_event += 16; });

@@ -233,8 +233,13 @@ class HardwareDriver final : public DeviceDriver {
     if (reading.disputed_event_count > 0) add_disputed_events(reading.disputed_event_count);
     const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
                            reading.mode == TALVIK_TRANSITION_PAUSE;
+    // A counter that is ahead moves the first events of a luminosity block into the previous one.
+    const bool ends_block = counters.luminosity_block > builder_.get_open_block();
+    const Uncertainty moved_events{.event_count = ends_block ? checker_.get_max_counter_lead() : 0};
+    builder_.add_uncertainty(moved_events);
     add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
                 {find_sent_pauses(conditions, now), get_max_paused_time(reading)});
+    builder_.add_uncertainty(moved_events);
     paused_time_ = reading.paused_time;
     std::erase_if(sent_pause_starts_, [&](Duration start) {
       return start + kCommandTimeout < Duration(counters.time_ns);

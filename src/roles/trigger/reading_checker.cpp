@@ -78,6 +78,7 @@ void ReadingChecker::expect_run_time(Duration run_time, Time now) {
 
 void ReadingChecker::add_reading(const Reading& reading) {
   const talvik_trigger_counters& counters = reading.counters;
+  pending_lead_.add_reading(counters);
   if (pending_.empty()) return pending_.push_back(reading);
   const talvik_trigger_counters& previous = pending_.back().counters;
   // A plug-in repeats its last counters until it gets new ones, which confirms nothing.
@@ -452,9 +453,15 @@ void ReadingChecker::update_plausible_end(EventNumber supported_end,
                                           const CountEvidence& evidence) {
   const talvik_trigger_counters& raw = pending_.front().counters;
   // The record of its last event shows that the counter is right.
-  if (records_.count_records(raw.next_event - 1, raw.next_event) > 0) counter_lead_.clear_lead();
+  if (records_.count_records(raw.next_event - 1, raw.next_event) > 0) {
+    counter_lead_.clear_lead();
+    pending_lead_.clear_lead();
+  }
   counter_lead_.add_reading(raw);
-  if (evidence.can_contradict) counter_lead_.add_fragment(evidence.last_fragment);
+  if (evidence.can_contradict) {
+    counter_lead_.add_fragment(evidence.last_fragment);
+    pending_lead_.add_fragment(evidence.last_fragment);
+  }
   if (!unsupported_count_) {
     plausible_end_ = 0;
     dispute_time_ns_ = raw.time_ns;

@@ -73,6 +73,12 @@ class ReadingChecker {
   uint64_t get_max_offered_count(Duration interval) const {
     return get_max_trigger_count(std::max(settings_.rate, offered_rate_), interval);
   }
+  /// Returns a bound of the events by which the trigger counter is ahead, or 0 if no fragment has
+  /// shown a lead.
+  uint64_t get_max_counter_lead() const {
+    const uint64_t min_lead = pending_lead_.get_event_count();
+    return min_lead > 0 ? min_lead + get_max_offered_count(0ns) : 0;
+  }
   /// True while the records replace the trigger counter.
   bool has_count_fault() const { return !count_fault_.empty(); }
   /// Returns the end of the disputed events that the live time explains, or 0. Their fragments may
@@ -127,6 +133,7 @@ class ReadingChecker {
   std::optional<EventNumber> unsupported_count_;
   EventNumber plausible_end_ = 0;
   CounterLead counter_lead_{0};
+  CounterLead pending_lead_{0};  // Of all readings. The latest fragments follow the accepted ones.
   int64_t dispute_time_ns_ = 0;  // The hardware's, at the first reading of the present dispute.
   int64_t supported_time_ns_;    // The hardware's, at the last reading whose count was accepted.
   // The hardware's live time at the last two accepted readings, the older first.
