@@ -246,6 +246,26 @@ TEST_P(DeadTimeRace, KeepPauseWithoutStartWitnessAcrossRestartOfManagers) {
   EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_status().paused_time, 600ms), "paused_time");
 }
 
+TEST_P(DeadTimeRace, CountNoOutageAsPausedWithoutStartWitness) {
+  prepare_cluster();
+  set_outage(Outage::kHung, true);
+  send_command(Command::kStart);
+  simulator.run_for(800ms);
+  restart_cluster(StopMode::kKill);
+  set_outage(Outage::kKilled, true);
+  simulator.run_for(5s);
+  restart_managers();
+  send_command(Command::kPause);
+  const Duration pause_time = simulator.get_time();
+  restart_managers();
+  set_outage(Outage::kKilled, false);
+  simulator.run_for(5s);
+  EXPECT_LT(to_seconds(get_status().paused_time),
+            to_seconds(simulator.get_time() - pause_time) + kToleranceSeconds);
+  send_command(Command::kResume);
+  finish_test();
+}
+
 TEST_P(DeadTimeRace, KeepScheduledPauseThatLaterManagerCannotDate) {
   start_cluster({"cluster.managers=1", "trigger.rate=2kHz", "manager.source_timeout=60s"});
   stop_run();

@@ -1,4 +1,6 @@
 // Seeded faults of the front ends and of the last records, just before the hardware loses power.
+#include <gtest/gtest-spi.h>
+
 #include "base/random.h"
 #include "simulation/hardware_fixture.h"
 
@@ -71,6 +73,40 @@ TEST_P(PowerLossRace, DecideExactlyTheTriggersWithRecordOrFragments) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, PowerLossRace, testing::Range<uint64_t>(0, 300));
+
+class KnownPowerLossIssue : public HardwareFixture {};
+
+// A known issue, so the check is expected to fail.
+// All front ends miss the first trigger without a record, so the next fragments have its number.
+TEST_P(KnownPowerLossIssue, SelectNoEventWithFragmentsOfNextTrigger) {
+  start_hardware({"trigger.luminosity_block=20s", "manager.source_timeout=3s"});
+  const EventNumber recorded_end = get_hardware_run().get_next_event() + 100;
+  const EventNumber end_event = recorded_end + 4;
+  get_hardware().faulty_sources = UINT64_MAX;
+  get_hardware().should_miss_trigger = [=, this](SourceId, EventNumber event) {
+    if (event + 1 == end_event) get_hardware().credit_margin = 1'000'000;
+    return event == recorded_end;
+  };
+  get_faults().on_records = [=](std::span<talvik_trigger_record> records, size_t& count) {
+    while (count > 0 && records[count - 1].event >= recorded_end) --count;
+  };
+  get_faults().on_counters = [=](const talvik_trigger_counters& counters, int& result) {
+    if (result == TALVIK_OK && counters.next_event > recorded_end) result = TALVIK_PENDING;
+  };
+  wait_for("all triggers fire", [&] { return get_hardware_run().get_next_event() == end_event; });
+  ASSERT_EQ(simulator.get_failure(), "");
+  get_hardware().lose_power();
+  wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
+  ASSERT_GT(cluster->get_run().decided_below, recorded_end);
+  bool is_incomplete = false;
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing)
+      is_incomplete |= outcome.first_event + range.first_index == recorded_end;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_incomplete), "is_incomplete");
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, KnownPowerLossIssue, testing::Range<uint64_t>(0, 3));
 
 }  // namespace
 }  // namespace talvik::simulation

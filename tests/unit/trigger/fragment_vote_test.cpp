@@ -203,5 +203,20 @@ TEST(FragmentVote, CountExactlyDespiteAmbiguousLastFragment) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end({fragments}), kFiredEnd), "kFiredEnd");
 }
 
+// A known issue, so the check is expected to fail. The front end misses one trigger, and its
+// counter lags from then on. Then the first fragment without a record is lost.
+TEST(FragmentVote, CountExactlyIfLostFragmentCancelsCounterLag) {
+  Random random(0);
+  PowerLoss loss(random);
+  loss.counted_end = loss.recorded_end = kFiredEnd - 2;
+  std::vector<FragmentStamp> fragments = loss.list_fragments();
+  step_counter(std::span(fragments).last(10), UINT64_MAX);
+  fragments.erase(fragments.end() - 11);
+  ASSERT_EQ(loss.find_end({fragments}), kFiredEnd);
+  fragments.erase(fragments.end() - 2);
+  EXPECT_GE(loss.find_end({fragments}), kFiredEnd - 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end({fragments}), kFiredEnd), "kFiredEnd");
+}
+
 }  // namespace
 }  // namespace talvik
