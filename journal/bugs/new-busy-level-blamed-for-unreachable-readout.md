@@ -14,5 +14,6 @@
 
 **Test.** `SourceFailureRace.ChargeBusyLevelToUnreachableReadoutBeforeScheduledUnmask`.
 
-**Cost.** The margin is unknown, so the hardware's own busy time in that state is charged to the readout too. The notice `readout_masked` still says
+**Cost.** The margin is unknown, so the hardware's own busy time in that state is charged to the readout too,
+[within 1 s of triggers](new-stuck-hardware-charged-to-masked-readout.md) before the mask ends. The notice `readout_masked` still says
 that the readout responds, which is true for the manager; the critical `busy` alarm says that it does not.

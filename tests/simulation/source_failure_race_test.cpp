@@ -19,6 +19,14 @@ constexpr const char* kLargeBuffers = "readout.buffer_size=4MB";
 
 class SourceFailureRace : public HardwareFixture {
  protected:
+  Duration get_dead_time(BusyCause cause) {
+    Duration total{};
+    for (const auto& [charged_cause, duration] : get_status().dead_times) {
+      if (charged_cause == cause) total += duration;
+    }
+    return total;
+  }
+
   EventNumber get_next_event() { return get_hardware_run().get_next_event(); }
   Duration get_dead_time() { return Duration(get_hardware_run().dead_time_ns); }
   bool is_masked(NodeId readout) {
@@ -628,14 +636,30 @@ TEST_P(SourceFailureRace, ChargeBusyLevelToUnreachableReadoutBeforeScheduledUnma
   simulator.run_for(3s);
   EXPECT_LE(get_next_event(), end_event);
   EXPECT_EQ(get_trigger_status().device_error, "");
-  Duration readout_time{};
-  for (const auto& [cause, duration] : get_status().dead_times) {
-    if (cause == BusyCause(kReadout1)) readout_time += duration;
-  }
-  EXPECT_GT(to_seconds(readout_time), 2.5);
+  EXPECT_GT(to_seconds(get_dead_time(kReadout1)), 2.5);
   cluster->get_network().unblock_link(kReadout1, kTriggerId);
   wait_for("triggers fire with the source",
            [&] { return !is_masked(kReadout1) && get_next_event() > end_event + 100; });
+  finish_test();
+}
+
+TEST_P(SourceFailureRace, ChargeStuckHardwareLongBeforeUnmaskOfUnreachableReadout) {
+  start_hardware({"fragments.required=true", "manager.source_timeout=1s", "trigger.rate=20"});
+  execute_command(*cluster, {Command::kMask, kReadout1});
+  const EventNumber end_event = get_seen_end() + 600;
+  execute_command(*cluster,
+                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  cluster->get_network().block_link(kReadout1, kTriggerId);
+  simulator.run_for(22s);
+  wait_for("the mask's end limits the credit", [&] { return get_next_event() + 80 >= end_event; });
+  get_hardware().set_credit_margin(1'000'000);
+  simulator.run_for(3s);
+  EXPECT_NE(get_trigger_status().device_error, "");
+  EXPECT_GT(to_seconds(get_dead_time(BusyCause::kHardware)), 2.5);
+  get_hardware().set_credit_margin(0);
+  cluster->get_network().unblock_link(kReadout1, kTriggerId);
+  wait_for("triggers fire with the source",
+           [&] { return !is_masked(kReadout1) && get_next_event() > end_event; });
   finish_test();
 }
 

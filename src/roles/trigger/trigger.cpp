@@ -302,10 +302,11 @@ void Trigger::poll_device(Time now) {
     return;
   }
   // The credit ends with the mask of an unresponsive readout. Hardware with a busy level stops
-  // before that event, so no hold begins.
-  const bool is_mask_limited = !hold && driver.is_busy() && credit.source &&
-                               broadcaster_.is_unresponsive(*credit.source) &&
-                               credit.end_event <= run_.storage_limit.end_event;
+  // before that event, so no hold begins. Its margin is taken to be at most 1 s of triggers.
+  const EventNumber margin_end = driver.get_next_event() + static_cast<uint64_t>(settings_.rate);
+  const bool is_mask_limited =
+      !hold && driver.is_busy() && credit.source && broadcaster_.is_unresponsive(*credit.source) &&
+      credit.end_event <= std::min(margin_end, run_.storage_limit.end_event);
   BusyCause cause = run_.cause_finder.find_cause(
       {.manager = manager_,
        .credit = credit,
