@@ -49,5 +49,8 @@ Both histories of a row give the same records and fragments, so no rule is right
 | Triggers without records and fragments | A jump of most counters within the credit, after the last record that the trigger node has | Surplus events, in `uncertain_events` |
 | A misnumbered fragment of a counted trigger | One last trigger without a record, whose fragments repeat the previous stamp | It is omitted |
 | A counter that is right again | One that still lags by n, after exactly n triggers without records and fragments | n events are omitted |
+| [One misnumbered fragment](new-misnumbered-fragment-before-power-loss.md) | A step back by n, directly followed by at least n triggers without fragments | n events are omitted |
+| A fragment with the number of the next one, which is lost | A jump by 1 at the last record | One surplus event |
+| A jump in the last fragment of one of two front ends | A lost fragment, and too low a last number of the other | The last trigger is omitted |
 
 An event without a record is selected if its fragments have equal stamps. So it can hold a neighbour's fragments if all counters have made the same small step.

@@ -54,6 +54,28 @@ std::map<int64_t, size_t> find_majority_stamps(std::span<const FragmentEvidence*
   return voter_counts;
 }
 
+// Whether the stamp of `fragments[index]` lies between those of the adjacent arrivals, but its
+// number is none of those that they skip. Such a number says nothing about the counter.
+bool is_misnumbered(std::span<const FragmentStamp> fragments, size_t index) {
+  if (index == 0 || index + 1 >= fragments.size()) return false;
+  const FragmentStamp previous = fragments[index - 1];
+  const FragmentStamp next = fragments[index + 1];
+  const auto [number, stamp_ns] = fragments[index];
+  return previous.stamp_ns < stamp_ns && stamp_ns < next.stamp_ns &&
+         previous.event + 1 < next.event && (number <= previous.event || number >= next.event);
+}
+
+// Whether the counter seems to jump by 1 at `reference`. That fragment may instead have the number
+// of the next one, which is lost, and then a correction would omit a fired trigger.
+bool has_ambiguous_jump(std::span<const FragmentStamp> fragments, const Reference& reference,
+                        int64_t last_record_ns) {
+  const auto [index, end_event] = reference;
+  return index > 0 && index + 1 < fragments.size() && fragments[index].event == end_event &&
+         fragments[index - 1].event + 2 == end_event &&
+         fragments[index + 1].event == end_event + 1 &&
+         fragments[index + 1].stamp_ns > last_record_ns;
+}
+
 // Only an equal stamp shows that a record is right. A stamp under several numbers may be stale, so
 // it cannot show that the counter is wrong.
 std::optional<Reference> find_reference(std::span<const FragmentStamp> fragments,
@@ -68,7 +90,7 @@ std::optional<Reference> find_reference(std::span<const FragmentStamp> fragments
   for (size_t index = records.size(); index-- > 0;) {
     const talvik_trigger_record& record = records[index];
     const auto match = first_indexes.find(record.time_ns);
-    if (match == first_indexes.end()) continue;
+    if (match == first_indexes.end() || is_misnumbered(fragments, match->second)) continue;
     if (fragments[match->second].event == record.event || !repeated_stamps.contains(record.time_ns))
       return Reference{match->second, record.event + 1};
   }
@@ -95,7 +117,7 @@ bool has_stale_stamp(std::span<const FragmentStamp> fragments, size_t index) {
 // Follows one front end's counter through its latest fragments, in their order of arrival.
 Candidates list_candidates(const FragmentEvidence& answer, const CountedTriggers& counted,
                            const std::map<int64_t, size_t>& majority_stamps) {
-  const std::vector<FragmentStamp>& fragments = answer.latest_fragments;
+  std::vector<FragmentStamp> fragments = answer.latest_fragments;
   Candidates candidates = list_held_candidates(answer, counted.end_event);
   // The hardware may have had no credit for a higher number.
   const EventNumber plausible_end =
@@ -108,12 +130,17 @@ Candidates list_candidates(const FragmentEvidence& answer, const CountedTriggers
   const std::optional<Reference> reference = find_reference(fragments, counted.records);
   if (reference) {
     base_number = fragments[reference->index].event;
+    if (has_ambiguous_jump(fragments, *reference, counted.records.back().time_ns)) --base_number;
     base_end = min_end = reference->end_event;
     max_stamp_ns = fragments[reference->index].stamp_ns;
     candidates.erase(candidates.begin(), candidates.upper_bound({max_stamp_ns, UINT64_MAX}));
   }
   EventNumber counted_end = reference ? reference->end_event : counted.end_event;
   for (size_t index = reference ? reference->index + 1 : 1; index < fragments.size(); ++index) {
+    if (is_misnumbered(fragments, index)) {
+      candidates.erase({fragments[index].stamp_ns, fragments[index].event});
+      fragments[index].event = fragments[index - 1].event + 1;
+    }
     const auto [number, stamp_ns] = fragments[index];
     const bool is_consecutive = number == fragments[index - 1].event + 1;
     const bool is_plausible = number < plausible_end;
@@ -151,11 +178,13 @@ Candidates list_candidates(const FragmentEvidence& answer, const CountedTriggers
 }  // namespace
 
 // If most readouts have a stamp, but for different events, a counter has missed a trigger or has
-// jumped, and the count of fragments decides. So it does if their stamps differ.
+// jumped, and the count of fragments decides. So it does if their stamps differ. That count lacks
+// lost fragments, so a number that most readouts have is a minimum, unless each has corrected it.
 ProvenEnd find_majority_end(std::span<const FragmentEvidence* const> answers,
                             const CountedTriggers& counted) {
   struct Votes {
     std::map<EventNumber, std::set<const FragmentEvidence*>> holders_by_end;
+    std::map<EventNumber, size_t> holder_counts_by_number;
     std::set<const FragmentEvidence*> holders;
     EventNumber counted_end = 0;
   };
@@ -167,6 +196,7 @@ ProvenEnd find_majority_end(std::span<const FragmentEvidence* const> answers,
     for (const auto& [key, candidate] : list_candidates(*answer, counted, majority_stamps)) {
       Votes& votes = votes_by_stamp[key.first];
       votes.holders.insert(answer);
+      ++votes.holder_counts_by_number[key.second];
       votes.holders_by_end[candidate.end_event].insert(answer);
       votes.counted_end = std::max(votes.counted_end, candidate.counted_end);
       if (candidate.is_consecutive) counted_end = std::max(counted_end, candidate.counted_end);
@@ -178,6 +208,10 @@ ProvenEnd find_majority_end(std::span<const FragmentEvidence* const> answers,
     const Votes& votes = votes_by_stamp[stamp_ns];
     if (2 * votes.holders.size() <= voter_count) continue;
     EventNumber end_event = votes.counted_end;
+    for (const auto& [number, holder_count] : votes.holder_counts_by_number) {
+      if (2 * holder_count > voter_count && votes.holders_by_end.contains(number + 1))
+        end_event = std::max(end_event, number + 1);
+    }
     for (const auto& [voted_end, holders] : votes.holders_by_end) {
       if (2 * holders.size() > voter_count) end_event = voted_end;
     }

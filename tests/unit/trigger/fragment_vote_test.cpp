@@ -177,6 +177,34 @@ TEST(FragmentVote, CountExactlyIfCounterRecoversAfterLastRecord) {
   });
 }
 
+TEST(FragmentVote, CountExactlyDespiteSingleMisnumberedFragment) {
+  check_seeds([](Random& random, PowerLoss& loss) {
+    loss.has_records = random.draw_below(4) != 0;
+    const size_t index = std::min(loss.recorded_end + 2, kFiredEnd - 2) - random.draw_below(6);
+    const size_t lost_index = std::min(index + 3, kFiredEnd - 2) - random.draw_below(6);
+    const uint64_t step = draw_step(random);
+    std::vector sources(1 + random.draw_below(4), loss.list_fragments());
+    const size_t faulty_count = random.draw_below(2) == 0 ? 1 : sources.size();
+    for (size_t source = 0; source < faulty_count; ++source) sources[source][index].event += step;
+    for (std::vector<FragmentStamp>& fragments : sources)
+      fragments.erase(fragments.begin() + static_cast<ptrdiff_t>(lost_index));
+    EXPECT_EQ(loss.find_end(sources), kFiredEnd);
+  });
+}
+
+TEST(FragmentVote, CountExactlyIfOneOfTwoCountersRecovers) {
+  check_seeds([](Random& random, PowerLoss& loss) {
+    const size_t end_index = std::min(loss.recorded_end + 2, kFiredEnd - 1) - random.draw_below(6);
+    const auto lost_distance = static_cast<ptrdiff_t>(2 + random.draw_below(40));
+    const uint64_t step = draw_step(random);
+    std::vector sources(2, loss.list_fragments());
+    step_counter(std::span(sources[0]).first(end_index).last(1 + random.draw_below(4)), step);
+    for (std::vector<FragmentStamp>& fragments : sources)
+      fragments.erase(fragments.end() - lost_distance);
+    EXPECT_EQ(loss.find_end(sources), kFiredEnd);
+  });
+}
+
 TEST(FragmentVote, IgnoreAnyFragmentsOfMinority) {
   check_seeds([](Random& random, PowerLoss& loss) {
     loss.has_records = random.draw_below(2) == 0;
@@ -201,6 +229,13 @@ TEST(FragmentVote, CountExactlyDespiteAmbiguousLastFragment) {
   fragments = loss.list_fragments(kFiredEnd - 1);
   ++fragments.back().event;  // It has the stamp of the previous trigger, whose fragment is lost.
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end({fragments}), kFiredEnd), "kFiredEnd");
+  // After a lost fragment, either of two different last numbers may be the wrong one.
+  loss.counted_end = loss.recorded_end = kFiredEnd - 2;
+  fragments = loss.list_fragments();
+  fragments.erase(fragments.end() - 2);
+  std::vector sources(2, fragments);
+  --sources[0].back().event;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end(sources), kFiredEnd), "kFiredEnd");
 }
 
 // A known issue, so the check is expected to fail. The front end misses one trigger, and its
