@@ -22,6 +22,7 @@ namespace {
 constexpr Duration kMinPollInterval = 10ms;
 constexpr Duration kMaxPollInterval = 200ms;
 constexpr Duration kMaxRestartDelay = 5s;
+constexpr Duration kFullDiskRetryDelay = 1s;
 constexpr int kMaxFailedStartCount = 5;
 /// A stall lasts at least this many election timeouts, whatever `etcd.stall_timeout` is.
 constexpr int kMinStallElections = 10;
@@ -189,7 +190,7 @@ class Supervisor {
     std::vector<etcd::Transaction> seed;
     if (plan.seed_member == index_)
       seed = build_seed_transactions(stored_log_.create_seed_keys(cluster_name_, plan.mounts));
-    start_etcd(plan, launch);
+    if (!start_etcd(plan, launch)) return;
     std::ranges::move(seed, std::back_inserter(incarnation_->seed));
     status_.voter = true;
     report_state(
@@ -212,7 +213,7 @@ class Supervisor {
     for (const etcd::Member& member : addition->members()) {
       std::ranges::copy(member.peer_urls(), std::back_inserter(launch.peer_urls));
     }
-    start_etcd(rejoin.plan, launch);
+    if (!start_etcd(rejoin.plan, launch)) return;
     incarnation_->learner_id = addition->added().id();
     incarnation_->join_revision = stored->revision;
     status_.seeded = true;
@@ -237,7 +238,8 @@ class Supervisor {
     return true;
   }
 
-  void start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
+  /// Returns false, and leaves the member stopped, if the disk has no space for `plan`.
+  bool start_etcd(const GenerationPlan& plan, EtcdLaunch launch) {
     if (launch.timeout_level > 0) {
       spdlog::warn("timeout_level={} lengthens etcd.election_timeout, because elections stalled",
                    launch.timeout_level);
@@ -246,8 +248,12 @@ class Supervisor {
     check_mount();
     // Once all members have published `plan`, it may be seeded, so the disk must show it first.
     launch.data_directory = store_.create_member_directory(plan.generation);
-    MemberStore::store_plan(launch.data_directory, plan,
-                            plan.seed_member == index_ && !launch.joins_existing_cluster);
+    if (!MemberStore::store_plan(launch.data_directory, plan,
+                                 plan.seed_member == index_ && !launch.joins_existing_cluster)) {
+      stop_etcd(0);
+      sleep_for(kFullDiskRetryDelay);
+      return false;
+    }
     status_ = {.timeout_level = launch.timeout_level, .plan = plan};
     exchange_.publish_status(status_);
     stored_log_ = {};
@@ -256,6 +262,7 @@ class Supervisor {
     incarnation_ = {launch.data_directory,
                     std::make_unique<EtcdProcess>(command_.build_arguments(launch),
                                                   store_.get_lock_descriptor())};
+    return true;
   }
 
   void set_timeout_level(uint8_t level) {

@@ -195,16 +195,17 @@ fs::path MemberStore::create_member_directory(uint64_t generation) const {
   return path;
 }
 
-void MemberStore::store_plan(const fs::path& directory, const GenerationPlan& plan,
+bool MemberStore::store_plan(const fs::path& directory, const GenerationPlan& plan,
                              bool is_unseeded) {
   if (is_unseeded) open_or_create(directory / kUnseededMarker);
   try {
     replace_file(directory / kPlanFile, add_checksum(kPlanFile, encode(plan)));
   } catch (const std::system_error& error) {
-    // etcd then cannot create its WAL either, and the supervisor retries the start.
     if (error.code() != std::errc::no_space_on_device) throw;
     spdlog::warn("cannot store the plan in {}: {}", directory.string(), error.what());
+    return false;
   }
+  return true;
 }
 
 void MemberStore::record_seeding(const fs::path& directory) {

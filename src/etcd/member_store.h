@@ -40,8 +40,9 @@ class MemberStore {
   /// Returns a new, empty member directory whose name is durable.
   std::filesystem::path create_member_directory(uint64_t generation) const;
   /// Stores `plan` durably in the new member `directory`, and GenerationRecord::is_unseeded.
-  static void store_plan(const std::filesystem::path& directory, const GenerationPlan& plan,
-                         bool is_unseeded);
+  /// Returns false if the disk has no space for it.
+  [[nodiscard]] static bool store_plan(const std::filesystem::path& directory,
+                                       const GenerationPlan& plan, bool is_unseeded);
   /// Clears GenerationRecord::is_unseeded durably. Call before the first key is copied.
   static void record_seeding(const std::filesystem::path& directory);
   /// Records that `current` has caught up with a log that ends at `head`. Removes the other member

@@ -332,3 +332,23 @@ def test_drop_mounts_key_with_damaged_name(members: MountedCluster) -> None:
     path.write_bytes(path.read_bytes().replace(b"mounts/0", b"lounts/0"))
     members.start_all()
     assert len(members.check_log()) == 20
+
+
+def test_adopt_no_plan_that_a_full_disk_cannot_store(tmp_path: Path) -> None:
+    with MountedCluster(tmp_path) as cluster:
+        disk = cluster.get_disk(2)
+        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200M", "disk", disk],
+                          capture_output=True).returncode:
+            pytest.skip("this user cannot mount a tmpfs")
+        try:
+            cluster.start(2)
+            wait_until(lambda: "waits" in cluster.read_supervisor_log(2))
+            subprocess.run(["fallocate", "-l", str(shutil.disk_usage(disk).free), disk / "fill"],
+                           check=True)
+            cluster.start(0, 1)
+            wait_until(lambda: cluster.read_supervisor_log(2).count("cannot store the plan") > 1)
+            assert "forms" not in cluster.read_supervisor_log(2)
+            (disk / "fill").unlink()
+            wait_until(lambda: not cluster.is_unavailable())
+        finally:
+            subprocess.run(["umount", "--lazy", disk], check=True)
