@@ -32,7 +32,7 @@ std::optional<std::string> find_unmatched_key(const toml::table& first, const to
 }
 
 bool is_control_node(NodeId node) {
-  return node.role == Role::kManager || node.role == Role::kEtcd;
+  return node.role == Role::kManager || node.role == Role::kEtcd || node.role == Role::kTrigger;
 }
 
 bool is_moved_control_node(const Config& current, const Config& next, NodeId node) {
@@ -84,6 +84,11 @@ void check_membership_change(const Config& current, const Config& next) {
     }
     if (node.role == Role::kFilter || node.role == Role::kAggregator) continue;
     if (is_moved_control_node(current, next, node)) continue;
+    if (settings.endpoint.host != entry->second.endpoint.host) {
+      throw InputError(
+          fmt::format("{} would move from {} to {}, which needs a restart of every node",
+                      format_node_id(node), settings.endpoint.host, entry->second.endpoint.host));
+    }
     if (settings.failure_domain != entry->second.failure_domain) {
       throw InputError(fmt::format("{} cannot change its failure domain in a running cluster",
                                    format_node_id(node)));
@@ -103,7 +108,7 @@ void check_control_hosts(const Config& current, const Config& next, NodeId runni
   if (!is_control_node(running_node)) return;
   for (const auto& [node, settings] : current.nodes) {
     if (!is_moved_control_node(current, next, node) ||
-        (running_node.role == Role::kEtcd && node.role == Role::kManager))
+        (running_node.role != Role::kManager && running_node.role != node.role))
       continue;
     throw InputError(fmt::format("{} would move from {} to {}, which needs a restart of {}",
                                  format_node_id(node), settings.endpoint.host,

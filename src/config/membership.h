@@ -13,11 +13,11 @@ Membership get_membership(const Config& config);
 
 /// Throws InputError unless running nodes can go from the members of `current` to those of `next`:
 /// only filters and storage nodes are added, and no listening node but an aggregator changes its
-/// address or failure domain. Managers and etcd members may change their host.
+/// address or failure domain. Managers, etcd members and the trigger may change their host.
 void check_membership_change(const Config& current, const Config& next);
 
-/// Throws InputError if `running_node` needs a restart because managers or etcd members change
-/// their host: it is one of these roles, whose clients keep their addresses.
+/// Throws InputError if `running_node` needs a restart because a manager, an etcd member or the
+/// trigger changes its host: it is a manager, whose clients keep their addresses, or has that role.
 void check_control_hosts(const Config& current, const Config& next, NodeId running_node);
 
 /// The address of an aggregator that no [[host]] table lists depends on the other members.

@@ -3,6 +3,8 @@
 import shutil
 import signal
 
+import pytest
+
 from harness import TIMEOUT_SECONDS, Cluster, create_host_network, wait_until
 
 # A retirement ends only after the other nodes have closed their open segments.
@@ -209,10 +211,12 @@ def test_name_standby_whose_new_address_the_nodes_do_not_know(cluster):
     cluster.wait_for_status(lambda status: status["ready"] and not status["alarms"])
 
 
-def test_fail_over_to_manager_with_new_address(cluster: Cluster) -> None:
+@pytest.mark.parametrize("trigger_host", [2, 5])
+def test_fail_over_to_manager_with_new_address(cluster: Cluster, trigger_host: int) -> None:
     network = create_host_network()
-    hosts = {2: ["trigger", "readout", "filter", "storage:0", "etcd"], 3: ["storage:1"],
+    hosts = {2: ["readout", "filter", "storage:0", "etcd"], 3: ["storage:1"],
              4: ["manager:0-1"], 5: ["manager:2"]}
+    hosts[trigger_host].insert(0, "trigger")
 
     def start_hosts(*numbers: int) -> None:
         cluster.config_path = cluster.write_scenario({"host": [
@@ -240,3 +244,7 @@ def test_fail_over_to_manager_with_new_address(cluster: Cluster) -> None:
     assert result.returncode == 2 and "needs a restart of manager:0" in result.stderr
     stop_hosts(4)
     wait_until(lambda: (cluster.get_status() or {}).get("ready"), 10)
+    cluster.control("start")
+    cluster.wait_for_events(100)
+    cluster.control("stop")
+    cluster.wait_for_status(lambda status: status["settled"])

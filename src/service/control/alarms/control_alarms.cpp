@@ -62,7 +62,7 @@ void check_managers(AlarmList& alarms) {
                    "Restart it or restore its network.");
   alarms.add_group(Severity::kWarning, "standby_cut_off", Role::kManager, status.cut_off_standbys,
                    "lacking a node that the active manager hears: it might not continue a run",
-                   "Restore its network. If its address has changed, restart every node.");
+                   "Restore its network. If its address has changed, reload every other host.");
   alarms.add_group(Severity::kWarning, "aggregator_unreachable", Role::kAggregator,
                    status.unreachable_aggregators,
                    "not connected: its filters load the manager directly",
