@@ -56,6 +56,7 @@ function renderHeader(status) {
 }
 
 function formatRecordedFraction(status) {
+  if (status.recorded_fraction === null) return 'recorded fraction unknown';
   const causes = Object.entries(status.unrecorded_by_cause)
     .sort(([, left], [, right]) => right - left)
     .map(([cause, share]) => `${cause} ${formatPercent(share)}`);

@@ -129,10 +129,11 @@ def test_write_no_trigger_record_into_a_mount_point(cluster, tmp_path: Path, nex
         subprocess.run(["umount", "--lazy", mount_point], capture_output=True)
 
 
-@pytest.mark.parametrize("mounted_path", ["trigger-0", "."])
+@pytest.mark.parametrize("mounted_path, is_remounted",
+                         [("trigger-0", True), (".", True), (".", False)])
 @pytest.mark.parametrize("is_run_open", [False, True])
-def test_fire_no_trigger_after_a_start_in_a_mount_point(cluster, tmp_path: Path, mounted_path: str,
-                                                        is_run_open: bool) -> None:
+def test_fire_no_trigger_after_a_start_in_a_mount_point(
+        cluster, tmp_path: Path, mounted_path: str, is_remounted: bool, is_run_open: bool) -> None:
     def start_host(index: int) -> None:
         cluster.call("up", cluster.config_path, "--host", f"{network}.{index}")
 
@@ -165,11 +166,19 @@ def test_fire_no_trigger_after_a_start_in_a_mount_point(cluster, tmp_path: Path,
         cluster.wait_for_status(lambda status: list(host_directory.glob("trigger-0/run-*"))
                                 or find_alarm(status, "trigger_disk_unwritable"))
         assert not list(host_directory.glob("trigger-0/run-*"))
+        cluster.wait_for_status(lambda status: status["recorded_fraction"] is None)
         cluster.call("down", "--force", "--data", host_directory)
-        mount_directory(tmp_path / "disk", mount_point)
+        if is_remounted:
+            mount_directory(tmp_path / "disk", mount_point)
+        else:
+            with (host_directory / "trigger-0/mount-points").open("a") as mount_list:
+                print(mount_point, file=mount_list)
         start_host(2)
         cluster.wait_for_events(100)
         stop_run(cluster)
+        assert cluster.get_status()["recorded_fraction"] is not None
+        if is_run_open and not is_remounted:
+            return  # The old disk has the record of the open luminosity block.
         cluster.wait_for_status(lambda status: status["settled"])
         cluster.call("audit", "--config", cluster.config_path)
         outcomes = cluster.call("outcomes", "--config", cluster.config_path, "--run", 1)

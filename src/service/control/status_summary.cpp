@@ -84,6 +84,10 @@ double get_dead_time_fraction(const ClusterStatus& status) {
 }
 
 RecordedFraction get_recorded_fraction(const ClusterStatus& status) {
+  // A trigger that cannot open its record reports dead time, but no vetoes. NaN is null in JSON.
+  const TriggerStatus& trigger = status.trigger.status;
+  if (is_run_in_progress(status) && !trigger.run_time && !trigger.disk_error.empty())
+    return {.recorded = std::numeric_limits<double>::quiet_NaN()};
   return compute_recorded_fraction(status.counts, status.masked_rejected_count, status.vetoed,
                                    status.dead_times);
 }
