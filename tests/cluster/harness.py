@@ -182,6 +182,11 @@ class Cluster:
     def signal_node(self, node, signal_number):
         os.killpg(wait_until(lambda: self.find_node(node)), signal_number)
 
+    def signal_processes(self, signal_number):
+        for process_id in self.find_processes():
+            with contextlib.suppress(ProcessLookupError):  # A worker can end at any time.
+                os.kill(process_id, signal_number)
+
     def kill_processes(self, *subcommands):
         for process_id, arguments in self.find_processes().items():
             if arguments[1:2] and arguments[1] in subcommands:

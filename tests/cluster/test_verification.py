@@ -1,6 +1,5 @@
 """A deletion needs a verification that is recent, reads every file, and covers the earlier runs."""
 
-import contextlib
 import os
 import shutil
 import signal
@@ -13,7 +12,7 @@ import pytest
 from harness import TIMEOUT_SECONDS, Cluster, wait_until
 from selection_support import stop_run
 from test_deletion import PRUNE, call_transfer, check_not_pruned, flip_byte, post_command
-from transfer_support import SETTINGS, pause_process, read_summary, take_run
+from transfer_support import SETTINGS, read_summary, take_run
 
 RETIRE = [*PRUNE, "--retire"]
 
@@ -211,10 +210,9 @@ def test_retire_no_run_to_destination_with_another_history(
     cluster.up(SETTINGS)
     cluster.control("start")
     cluster.wait_for_events(300)
-    with contextlib.ExitStack() as stack:
-        for process_id in cluster.find_processes():
-            stack.enter_context(pause_process(process_id))
-        subprocess.run(["cp", "-a", cluster.data_directory, backup], check=True)
+    cluster.signal_processes(signal.SIGSTOP)
+    subprocess.run(["cp", "-a", cluster.data_directory, backup], check=True)
+    cluster.signal_processes(signal.SIGCONT)
     cluster.wait_for_events(cluster.wait_for_status(bool)["triggered"] + 1000)
     stop_run(cluster)
     call_transfer(cluster, destination)
