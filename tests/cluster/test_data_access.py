@@ -4,6 +4,7 @@ import csv
 import gc
 import importlib
 import json
+import os
 import resource
 import shutil
 import signal
@@ -263,3 +264,20 @@ def test_read_a_run_whose_path_name_is_not_utf8(cluster: Cluster, talvik: Module
     run = talvik.Run(cluster.data_directory, 1)
     assert run.paths == [r"di\xb5", "tenth"]
     assert {path for event in run.read_events() for path in event.paths} == set(run.paths)
+
+
+def test_transfer_a_copied_block_without_reading_from_the_trigger(
+        cluster: Cluster, tmp_path: Path) -> None:
+    cluster.up({"storage.segment_max_age": "300ms", "trigger.luminosity_block": "300ms",
+                "cluster.storage_nodes": 2})
+    cluster.control("start")  # The records of an open run are not transferred.
+    directory = cluster.data_directory
+    wait_until(lambda: len(list(directory.glob("storage-*/triggers/*/block-00000[0-3].tvt"))) == 8)
+    (path,) = directory.glob("trigger-0/**/block-000001.tvt")
+    os.utime(path, ns=(0, path.stat().st_mtime_ns))
+    cluster.call("transfer", tmp_path / "tier-0", "--config", cluster.config_path)
+    assert (tmp_path / "tier-0/run-000001/blocks/block-000001.json").exists()
+    assert path.stat().st_atime_ns == 0
+    path.read_bytes()
+    if path.stat().st_atime_ns == 0:
+        pytest.skip("the file system does not record access times")

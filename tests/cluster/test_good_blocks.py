@@ -112,9 +112,11 @@ def test_read_only_the_good_blocks_in_the_recipe(cluster, tmp_path):
     assert compute_rate_hz(directory, max_dead_time=1)[0] > 0
 
 
-@pytest.mark.parametrize("recovery_options", [[], PRUNE])
+@pytest.mark.parametrize("destination_name, recovery_options",
+                         [("tier-0", []), ("complete", []), ("complete", PRUNE)])
 def test_omit_good_block_with_lost_events_before_pruning(
-        cluster: Cluster, tmp_path: Path, recovery_options: list[str]) -> None:
+        cluster: Cluster, tmp_path: Path, destination_name: str,
+        recovery_options: list[str]) -> None:
     cluster.up({"storage.segment_max_age": "300ms"})
     take_run(cluster, 750)
     intact_blocks = list_good_blocks(cluster, cluster.data_directory)
@@ -132,7 +134,7 @@ def test_omit_good_block_with_lost_events_before_pruning(
     assert list_good_blocks(cluster, f"--config={cluster.config_path}") == expected
     assert list_good_blocks(cluster, tmp_path / "complete") == intact_blocks
 
-    destination = tmp_path / ("complete" if recovery_options else "tier-0")
+    destination = tmp_path / destination_name
     for path in [] if recovery_options else removed_files:
         (cluster.directory / "restored").write_bytes(removed_files[path])
         (cluster.directory / "restored").rename(path)

@@ -120,6 +120,27 @@ class BlockWriter {
   std::vector<EventNumber> written_events_;
 };
 
+/// Reads the kept events of one block from the cluster.
+class BlockReader {
+ public:
+  BlockReader(BatchFinder& finder, const ExpectedBlock& expected)
+      : next_(expected.outcomes.begin()),
+        read_outcome_([this, &expected] {
+          return next_ == expected.outcomes.end() ? std::nullopt : std::optional(*next_++);
+        }),
+        reader_(create_prefetching_reader([this, &finder, &expected](uint64_t size_bytes) {
+          return plan_batch_reads(finder, read_outcome_, expected.get_span(),
+                                  expected.description.start.source_count, size_bytes);
+        })) {}
+
+  std::optional<StoredEvent> read_event() { return reader_->read_event(); }
+
+ private:
+  std::vector<DecidedBlock>::const_iterator next_;
+  const KeptOutcomeSource read_outcome_;
+  const std::unique_ptr<EventReader> reader_;
+};
+
 /// Returns the first outcome whose batch is not published within `timeout`, or null.
 const BlockOutcome* wait_for_publication(BatchFinder& finder, const ExpectedBlock& expected,
                                          Duration timeout) {
@@ -147,17 +168,11 @@ std::vector<VerifiedCopy> write_block(const Dataset& source, const ExpectedBlock
     const FetchedBatch batch = finder.fetch_batches({absent}).front();
     if (!batch.memory) throw EventReadError(batch.failure);
   }
-  auto next = expected.outcomes.begin();
-  const KeptOutcomeSource read_outcome = [&] {
-    return next == expected.outcomes.end() ? std::nullopt : std::optional(*next++);
-  };
-  const std::unique_ptr<EventReader> reader = create_prefetching_reader([&](uint64_t size_bytes) {
-    return plan_batch_reads(finder, read_outcome, span, start.source_count, size_bytes);
-  });
+  BlockReader reader(finder, expected);
   const auto read_event = [&] {
     while (true) {
       try {
-        return reader->read_event();
+        return reader.read_event();
       } catch (const std::runtime_error& error) {
         if (!options.allow_lost_events) throw EventReadError(error.what());
       }
@@ -265,6 +280,20 @@ JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
   check_durable_files(result.files, options);
   if (options.prune && !options.is_redundant) check_two_devices(copies);
   return result;
+}
+
+bool is_block_readable(const Dataset& source, const ExpectedBlock& expected) {
+  try {
+    const EventSpan span = expected.get_span();
+    BatchFinder finder(source, expected.description.start.run, {span.first_event, span.end_event});
+    BlockReader reader(finder, expected);
+    std::vector<EventNumber> events;
+    while (const std::optional<StoredEvent> event = reader.read_event())
+      events.push_back(event->event);
+    return events == expected.list_events();
+  } catch (const std::runtime_error&) {
+    return false;
+  }
 }
 
 void check_durable_files(const std::vector<FileStamp>& files, const TransferOptions& options) {

@@ -13,6 +13,7 @@ struct JobResult {
   bool was_written = false;
   std::vector<FileStamp> files;  ///< Those that were verified, at all destinations.
   bool lacks_blocks = false;     ///< The records' job has marked a destination as incomplete.
+  bool is_recovered = false;     ///< The cluster has yielded all events despite a recorded loss.
 };
 
 /// Makes each of `directories` hold the block, synced and verified from the disk. It writes only
@@ -20,6 +21,9 @@ struct JobResult {
 JobResult transfer_block(const Dataset& source, const ExpectedBlock& expected,
                          const std::vector<ClaimedDirectory>& directories,
                          const TransferOptions& options);
+
+/// True if `source` yields every kept event of the block. It does not wait for their publication.
+bool is_block_readable(const Dataset& source, const ExpectedBlock& expected);
 
 /// If `options` prunes, throws InputError if a symbolic link puts one of `files` where
 /// `check_durable_destination` allows no destination.

@@ -16,6 +16,12 @@ constexpr int kLockTimeoutFactor = 2;
 constexpr uint32_t kMaxExpiryCount = 3;
 constexpr size_t kMaxCommentSize = 500;
 
+bool is_loss_recorded(const Ledger& ledger, RunNumber run, uint32_t block) {
+  const std::vector<EventLoss>& losses = ledger.get_summary().losses;
+  const auto loss = std::ranges::find(losses, run, &EventLoss::run);
+  return loss != losses.end() && intersects(loss->blocks, {block, block + uint64_t{1}});
+}
+
 }  // namespace
 
 void TransferContext::report_error(const std::string& message) {
@@ -273,11 +279,9 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
 }
 
 void RunTransfer::report_loss_change(uint32_t block, const JobResult& result) {
-  if (!result.was_written) return;  // Existing files are no evidence of what the cluster has now.
-  const std::vector<EventLoss>& losses = context_.ledger->get_summary().losses;
-  const auto loss = std::ranges::find(losses, run_, &EventLoss::run);
-  const bool is_recorded =
-      loss != losses.end() && intersects(loss->blocks, {block, block + uint64_t{1}});
+  // Existing files are no evidence of what the cluster has now.
+  if (!result.was_written && !result.is_recovered) return;
+  const bool is_recorded = is_loss_recorded(*context_.ledger, run_, block);
   if (is_recorded == (result.verified.lost_count > 0)) return;
   Command command{.kind = Command::kRecordTransfer, .run = run_};
   command.comment =
@@ -324,7 +328,7 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
   TransferOptions options = options_;
   if (job.failure_count > 0) options.publication_timeout = {};  // Other blocks need its slot.
   start_job(job, {get_partial_block_name(block) + "."},
-            [this, options, source = context_.source, ledger = context_.ledger,
+            [this, block, options, source = context_.source, ledger = context_.ledger,
              description = describe_block(*index_, block)] {
               // BatchFinder also looks on other nodes, so most relocations need not be read.
               const RunIndex header =
@@ -332,7 +336,10 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
               ExpectedBlock expected = read_expected_block(*ledger, header, description);
               expected.timing_flags =
                   read_timing_flags(source, *ledger, header, description.block.interval);
-              return transfer_block(source, expected, directories_, options);
+              JobResult result = transfer_block(source, expected, directories_, options);
+              result.is_recovered = !result.was_written && is_loss_recorded(*ledger, run_, block) &&
+                                    is_block_readable(source, expected);
+              return result;
             });
 }
 

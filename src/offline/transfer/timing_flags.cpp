@@ -1,5 +1,7 @@
 #include "offline/transfer/timing_flags.h"
 
+#include <deque>
+
 #include "offline/reader/outcome_stream.h"
 
 namespace talvik {
@@ -10,11 +12,15 @@ std::optional<TriggerFile> find_trigger_file(const Dataset& source, const Ledger
                                              RunNumber run, uint32_t block) {
   const TriggerOrigin origin = ledger.find_trigger_origin(run);
   // TriggerFiles waits for every storage node, and needs the trigger in an open run.
-  TriggerFile file = try_read_trigger_file(*source.trigger, run, block, origin);
+  // The nodes that have answered for `ledger` come first, because any other may be silent.
+  std::deque<NodeFilesPointer> nodes = {source.trigger};
   for (const auto& [index, node] : source.storage_nodes) {
-    if (!file.is_original()) file = try_read_trigger_file(*node, run, block, origin);
+    nodes.insert(ledger.get_node_errors().contains(index) ? nodes.end() : nodes.begin(), node);
   }
-  if (file.is_original()) return file;
+  for (const NodeFilesPointer& node : nodes) {
+    TriggerFile file = try_read_trigger_file(*node, run, block, origin);
+    if (file.is_original()) return file;
+  }
   try {
     return TriggerFiles(source, run, origin).read_file(block);
   } catch (const std::runtime_error&) {

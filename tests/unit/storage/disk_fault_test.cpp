@@ -255,6 +255,7 @@ TEST_F(DiskFaultTest, relocate_other_files_beside_one_that_cannot_be_opened_or_m
 TEST_F(DiskFaultTest, replace_event_file_that_can_be_neither_read_nor_renamed) {
   store_segment();
   damage_file(0, cluster.list_files(0, ".tve").at(0), {"open", "rename", "remove"});
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status(0).missing_batch_count > 0; }));
   ASSERT_TRUE(cluster.run_until([&] { return cluster.list_files(0, ".tve").size() == 2; }));
   cluster.run_for(30s);
   EXPECT_EQ(cluster.get_status(0).missing_batch_count, 0);
