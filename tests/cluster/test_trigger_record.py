@@ -16,6 +16,8 @@ sys.path.insert(0, str(BINARY.parents[1] / "python"))
 import talvik  # noqa: E402
 
 SETTINGS = {"trigger.type": [{"id": 0}, {"id": 7, "fraction": 0.5}]}
+SILENT_NODE_SETTINGS = {"cluster.storage_nodes": 3, "trigger.luminosity_block": "500ms",
+                        "storage.timeout": "3s", "restart.policy": "never"}
 UNKNOWN_TYPE = 65535
 
 
@@ -33,8 +35,8 @@ def take_run(cluster):
     return talvik.Run(cluster.data_directory, 1).load_outcomes()
 
 
-def list_files(directory):
-    return sorted(path.name for path in directory.glob("run-000001/*.tvt"))
+def list_files(directory, run=1):
+    return sorted(path.name for path in directory.glob(f"run-{run:06}/*.tvt"))
 
 
 def query_event(cluster, *options):
@@ -343,9 +345,7 @@ def test_report_an_uncopied_run_as_soon_as_its_holder_returns(cluster):
     assert list_files(fifo_path.parents[1]) == names
 
 
-def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None:
-    cluster.up({"cluster.storage_nodes": 3, "trigger.luminosity_block": "500ms",
-                "storage.timeout": "3s", "restart.policy": "never"})
+def check_copies_with_silent_node(cluster: Cluster, run: int) -> None:
     cluster.control("start")
     cluster.wait_for_events(1)
     cluster.signal_node("storage:2", signal.SIGSTOP)
@@ -353,13 +353,34 @@ def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None
 
     def count_copies() -> int:
         block_count = cluster.wait_for_status(bool)["luminosity_blocks"]
-        copy_count = len(list_files(cluster.data_directory / "storage-0/triggers"))
+        copy_count = len(list_files(cluster.data_directory / "storage-0/triggers", run))
         uncopied_counts.append(block_count - copy_count)
         return copy_count
 
     wait_until(lambda: count_copies() >= 20)
     cluster.signal_node("storage:2", signal.SIGKILL)
     assert max(uncopied_counts) < 16  # One request to storage:2 lasts for 20 blocks.
+
+
+def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None:
+    cluster.up(SILENT_NODE_SETTINGS)
+    check_copies_with_silent_node(cluster, run=1)
+
+
+def test_skip_a_silent_node_when_verifying_whole_copies(cluster: Cluster) -> None:
+    cluster.up(SILENT_NODE_SETTINGS)
+    cluster.control("start")
+    cluster.wait_for_status(lambda status: status["luminosity_blocks"] >= 2)
+    # The open block gets a file that is whole, but not original.
+    cluster.signal_node("trigger:0", signal.SIGKILL)
+    wait_until(lambda: not cluster.find_node("trigger:0"))
+    block_count = len(list_files(cluster.data_directory / "trigger-0"))
+    shutil.rmtree(cluster.data_directory / "trigger-0")
+    cluster.spawn("node", "trigger", "--config", cluster.config_path, "--id", 0)
+    cluster.wait_for_status(lambda status: status["luminosity_blocks"] >= block_count + 2)
+    stop_run(cluster)
+    cluster.wait_for_status(lambda status: status["settled"])
+    check_copies_with_silent_node(cluster, run=2)
 
 
 def test_query_event_whose_record_only_one_storage_node_has(cluster: Cluster) -> None:

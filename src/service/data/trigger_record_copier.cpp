@@ -168,7 +168,8 @@ void TriggerRecordCopier::verify_copies(const LedgerSummary& summary) {
     for (; !is_pending || block < pending->second.next_block; ++block) {
       if (get_monotonic_time() >= deadline) return;
       const TriggerFile file = read_own_copy(run, block);
-      if (file.is_original()) {
+      // A whole copy is undamaged even if it is not original; await_original covers that case.
+      if (file.is_whole) {
         if (file.chunks.back().ends_run) break;
       } else if (is_pending) {
         pending->second.pending_blocks.insert(block);
