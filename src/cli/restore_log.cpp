@@ -42,7 +42,7 @@ void check_mounted(const std::filesystem::path& directory) {
     throw std::runtime_error(*missing_mount);
 }
 
-/// If the cluster file in `directory` has all storage nodes in one directory of one host, an absent
+/// If the cluster file in `directory` has one host and all storage nodes in `directory`, an absent
 /// subdirectory is a lost disk. Adds those to `source` as empty nodes.
 void add_lost_nodes(const std::filesystem::path& directory, Dataset& source) {
   Config config;
@@ -51,14 +51,17 @@ void add_lost_nodes(const std::filesystem::path& directory, Dataset& source) {
   } catch (const std::runtime_error&) {
     return;  // restore_log refuses each absent node that it needs.
   }
-  std::set<std::pair<std::string, std::filesystem::path>> locations;
+  std::set<std::string> hosts;  // Another host may use the same path.
   std::map<uint16_t, NodeFilesPointer> nodes;
   for (const auto& [node, settings] : config.nodes) {
-    if (node.role != Role::kStorage || config.retired_nodes.contains(node)) continue;
-    locations.emplace(settings.endpoint.host, settings.data_directory.parent_path());
+    if (config.retired_nodes.contains(node)) continue;
+    hosts.insert(settings.endpoint.host);
+    if (node.role != Role::kStorage) continue;
+    std::error_code ignored_error;
+    if (!equivalent(settings.data_directory.parent_path(), directory, ignored_error)) return;
     nodes[node.index] = open_node_directory(directory / get_node_directory_name(node), node.role);
   }
-  if (locations.size() == 1) source.storage_nodes.merge(nodes);
+  if (hosts.size() == 1) source.storage_nodes.merge(nodes);
 }
 
 int run_restoration(const Arguments& arguments) {

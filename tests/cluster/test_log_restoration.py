@@ -253,6 +253,19 @@ def test_require_storage_node_whose_directory_is_absent(cluster: Cluster) -> Non
     cluster.run({"cluster.storage_nodes": 3})
 
 
+def test_require_storage_node_that_the_cluster_file_places_elsewhere(cluster: Cluster) -> None:
+    cluster.run()
+    for directory in list_etcd_directories(cluster):
+        shutil.rmtree(directory)
+    other_directory = cluster.directory / "other"
+    shutil.copytree(cluster.data_directory / "storage-0", other_directory / "storage-0")
+    shutil.copy(cluster.config_path, other_directory)
+    result = cluster.call("restore-log", other_directory, "--to", *list_etcd_directories(cluster),
+                          check=False)
+    assert result.returncode != 0 and "the ledger has storage:1" in result.stderr
+    restore_log(cluster)
+
+
 def test_restore_without_the_directory_of_a_retired_node(cluster: Cluster) -> None:
     cluster.run({"cluster.storage_nodes": 3})
     cluster.run({"cluster.storage_nodes": 3, "cluster.retired": ["storage:2"]})
