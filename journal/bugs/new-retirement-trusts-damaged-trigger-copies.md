@@ -19,8 +19,9 @@ just after a node has failed. Verifying only when `cluster.retired` changes: thi
 
 **Regression.** The first form also reopened a run for a whole copy that is not original. That asks every storage node,
 so a silent one stopped the copies of the open run for 20 s. Found by a tester (model), domains part:
-`silent_node_delays_trigger_copies`. Test: `test_skip_a_silent_node_when_verifying_whole_copies`. A copy that is missing
-or damaged still reopens its run, with that delay, even if no node has the file: it cannot be told from a new loss.
+`silent_node_delays_trigger_copies`. Test: `test_skip_a_silent_node_when_verifying_copies`. Accepting each whole copy
+was not enough: the test also loses a file on every node, so the copier now remembers and skips such files. A newly
+damaged copy still reopens its run, with that delay if the trigger lacks the original.
 
 **Cost.** After such a change each node reads its trigger record once, in slices of 100 ms, and a retirement waits for
 that. The reads may come from the page cache. The audit reads two copies of each file that the trigger lacks.

@@ -367,11 +367,11 @@ def test_copy_trigger_files_while_a_storage_node_hangs(cluster: Cluster) -> None
     check_copies_with_silent_node(cluster, run=1)
 
 
-def test_skip_a_silent_node_when_verifying_whole_copies(cluster: Cluster) -> None:
+def test_skip_a_silent_node_when_verifying_copies(cluster: Cluster) -> None:
     cluster.up(SILENT_NODE_SETTINGS)
     cluster.control("start")
     cluster.wait_for_status(lambda status: status["luminosity_blocks"] >= 2)
-    # The open block gets a file that is whole, but not original.
+    # The open block gets a file that is whole but not original; an uncopied earlier one is lost.
     cluster.signal_node("trigger:0", signal.SIGKILL)
     wait_until(lambda: not cluster.find_node("trigger:0"))
     block_count = len(list_files(cluster.data_directory / "trigger-0"))

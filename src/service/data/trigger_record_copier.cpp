@@ -171,6 +171,8 @@ void TriggerRecordCopier::verify_copies(const LedgerSummary& summary) {
       // A whole copy is undamaged even if it is not original; await_original covers that case.
       if (file.is_whole) {
         if (file.chunks.back().ends_run) break;
+      } else if (const auto lost = lost_files_.find({run, block}); lost != lost_files_.end()) {
+        if (lost->second.is_last) break;
       } else if (is_pending) {
         pending->second.pending_blocks.insert(block);
       } else {
@@ -203,6 +205,7 @@ void TriggerRecordCopier::copy_runs(Time now) {
   if (now >= scrub_time_) {
     scrub_time_ = now + kScrubInterval;
     next_run_ = 1;
+    lost_files_.clear();
   }
   for (next_run_ = std::max(next_run_, last_retired_run + 1); next_run_ <= summary.run; ++next_run_)
     pending_runs_[next_run_] = {};
@@ -287,8 +290,10 @@ bool TriggerRecordCopier::copy_blocks(const Ledger& ledger, RunNumber run, RunPr
   if (!is_stopped || !pending_blocks.empty()) return false;
   // A node that has not answered may have further blocks.
   const TriggerFile last_file = read_own_copy(run, std::max(sources.count_blocks(), 1U) - 1);
-  if (!last_file.is_whole || !last_file.chunks.back().ends_run)
+  if (!last_file.is_whole || !last_file.chunks.back().ends_run) {
     await_original(summary, sources, sources.read_file(sources.count_blocks()));
+    lost_files_[{run, sources.count_blocks()}] = {.is_last = true};
+  }
   return true;
 }
 
@@ -301,6 +306,7 @@ bool TriggerRecordCopier::copy_block(const LedgerSummary& summary, const Trigger
   const TriggerFile file = sources.read_file(block);
   if (!store_better_file(summary, file, own_copy, final_block_count)) return false;
   await_original(summary, sources, file);
+  if (!file.is_whole && !own_copy.is_whole) lost_files_[{run, block}] = {};
   return true;
 }
 
@@ -323,6 +329,7 @@ TriggerFile TriggerRecordCopier::read_own_copy(RunNumber run, uint32_t block) co
 }
 
 void TriggerRecordCopier::write_copy(RunNumber run, uint32_t block, ByteView contents) {
+  lost_files_.erase({run, block});
   next_file_size_ = contents.size();
   check_free_space();
   check_directory();

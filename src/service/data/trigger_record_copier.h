@@ -51,6 +51,13 @@ class TriggerRecordCopier {
   struct FilePosition {
     RunNumber run = 1;
     uint32_t block = 0;
+    bool operator<(const FilePosition& other) const {
+      return std::pair(run, block) < std::pair(other.run, other.block);
+    }
+  };
+
+  struct LostFile {
+    bool is_last = false;  ///< No node had a later file of the run.
   };
 
   struct OpenRun {
@@ -111,6 +118,8 @@ class TriggerRecordCopier {
   std::map<uint16_t, std::set<RunNumber>> awaiting_runs_;
   Time next_probe_time_;  // Of those nodes.
   std::map<RunNumber, IncompleteRun> incomplete_runs_;
+  /// The files of which no node supplied a whole copy. `verify_copies` does not ask for them again.
+  std::map<FilePosition, LostFile> lost_files_;
   uint64_t next_file_size_ = 0;  // Nonzero while a file waits for free space.
   uint64_t storage_change_sequence_ = 0;
   /// Set until each copy has been read since the entry `storage_change_sequence_`.
