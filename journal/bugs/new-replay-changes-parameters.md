@@ -10,5 +10,7 @@
 - **The first fix was incomplete,** as a tester (model) of it showed. It still tried each override on the recorded file, which refused an array element
   that `configure` had added (`votes/replay_refuses_configured_parameter`). It also ignored the parameters in `--set selection=TABLE`, a regression
   (`votes/replay_ignores_selection_table`).
-- **Tests.** `test_pass_the_recorded_parameters_with_only_the_overrides`, `test_override_the_parameters_of_a_configured_menu`.
+- **A third gap was older** (`domains/replay_ignores_value_of_cluster_file`). An override of the built-in selection was detected by its difference from the
+  recorded file, so one that undid a `configure` was ignored. The keys that affect a verdict now count whenever they are given.
+- **Tests.** `test_override_a_configured_value_with_that_of_the_cluster_file`, `test_pass_the_recorded_parameters_with_only_the_overrides`, `test_override_the_parameters_of_a_configured_menu`.
 - **Cost.** None.

@@ -25,3 +25,5 @@ damaged copy still reopens its run, with that delay if the trigger lacks the ori
 
 **Cost.** After such a change each node reads its trigger record once, in slices of 100 ms, and a retirement waits for
 that. The reads may come from the page cache. The audit reads two copies of each file that the trigger lacks.
+
+`domains/lost_trigger_times_block_retirement` has the same cause as `domains/silent_node_delays_trigger_copies`, and passes with that fix.

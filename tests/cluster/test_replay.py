@@ -77,3 +77,18 @@ def test_override_the_parameters_of_a_configured_menu(cluster):
             (f'selection={{ plugin = "{plugin}", parameters.z = 1 }}', {"z": 1})):
         result = cluster.call("replay", cluster.data_directory, "--run", 1, "--set", assignment)
         assert json.loads(parse_parameters(result.stderr)) == expected
+
+
+def test_override_a_configured_value_with_that_of_the_cluster_file(cluster):
+    cluster.up({"selection.accept_fraction": 0.1})
+    menu_path = cluster.directory / "menu.toml"
+    menu_path.write_text("[selection]\naccept_fraction = 0.5\n")
+    cluster.control("configure", menu_path)
+    take_run(cluster)
+    cluster.down()
+    for fraction, expected_status in ((0.5, 0), (0.1, 1)):
+        result = cluster.call("replay", cluster.data_directory, "--run", 1, "--set",
+                              f"selection.accept_fraction={fraction}", "--set",
+                              "selection.throw_fraction=0", "--set", "selection.hang_events=[]",
+                              check=False)
+        assert result.returncode == expected_status and "events replayed" in result.stderr

@@ -19,6 +19,22 @@ using nlohmann::json;
 
 constexpr std::string_view kParametersKey = "selection.parameters";
 
+/// The keys on which the verdicts of the built-in selection depend, each with its JSON pointer in
+/// SelectionParameters.
+constexpr auto kBuiltinKeys = std::to_array<std::pair<const char*, const char*>>({
+    {"seed", "/seed"},
+    {"fragments.class", "/class_accept_fractions"},
+    {"selection.accept_fraction", "/accept_fraction"},
+    {"selection.accept_fraction", "/class_accept_fractions"},
+    {"selection.override", "/timed_accept_fractions"},
+    {"selection.throw_fraction", "/throws/fraction"},
+    {"selection.throw_events", "/throws/events"},
+    {"selection.crash_fraction", "/crashes/fraction"},
+    {"selection.crash_events", "/crashes/events"},
+    {"selection.hang_fraction", "/hangs/fraction"},
+    {"selection.hang_events", "/hangs/events"},
+});
+
 std::vector<std::string> filter_overrides(std::vector<std::string> overrides,
                                           std::string_view key) {
   std::erase_if(overrides, [key](const std::string& text) { return !text.starts_with(key); });
@@ -97,15 +113,21 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
   // The run's menu may come from `configure`, so only the overridden values replace its own.
   json parameters = json::parse(code.parameters);
   const bool was_builtin = code.library.empty();
-  parameters.merge_patch(
-      find_changes(json::parse(original.code.parameters), json::parse(changed.code.parameters)));
+  const json file_parameters = json::parse(changed.code.parameters);
+  parameters.merge_patch(find_changes(json::parse(original.code.parameters), file_parameters));
+  for (const auto& [key, pointer] : kBuiltinKeys) {
+    // An override that repeats the file's value is no change of the file.
+    if (was_builtin && changed.code.library.empty() &&
+        !filter_overrides(options.overrides, key).empty())
+      parameters[json::json_pointer(pointer)] = file_parameters.at(json::json_pointer(pointer));
+  }
   for (const std::string& assignment : options.overrides) {
-    if (assignment.starts_with("selection=")) parameters = json::parse(changed.code.parameters);
+    if (assignment.starts_with("selection=")) parameters = file_parameters;
     if (assignment.starts_with(kParametersKey)) override_parameter(parameters, assignment);
   }
   if (!options.plugin.empty()) {
     code.library = std::filesystem::absolute(options.plugin);
-  } else if (changed.code.library != original.code.library ||
+  } else if (!filter_overrides(options.overrides, "selection=").empty() ||
              !filter_overrides(options.overrides, "selection.plugin").empty()) {
     code.library = changed.code.library;
   } else if (code.digest != LibraryDigest{} &&
