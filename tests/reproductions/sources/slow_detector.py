@@ -35,8 +35,9 @@ def start_slow_detector(cluster):
     """readout:0 reads the front end, and readout:1 has the synthetic source."""
     build_detector(cluster.directory)
     # Each lost datagram is sent again after 50 ms, which limits the link to under 1 kHz.
+    options = ["--rate=4000", "--sources=1", "--drop-fraction=0.02"]
     emulator = subprocess.Popen(
-        [cluster.directory / "emulator", "--rate=4000", "--sources=1", "--drop-fraction=0.02"],
+        [cluster.directory / "emulator", *options, "--log", cluster.directory / "detector.csv"],
         stdout=subprocess.PIPE,
         preexec_fn=prepare_child,
     )
