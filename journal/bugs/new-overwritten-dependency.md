@@ -10,8 +10,9 @@
 - **Second fix,** for a write without truncation that leaves the build id equal or absent. The worker also compares the file's modification time, which Linux
   sets before it changes a page; inotify reports only afterwards. A filter refuses a new worker whose files have another checksum than its first one's.
   `test_give_no_verdict_from_dependency_overwritten_without_truncation` shows both.
-- **Limit.** The menu still identifies a build by its id, as the manual says, so a filter that restarts accepts a patched file that has kept it. A checksum in the menu
+- **Open.** The menu still identifies a build by its id, as the manual says, so a filter that restarts accepts a patched file that has kept it. A checksum in the menu
   cannot tell a patch from a relocation: it would exclude hosts, and refuse replays, that work with 96d4b4e.
+  `test_exclude_restarted_filter_whose_patched_dependency_has_the_same_build_id` is expected to fail.
 - **The script changed.** Its description allowed `filter_mismatched`, but it compared only totals, which the events stored with `selection_error` at
   the stop exceed. After that alarm it now checks each event's outcome.
 - **Test.** `test_give_no_verdict_from_overwritten_dependency`.

@@ -7,4 +7,5 @@
 - **Rejected.** Ending the name at an `=` that a number and a separator follow would split `njets>=2 && ht>100`. Refusing such names would break existing plug-ins.
 - **Tests.** `test_prescale_path_whose_name_has_equals_signs`, `parse_longest_known_name`.
 - **Cost.** A mistake before the last item is refused by the manager, so `ctl` exits with 1 instead of 2.
-- **Not changed.** Separators before a name and blanks after it are not part of it. A path whose name has them takes its prescale from a menu file.
+- **Open.** Separators before a name and blanks after it are not part of it. A path whose name has them takes its prescale from a menu file.
+  `test_prescale_path_whose_name_has_an_outer_separator` is expected to fail.

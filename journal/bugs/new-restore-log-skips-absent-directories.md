@@ -21,3 +21,6 @@ retired node from one that is down, so an absent node that is down and holds no 
 `test_restore_without_the_directory_of_a_retired_node` for the opposite case.
 
 **Cost.** Without such a `cluster.toml`, a lost storage directory must be created again before the command.
+
+**Open.** The other archives may end before a down node has returned, so that it has the longest one.
+`test_require_absent_storage_node_that_shorter_archives_show_as_down_and_empty` is expected to fail.
