@@ -11,6 +11,7 @@
   that `configure` had added (`votes/replay_refuses_configured_parameter`). It also ignored the parameters in `--set selection=TABLE`, a regression
   (`votes/replay_ignores_selection_table`).
 - **A third gap was older** (`domains/replay_ignores_value_of_cluster_file`). An override of the built-in selection was detected by its difference from the
-  recorded file, so one that undid a `configure` was ignored. The keys that affect a verdict now count whenever they are given.
+  recorded file, so one that undid a `configure` was ignored. `seed` and the keys of `[selection]` that affect a verdict now count whenever they are given.
+  Counting `fragments.class` too was undone: it reset the other classes to the file's fraction (`revocations/class_override_resets_configured_fractions`).
 - **Tests.** `test_override_a_configured_value_with_that_of_the_cluster_file`, `test_pass_the_recorded_parameters_with_only_the_overrides`, `test_override_the_parameters_of_a_configured_menu`.
 - **Cost.** None.

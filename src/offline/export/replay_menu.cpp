@@ -19,11 +19,10 @@ using nlohmann::json;
 
 constexpr std::string_view kParametersKey = "selection.parameters";
 
-/// The keys on which the verdicts of the built-in selection depend, each with its JSON pointer in
+/// Keys on which the verdicts of the built-in selection depend, each with its JSON pointer in
 /// SelectionParameters.
 constexpr auto kBuiltinKeys = std::to_array<std::pair<const char*, const char*>>({
     {"seed", "/seed"},
-    {"fragments.class", "/class_accept_fractions"},
     {"selection.accept_fraction", "/accept_fraction"},
     {"selection.accept_fraction", "/class_accept_fractions"},
     {"selection.override", "/timed_accept_fractions"},
