@@ -56,6 +56,23 @@ Two of 100,000 failed. Both are errors of checks. Both also fail at d3e89f20, an
 - `check_assignment` lets the selection see a substitute's type under the same conditions as any replaced trigger (`may_replace_trigger`).
   The check of the committed verdict is unchanged. Only the seed tests this.
 
+## Seeds 60004162 and 60025727 at commit 7e07c652
+
+These two of 40,000 failed. The latest changes of the trigger were suspected, but the traces show older causes. No earlier commit was run.
+
+**60004162, `false alarm`: an error of the check.** Both front ends lagged by one trigger. A trigger process acknowledged the record of the
+last event, 230, and lost its disk. Its successor saw no record and only fragments up to 229, and disputed the count,
+[as documented](loosened-checks.md#a-dispute-when-every-front-end-lags). The check allowed that only after an overflow of the record queue.
+It now also allows a record that an earlier process acknowledged, if no record file on the trigger's disk has its time. Its other conditions
+are unchanged. Test: `EvidenceRace.DecideEventsOfLostTriggerDiskIfEveryFrontEndLags`.
+
+**60025727, `wrong time`: open, and the seed still fails.** Two faults damaged one byte in each copy of a lineage, at offsets 28 and 61.
+The disk was replaced, event 4 got a substitute stamp, and a backup with the damaged lineage returned. An unreadable lineage counts as that
+of an earlier release, so readers take the superseded time of event 4. Here that is its original time, but with a reused number it
+would be another trigger's. The check is unchanged. A possible fix treats a lineage that exists but is unreadable as superseded.
+It was not tried: it would also hide the whole record of a disk that was never replaced.
+`RecorderTest.adopt_no_superseded_record_with_two_damaged_lineage_copies` is expected to fail, and the README lists the issue.
+
 ## Errors of the simulator
 
 - Its probes of a readout asked for events that no trigger process had counted, which no filter does. Now that a request is evidence,

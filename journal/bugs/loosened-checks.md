@@ -57,6 +57,7 @@ A tester (model), hardware part, [read them](../../tests/reproductions/hardware/
 counters of all front ends lagged. In general no node can tell that from a jump of the hardware's counter, and the manual prescribes a dispute.
 The check now allows only that message, for a count whose last event overflowed the record queue and follows a missed trigger in every
 front end, by the hardware's own log. It still caught the false overrun that followed in the same seed. `unbalanced` is unchanged.
+Seed 60004162 added a second way to lose that record: an earlier trigger process acknowledged it, and the disk lacks it.
 
 Seeds 31002421 and 31002559 added [one case each](failing-seeds.md#errors-of-the-simulator) to `reused number` and `release before commit`.
 

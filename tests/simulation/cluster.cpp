@@ -68,6 +68,22 @@ bool has_common_lag(const TriggerHardware& hardware, size_t source_count, RunNum
   return agreeing_count >= 2 && 2 * agreeing_count > source_count;
 }
 
+// True if an earlier trigger process acknowledged the record of `event`, and `disk` lacks its time.
+bool is_acknowledged_record_lost(const HardwareRun& hardware_run, const MemoryFileSystem& disk,
+                                 RunNumber run, EventNumber event) {
+  const std::span<const EventNumber> events(hardware_run.acknowledged_events.data(),
+                                            hardware_run.inherited_acknowledgement_count);
+  if (!std::ranges::binary_search(events, event)) return false;
+  for (const auto& [path, inode] : disk.get_files()) {
+    if (!path.starts_with(get_run_directory_name(run)) || !path.ends_with(".tvt")) continue;
+    ByteView input = inode->contents;
+    while (const auto chunk = read_trigger_chunk(input)) {
+      if (event - chunk->interval.first_event < chunk->time_offsets.size()) return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 Config create_config(const ClusterSettings& settings) {
@@ -222,11 +238,16 @@ bool Cluster::is_alarm_justified(std::string_view reading_error) {
         simulator_.get_time() > history.stop_time + kMaxAlarmTime) {
       continue;
     }
-    for (const EventNumber event : hardware_->get_run(run).unrecorded_events) {
+    const HardwareRun& hardware_run = hardware_->get_run(run);
+    const MemoryFileSystem& disk = get_disk(kTriggerId).get_file_system();
+    for (EventNumber event = hardware_run.first_event; event < hardware_run.get_next_event();
+         ++event) {
       const std::string prefix =
           fmt::format("next_event={} has no trigger record and no fragment", event + 1);
       if (!reading_error.starts_with(prefix) ||
-          !has_common_lag(*hardware_, config_.cluster.readouts, run, event)) {
+          !has_common_lag(*hardware_, config_.cluster.readouts, run, event) ||
+          (!hardware_run.unrecorded_events.contains(event) &&
+           !is_acknowledged_record_lost(hardware_run, disk, run, event))) {
         continue;
       }
       for (EventNumber first = hardware_->find_read_end(run, event); first <= event; ++first) {

@@ -636,6 +636,33 @@ TEST_P(EvidenceRace, DecideEventsWithoutRecordsIfEveryFrontEndLags) {
   finish_exact_run();
 }
 
+TEST_P(EvidenceRace, DecideEventsOfLostTriggerDiskIfEveryFrontEndLags) {
+  start_hardware({"cluster.readouts=2", "trigger.rate=200Hz", "manager.source_timeout=1s"});
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  const EventNumber missed_event = get_hardware_run().get_next_event() + 2;
+  get_hardware().should_miss_trigger = [=](SourceId source, EventNumber event) {
+    return event == missed_event + source;
+  };
+  simulator.run_for(200ms);
+  make_hardware_busy();
+  get_hardware().should_miss_trigger = nullptr;
+  cluster->start_node(kTriggerId);
+  const auto is_last_record_acknowledged = [&] {
+    const HardwareRun& run = get_hardware_run();
+    return std::ranges::binary_search(run.acknowledged_events, run.get_next_event() - 1);
+  };
+  simulator.run_until(is_last_record_acknowledged, 1s, 10us);
+  restart_node(kTriggerId, StopMode::kEmptyDisk);
+  wait_for("the count is disputed", [&] { return !get_trigger_status().reading_error.empty(); });
+  EXPECT_TRUE(get_hardware_run().unrecorded_events.empty());
+  // With an even seed, the run stops during the dispute.
+  if (GetParam() % 2 == 1) {
+    get_hardware().set_credit_margin(0);
+    wait_for_events(100);
+  }
+  finish_exact_run();
+}
+
 TEST_P(EvidenceRace, GetNoEvidenceFromProbesAfterPowerLoss) {
   start_hardware();
   stop_run();

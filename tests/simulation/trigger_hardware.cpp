@@ -273,6 +273,8 @@ TriggerHardware::TriggerHardware(Simulator& simulator, const HardwareSettings& s
 
 std::unique_ptr<TriggerDevice> TriggerHardware::create_device(Process& trigger) {
   read_records_.clear();
+  for (auto& [number, run] : runs_)
+    run.inherited_acknowledgement_count = run.acknowledged_events.size();
   return std::make_unique<Device>(*this, trigger);
 }
 
@@ -338,7 +340,10 @@ std::optional<TriggerHardware::Reply> TriggerHardware::apply_write(const Write& 
   credit_limit_ = write.credit_limit;
   for (const auto& [type, credit] : write.type_credits)
     types.set_credit(type, credit.first, credit.second);
-  while (!records_.empty() && records_.front().event < write.acknowledged_end) records_.pop_front();
+  while (!records_.empty() && records_.front().event < write.acknowledged_end) {
+    runs_[run_].acknowledged_events.push_back(records_.front().event);
+    records_.pop_front();
+  }
   const HardwareRun& run = runs_[run_];
   return Reply{
       .write_number = write.number,

@@ -44,6 +44,9 @@ struct HardwareRun {
   /// Of the `faulty_sources`: those that a stall has delayed, or whose read a fault has changed.
   std::set<std::pair<SourceId, EventNumber>> faulty_fragments;
   std::map<uint32_t, uint64_t> block_vetoed_counts;  ///< By luminosity block.
+  /// Their records have left its queue, because a trigger process has acknowledged them.
+  std::vector<EventNumber> acknowledged_events;
+  size_t inherited_acknowledgement_count = 0;  ///< Of those, by earlier trigger processes.
   bool is_stopped = false;
   bool has_lost_power = false;  ///< While it held the counters of this run.
 

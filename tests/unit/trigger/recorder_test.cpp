@@ -1,5 +1,6 @@
 #include "roles/trigger/recorder.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "support/memory_disk.h"
@@ -203,6 +204,19 @@ TEST_F(RecorderTest, keep_a_record_without_a_lineage) {
   const RecoveredRecord record = open_run();
   EXPECT_FALSE(record.is_new);
   EXPECT_EQ(record.chunks.size(), 3);
+}
+
+// A known issue, so the check is expected to fail: journal/bugs/failing-seeds.md, seed 60025727.
+TEST_F(RecorderTest, adopt_no_superseded_record_with_two_damaged_lineage_copies) {
+  open_run();
+  write_chunks(0, 1);
+  const std::string path = get_trigger_lineage_path(1);
+  const size_t file_size = disk.get_files().at(path)->contents.size();
+  disk.corrupt_byte(path, file_size / 4);
+  disk.corrupt_byte(path, 3 * file_size / 4);
+  ++incarnation;  // A process has run on another disk.
+  const size_t chunk_count = open_run().chunks.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(chunk_count, 0), "chunk_count");
 }
 
 // Otherwise a power loss could tear the first record of a write and spare the second.
