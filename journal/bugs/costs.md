@@ -61,3 +61,14 @@ The saturated farm again builds about 3% fewer events in the median. The host's 
 | `production_farm`: CPU seconds | 383, 351, 341 | 358, 352, 351 |
 
 The saturated throughput is 4.7% lower in the median, which lies within the range of 96d4b4e. Three comparisons in a row have now shown 3 to 5%.
+
+## With all fixes
+
+96d4b4e against f31ed79, alternating. The CPUs waited under 7 s for their host in each series. Every audit was clean, and no event was incomplete.
+
+| Figure | 96d4b4e | f31ed79 |
+|---|---|---|
+| `reference`, saturated: GB/s | 14.06, 15.04, 14.17 | **13.37**, 14.66, 13.77 |
+
+The saturated throughput is 2.8% lower in the median, and lower in each pair. The 60 s runs of f31ed79 are in [performance.md](../../docs/performance.md#slices-of-production).
+`production_tail` and `production_filters` repeat the figures of 2552c5e. **`production_farm` does not:** its p99.9 is 423, 441 and 544 ms, where 2552c5e had 1,743, 250 and 245 ms on another day.

@@ -86,3 +86,19 @@ The product is at fault in neither. Each present script shows its bug with 96d4b
 
 The first adaptation of the second deleted the image while it was mounted, which the transfer refuses since b107dc2d. So did
 `disks/hung_storage_disk_blocks_follower`. Both now keep the image until they end.
+
+## From d3e89f20 to f31ed797
+
+The testers (models) of each fix read its changes of existing tests. These are not as strict as before:
+
+| Test | Change | State |
+|---|---|---|
+| `interrupt_cold_start` | It copies `plan`, which hid a member that cannot store one | `test_adopt_no_plan_that_a_full_disk_cannot_store` covers that |
+| `test_log_restoration.py` | It moves `cluster.toml` away, which hid nodes in another directory | `test_require_storage_node_that_the_cluster_file_places_elsewhere` covers that |
+| `test_retirement_gaps.py` | Its check of `ledger_loss` became a unit test | Narrower |
+| `check_restart` | `is_repeated` accepts any earlier equal loss, not only an uncommitted one | Wider than its reason |
+| `unjustified down` | One failed path suffices if the next trigger is masked and the oldest undecided event is not | Weaker; the reader found it justified |
+| `plans/full_disk_drops_plan_and_forks_ledger` | Its setup no longer needs a quorum beside the full disk | It still shows the bug with 7e07c652 |
+
+`test_fail_over_to_manager_with_new_address` reloads the other hosts, which its expected-to-fail predecessor did not; its author reported that.
+`FireNothingBeyondMaskOfSilentSourceWithBusyLevel` was deleted without a reason, and is restored.
