@@ -253,5 +253,19 @@ TEST(FragmentVote, CountExactlyIfLostFragmentCancelsCounterLag) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end({fragments}), kFiredEnd), "kFiredEnd");
 }
 
+// A known issue, so the check is expected to fail: journal/bugs/failing-seeds-trigger.md.
+TEST(FragmentVote, CountExactlyIfMisnumberedFragmentFollowsLateFragment) {
+  Random random(0);
+  PowerLoss loss(random);
+  loss.counted_end = loss.recorded_end = kFiredEnd - 4;
+  std::vector sources(2, loss.list_fragments());
+  const auto misnumbered = sources[0].end() - 4;
+  ++misnumbered->event;
+  ASSERT_EQ(loss.find_end(sources), kFiredEnd);
+  std::rotate(misnumbered - 10, misnumbered - 9, misnumbered);
+  EXPECT_GE(loss.find_end(sources), kFiredEnd);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(loss.find_end(sources), kFiredEnd), "kFiredEnd");
+}
+
 }  // namespace
 }  // namespace talvik
