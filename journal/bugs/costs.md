@@ -72,3 +72,14 @@ The saturated throughput is 4.7% lower in the median, which lies within the rang
 
 The saturated throughput is 2.8% lower in the median, and lower in each pair. The 60 s runs of f31ed79 are in [performance.md](../../docs/performance.md#slices-of-production).
 `production_tail` and `production_filters` repeat the figures of 2552c5e. **`production_farm` does not:** its p99.9 is 423, 441 and 544 ms, where 2552c5e had 1,743, 250 and 245 ms on another day.
+So 40 s runs of `production_farm` at 100 kHz followed, alternating. None had dead time.
+
+| Figure | 96d4b4e | f31ed79 |
+|---|---|---|
+| Seconds that the CPUs waited for their host | 53, 3, 3 | 33, 2, 2 |
+| Median, ms | 196, 164, 160 | 210, 174, 164 |
+| p99.9, ms | 786, 507, 290 | **1,068**, 470, 332 |
+| Late events, thousands of 4,000 | 1,023, 120, 22 | 1,144, 341, 70 |
+| Cores of the storage nodes | 1.0, 1.1, 1.1 | 1.3, 1.3, 1.3 |
+
+96d4b4e misses the earlier figures too. The fixes add 4 to 14 ms to the median, and late events, in each pair. The cause was not traced.
