@@ -13,7 +13,7 @@
 
 #include "base/random.h"
 #include "config/load.h"
-#include "roles/storage/segment_writer.h"
+#include "roles/storage/intake/segment_writer.h"
 #include "runtime/event_loop.h"
 #include "runtime/posix_disk.h"
 

@@ -1,7 +1,13 @@
-# Builds the .cpp files of the current directory as the static library talvik_<name>.
-# The remaining arguments are its dependencies.
+# Builds the static library talvik_<name> from the .cpp files of the current directory, and of its
+# subdirectories that have no CMakeLists.txt. The remaining arguments are its dependencies.
 function(talvik_add_library name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp */*.cpp)
+  file(GLOB component_files */CMakeLists.txt)
+  foreach(component_file IN LISTS component_files)
+    cmake_path(GET component_file PARENT_PATH component_directory)
+    file(GLOB component_sources ${component_directory}/*.cpp)
+    list(REMOVE_ITEM sources ${component_sources})
+  endforeach()
   add_library(talvik_${name} STATIC ${sources})
   target_include_directories(talvik_${name} PUBLIC
     ${PROJECT_SOURCE_DIR}/src ${PROJECT_SOURCE_DIR}/include)

@@ -9,7 +9,7 @@
 #include <mutex>
 
 #include "base/types.h"
-#include "offline/reader/block_columns.h"
+#include "offline/reader/luminosity/luminosity_block_columns.h"
 #include "talvik/reader.h"
 
 namespace talvik {

@@ -4,7 +4,7 @@
 
 #include "config/copied_directory.h"
 #include "config/load.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
 #include "deploy/data_directory.h"
 
 namespace talvik {

@@ -7,7 +7,7 @@
 #include "cli/subcommand.h"
 #include "config/load.h"
 #include "config/menu_file.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
 #include "service/control/client.h"
 #include "service/control/command_json.h"
 #include "service/control/run_end.h"

@@ -9,7 +9,7 @@
 #include "base/system.h"
 #include "config/load.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/transferred_run.h"
+#include "offline/reader/transferred/transferred_run.h"
 #include "service/control/client.h"
 
 namespace talvik {

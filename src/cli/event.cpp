@@ -2,7 +2,7 @@
 
 #include "cli/cluster_query.h"
 #include "cli/subcommand.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
 #include "offline/reader/node_files.h"
 #include "service/control/offline_query.h"
 #include "service/control/text_output.h"

@@ -5,7 +5,7 @@
 
 #include "cli/cluster_query.h"
 #include "cli/subcommand.h"
-#include "offline/reader/transferred_run.h"
+#include "offline/reader/transferred/transferred_run.h"
 #include "offline/scan/data_source.h"
 #include "service/control/text_output.h"
 #include "service/data/shift_queries.h"

@@ -1,5 +1,5 @@
 #include "cli/subcommand.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
 #include "deploy/service.h"
 #include "deploy/signals.h"
 #include "deploy/watchdog.h"

@@ -1,5 +1,3 @@
 pkg_check_modules(tomlplusplus REQUIRED IMPORTED_TARGET tomlplusplus)
 talvik_add_library(config talvik_wire)
-file(GLOB scenario_sources CONFIGURE_DEPENDS scenario/*.cpp)
-target_sources(talvik_config PRIVATE ${scenario_sources})
 target_link_libraries(talvik_config PRIVATE PkgConfig::tomlplusplus)

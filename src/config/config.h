@@ -4,15 +4,15 @@
 #include <map>
 #include <set>
 
-#include "config/cluster_config.h"
-#include "config/etcd_config.h"
-#include "config/fragments_config.h"
-#include "config/network_config.h"
-#include "config/role_config.h"
 #include "config/scenario/scenario.h"
-#include "config/selection_config.h"
-#include "config/storage_config.h"
-#include "config/trigger_config.h"
+#include "config/tables/cluster_config.h"
+#include "config/tables/etcd_config.h"
+#include "config/tables/fragments_config.h"
+#include "config/tables/network_config.h"
+#include "config/tables/role_config.h"
+#include "config/tables/selection_config.h"
+#include "config/tables/storage_config.h"
+#include "config/tables/trigger_config.h"
 
 namespace talvik {
 

@@ -3,10 +3,10 @@
 
 #include <sstream>
 
-#include "config/ipv4.h"
 #include "config/load.h"
 #include "config/preferred_filters.h"
 #include "config/sections.h"
+#include "config/syntax/ipv4.h"
 
 namespace talvik {
 namespace {

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "config/ipv4.h"
 #include "config/sections.h"
+#include "config/syntax/ipv4.h"
 #include "config/trigger_types.h"
 
 namespace talvik {

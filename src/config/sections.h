@@ -2,7 +2,7 @@
 #pragma once
 
 #include "config/config.h"
-#include "config/table_reader.h"
+#include "config/syntax/table_reader.h"
 
 namespace talvik {
 

@@ -13,7 +13,7 @@
 #include "deploy/plugin_check.h"
 #include "deploy/process_usage.h"
 #include "etcd/credentials.h"
-#include "etcd/etcd_process.h"
+#include "etcd/supervisor/etcd_process.h"
 #include "http/tls.h"
 #include "plugin/selection/menu_setup.h"
 #include "transport/socket_options.h"

@@ -10,8 +10,8 @@
 
 #include "base/paths.h"
 #include "base/system.h"
-#include "config/ipv4.h"
 #include "config/sections.h"
+#include "config/syntax/ipv4.h"
 #include "etcd/etcd_endpoints.h"
 
 namespace talvik {

@@ -4,7 +4,7 @@
 #include <array>
 #include <optional>
 
-#include "config/etcd_config.h"
+#include "config/tables/etcd_config.h"
 
 namespace talvik {
 

@@ -5,7 +5,7 @@
 #include "base/system.h"
 #include "etcd/member_assessor.h"
 #include "etcd/rpc.h"
-#include "etcd/status_exchange.h"
+#include "etcd/supervisor/status_exchange.h"
 
 namespace talvik {
 namespace {

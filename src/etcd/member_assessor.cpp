@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "etcd/etcd_process.h"
+#include "etcd/supervisor/etcd_process.h"
 
 namespace talvik {
 namespace {

@@ -6,7 +6,7 @@
 #include <openssl/sha.h>
 
 #include "base/checksum.h"
-#include "config/ipv4.h"
+#include "config/syntax/ipv4.h"
 #include "http/local_token.h"
 
 namespace talvik {

@@ -4,7 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
-#include "config/ipv4.h"
+#include "config/syntax/ipv4.h"
 #include "http/tls.h"
 
 namespace talvik {

@@ -23,7 +23,7 @@ struct DestinationRecord {
 
 /// Shares an entry with the prune or retirement that it justifies. The files of the luminosity
 /// blocks from `first_block` to `end_block` have just been verified at each of `destinations`, and
-/// so have the run's records unless the entry has a BlockPrune.
+/// so have the run's records unless the entry has a LuminosityBlockPrune.
 struct DeletionReceipt {
   RunNumber run = 0;
   std::string run_id;  ///< That the destinations name; see `compute_run_id`.
@@ -36,7 +36,7 @@ struct DeletionReceipt {
 };
 
 /// What a ledger archive says about a range of a run's luminosity blocks.
-struct RecordedBlocks {
+struct RecordedLuminosityBlocks {
   std::string run_id;
   uint32_t block_count = 0;   ///< The closed blocks of the whole run.
   uint32_t pruned_count = 0;  ///< Likewise, the pruned ones.

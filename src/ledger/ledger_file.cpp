@@ -72,12 +72,12 @@ void apply_record(LedgerSummary& summary, const Relocation& relocation) {
 void apply_record(LedgerSummary& summary, const RunPrune& prune) {
   if (!summary.is_pruned(prune.run)) summary.pruned_runs.push_back(prune.run);
   std::erase_if(summary.relocations, [&](const auto& span) { return span.run == prune.run; });
-  std::erase_if(summary.retention.block_prunes, [&](const BlockPrune& blocks) {
+  std::erase_if(summary.retention.block_prunes, [&](const LuminosityBlockPrune& blocks) {
     return blocks.run == prune.run && !blocks.drops_raw_data;
   });
 }
 
-void apply_record(LedgerSummary& summary, const BlockPrune& prune) {
+void apply_record(LedgerSummary& summary, const LuminosityBlockPrune& prune) {
   if (!summary.is_pruned(prune.run)) add_block_prune(summary.retention.block_prunes, prune);
 }
 

@@ -152,14 +152,14 @@ LedgerEntry decode_entry(ByteView encoded_entry) {
   return std::move(*entry);
 }
 
-BlockVetoes TriggerDetails::get_block_vetoes(uint32_t luminosity_block) const {
-  const auto found =
-      std::ranges::lower_bound(block_vetoes, luminosity_block, {}, &BlockVetoes::luminosity_block);
+LuminosityBlockVetoes TriggerDetails::get_block_vetoes(uint32_t luminosity_block) const {
+  const auto found = std::ranges::lower_bound(block_vetoes, luminosity_block, {},
+                                              &LuminosityBlockVetoes::luminosity_block);
   const bool is_found = found != block_vetoes.end() && found->luminosity_block == luminosity_block;
-  return is_found ? *found : BlockVetoes{luminosity_block};
+  return is_found ? *found : LuminosityBlockVetoes{luminosity_block};
 }
 
-BlockQuality RunIndex::get_block_quality(size_t index) const {
+LuminosityBlockQuality RunIndex::get_block_quality(size_t index) const {
   if (index < block_qualities.size()) return block_qualities[index];
   const TriggerInterval& block = luminosity_blocks.at(index).interval;
   return {0, estimate_uncertainty(*this, block), count_masked_events(*this, block)};
@@ -185,7 +185,7 @@ void LedgerIndexBuilder::add_entry(const LedgerEntry& entry, LedgerPosition posi
   bool has_progress = false;
   for (const LedgerRecord& record : entry.records) {
     if (const auto* checkpoint = std::get_if<RunCheckpoint>(&record)) inherit_outages(*checkpoint);
-    prunes_blocks |= std::holds_alternative<BlockPrune>(record);
+    prunes_blocks |= std::holds_alternative<LuminosityBlockPrune>(record);
     has_receipt |= std::holds_alternative<DeletionReceipt>(record);
     has_progress |= std::holds_alternative<TransferProgress>(record);
   }
@@ -362,7 +362,7 @@ void LedgerIndexBuilder::add_record(const TriggerProgress& progress) {
   details.start_delay = progress.corrections.start_delay;
   details.start_paused_time = progress.corrections.start_paused_time;
   const uint64_t total = std::max(progress.corrections.paused_vetoed_count, paused_vetoed_count_);
-  const BlockVetoes vetoes{
+  const LuminosityBlockVetoes vetoes{
       block, total - std::exchange(paused_vetoed_count_, total), progress.uncertainty.vetoed_count,
       subtract_dead_times(progress.corrections.type_dead_times, details.type_dead_times)};
   details.type_dead_times = progress.corrections.type_dead_times;

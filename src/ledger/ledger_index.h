@@ -28,7 +28,7 @@ struct LuminositySummary {
 };
 
 /// What decides, with its LuminositySummary, whether a luminosity block is fit for analysis.
-struct BlockQuality {
+struct LuminosityBlockQuality {
   uint64_t selection_errors = 0;
   Uncertainty uncertainty;                   ///< Its `event_count` includes each UnknownTypeCount.
   std::vector<MissingCount> masked_sources;  ///< By source.
@@ -59,7 +59,7 @@ inline BatchMove create_move(const Relocation& relocation, const BatchKey& key) 
   return {key.batch_id, key.first_event, relocation.old_node, relocation.new_node};
 }
 
-struct BlockVetoes {
+struct LuminosityBlockVetoes {
   uint32_t luminosity_block = 0;
   uint64_t paused_count = 0;     ///< Counted in paused time, so they are no offered triggers.
   uint64_t uncertain_count = 0;  ///< See Uncertainty::vetoed_count.
@@ -81,15 +81,15 @@ struct InitialOutages {
 
 /// What the ledger adds to the intervals of a run. Since run summary version 3.
 struct TriggerDetails {
-  Duration start_delay{};                     ///< See CounterCorrections.
-  std::vector<BlockVetoes> block_vetoes;      ///< In order. It omits those that are empty.
-  Duration start_paused_time{};               ///< See CounterCorrections.
-  std::vector<TypeDeadTime> type_dead_times;  ///< Likewise.
+  Duration start_delay{};                           ///< See CounterCorrections.
+  std::vector<LuminosityBlockVetoes> block_vetoes;  ///< In order. It omits those that are empty.
+  Duration start_paused_time{};                     ///< See CounterCorrections.
+  std::vector<TypeDeadTime> type_dead_times;        ///< Likewise.
   /// Those that a SourceChange has replaced after further blocks were closed, in order.
   std::vector<InitialOutages> replaced_outages;
   TALVIK_FIELDS(start_delay, block_vetoes, start_paused_time, type_dead_times, replaced_outages)
 
-  BlockVetoes get_block_vetoes(uint32_t luminosity_block) const;
+  LuminosityBlockVetoes get_block_vetoes(uint32_t luminosity_block) const;
 };
 
 struct RunIndex {
@@ -108,7 +108,7 @@ struct RunIndex {
   std::vector<Notice> notices;
   RunMenu menus;
   /// One for each of `luminosity_blocks`; none in a run summary of version 1.
-  std::vector<BlockQuality> block_qualities;
+  std::vector<LuminosityBlockQuality> block_qualities;
   /// The part of `counts.rejected` that lacks a source; 0 in a run summary of version 1.
   uint64_t masked_rejected_count = 0;
   TriggerDetails trigger_details;  ///< Empty in a run summary before version 3.
@@ -118,7 +118,7 @@ struct RunIndex {
   /// It comes from a run summary before version 3, although needs_replaced_outages(). Not encoded.
   bool lacks_replaced_outages = false;
   // Not encoded. They can change after the run, so readers take them from the LedgerSummary.
-  BlockPrune pruned_blocks;
+  LuminosityBlockPrune pruned_blocks;
   bool retired = false;
   std::vector<EventInterval> lost_blocks;  ///< See EventLoss.
   TALVIK_FIELDS(start, state, pruned, start_sequence, end_sequence, last_sequence, counts,
@@ -126,7 +126,7 @@ struct RunIndex {
                 block_qualities, masked_rejected_count, trigger_details)
 
   /// Without `block_qualities`, the result has no selection errors, because they are not known.
-  BlockQuality get_block_quality(size_t index) const;
+  LuminosityBlockQuality get_block_quality(size_t index) const;
   /// Returns them as of the entry that closed block `index`, or as of now if it is not closed.
   /// With `lacks_replaced_outages`, returns all that may have applied.
   InitialOutages get_initial_outages(size_t index) const;
@@ -178,7 +178,7 @@ class LedgerIndexBuilder {
   void add_record(const LedgerIdentity& /*identity*/) {}
   void add_record(const Relocation& relocation);
   void add_record(const RunPrune& prune);
-  void add_record(const BlockPrune& /*prune*/) {}
+  void add_record(const LuminosityBlockPrune& /*prune*/) {}
   void add_record(const EventLoss& /*loss*/) {}
   void add_record(const EventRecovery& /*recovery*/) {}
   void add_record(const NodeMounts& /*mounts*/) {}

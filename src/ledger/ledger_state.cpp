@@ -347,11 +347,12 @@ void LedgerState::apply(const Relocation& relocation) {
 
 void LedgerState::apply(const RunPrune& prune) {
   add_intervals(pruned_runs, std::array{EventInterval{prune.run, prune.run + uint64_t{1}}});
-  std::erase_if(block_prunes, [&](const BlockPrune& blocks) { return blocks.run == prune.run; });
+  std::erase_if(block_prunes,
+                [&](const LuminosityBlockPrune& blocks) { return blocks.run == prune.run; });
   transfer_backlog.remove_blocks(prune.run);
 }
 
-void LedgerState::apply(const BlockPrune& prune) {
+void LedgerState::apply(const LuminosityBlockPrune& prune) {
   add_block_prune(block_prunes, prune);
   transfer_backlog.remove_blocks(prune.run, prune.block_count);
 }

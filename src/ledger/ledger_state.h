@@ -69,11 +69,11 @@ struct LedgerState {
   TriggerState trigger;
   MenuState menus;
   std::vector<Notice> open_alarms;
-  PendingBlocks pending_blocks;  ///< This and the next five fields are since version 4.
+  PendingLuminosityBlocks pending_blocks;  ///< This and the next five fields are since version 4.
   DestinationTable destinations;
   TransferBacklog transfer_backlog;
   /// The sum for each run that is partly pruned. It lacks what was pruned before version 4.
-  std::vector<BlockPrune> block_prunes;
+  std::vector<LuminosityBlockPrune> block_prunes;
   uint64_t masked_rejected_count = 0;  ///< The part of `counts.rejected` that lacks a source.
   std::vector<SourceFailure> source_failures;  ///< Sorted by source. Only kSilent has kNone.
   LedgerId ledger_id = 0;                      ///< This and all later fields are since version 5.
@@ -134,7 +134,7 @@ struct LedgerState {
   void apply(const NodeMounts& mounts);
   void apply(const Relocation& relocation);
   void apply(const RunPrune& prune);
-  void apply(const BlockPrune& prune);
+  void apply(const LuminosityBlockPrune& prune);
   void apply(const DestinationRecord& record);
   void apply(const DeletionReceipt& receipt) { destinations.apply(receipt); }
   void apply(const EventLoss& /*loss*/) {}

@@ -251,11 +251,11 @@ struct NodeMounts {
 using LedgerRecord =
     std::variant<BlockOutcome, RunStart, RunStateChange, LuminosityBlock, SourceChange,
                  StorageChange, Relocation, RunPrune, OperatorAction, FilterChange,
-                 TriggerReservation, TriggerRestart, RejectedEvents, BlockPrune, RunCheckpoint,
-                 RunRetirement, Resync, Notice, MenuRecord, PrescaleChange, PrescaleStart,
-                 PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt, TransferProgress,
-                 SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration, EventLoss,
-                 StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
+                 TriggerReservation, TriggerRestart, RejectedEvents, LuminosityBlockPrune,
+                 RunCheckpoint, RunRetirement, Resync, Notice, MenuRecord, PrescaleChange,
+                 PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
+                 TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
+                 EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
                  UnknownTypeCount, EventRecovery>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;

@@ -2,17 +2,17 @@
 
 namespace talvik {
 
-void add_block_prune(std::vector<BlockPrune>& sums, const BlockPrune& prune) {
-  const auto sum = std::ranges::find(sums, prune.run, &BlockPrune::run);
+void add_block_prune(std::vector<LuminosityBlockPrune>& sums, const LuminosityBlockPrune& prune) {
+  const auto sum = std::ranges::find(sums, prune.run, &LuminosityBlockPrune::run);
   if (sum == sums.end()) return sums.push_back(prune);
   sum->block_count = std::max(sum->block_count, prune.block_count);
   sum->end_event = std::max(sum->end_event, prune.end_event);
   sum->drops_raw_data |= prune.drops_raw_data;
 }
 
-BlockPrune get_block_prune(const std::vector<BlockPrune>& sums, RunNumber run) {
-  const auto sum = std::ranges::find(sums, run, &BlockPrune::run);
-  return sum == sums.end() ? BlockPrune{run} : *sum;
+LuminosityBlockPrune get_block_prune(const std::vector<LuminosityBlockPrune>& sums, RunNumber run) {
+  const auto sum = std::ranges::find(sums, run, &LuminosityBlockPrune::run);
+  return sum == sums.end() ? LuminosityBlockPrune{run} : *sum;
 }
 
 uint64_t Retention::get_first_file(RunNumber run) const {

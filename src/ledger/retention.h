@@ -7,7 +7,7 @@ namespace talvik {
 
 /// Storage nodes delete the batches of `run` whose first event is below `end_event`. Those hold
 /// only events of the first `block_count` luminosity blocks.
-struct BlockPrune {
+struct LuminosityBlockPrune {
   RunNumber run = 0;
   uint32_t block_count = 0;
   EventNumber end_event = 0;
@@ -17,9 +17,9 @@ struct BlockPrune {
 };
 
 /// `sums` has at most one element for each run.
-void add_block_prune(std::vector<BlockPrune>& sums, const BlockPrune& prune);
+void add_block_prune(std::vector<LuminosityBlockPrune>& sums, const LuminosityBlockPrune& prune);
 /// Returns a prune of no block if `run` has none.
-BlockPrune get_block_prune(const std::vector<BlockPrune>& sums, RunNumber run);
+LuminosityBlockPrune get_block_prune(const std::vector<LuminosityBlockPrune>& sums, RunNumber run);
 
 /// Luminosity blocks that were transferred without some kept events. A later EventRecovery or
 /// DeletionReceipt revokes it for the blocks that it covers.
@@ -62,10 +62,10 @@ struct Retention {
   RunNumber last_retired_run = 0;
   std::vector<CheckpointLocation> checkpoints;  ///< Of the runs that are not retired, in order.
   /// The sum for each run. That of a wholly pruned run stays only if it dropped raw data.
-  std::vector<BlockPrune> block_prunes;
+  std::vector<LuminosityBlockPrune> block_prunes;
   TALVIK_FIELDS(last_retired_run, checkpoints, block_prunes)
 
-  BlockPrune get_prune(RunNumber run) const { return get_block_prune(block_prunes, run); }
+  LuminosityBlockPrune get_prune(RunNumber run) const { return get_block_prune(block_prunes, run); }
   /// Returns the first ledger file that a reader of `run`, which is not retired, needs. That is
   /// file 0 for a run of a release that wrote no RunCheckpoint.
   uint64_t get_first_file(RunNumber run) const;

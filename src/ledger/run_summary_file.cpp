@@ -9,7 +9,7 @@ namespace {
 
 /// The last fields of a RunIndex, which a summary of version 1 lacks.
 struct Version2Fields {
-  std::vector<BlockQuality> block_qualities;
+  std::vector<LuminosityBlockQuality> block_qualities;
   uint64_t masked_rejected_count = 0;
   TALVIK_FIELDS(block_qualities, masked_rejected_count)
 };

@@ -17,18 +17,18 @@ bool TriggerProgress::extends(const TriggerProgress& earlier) const {
          interval.end_event >= earlier.interval.end_event && get_end() > earlier.get_end();
 }
 
-std::vector<TriggerProgress> PendingBlocks::list_blocks() const {
+std::vector<TriggerProgress> PendingLuminosityBlocks::list_blocks() const {
   std::vector<TriggerProgress> blocks = closed;
   if (open.get_end() > get_start_position(open.interval)) blocks.push_back(open);
   return blocks;
 }
 
-void PendingBlocks::add_progress(const TriggerProgress& progress) {
+void PendingLuminosityBlocks::add_progress(const TriggerProgress& progress) {
   if (progress.ends_luminosity_block) closed.push_back(progress);
   open = progress.ends_luminosity_block ? progress.start_next_block() : progress;
 }
 
-void PendingBlocks::release_below(uint32_t luminosity_block) {
+void PendingLuminosityBlocks::release_below(uint32_t luminosity_block) {
   std::erase_if(closed, [&](const TriggerProgress& block) {
     return block.interval.luminosity_block < luminosity_block;
   });

@@ -47,7 +47,7 @@ struct TriggerProgress {
 };
 
 /// The luminosity blocks of a run that have no LuminosityBlock record yet.
-struct PendingBlocks {
+struct PendingLuminosityBlocks {
   std::vector<TriggerProgress> closed;  ///< In order. They wait for outcomes.
   TriggerProgress open;                 ///< It stays empty after the run's end.
   TALVIK_FIELDS(closed, open)

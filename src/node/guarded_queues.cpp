@@ -7,7 +7,7 @@
 
 #include "base/expected_mount.h"
 #include "ledger/ledger_id_file.h"
-#include "roles/storage/file_io.h"
+#include "roles/storage/disk/file_io.h"
 
 namespace talvik {
 namespace {

@@ -17,7 +17,7 @@
 #include "config/membership.h"
 #include "etcd/etcd_log.h"
 #include "etcd/etcd_monitor.h"
-#include "etcd/etcd_supervisor.h"
+#include "etcd/supervisor/etcd_supervisor.h"
 #include "node/disk_identity.h"
 #include "node/guarded_queues.h"
 #include "node/mount_checker.h"

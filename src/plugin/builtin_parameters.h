@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "config/fragments_config.h"
+#include "config/tables/fragments_config.h"
 
 namespace talvik {
 

@@ -5,7 +5,7 @@
 
 #include <cstring>
 
-#include "config/ipv4.h"
+#include "config/syntax/ipv4.h"
 #include "transport/frame_reader.h"
 #include "transport/frame_writer.h"
 #include "transport/handshake.h"

@@ -61,14 +61,15 @@ struct Command {
   /// For several targets: their selector or group name, and the indices after that of `target`.
   std::string target_name;
   std::vector<uint16_t> further_indices;
-  BlockPrune pruned_blocks;           ///< kPruneBlocks, kRecordTransfer. Its own `run` is ignored.
-  std::vector<uint32_t> lost_blocks;  ///< Likewise: those that lack kept events.
+  LuminosityBlockPrune pruned_blocks;  ///< kPruneBlocks, kRecordTransfer. Its own `run` is ignored.
+  std::vector<uint32_t> lost_blocks;   ///< Likewise: those that lack kept events.
   std::vector<uint32_t> recovered_blocks;  ///< kRecordTransfer. See EventRecovery.
   std::vector<Notice> notices;             ///< kRecordNotices, which gets no OperatorAction.
   MenuRequest menu;               ///< kConfigure. The control server makes it from `argument`.
   DestinationRecord destination;  ///< kAddDestination.
   std::optional<DeletionReceipt> receipt;  ///< A deletion needs it, or `force`.
-  RecordedBlocks recorded_blocks;   ///< Those that a deletion covers. Set by the control server.
+  RecordedLuminosityBlocks
+      recorded_blocks;              ///< Those that a deletion covers. Set by the control server.
   std::optional<EpochTime> expiry;  ///< Of a deletion. It has also expired in any other epoch.
   Time deadline = kNever;           ///< The control server computes it from `expiry`.
   /// If not 0, the command has expired in any other epoch, and a refusal also holds for each

@@ -52,7 +52,7 @@ struct TriggerControl {
   /// Empty, at the end of the committed luminosity blocks.
   TriggerInterval next_block;
   TriggerInterval luminosity;  ///< Their sum.
-  PendingBlocks pending_blocks;
+  PendingLuminosityBlocks pending_blocks;
   Duration start_age{};  ///< A lower bound of the time since the run's start was committed.
   bool has_seen_start =
       false;  ///< The manager or a readout saw that commit, so no time is omitted.

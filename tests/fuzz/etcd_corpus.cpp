@@ -1,5 +1,5 @@
-#include "etcd/recovery_policy.h"
-#include "etcd/restored_keys.h"
+#include "etcd/supervisor/recovery_policy.h"
+#include "etcd/supervisor/restored_keys.h"
 #include "fuzz/corpus.h"
 #include "support/wal_builder.h"
 

@@ -1,5 +1,5 @@
 // A file of a stopped etcd member: its database, its write-ahead log, or restored keys.
-#include "etcd/restored_keys.h"
+#include "etcd/supervisor/restored_keys.h"
 #include "fuzz/fuzz_input.h"
 
 namespace talvik::fuzz {

@@ -2,7 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/fuzz_input.h"
-#include "roles/storage/segment_io.h"
+#include "roles/storage/disk/segment_io.h"
 #include "support/segment_parser.h"
 
 namespace talvik::fuzz {

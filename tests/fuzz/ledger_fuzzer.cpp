@@ -1,8 +1,8 @@
 // A ledger archive file, and its entries as a storage node and a manager apply them.
 #include "fuzz/fuzz_input.h"
 #include "ledger/ledger_file.h"
-#include "roles/manager/ledger_tail.h"
-#include "roles/storage/placement.h"
+#include "roles/manager/leadership/ledger_tail.h"
+#include "roles/storage/repair/placement.h"
 
 namespace talvik::fuzz {
 namespace {

@@ -1,6 +1,6 @@
 // The lineage of a trigger record, as a restarted trigger applies and extends it.
 #include "fuzz/fuzz_input.h"
-#include "roles/trigger/record_recovery.h"
+#include "roles/trigger/record/record_recovery.h"
 
 namespace talvik::fuzz {
 namespace {

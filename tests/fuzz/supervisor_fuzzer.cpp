@@ -1,5 +1,5 @@
 // The statuses that etcd supervisors exchange, and each member's decision on them.
-#include "etcd/recovery_policy.h"
+#include "etcd/supervisor/recovery_policy.h"
 #include "fuzz/fuzz_input.h"
 
 namespace talvik::fuzz {

@@ -3,7 +3,7 @@
 
 #include "fuzz/fuzz_input.h"
 #include "ledger/run_summary_file.h"
-#include "offline/reader/block_quality.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
 #include "offline/transfer/destination.h"
 
 namespace talvik::fuzz {

@@ -1,6 +1,6 @@
 // A trigger record, as a restarted trigger reads, repairs and continues it.
 #include "fuzz/fuzz_input.h"
-#include "roles/trigger/recorder.h"
+#include "roles/trigger/record/recorder.h"
 
 namespace talvik::fuzz {
 namespace {

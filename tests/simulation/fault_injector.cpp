@@ -6,7 +6,7 @@ namespace {
 constexpr DestinationId kDestination = 7;
 
 /// Of 8 variants, one is forced, and two have a defect for which a manager must refuse them.
-Command create_prune_command(const BlockPrune& prune, int64_t variant) {
+Command create_prune_command(const LuminosityBlockPrune& prune, int64_t variant) {
   Command command{.kind = Command::kPruneBlocks,
                   .run = prune.run,
                   .pruned_blocks = prune,
@@ -322,12 +322,12 @@ void FaultInjector::prune_blocks(Duration duration) {
   cluster_.submit_command(
       {.kind = Command::kAddDestination, .destination = {kDestination, {"/tier0"}}});
   auto submit_prune = [this, variant = duration.count()]() mutable {
-    const std::vector<BlockPrune>& prunes =
+    const std::vector<LuminosityBlockPrune>& prunes =
         cluster_.get_checker().get_storage().get_possible_prunes();
     if (prunes.empty()) return;
-    const BlockPrune& prune = simulator_.draw_chance(0.7)
-                                  ? prunes.back()
-                                  : prunes[simulator_.get_random().draw_below(prunes.size())];
+    const LuminosityBlockPrune& prune =
+        simulator_.draw_chance(0.7) ? prunes.back()
+                                    : prunes[simulator_.get_random().draw_below(prunes.size())];
     cluster_.submit_command(create_prune_command(prune, variant++));
   };
   submit_prune();

@@ -94,7 +94,7 @@ void StorageChecker::check_record(const LedgerRecord& record) {
   } else if (const auto* prune = std::get_if<RunPrune>(&record)) {
     pruned_ends_[prune->run] = UINT64_MAX;
     pruned_block_counts_[prune->run] = UINT32_MAX;
-  } else if (const auto* blocks = std::get_if<BlockPrune>(&record)) {
+  } else if (const auto* blocks = std::get_if<LuminosityBlockPrune>(&record)) {
     pruned_ends_[blocks->run] = std::max(pruned_ends_[blocks->run], blocks->end_event);
     earlier_block_count_ = pruned_block_counts_[blocks->run];
     pruned_block_counts_[blocks->run] = std::max(earlier_block_count_, blocks->block_count);
@@ -117,7 +117,8 @@ void StorageChecker::check_receipt(const DeletionReceipt& receipt) {
 }
 
 void StorageChecker::add_possible_prune(const LuminosityBlock& block) {
-  BlockPrune prune{block.run, block.interval.luminosity_block + 1, block.interval.end_event};
+  LuminosityBlockPrune prune{block.run, block.interval.luminosity_block + 1,
+                             block.interval.end_event};
   if (auto batch = batches_.lower_bound({block.run, prune.end_event}); batch != batches_.begin()) {
     const BlockOutcome& last = std::prev(batch)->second.outcome;
     if (last.run == block.run && last.get_events().end > prune.end_event)

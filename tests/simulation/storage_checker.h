@@ -24,7 +24,7 @@ class StorageChecker {
   std::optional<std::string> find_defect(LedgerPosition position);
 
   /// Returns the records that a transfer may commit: one for each closed luminosity block.
-  const std::vector<BlockPrune>& get_possible_prunes() const { return possible_prunes_; }
+  const std::vector<LuminosityBlockPrune>& get_possible_prunes() const { return possible_prunes_; }
   bool has_corruption() const { return std::ranges::any_of(nodes_, &StorageNode::is_corrupted); }
   /// Returns the number of batches that the ledger places on `node`, and on `other_node` if set.
   size_t count_batches(uint16_t node, std::optional<uint16_t> other_node = {}) const;
@@ -60,9 +60,9 @@ class StorageChecker {
   std::map<RunNumber, EventNumber> pruned_ends_;
   std::map<RunNumber, uint32_t> pruned_block_counts_;
   uint32_t earlier_block_count_ =
-      0;  // Those of its run that were pruned before the last BlockPrune.
+      0;  // Those of its run that were pruned before the last LuminosityBlockPrune.
   std::set<DestinationId> destinations_;
-  std::vector<BlockPrune> possible_prunes_;
+  std::vector<LuminosityBlockPrune> possible_prunes_;
   uint64_t relocation_count_ = 0;
 };
 

@@ -1,7 +1,7 @@
 // The [[fault]] tables.
 #pragma once
 
-#include "config/node_selector.h"
+#include "config/syntax/node_selector.h"
 
 namespace talvik {
 

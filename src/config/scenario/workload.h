@@ -2,7 +2,7 @@
 // All times count from the start of each run.
 #pragma once
 
-#include "config/fragments_config.h"
+#include "config/tables/fragments_config.h"
 
 namespace talvik {
 

@@ -7,7 +7,7 @@
 #include "base/system.h"
 #include "ledger/run_summary_file.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 
 namespace talvik {
 

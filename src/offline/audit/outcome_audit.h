@@ -1,7 +1,7 @@
 #pragma once
 
 #include "offline/audit/luminosity_audit.h"
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/outcomes/outcome_stream.h"
 #include "offline/scan/recomputer.h"
 
 namespace talvik {

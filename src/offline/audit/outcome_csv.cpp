@@ -3,7 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "base/system.h"
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/outcomes/outcome_stream.h"
 #include "offline/reader/run_state.h"
 
 namespace talvik {

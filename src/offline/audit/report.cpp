@@ -7,7 +7,7 @@
 #include "offline/audit/transfer_audit.h"
 #include "offline/query/statistics.h"
 #include "offline/reader/run_index_reader.h"
-#include "offline/reader/transferred_run.h"
+#include "offline/reader/transferred/transferred_run.h"
 
 namespace talvik {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "offline/audit/archive_audit.h"
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/outcomes/outcome_stream.h"
 
 namespace talvik {
 

@@ -1,13 +1,13 @@
 #include "offline/audit/transfer_audit.h"
 
-#include "offline/reader/kept_outcome_stream.h"
+#include "offline/reader/outcomes/kept_outcome_stream.h"
 
 namespace talvik {
 namespace {
 
-class BlockVerifier {
+class LuminosityBlockVerifier {
  public:
-  explicit BlockVerifier(const ExpectedBlock& expected)
+  explicit LuminosityBlockVerifier(const ExpectedLuminosityBlock& expected)
       : expected_(expected),
         paths_(expected.description.menus.menu),
         events_(expected.list_events()),
@@ -32,8 +32,8 @@ class BlockVerifier {
     }
   }
 
-  VerifiedBlock finish_block() {
-    const BlockDescription& description = expected_.description;
+  VerifiedLuminosityBlock finish_block() {
+    const LuminosityBlockDescription& description = expected_.description;
     std::ranges::sort(streams_);
     if (streams_ != paths_.list_streams()) {
       throw std::runtime_error(
@@ -98,18 +98,18 @@ class BlockVerifier {
            event.missing_sources == list_sources(missing);
   }
 
-  const ExpectedBlock& expected_;
+  const ExpectedLuminosityBlock& expected_;
   TriggerPaths paths_;
   std::vector<EventNumber> events_;
   std::vector<Tally> tallies_;  ///< One for each of `events_`.
   std::vector<std::string> streams_;
   std::set<EventNumber> lost_events_;
-  VerifiedBlock result_;
+  VerifiedLuminosityBlock result_;
 };
 
 }  // namespace
 
-std::vector<EventNumber> ExpectedBlock::list_events() const {
+std::vector<EventNumber> ExpectedLuminosityBlock::list_events() const {
   const EventSpan span = get_span();
   std::vector<EventNumber> events;
   for (const DecidedBlock& block : outcomes) {
@@ -121,7 +121,7 @@ std::vector<EventNumber> ExpectedBlock::list_events() const {
   return events;
 }
 
-BlockDescription describe_block(const RunIndex& run, uint32_t block) {
+LuminosityBlockDescription describe_block(const RunIndex& run, uint32_t block) {
   const LuminositySummary& summary = run.luminosity_blocks.at(block);
   const RunMenu all = get_run_menu(run);
   // A later change may start at the first event of an empty block, and must not alter its files.
@@ -133,17 +133,18 @@ BlockDescription describe_block(const RunIndex& run, uint32_t block) {
     menus.changes.push_back(all.changes.at(version));
     menus.first_events.push_back(all.first_events[version]);
   }
-  BlockDescription description{run.start, std::move(menus), summary, run.get_block_quality(block)};
-  const BlockVetoes vetoes = run.trigger_details.get_block_vetoes(block);
+  LuminosityBlockDescription description{run.start, std::move(menus), summary,
+                                         run.get_block_quality(block)};
+  const LuminosityBlockVetoes vetoes = run.trigger_details.get_block_vetoes(block);
   const bool is_empty = summary.interval.first_event == summary.interval.end_event;
-  const std::optional<ReferenceBlock> reference = find_reference_block(run, block);
+  const std::optional<ReferenceLuminosityBlock> reference = find_reference_block(run, block);
   if (is_empty || reference || !vetoes.is_empty()) description.extension = {vetoes, reference};
   return description;
 }
 
-ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
-                                  BlockDescription description) {
-  ExpectedBlock expected{std::move(description)};
+ExpectedLuminosityBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
+                                            LuminosityBlockDescription description) {
+  ExpectedLuminosityBlock expected{std::move(description)};
   ErrorList errors;
   KeptOutcomeStream outcomes(ledger, run, expected.get_span(), errors);
   while (std::optional<DecidedBlock> block = outcomes.read_block())
@@ -159,18 +160,19 @@ ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
   return expected;
 }
 
-VerifiedBlock verify_stream_files(
-    const BlockManifest& manifest, const ExpectedBlock& expected,
+VerifiedLuminosityBlock verify_stream_files(
+    const LuminosityBlockManifest& manifest, const ExpectedLuminosityBlock& expected,
     const std::function<StreamFilePointer(const ManifestFile&)>& open_file) {
-  BlockVerifier verifier(expected);
+  LuminosityBlockVerifier verifier(expected);
   for (const ManifestFile& file : manifest.files) verifier.add_file(*open_file(file));
   return verifier.finish_block();
 }
 
-VerifiedBlock verify_transferred_block(const RunDirectory& directory,
-                                       const ExpectedBlock& expected) {
+VerifiedLuminosityBlock verify_transferred_block(const RunDirectory& directory,
+                                                 const ExpectedLuminosityBlock& expected) {
   const TriggerInterval& interval = expected.description.block.interval;
-  const std::optional<BlockManifest> manifest = directory.read_manifest(interval.luminosity_block);
+  const std::optional<LuminosityBlockManifest> manifest =
+      directory.read_manifest(interval.luminosity_block);
   if (!manifest || manifest->first_event != interval.first_event ||
       manifest->end_event != interval.end_event) {
     throw std::runtime_error(directory.get_manifest_path(interval.luminosity_block).string() +
@@ -202,7 +204,7 @@ void audit_transferred_run(const Ledger& ledger, const RunIndex& run,
   }
   for (uint32_t block = first_block; block < run.luminosity_blocks.size(); ++block) {
     try {
-      const VerifiedBlock verified = verify_transferred_block(
+      const VerifiedLuminosityBlock verified = verify_transferred_block(
           *directory, read_expected_block(ledger, run, describe_block(run, block)));
       findings.transferred_event_count += verified.event_count;
       findings.transferred_bytes += verified.size_bytes;

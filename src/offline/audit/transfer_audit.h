@@ -2,14 +2,14 @@
 #pragma once
 
 #include "offline/audit/archive_audit.h"
-#include "offline/reader/outcome_stream.h"
-#include "offline/reader/run_directory.h"
+#include "offline/reader/outcomes/outcome_stream.h"
+#include "offline/reader/transferred/run_directory.h"
 
 namespace talvik {
 
 /// What the stream files of one luminosity block must hold.
-struct ExpectedBlock {
-  BlockDescription description;
+struct ExpectedLuminosityBlock {
+  LuminosityBlockDescription description;
   /// The outcomes that keep events of the block. The first and last may extend beyond it.
   std::vector<DecidedBlock> outcomes;
   TimingFlagTable timing_flags;  ///< Written but not verified, because they can change later.
@@ -22,12 +22,12 @@ struct ExpectedBlock {
 };
 
 /// `run` is the result of Ledger::read_run_header. Throws std::runtime_error for a ledger defect.
-ExpectedBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
-                                  BlockDescription description);
+ExpectedLuminosityBlock read_expected_block(const Ledger& ledger, const RunIndex& run,
+                                            LuminosityBlockDescription description);
 
-BlockDescription describe_block(const RunIndex& run, uint32_t block);
+LuminosityBlockDescription describe_block(const RunIndex& run, uint32_t block);
 
-struct VerifiedBlock {
+struct VerifiedLuminosityBlock {
   uint64_t event_count = 0;
   uint64_t size_bytes = 0;
   uint64_t reduced_count = 0;  ///< The events that are whole in no stream.
@@ -38,12 +38,12 @@ struct VerifiedBlock {
 /// there is one for each stream, and each kept event that is not declared as lost is once in each
 /// of its streams and in no other, with its outcome and exactly the fragments that the stream
 /// keeps.
-VerifiedBlock verify_stream_files(
-    const BlockManifest& manifest, const ExpectedBlock& expected,
+VerifiedLuminosityBlock verify_stream_files(
+    const LuminosityBlockManifest& manifest, const ExpectedLuminosityBlock& expected,
     const std::function<StreamFilePointer(const ManifestFile&)>& open_file);
 /// Likewise, for the files that the block's manifest lists.
-VerifiedBlock verify_transferred_block(const RunDirectory& directory,
-                                       const ExpectedBlock& expected);
+VerifiedLuminosityBlock verify_transferred_block(const RunDirectory& directory,
+                                                 const ExpectedLuminosityBlock& expected);
 
 /// Verifies every luminosity block of `run` at `destination`.
 void audit_transferred_run(const Ledger& ledger, const RunIndex& run,

@@ -2,8 +2,8 @@
 
 #include <fmt/ranges.h>
 
-#include "offline/reader/event_context.h"
-#include "offline/reader/event_reader.h"
+#include "offline/reader/events/event_context.h"
+#include "offline/reader/events/event_reader.h"
 
 namespace talvik {
 namespace {

@@ -8,7 +8,7 @@
 #include <utility>
 
 #include "offline/export/replay_menu.h"
-#include "offline/reader/event_context.h"
+#include "offline/reader/events/event_context.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/offline_worker.h"
 

@@ -6,8 +6,8 @@
 #include <utility>
 
 #include "config/load.h"
-#include "config/toml_depth.h"
-#include "config/units.h"
+#include "config/syntax/toml_depth.h"
+#include "config/syntax/units.h"
 #include "ledger/selection_version.h"
 #include "plugin/selection/menu_setup.h"
 #include "plugin/selection/sealed_library.h"

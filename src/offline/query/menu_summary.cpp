@@ -38,7 +38,8 @@ json format_changes(const RunMenu& menus) {
 
 }  // namespace
 
-void add_menu_summary(const RunIndex& run, const BlockSelection& selection, json& summary) {
+void add_menu_summary(const RunIndex& run, const LuminosityBlockSelection& selection,
+                      json& summary) {
   const RunMenu& menus = run.menus;
   const std::vector<MenuPath>& paths = menus.menu.paths;
   summary["prescale_changes"] = format_changes(menus);

@@ -5,7 +5,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "offline/reader/ledger.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 
 namespace talvik {
 

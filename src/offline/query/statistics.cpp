@@ -96,7 +96,8 @@ json Totals::format_json() const {
           {"dead_time_by_reason", group_dead_times(dead_times, &BusyCause::get_reason_name)}};
 }
 
-json format_luminosity_block(const LuminositySummary& block, const BlockQuality& quality) {
+json format_luminosity_block(const LuminositySummary& block,
+                             const LuminosityBlockQuality& quality) {
   Totals totals{.counts = {block.accepted, block.rejected, block.incomplete}};
   totals.add_interval(block.interval);
   json result = totals.format_json();
@@ -112,7 +113,7 @@ json format_luminosity_block(const LuminositySummary& block, const BlockQuality&
   return result;
 }
 
-json format_run_index(const RunIndex& run, const BlockSelection& selection) {
+json format_run_index(const RunIndex& run, const LuminosityBlockSelection& selection) {
   Totals totals{.counts = run.counts};
   totals.add_interval(create_start_interval(run.trigger_details.start_delay,
                                             run.trigger_details.start_paused_time));
@@ -121,7 +122,7 @@ json format_run_index(const RunIndex& run, const BlockSelection& selection) {
   for (size_t index = 0; index < run.luminosity_blocks.size(); ++index) {
     const LuminositySummary& block = run.luminosity_blocks[index];
     totals.add_interval(block.interval);
-    const BlockVetoes vetoes =
+    const LuminosityBlockVetoes vetoes =
         run.trigger_details.get_block_vetoes(block.interval.luminosity_block);
     paused_vetoed_count += vetoes.paused_count;
     if (index < selection.first_block || index >= selection.end_block) continue;
@@ -310,7 +311,7 @@ void RunStatistics::advance_periods(int64_t second, uint32_t luminosity_block) {
 
 void RunStatistics::finish_run() { advance_periods(current_second_ + 1, current_block_ + 1); }
 
-json RunStatistics::format_json(const BlockSelection& selection) const {
+json RunStatistics::format_json(const LuminosityBlockSelection& selection) const {
   json result = format_run_index(run_, selection);
   result.update(statistics_.format_json());
   for (json& block : result["luminosity_blocks"]) {

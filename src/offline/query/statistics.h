@@ -5,7 +5,7 @@
 
 #include "offline/query/latency_histogram.h"
 #include "offline/query/menu_summary.h"
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/outcomes/outcome_stream.h"
 
 namespace talvik {
 
@@ -23,9 +23,11 @@ struct Totals {
 };
 
 /// Returns the counts and the dead time of one luminosity block.
-nlohmann::json format_luminosity_block(const LuminositySummary& block, const BlockQuality& quality);
+nlohmann::json format_luminosity_block(const LuminositySummary& block,
+                                       const LuminosityBlockQuality& quality);
 /// Returns what the ledger alone says about `run`, with its luminosity blocks.
-nlohmann::json format_run_index(const RunIndex& run, const BlockSelection& selection = {});
+nlohmann::json format_run_index(const RunIndex& run,
+                                const LuminosityBlockSelection& selection = {});
 
 /// The median, p99, p99.9 and maximum. Unset without a sample.
 using Quantiles = std::optional<std::array<Duration, 4>>;
@@ -67,7 +69,7 @@ class RunStatistics {
   void finish_run();
 
   const Statistics& get_statistics() const { return statistics_; }
-  nlohmann::json format_json(const BlockSelection& selection) const;
+  nlohmann::json format_json(const LuminosityBlockSelection& selection) const;
   /// Appends one row for each second of the run to the array `series`.
   void append_series(nlohmann::json& series) const;
 

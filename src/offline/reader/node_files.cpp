@@ -10,7 +10,7 @@
 #include "ledger/ledger_file.h"
 #include "ledger/ledger_id_file.h"
 #include "ledger/run_summary_file.h"
-#include "offline/reader/batch_search.h"
+#include "offline/reader/events/batch_search.h"
 #include "offline/reader/local_files.h"
 
 namespace talvik {

@@ -2,8 +2,8 @@
 #include <thread>
 
 #include "base/system.h"
-#include "offline/reader/block_quality.h"
-#include "offline/reader/transferred_run.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
+#include "offline/reader/transferred/transferred_run.h"
 
 namespace talvik {
 namespace {

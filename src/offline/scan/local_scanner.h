@@ -2,7 +2,7 @@
 
 #include <atomic>
 
-#include "offline/reader/segment_reader.h"
+#include "offline/reader/events/segment_reader.h"
 #include "offline/scan/manifest.h"
 
 namespace talvik {

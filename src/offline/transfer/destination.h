@@ -2,7 +2,7 @@
 #pragma once
 
 #include "offline/reader/ledger.h"
-#include "offline/reader/run_directory.h"
+#include "offline/reader/transferred/run_directory.h"
 #include "offline/transfer/transfer.h"
 
 namespace talvik {

@@ -8,7 +8,7 @@
 
 #include "base/disk.h"
 #include "base/paths.h"
-#include "offline/reader/segment_reader.h"
+#include "offline/reader/events/segment_reader.h"
 #include "offline/transfer/output_file.h"
 
 namespace talvik {

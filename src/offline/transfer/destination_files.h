@@ -3,7 +3,7 @@
 
 #include <set>
 
-#include "offline/reader/run_directory.h"
+#include "offline/reader/transferred/run_directory.h"
 
 namespace talvik {
 

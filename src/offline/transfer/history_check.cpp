@@ -26,7 +26,7 @@ std::optional<RunIndex> try_read_recorded_run(const RunDirectory& directory,
 
 }  // namespace
 
-void check_same_history(const RunDirectory& directory, const BlockDescription& expected) {
+void check_same_history(const RunDirectory& directory, const LuminosityBlockDescription& expected) {
   const TriggerInterval& interval = expected.block.interval;
   const uint32_t block = interval.luminosity_block;
   bool has_header = false;
@@ -34,7 +34,7 @@ void check_same_history(const RunDirectory& directory, const BlockDescription& e
     const StreamFilePointer file = try_open_stream_file(
         directory.get_path() / get_stream_file_path(expected.start.run, block, stream));
     if (!file) continue;
-    const BlockDescription& found = file->get_header().description;
+    const LuminosityBlockDescription& found = file->get_header().description;
     if (found.start.run != expected.start.run || found.block.interval.luminosity_block != block)
       continue;  // A misplaced file says nothing about this block.
     if (encode(found.block) != encode(expected.block))
@@ -43,7 +43,7 @@ void check_same_history(const RunDirectory& directory, const BlockDescription& e
   }
   if (has_header) return;
   // These files have no checksum, so they count only if the block has no stream file.
-  std::optional<BlockManifest> manifest;
+  std::optional<LuminosityBlockManifest> manifest;
   std::optional<uint32_t> block_count;
   try {
     manifest = directory.read_manifest(block);

@@ -7,7 +7,7 @@
 namespace talvik {
 
 /// Throws std::runtime_error if `directory` has the block from another history of the run.
-void check_same_history(const RunDirectory& directory, const BlockDescription& expected);
+void check_same_history(const RunDirectory& directory, const LuminosityBlockDescription& expected);
 /// Likewise, for all blocks and the records of the stopped `run`, and for a block after its end.
 void check_same_history(const RunDirectory& directory, const RunIndex& run);
 

@@ -5,10 +5,10 @@
 #include <unistd.h>
 
 #include "base/paths.h"
-#include "etcd/member_store.h"
+#include "etcd/supervisor/member_store.h"
 #include "ledger/ledger_state.h"
 #include "ledger/restoration.h"
-#include "offline/reader/kept_outcome_stream.h"
+#include "offline/reader/outcomes/kept_outcome_stream.h"
 
 namespace talvik {
 namespace {

@@ -8,7 +8,8 @@ namespace {
 /// The first event and the id of each batch.
 using BatchSet = std::set<std::pair<EventNumber, uint64_t>>;
 
-BatchSet list_batches(const ExpectedBlock& expected, const std::vector<EventNumber>& events) {
+BatchSet list_batches(const ExpectedLuminosityBlock& expected,
+                      const std::vector<EventNumber>& events) {
   BatchSet batches;
   for (const EventNumber event : events) {
     const BlockOutcome& outcome =
@@ -58,7 +59,7 @@ std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptio
   return nodes;
 }
 
-void confirm_loss(const Dataset& source, const ExpectedBlock& expected,
+void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected,
                   const std::vector<EventNumber>& events, const TransferOptions& options) {
   if (events.empty()) return;
   const RunNumber run = expected.description.start.run;

@@ -10,7 +10,7 @@ std::set<uint16_t> list_storage_nodes(const Dataset& source, const TransferOptio
 
 /// Throws std::runtime_error unless each storage node that is not retired answers now that it has
 /// no intact copy of any of `events`, which are sorted kept events of `expected`.
-void confirm_loss(const Dataset& source, const ExpectedBlock& expected,
+void confirm_loss(const Dataset& source, const ExpectedLuminosityBlock& expected,
                   const std::vector<EventNumber>& events, const TransferOptions& options);
 
 }  // namespace talvik

@@ -4,7 +4,7 @@
 
 #include "base/paths.h"
 #include "offline/audit/report.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/parallel.h"
 #include "offline/transfer/history_check.h"
 #include "offline/transfer/loss_confirmation.h"
@@ -188,7 +188,7 @@ std::vector<FileStamp> verify_published_block(const RunDirectory& directory, con
     }
   };
   const fs::path manifest_path = directory.get_manifest_path(block);
-  std::optional<BlockManifest> manifest;
+  std::optional<LuminosityBlockManifest> manifest;
   verify_file(manifest_path, [&] {
     manifest = directory.read_manifest(block);
     if (!manifest) throw std::runtime_error(manifest_path.string() + " is not a manifest");
@@ -199,7 +199,7 @@ std::vector<FileStamp> verify_published_block(const RunDirectory& directory, con
       verify_file(path, [&] { read_all_events(*std::make_shared<const StreamFile>(path)); });
       continue;
     }
-    const BlockManifest& listed = *manifest;
+    const LuminosityBlockManifest& listed = *manifest;
     const auto entry = std::ranges::find(listed.files, stream, &ManifestFile::stream);
     if (entry == listed.files.end() || listed.run != run.start.run) {
       throw std::runtime_error(fmt::format("{} does not list stream={} of run={}",
@@ -224,7 +224,7 @@ std::map<uint32_t, std::set<DestinationId>> read_block_destinations(const Ledger
       const auto* run_prune = std::get_if<RunPrune>(&record);
       if (run_prune != nullptr && run_prune->run == run) return destinations;
       if (const auto* found = std::get_if<DeletionReceipt>(&record)) receipt = *found;
-      const auto* block_prune = std::get_if<BlockPrune>(&record);
+      const auto* block_prune = std::get_if<LuminosityBlockPrune>(&record);
       if (block_prune == nullptr || block_prune->run != run) continue;
       prunes_blocks = true;
       // Before version 4, a transfer had no receipt.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "offline/transfer/block_transfer.h"
+#include "offline/transfer/luminosity_block_transfer.h"
 
 namespace talvik {
 

@@ -7,9 +7,9 @@
 
 #include "base/paths.h"
 #include "offline/audit/report.h"
+#include "offline/reader/events/segment_reader.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/segment_reader.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/parallel.h"
 #include "offline/transfer/destination.h"
 #include "offline/transfer/destination_files.h"

@@ -270,7 +270,7 @@ void RunTransfer::collect_job(uint32_t lock_index, Job& job) {
         "run={} {}", run_,
         job.result->lacks_blocks ? "has its records, but lacks luminosity blocks" : "is complete"));
   }
-  const VerifiedBlock& verified = job.result->verified;
+  const VerifiedLuminosityBlock& verified = job.result->verified;
   options_.print_progress(
       fmt::format("run={} luminosity_block={} is {}: events={} lost_events={} bytes={}", run_,
                   lock_index, job.result->was_written ? "written" : "verified",
@@ -333,7 +333,7 @@ void RunTransfer::start_block_job(uint32_t block, Job& job) {
               // BatchFinder also looks on other nodes, so most relocations need not be read.
               const RunIndex header =
                   ledger->read_run_header(run_, description.block.interval.first_event);
-              ExpectedBlock expected = read_expected_block(*ledger, header, description);
+              ExpectedLuminosityBlock expected = read_expected_block(*ledger, header, description);
               expected.timing_flags =
                   read_timing_flags(source, *ledger, header, description.block.interval);
               JobResult result = transfer_block(source, expected, directories_, options);
@@ -364,7 +364,7 @@ void RunTransfer::report_progress() {
 
 void RunTransfer::prune_blocks() {
   DeletionReceipt receipt = create_receipt();
-  BlockPrune prune{run_, pruned_count_};
+  LuminosityBlockPrune prune{run_, pruned_count_};
   std::string stop_reason;
   std::vector<Job*> verified_jobs;
   std::vector<uint32_t> lost_blocks;

@@ -5,7 +5,7 @@
 #include <future>
 
 #include "offline/reader/run_index_reader.h"
-#include "offline/transfer/block_transfer.h"
+#include "offline/transfer/luminosity_block_transfer.h"
 
 namespace talvik {
 

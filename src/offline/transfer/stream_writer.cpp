@@ -1,7 +1,7 @@
 #include "offline/transfer/stream_writer.h"
 
 #include "base/assert.h"
-#include "offline/reader/event_context.h"
+#include "offline/reader/events/event_context.h"
 
 namespace talvik {
 namespace {
@@ -19,7 +19,7 @@ StreamWriter::StreamWriter(const std::vector<std::filesystem::path>& paths,
       totals_{header.stream} {
   Bytes record;
   Bytes body = encode(header);
-  const std::optional<BlockExtension>& extension = header.description.extension;
+  const std::optional<LuminosityBlockExtension>& extension = header.description.extension;
   if (extension) Encoder(body).write(*extension);
   append_record(record, extension ? kExtendedHeaderFormat : kStreamHeaderFormat, body);
   append_padded(record);

@@ -2,7 +2,7 @@
 
 #include <list>
 
-#include "offline/reader/run_directory.h"
+#include "offline/reader/transferred/run_directory.h"
 #include "offline/transfer/output_file.h"
 
 namespace talvik {

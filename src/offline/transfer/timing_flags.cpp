@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "offline/reader/outcome_stream.h"
+#include "offline/reader/outcomes/outcome_stream.h"
 
 namespace talvik {
 namespace {

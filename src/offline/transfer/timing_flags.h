@@ -1,7 +1,7 @@
 #pragma once
 
 #include "offline/reader/ledger.h"
-#include "offline/reader/stream_format.h"
+#include "offline/reader/transferred/stream_format.h"
 
 namespace talvik {
 

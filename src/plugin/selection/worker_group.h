@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "config/selection_config.h"
+#include "config/tables/selection_config.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/worker_process.h"
 #include "runtime/event_loop.h"

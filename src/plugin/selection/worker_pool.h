@@ -2,7 +2,7 @@
 
 #include <memory>
 
-#include "config/selection_config.h"
+#include "config/tables/selection_config.h"
 #include "plugin/interface/selection_pool.h"
 #include "runtime/event_loop.h"
 

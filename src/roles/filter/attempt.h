@@ -4,7 +4,7 @@
 
 #include "roles/filter/block_builder.h"
 #include "roles/filter/menu_follower.h"
-#include "roles/filter/pull_progress.h"
+#include "roles/filter/pull/pull_progress.h"
 #include "wire/filter_messages.h"
 
 namespace talvik {

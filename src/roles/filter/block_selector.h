@@ -4,9 +4,9 @@
 
 #include "base/moving_average.h"
 #include "roles/filter/attempt.h"
-#include "roles/filter/batch_writer.h"
 #include "roles/filter/event_sampler.h"
 #include "roles/filter/filter_settings.h"
+#include "roles/filter/replication/batch_writer.h"
 #include "roles/filter/report_sender.h"
 
 namespace talvik {

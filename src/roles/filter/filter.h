@@ -3,7 +3,7 @@
 #include "roles/common/manager_follower.h"
 #include "roles/filter/block_selector.h"
 #include "roles/filter/filter_settings.h"
-#include "roles/filter/fragment_puller.h"
+#include "roles/filter/pull/fragment_puller.h"
 #include "wire/filter_messages.h"
 #include "wire/load_meter.h"
 #include "wire/manager_messages.h"

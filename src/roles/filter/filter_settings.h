@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/network_config.h"
+#include "config/tables/network_config.h"
 #include "format/trigger_type.h"
 #include "wire/node.h"
 

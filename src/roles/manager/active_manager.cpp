@@ -4,10 +4,10 @@
 #include <utility>
 
 #include "base/log.h"
-#include "roles/manager/filter_message_checks.h"
-#include "roles/manager/mask_changes.h"
-#include "roles/manager/resync.h"
-#include "roles/manager/trigger_reservations.h"
+#include "roles/manager/run_control/trigger_reservations.h"
+#include "roles/manager/scheduling/filter_message_checks.h"
+#include "roles/manager/sources/mask_changes.h"
+#include "roles/manager/sources/resync.h"
 #include "wire/filter_messages.h"
 #include "wire/storage_messages.h"
 

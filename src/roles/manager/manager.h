@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "roles/manager/active_manager.h"
-#include "roles/manager/peer_census.h"
-#include "roles/manager/standby_monitor.h"
+#include "roles/manager/leadership/reachability_poll.h"
+#include "roles/manager/leadership/standby_monitor.h"
 
 namespace talvik {
 
@@ -38,7 +38,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   ManagerSettings settings_;
   Transport& transport_;
   LogReplica replica_;
-  PeerCensus census_;
+  ReachabilityPoll census_;
   StandbyMonitor standbys_;
   RunClock clock_;
   RunNumber clock_run_ = 0;

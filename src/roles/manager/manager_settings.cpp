@@ -2,7 +2,7 @@
 
 #include "config/membership.h"
 #include "config/trigger_types.h"
-#include "roles/manager/filter_status_sender.h"
+#include "roles/manager/scheduling/filter_status_sender.h"
 
 namespace talvik {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "config/fragments_config.h"
-#include "config/role_config.h"
+#include "config/tables/fragments_config.h"
+#include "config/tables/role_config.h"
 #include "ledger/menu_request.h"
 #include "wire/node.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/cluster_config.h"
+#include "config/tables/cluster_config.h"
 #include "format/fragment.h"
 #include "format/trigger_type.h"
 

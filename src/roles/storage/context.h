@@ -4,7 +4,7 @@
 #include <set>
 
 #include "base/disk.h"
-#include "config/storage_config.h"
+#include "config/tables/storage_config.h"
 #include "ledger/ledger_file.h"
 #include "roles/common/failure_domains.h"
 #include "roles/common/manager_follower.h"

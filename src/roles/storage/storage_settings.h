@@ -1,6 +1,6 @@
 #pragma once
 
-#include "config/storage_config.h"
+#include "config/tables/storage_config.h"
 #include "wire/node.h"
 
 namespace talvik {

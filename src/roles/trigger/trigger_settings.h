@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "config/trigger_config.h"
+#include "config/tables/trigger_config.h"
 
 namespace talvik {
 

@@ -1,6 +1,6 @@
 #include "roles/trigger/type_credits.h"
 
-#include "roles/trigger/pause_classifier.h"
+#include "roles/trigger/accounting/pause_classifier.h"
 
 namespace talvik {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <deque>
 
-#include "config/trigger_config.h"
+#include "config/tables/trigger_config.h"
 #include "format/trigger_record.h"
 #include "plugin/interface/trigger_device.h"
 #include "roles/common/run_pauses.h"
-#include "roles/trigger/reading_errors.h"
+#include "roles/trigger/device/reading_errors.h"
 #include "wire/trigger_messages.h"
 
 namespace talvik {

@@ -1,8 +1,6 @@
 pkg_check_modules(prometheus REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 talvik_add_library(control talvik_plugin talvik_scan talvik_query talvik_data_service talvik_transport talvik_version
   PkgConfig::prometheus)
-file(GLOB alarm_sources CONFIGURE_DEPENDS alarms/*.cpp)
-target_sources(talvik_control PRIVATE ${alarm_sources})
 
 set(content_type.html "text/html; charset=utf-8")
 set(content_type.css "text/css; charset=utf-8")

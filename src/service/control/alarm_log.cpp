@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "config/node_list.h"
+#include "config/syntax/node_list.h"
 #include "service/control/command_json.h"
 
 namespace talvik {

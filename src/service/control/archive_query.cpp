@@ -6,7 +6,7 @@
 #include "base/system.h"
 #include "http/client.h"
 #include "http/server.h"
-#include "offline/query/recorded_blocks.h"
+#include "offline/query/recorded_luminosity_blocks.h"
 #include "service/control/status_summary.h"
 
 namespace talvik {
@@ -196,8 +196,8 @@ json query_run_latency(const Config& config, const ClusterStatus& status, RunNum
   return std::move(*latency);
 }
 
-RecordedBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
-                                     const Command& command) {
+RecordedLuminosityBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
+                                               const Command& command) {
   const bool is_open = command.run == status.run && is_run_in_progress(status);
   const uint32_t end_block =
       command.kind == Command::kPruneBlocks ? command.pruned_blocks.block_count : UINT32_MAX;

@@ -40,8 +40,8 @@ nlohmann::json query_run_summary(const Config& config, const ClusterStatus& stat
 nlohmann::json query_run_latency(const Config& config, const ClusterStatus& status, RunNumber run);
 
 /// Returns Command::recorded_blocks for the deletion `command`. Throws HttpError.
-RecordedBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
-                                     const Command& command);
+RecordedLuminosityBlocks query_recorded_blocks(const Config& config, ClusterStatus status,
+                                               const Command& command);
 
 /// Passes GET `path`, one of kShiftQueryPaths, to a storage node. Throws HttpError.
 nlohmann::json forward_shift_query(const Config& config, const ClusterStatus& status,

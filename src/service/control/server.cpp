@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "config/menu_file.h"
-#include "config/node_list.h"
+#include "config/syntax/node_list.h"
 #include "http/server.h"
 #include "plugin/selection/menu_setup.h"
 #include "service/control/archive_query.h"

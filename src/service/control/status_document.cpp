@@ -3,7 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/version.h"
-#include "config/node_list.h"
+#include "config/syntax/node_list.h"
 #include "http/access_policy.h"
 #include "service/control/diagnosis.h"
 #include "service/control/status_json.h"

@@ -11,7 +11,7 @@
 #include "base/periodic_task.h"
 #include "http/server.h"
 #include "offline/query/queries.h"
-#include "offline/query/recorded_blocks.h"
+#include "offline/query/recorded_luminosity_blocks.h"
 #include "offline/query/statistics.h"
 #include "offline/scan/data_routes.h"
 #include "offline/scan/data_source.h"
@@ -65,7 +65,7 @@ TriggerOrigin get_origin(const Request& request) {
   return {get_parameter(request, "incarnation", 0), get_parameter(request, "ledger_id", 0)};
 }
 
-BlockSelection get_block_selection(const Request& request) {
+LuminosityBlockSelection get_block_selection(const Request& request) {
   return {get_parameter(request, "first_block", 0), get_parameter(request, "end_block", UINT64_MAX),
           std::min(get_parameter(request, "max_paths", UINT64_MAX), kMaxBlockPathCount)};
 }
@@ -388,7 +388,7 @@ class DataServer::Implementation {
                      std::bind_front(&Implementation::query_trigger_copy, this));
     add_ledger_query(R"(/v1/runs/(\d+)/summary)", [this](const Request& request, auto& ledger) {
       const RunNumber run = get_run(request);
-      const BlockSelection selection = get_block_selection(request);
+      const LuminosityBlockSelection selection = get_block_selection(request);
       return run_query([&] { return format_run_index(read_run_index(ledger, run), selection); });
     });
     add_ledger_query(R"(/v1/runs/(\d+)/latency)", [this](const Request& request, auto& ledger) {

@@ -3,12 +3,12 @@
 #include <nlohmann/json.hpp>
 
 #include "base/system.h"
-#include "config/cluster_config.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
+#include "config/tables/cluster_config.h"
 #include "format/time_accounting.h"
-#include "offline/reader/block_quality.h"
-#include "offline/reader/run_directory.h"
-#include "offline/reader/transferred_run.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
+#include "offline/reader/transferred/run_directory.h"
+#include "offline/reader/transferred/transferred_run.h"
 #include "offline/scan/recomputer.h"
 #include "service/data/log_entries.h"
 
@@ -72,7 +72,7 @@ struct UnknownGroupError : InputError {
 };
 
 /// The limits for a good block. A group may have other sources in each run.
-struct BlockRequest {
+struct LuminosityBlockRequest {
   BlockConditions conditions;
   std::vector<std::string> groups;
 
@@ -100,8 +100,8 @@ class ParameterReader {
     return text ? parse_parameter<uint32_t>(*text, name) : default_value;
   }
 
-  BlockRequest take_block_request() {
-    BlockRequest request;
+  LuminosityBlockRequest take_block_request() {
+    LuminosityBlockRequest request;
     BlockConditions& conditions = request.conditions;
     take_fraction("max_dead_time", conditions.max_dead_time_fraction);
     take_fraction("max_missing", conditions.max_missing_fraction);
@@ -181,14 +181,14 @@ class ShiftQuery {
   }
 
   json list_good_blocks() {
-    const BlockRequest request = parameters_.take_block_request();
+    const LuminosityBlockRequest request = parameters_.take_block_request();
     json blocks = json::object();
     std::optional<bool> has_run_with_sources;
     const auto add_blocks = [&](const RunIndex& run) {
       const BlockConditions conditions = request.resolve_groups(run.start);
       if (!has_run_with_sources.value_or(false))
         has_run_with_sources = has_sources(run.start.source_count, request.conditions);
-      const std::vector<BlockRange> ranges = find_good_blocks(run, conditions);
+      const std::vector<LuminosityBlockRange> ranges = find_good_blocks(run, conditions);
       if (!ranges.empty()) blocks[std::to_string(run.start.run)] = ranges;
     };
     const json next = visit_runs([] { return true; }, add_blocks);
@@ -255,8 +255,8 @@ class ShiftQuery {
 };
 
 void add_transferred_run(const std::filesystem::path& destination, RunNumber number,
-                         std::string_view path, uint32_t limit, const BlockRequest& request,
-                         json& page) {
+                         std::string_view path, uint32_t limit,
+                         const LuminosityBlockRequest& request, json& page) {
   const std::optional<RunDirectory> directory = find_run_directory(destination, number);
   if (directory && !directory->read_block_count()) {
     page["errors"].push_back(fmt::format("the transfer of run={} is not complete", number));
@@ -277,8 +277,8 @@ void add_transferred_run(const std::filesystem::path& destination, RunNumber num
     const BlockConditions conditions = request.resolve_groups(
         {.run = number, .source_count = info.source_count, .configuration = info.configuration});
     page["has_sources"] = has_sources(info.source_count, request.conditions);
-    std::vector<BlockRange> missing;
-    const std::vector<BlockRange> ranges = find_good_blocks(run, conditions, &missing);
+    std::vector<LuminosityBlockRange> missing;
+    const std::vector<LuminosityBlockRange> ranges = find_good_blocks(run, conditions, &missing);
     for (const auto& [first, last] : missing) {
       page["warnings"].push_back(
           fmt::format("run={}: the luminosity blocks {} to {} are not good here, because their "
@@ -319,7 +319,7 @@ json answer_transferred_query(const std::filesystem::path& destination, std::str
   const RunNumber number = runs.back();
   json page = {{"runs", json::array()}, {"entries", json::array()}, {"blocks", json::object()}};
   const uint32_t limit = reader.take_integer("limit", kDefaultEntryLimit);
-  const BlockRequest request = reader.take_block_request();
+  const LuminosityBlockRequest request = reader.take_block_request();
   try {
     add_transferred_run(destination, number, path, limit, request, page);
   } catch (const UnknownGroupError&) {

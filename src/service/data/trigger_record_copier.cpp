@@ -31,7 +31,7 @@ uint32_t try_count_blocks(const NodeFiles& node, RunNumber run, TriggerOrigin or
 }  // namespace
 
 TriggerRecordCopier::TriggerRecordCopier(Config config, NodeId node,
-                                         BlockCounter count_summarized_blocks)
+                                         LuminosityBlockCounter count_summarized_blocks)
     : config_(std::move(config)),
       node_(node),
       count_summarized_blocks_(std::move(count_summarized_blocks)),

@@ -6,7 +6,7 @@
 #include "base/disk.h"
 #include "config/config.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/data_source.h"
 #include "wire/storage_messages.h"
 
@@ -17,9 +17,9 @@ namespace talvik {
 class TriggerRecordCopier {
  public:
   /// Returns the number of the run's LuminosityBlock records, or `std::nullopt` if it is busy.
-  using BlockCounter = std::function<std::optional<size_t>(const Ledger&, RunNumber)>;
+  using LuminosityBlockCounter = std::function<std::optional<size_t>(const Ledger&, RunNumber)>;
 
-  TriggerRecordCopier(Config config, NodeId node, BlockCounter count_summarized_blocks);
+  TriggerRecordCopier(Config config, NodeId node, LuminosityBlockCounter count_summarized_blocks);
 
   /// Copies the files that have become final, and replaces damaged ones at the start, once a day,
   /// and after a storage change that leaves a node down.
@@ -105,7 +105,7 @@ class TriggerRecordCopier {
 
   Config config_;
   NodeId node_;
-  BlockCounter count_summarized_blocks_;
+  LuminosityBlockCounter count_summarized_blocks_;
   NodeFilesPointer files_;
   std::unique_ptr<FileSystem> disk_;
   uint64_t directory_id_ = 0;  // For the current pass.

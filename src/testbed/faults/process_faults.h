@@ -1,7 +1,7 @@
 #pragma once
 
 #include "base/system.h"
-#include "config/cluster_config.h"
+#include "config/tables/cluster_config.h"
 #include "testbed/faults/process_fault_state.h"
 
 namespace talvik {

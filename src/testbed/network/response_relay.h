@@ -5,7 +5,7 @@
 #include <deque>
 #include <list>
 
-#include "config/cluster_config.h"
+#include "config/tables/cluster_config.h"
 #include "testbed/network/datagram_relay.h"
 #include "testbed/network/loop_thread.h"
 

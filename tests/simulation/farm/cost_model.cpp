@@ -1,7 +1,7 @@
 #include "simulation/farm/cost_model.h"
 
 #include "config/load.h"
-#include "config/table_reader.h"
+#include "config/syntax/table_reader.h"
 
 namespace talvik::simulation {
 namespace {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/types.h"
-#include "config/node_selector.h"
+#include "config/syntax/node_selector.h"
 
 namespace talvik::simulation {
 

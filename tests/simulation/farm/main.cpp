@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 #include <nlohmann/json.hpp>
 
-#include "config/units.h"
+#include "config/syntax/units.h"
 #include "simulation/farm/farm.h"
 #include "testbed/bench/rate_search.h"
 

@@ -40,53 +40,53 @@ talvik_plant_bug(early_release roles/manager/active_manager.cpp
   "ReleaseState{std::max(ledger_.decided_below, scheduler_.get_next_event())}"
   "release before commit")
 # A storage node acknowledges a batch on arrival, so that only the other copy may be synced.
-talvik_plant_bug(one_copy roles/storage/staging_area.cpp
+talvik_plant_bug(one_copy roles/storage/intake/staging_area.cpp
   "if (batch.synced) return arrival.acknowledge(true, now)"
   "if (batch.synced || context_.index == 0) return arrival.acknowledge(true, now)"
   "one copy")
 # A manager that finds a later epoch in the log writes over it.
-talvik_plant_bug(no_epoch_check roles/manager/log_replica.cpp
+talvik_plant_bug(no_epoch_check roles/manager/leadership/log_replica.cpp
   "if (*head != write.next) return set_active(false, now)"
   "if (*head != write.next) return active_ ? (write.expected = *head, write_ = write, void()) : void()"
   "wrong epoch|fork")
 # A storage node keeps, and then publishes, every batch of a decided block.
-talvik_plant_bug(published_loser roles/storage/staging_area.cpp
+talvik_plant_bug(published_loser roles/storage/intake/staging_area.cpp
   "if (!may_be_placed(current)) erase_batch(current)"
   "if (!may_be_placed(current)) segment.unplaced_keys.erase(current)"
   "published loser")
 # The manager commits an outcome that cites an earlier incarnation of a storage node.
-talvik_plant_bug(no_incarnation_check roles/manager/outcome_queue.cpp
+talvik_plant_bug(no_incarnation_check roles/manager/scheduling/outcome_queue.cpp
   " || node.incarnation != report.storage_incarnations[copy]" ""
   "one copy")
 # The trigger sends triggers that its record would lose with the power.
-talvik_plant_bug(unsynced_trigger roles/trigger/recorder.cpp
+talvik_plant_bug(unsynced_trigger roles/trigger/record/recorder.cpp
   "file->sync()" "void()"
   "reused number|unbalanced")
 # A restarted trigger is granted the events after the last committed luminosity block again.
-talvik_plant_bug(ignored_reservation roles/manager/trigger_reservations.cpp
+talvik_plant_bug(ignored_reservation roles/manager/run_control/trigger_reservations.cpp
   "return std::max(ledger.reservation.issued_end,"
   "return std::max(ledger.luminosity.end_event,"
   "reused number|unbalanced")
 # The live time of a luminosity block commits only when the block ends.
-talvik_plant_race_bug(lost_live_time roles/trigger/synced_record.cpp
+talvik_plant_race_bug(lost_live_time roles/trigger/record/synced_record.cpp
   "status.progress.push_back(blocks_.open)"
   "status.progress.emplace_back(blocks_.open).interval.dead_times = {{kTriggerId, get_open_block().end_time - get_open_block().start_time}}"
   KeepLiveTimeAndBoundariesOnEmptyDisk "wrong dead time")
 # The manager names the luminosity block of a prescale change from the trigger's last status.
-talvik_plant_race_bug(stale_prescale_block roles/manager/prescale_deadline.cpp
+talvik_plant_race_bug(stale_prescale_block roles/manager/menus/prescale_deadline.cpp
   "clock_.get_upper_bound(now)" "(void(now), std::optional(trigger_.totals.end_time))"
   CommitPrescalesBeforeTheirBlockWhileTriggerIsStalled "wrong boundary")
 # A restarted trigger continues the record of a disk that was replaced.
-talvik_plant_race_bug(ignored_lineage roles/trigger/record_recovery.cpp
+talvik_plant_race_bug(ignored_lineage roles/trigger/record/record_recovery.cpp
   "origin, lineage.confirmed_block_count)" "origin, 999'999)"
   IgnoreUnsentTriggersOfReturnedDisk "wrong time|reused number")
 # The trigger reads the hardware's final count without waiting for the acknowledgement of STOP.
-talvik_plant_race_bug(unacknowledged_stop roles/trigger/hardware_driver.cpp
+talvik_plant_race_bug(unacknowledged_stop roles/trigger/device/hardware_driver.cpp
   "if (!read_device(conditions, was_enabled, now))"
   "if (!read_device(conditions, was_enabled, now) || (is_stopping_ && (finish_run(), false)))"
   CountTriggersThatFireWhileStopIsInFlight "unbalanced|no outcome")
 # Likewise for the HOLD of a resync.
-talvik_plant_race_bug(unacknowledged_hold roles/trigger/device_driver.cpp
+talvik_plant_race_bug(unacknowledged_hold roles/trigger/device/device_driver.cpp
   "if (result != TALVIK_OK) return result"
   "if (result != TALVIK_OK) return final_count_ = get_next_event(), result"
   ResetNoCounterBeforeHoldIsAcknowledged "counter reset")
@@ -103,7 +103,7 @@ talvik_plant_race_bug(unrecorded_outcome roles/manager/active_manager.cpp
   "get_durable_end(ledger_, trigger_.status)" "UINT64_MAX"
   CommitNoOutcomeBeforeItsRecordIsDurable "unrecorded outcome|unreserved [a-z]+")
 # The trigger does not declare the damage that it finds repaired.
-talvik_plant_race_bug(undeclared_loss roles/trigger/synced_record.cpp
+talvik_plant_race_bug(undeclared_loss roles/trigger/record/synced_record.cpp
   "if (chunk.time_offsets.empty() &&" "if (false &&"
   DeclareDamageAfterSecondKill "undeclared loss")
 # Without a trigger's record, the filter compares no stamps.
@@ -111,23 +111,23 @@ talvik_plant_race_bug(no_majority_stamp roles/filter/block_builder.cpp
   "if (first_stamp != header.trigger_time_ns &&" "if (false &&"
   ExcludeMinorityStampOfEventWithoutRecord "mixed fragments")
 # After a power loss of the hardware, the run ends at the last count.
-talvik_plant_race_bug(unproven_events roles/trigger/evidence_collector.cpp
+talvik_plant_race_bug(unproven_events roles/trigger/device/evidence_collector.cpp
   "std::exchange(search_result_, {})" "ProvenEnd{}"
   DecideEveryFiredEventAfterPowerLoss "unbalanced")
 # START is repeated although the readouts hold fragments of the run.
-talvik_plant_race_bug(repeated_start roles/trigger/hardware_driver.cpp
+talvik_plant_race_bug(repeated_start roles/trigger/device/hardware_driver.cpp
   "if (!may_send_start(now))" "if (!may_send_start(now) && false)"
   ReuseNoNumberAfterPowerLossBeforeFirstCount "reused number")
 # A count is accepted without records and fragments.
-talvik_plant_race_bug(unsupported_count roles/trigger/reading_checker.cpp
+talvik_plant_race_bug(unsupported_count roles/trigger/device/reading_checker.cpp
   "if (count <= supported_end)" "if (count <= supported_end || true)"
   InventNoEventForJumpDuringRestart "unbalanced")
 # The corrections of the counters die with the trigger process.
-talvik_plant_race_bug(lost_corrections roles/trigger/synced_record.cpp
+talvik_plant_race_bug(lost_corrections roles/trigger/record/synced_record.cpp
   "if (!chunk.replaces_damage)" "if (false)"
   KeepClockStepAsDeadTimeAcrossRestart "wrong dead time")
 # A restarted trigger does not ask the readouts for the triggers that it has lost.
-talvik_plant_race_bug(lost_announcements roles/trigger/announcement_recovery.cpp
+talvik_plant_race_bug(lost_announcements roles/trigger/record/announcement_recovery.cpp
   "span.times.empty() && !released.contains(span.events)" "false"
   AnnounceCommittedTriggersOfGeneratorOnEmptyDisk "lost stamp")
 # The manager releases the events that lie between decided ones.
@@ -135,15 +135,15 @@ talvik_plant_bug(released_hole ledger/event_intervals.cpp
   "released.undecided.push_back({released.below, decided.first})" "void()"
   "release before commit")
 # The manager commits a verdict whatever menu it cites.
-talvik_plant_race_bug(unchecked_menu roles/manager/outcome_queue.cpp
+talvik_plant_race_bug(unchecked_menu roles/manager/scheduling/outcome_queue.cpp
   "menus_.has_menu(events, menu_id)" "menu_id != 0"
   RefuseVerdictsAssignedBeforeLateChange "wrong verdict")
 # A prescale change starts after the first event of its luminosity block.
-talvik_plant_race_bug(late_prescales roles/manager/menu_schedule.cpp
+talvik_plant_race_bug(late_prescales roles/manager/menus/menu_schedule.cpp
   "{*event, ledger_" "{*event + 1, ledger_"
   HedgeOldEventsWithOldMenuAfterBoundary "wrong boundary")
 # A stored batch wins if its last event is undecided, whatever happened to the others.
-talvik_plant_race_bug(partly_decided_batch roles/manager/scheduler.cpp
+talvik_plant_race_bug(partly_decided_batch roles/manager/scheduling/scheduler.cpp
   "is_first &= " "is_first = "
   CommitFirstVerdictOfOverlappingReports "second outcome|assertion")
 # A filter takes a released fragment for a lost one.
@@ -151,7 +151,7 @@ talvik_plant_race_bug(released_as_missing roles/filter/block_builder.cpp
   "== kFragmentReleased" "== UINT16_MAX"
   BuildHedgeOfPartlyReleasedBlock "missing source")
 # A new manager takes every event after the first undecided one for undecided.
-talvik_plant_race_bug(lost_holes roles/manager/event_table.cpp
+talvik_plant_race_bug(lost_holes roles/manager/scheduling/event_table.cpp
   "ledger_.find_undecided(event).first != event" "event < ledger_.decided_below"
   AdoptEventsAroundHolesAfterFailover "second outcome")
 # A readout keeps an exception until the release state has none.
@@ -159,11 +159,11 @@ talvik_plant_race_bug(pinned_exception roles/readout/released_events.cpp
   "rest.first < kept.first" "rest.first < kept.first && state.undecided.empty()"
   ReleaseHolesAfterLostStatus "no progress")
 # A storage node deletes a segment as soon as its first batch is pruned.
-talvik_plant_bug(early_deletion roles/storage/space_manager.cpp
+talvik_plant_bug(early_deletion roles/storage/disk/space_manager.cpp
   "segment->highest_event < pruned_end" "segment->lowest_event < pruned_end"
   "dropped copy")
 # A storage node publishes a batch, from a filter or a repair, after the ledger has pruned it.
-talvik_plant_bug(publication_after_pruning roles/storage/staging_area.cpp
+talvik_plant_bug(publication_after_pruning roles/storage/intake/staging_area.cpp
   "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key)"
   "const bool is_pruned = context_.get_pruning_ledger().is_pruned(key.run)"
   "surplus copy")
@@ -200,7 +200,7 @@ talvik_plant_race_bug(lost_report roles/filter/report_sender.cpp
   "if (report.rejected.empty()) return" "return"
   RepeatUncommittedReportsToNewManager "lost report")
 # The manager takes its own receive delay for the silence of its filters.
-talvik_plant_race_bug(ignored_receive_delay roles/manager/attempt_checks.cpp
+talvik_plant_race_bug(ignored_receive_delay roles/manager/scheduling/attempt_checks.cpp
   "now - receive_delay" "now - 0 * receive_delay"
   HedgeNothingAfterStallOfManager "needless hedge")
 # The allowance for a backlog grows for as long as the backlog lasts.
@@ -208,11 +208,11 @@ talvik_plant_race_bug(cancelled_hedge roles/manager/receive_delay.cpp
   "backlog_ / 2" "backlog_ + median.value_or(0ns)"
   HedgeDeadFilterDuringLastingBacklog "cancelled hedge")
 # A manager that hears none of its readouts counts their silence.
-talvik_plant_race_bug(starved_timeout roles/manager/source_contacts.cpp
+talvik_plant_race_bug(starved_timeout roles/manager/sources/source_contacts.cpp
   "> timeout && is_missed_by_filters(timeout, now)" "> timeout"
   DeclareNoHealthyReadoutDown "unjustified down")
 # One failed path makes a required source down.
-talvik_plant_bug(single_observer roles/manager/source_monitor.cpp
+talvik_plant_bug(single_observer roles/manager/sources/source_monitor.cpp
   "if (group.policy.required) return false" "if (group.policy.required) return true"
   "unjustified down")
 # The fragments of a slow source expire although it makes progress.
@@ -220,19 +220,19 @@ talvik_plant_race_bug(ignored_progress roles/readout/fragment_timeouts.cpp
   "if (clock >= progress_clock + timeout)" "if (true)"
   ThrottleTriggerForSlowSource "unjustified loss|unjustified down|release before commit")
 # A reading is checked against the present limit instead of the highest one.
-talvik_plant_race_bug(latest_limit roles/trigger/device_driver.cpp
+talvik_plant_race_bug(latest_limit roles/trigger/device/device_driver.cpp
   "std::max(highest_limit_, limit.value_or(0))" "limit.value_or(0)"
   AcceptTriggersFiredUnderLoweredLimit "false alarm")
 # A restarted trigger knows only the limits that it has written itself.
-talvik_plant_race_bug(lost_limit roles/trigger/reading_checker.cpp
+talvik_plant_race_bug(lost_limit roles/trigger/device/reading_checker.cpp
   "is_limit_known_(!is_joining)" "is_limit_known_(is_joining || true)"
   AcceptTriggersFiredUnderLoweredLimit "false alarm")
 # The trigger reports an overrun, but lets the hardware go on.
-talvik_plant_race_bug(unheld_overrun roles/trigger/hardware_driver.cpp
+talvik_plant_race_bug(unheld_overrun roles/trigger/device/hardware_driver.cpp
   "state.is_resync_requested || !hold_reason_.empty()" "state.is_resync_requested"
   HoldTriggerAndDecideEveryEventAfterOverrun "unheld overrun")
 # An unmask commits before the trigger has lowered its limit.
-talvik_plant_race_bug(early_unmask roles/manager/unmask_handshake.cpp
+talvik_plant_race_bug(early_unmask roles/manager/sources/unmask_handshake.cpp
   "if (!ledger_.is_run_open() ||" "if (true ||"
   UnmaskWithinCreditOfSuspendedReadout "early unmask")
 # A resync frees the fragments of the undecided events.
@@ -240,19 +240,19 @@ talvik_plant_race_bug(resync_frees_fragments roles/readout/fragment_buffer.cpp
   "remove_fragments({event, UINT64_MAX})" "remove_fragments({0 * event, UINT64_MAX})"
   KeepFragmentsOfUndecidedEventsThroughResync "release before commit|unjustified loss")
 # A resync resets a front end that still has fragments to send.
-talvik_plant_race_bug(early_reset roles/manager/resync.cpp
+talvik_plant_race_bug(early_reset roles/manager/sources/resync.cpp
   "if (awaited < *origin &&" "if (false &&"
   ResetNoFrontEndBeforeItHasDelivered "counter reset|unjustified loss")
 # Events from before a resync that commit after it count as evidence for another one.
-talvik_plant_race_bug(stale_resync_evidence roles/manager/resync_monitor.cpp
+talvik_plant_race_bug(stale_resync_evidence roles/manager/sources/resync_monitor.cpp
   "ledger_.trigger.counter_origin" "ledger_.first_event"
   IgnoreOutcomesFromBeforeReset "unjustified resync")
 # The manager requests a resync while another one is in progress.
-talvik_plant_race_bug(overlapping_resync roles/manager/source_recovery.cpp
+talvik_plant_race_bug(overlapping_resync roles/manager/sources/source_recovery.cpp
   "ledger_.trigger.is_resync_requested ||" "false ||"
   ResyncOnceAcrossFailover "excess resync")
 # Only the manager that found the desynchronized source knows why the trigger is held.
-talvik_plant_race_bug(lost_hold roles/manager/source_recovery.cpp
+talvik_plant_race_bug(lost_hold roles/manager/sources/source_recovery.cpp
   "if (failure.is_held_until_resync()) failures" "if (false) failures"
   KeepHoldOfBrokenFrontEndAfterItsReadoutRestarts "wrong steps")
 # A hold outlasts the stop of its run.
@@ -260,15 +260,15 @@ talvik_plant_race_bug(hold_after_stop ledger/ledger_state.cpp
   "failure.response == SourceFailure::kHold" "failure.response == SourceFailure::kNone"
   EndHoldWithRun "no progress")
 # A source proves healthy during a pause, in which it delivers nothing.
-talvik_plant_race_bug(unmask_in_pause roles/manager/source_recovery.cpp
+talvik_plant_race_bug(unmask_in_pause roles/manager/sources/source_recovery.cpp
   "ledger_.state == RunState::kRunning" "true"
   MaskAndUnmaskAcrossFailoverAndPause "wrong steps")
 # The limit of a group counts only the masks of the same step.
-talvik_plant_race_bug(uncounted_masks roles/manager/source_recovery.cpp
+talvik_plant_race_bug(uncounted_masks roles/manager/sources/source_recovery.cpp
   "= ledger_.get_masked_sources(step.next_trigger)" "= {}"
   HoldTriggerBeyondMaskLimitOfGroup "unjustified mask")
 # The manager ends a mask that an operator has taken over.
-talvik_plant_race_bug(overridden_operator roles/manager/mask_changes.cpp
+talvik_plant_race_bug(overridden_operator roles/manager/sources/mask_changes.cpp
   "takeovers.emplace_back(takeover)" "takeovers.emplace_back(changes.empty() ? failure : takeover)"
   KeepMaskOfOperator "unjustified unmask")
 # A masked source counts as healthy whatever its stamps are.
@@ -280,11 +280,11 @@ talvik_plant_race_bug(early_type_credit roles/trigger/trigger.cpp
   "broadcaster_.get_released_below()" "status.decided_below"
   LimitLargeTypeByReadoutThatHearsNoRelease "excess credit")
 # A block of events spans two luminosity blocks.
-talvik_plant_race_bug(mixed_luminosity_blocks roles/manager/menu_schedule.cpp
+talvik_plant_race_bug(mixed_luminosity_blocks roles/manager/menus/menu_schedule.cpp
   "get_luminosity_block(event) + 1" "get_luminosity_block(event) + 2"
   RecordConditionsOfEachFilterAcrossFailover "wrong conditions")
 # The manager masks a failed source that physics needs.
-talvik_plant_bug(masked_required_source roles/manager/source_recovery.cpp
+talvik_plant_bug(masked_required_source roles/manager/sources/source_recovery.cpp
   "return !group.policy.required &&" "return"
   "unjustified mask")
 # The trigger uses up the credit of a dead readout.
@@ -314,7 +314,7 @@ talvik_plant_relay_bug(relay_no_session_check
   " || channel->session != frame.session" ""
   DropFramesOfClosedConnection "stale message")
 # An overtaken event gets the menu of the fresh ones.
-talvik_plant_race_bug(newest_menu roles/manager/menu_schedule.cpp
+talvik_plant_race_bug(newest_menu roles/manager/menus/menu_schedule.cpp
   "std::ranges::upper_bound(first_events, event)"
   "std::ranges::upper_bound(first_events, std::max(event, ledger_.get_decided_end()))"
   KeepOldPrescalesForOvertakenEvents "wrong verdict")
@@ -323,7 +323,7 @@ talvik_plant_race_bug(newest_mask ledger/ledger_state.cpp
   "mask.events.first <= event &&" "mask.events.first <= std::max(event, get_decided_end()) &&"
   KeepOvertakenEventsCompleteUnderLaterMask "wrong mask")
 # A luminosity block closes once a later event is decided.
-talvik_plant_race_bug(overtaken_block roles/manager/trigger_reservations.cpp
+talvik_plant_race_bug(overtaken_block roles/manager/run_control/trigger_reservations.cpp
   "end_event > ledger.decided_below" "end_event > ledger.get_decided_end()"
   CloseBlocksAndRunOnlyAfterOvertakenEvents "wrong luminosity block")
 # The trigger keeps the record of every event after the oldest undecided one.
@@ -331,15 +331,15 @@ talvik_plant_race_bug(pinned_records roles/trigger/trigger.cpp
   "triggers_.release_overtaking_events(status.released)" "void()"
   FreeBuffersAndTriggerRecordsOfOvertakingEvents "pinned records")
 # A manager accepts a receipt that leaves out blocks.
-talvik_plant_bug(receipt_gap roles/manager/retention_commands.cpp
+talvik_plant_bug(receipt_gap roles/manager/storage/retention_commands.cpp
   "receipt.first_block > pruned_count || " "" "unproven deletion")
 # An operator's mask with a scheduled end does not count toward `max_masked`.
-talvik_plant_race_bug(uncounted_mask roles/manager/source_recovery.cpp
+talvik_plant_race_bug(uncounted_mask roles/manager/sources/source_recovery.cpp
   "masked_sources = ledger_.get_masked_sources(step.next_trigger)"
   "masked_sources = ledger_.get_masked_sources(SourceMask::kOpen - 1)"
   CountMaskWithDistantEndTowardMaxMasked "unjustified mask")
 # The hardware's vetoes count as paused although the run is not.
-talvik_plant_bug(paused_vetoes roles/trigger/pause_classifier.cpp
+talvik_plant_bug(paused_vetoes roles/trigger/accounting/pause_classifier.cpp
   "classify_first_chunk(pauses)"
   "classify_first_chunk(pauses), exclude_vetoes(waiting_.front(), is_software_ ? 0 : 1)"
   "wrong dead time")

@@ -1,7 +1,7 @@
 // The evidence on which a transfer lists an event as lost or replaces a file.
 #include "fixture.h"
 #include "observed_node.h"
-#include "offline/reader/run_directory.h"
+#include "offline/reader/transferred/run_directory.h"
 #include "offline/transfer/output_file.h"
 #include "offline/transfer/transfer.h"
 
@@ -162,7 +162,7 @@ TEST_F(BlockTransferTest, detect_and_repair_any_flipped_byte_of_a_manifest) {
   const Bytes expected = read_local_file(path).value();
   const auto is_accepted = [&] {
     try {
-      const BlockManifest manifest = run_directory_.read_manifest(0).value();
+      const LuminosityBlockManifest manifest = run_directory_.read_manifest(0).value();
       return std::ranges::equal(view_text(format_block_manifest(manifest)), expected);
     } catch (const std::runtime_error&) {
       return false;

@@ -8,7 +8,7 @@
 #include "http/client.h"
 #include "ledger/ledger_id_file.h"
 #include "offline/reader/ledger.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 #include "offline/scan/data_source.h"
 #include "support/reserved_port.h"
 

@@ -1,5 +1,5 @@
 #include "fixture.h"
-#include "offline/reader/block_quality.h"
+#include "offline/reader/luminosity/luminosity_block_quality.h"
 
 namespace talvik {
 namespace {
@@ -18,7 +18,7 @@ class LuminosityAuditTest : public RecordedRunTest {
     add_record(PrescaleStart{1, first_event});
   }
 
-  std::vector<BlockRange> list_good_blocks() const {
+  std::vector<LuminosityBlockRange> list_good_blocks() const {
     return find_good_blocks(RunReader(directory_, 1), {.max_error_fraction = 1});
   }
 };
@@ -26,10 +26,10 @@ class LuminosityAuditTest : public RecordedRunTest {
 TEST_F(LuminosityAuditTest, require_prescales_to_start_with_their_block) {
   change_prescale(1, kFirstEvent + 100, 1);
   EXPECT_THAT(write_and_audit(), IsEmpty());
-  EXPECT_EQ(list_good_blocks(), (std::vector<BlockRange>{{0, 4}}));
+  EXPECT_EQ(list_good_blocks(), (std::vector<LuminosityBlockRange>{{0, 4}}));
   change_prescale(2, kFirstEvent + 238, 1);
   EXPECT_THAT(write_and_audit(), match_error("luminosity_block=2 begins at event=5000000200"));
-  EXPECT_EQ(list_good_blocks(), (std::vector<BlockRange>{{0, 1}, {3, 4}}));
+  EXPECT_EQ(list_good_blocks(), (std::vector<LuminosityBlockRange>{{0, 1}, {3, 4}}));
 }
 
 TEST_F(LuminosityAuditTest, detect_change_that_never_starts) {
@@ -56,7 +56,7 @@ TEST_F(LuminosityAuditTest, warn_of_events_that_an_earlier_release_moved_between
   EXPECT_THAT(write_and_audit(), IsEmpty());
   EXPECT_THAT(audit_files()["warnings"].get<std::vector<std::string>>(),
               match_error("luminosity_block=2: path=jet"));
-  EXPECT_EQ(list_good_blocks(), (std::vector<BlockRange>{{0, 0}, {3, 4}}));
+  EXPECT_EQ(list_good_blocks(), (std::vector<LuminosityBlockRange>{{0, 0}, {3, 4}}));
 }
 
 }  // namespace

@@ -5,8 +5,8 @@
 
 #include "base/random.h"
 #include "config/load.h"
+#include "offline/reader/events/segment_reader.h"
 #include "offline/reader/node_files.h"
-#include "offline/reader/segment_reader.h"
 #include "offline/scan/parallel.h"
 #include "plugin/plugin_source.h"
 #include "plugin/selection/library_store.h"

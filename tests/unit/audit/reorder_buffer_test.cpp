@@ -1,4 +1,4 @@
-#include "offline/reader/reorder_buffer.h"
+#include "offline/reader/events/reorder_buffer.h"
 
 #include <gtest/gtest.h>
 

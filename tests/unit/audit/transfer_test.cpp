@@ -9,8 +9,8 @@
 #include "ledger/run_summary_file.h"
 #include "observed_node.h"
 #include "offline/export/replay.h"
-#include "offline/query/recorded_blocks.h"
-#include "offline/reader/trigger_files.h"
+#include "offline/query/recorded_luminosity_blocks.h"
+#include "offline/reader/luminosity/trigger_files.h"
 #include "offline/transfer/destination.h"
 #include "offline/transfer/destination_files.h"
 #include "offline/transfer/output_file.h"
@@ -53,8 +53,8 @@ for = "4ms")"));
     options_.prune = options_.is_redundant = true;
     return transfer_run();
   }
-  BlockPrune get_last_prune() const {
-    BlockPrune last;
+  LuminosityBlockPrune get_last_prune() const {
+    LuminosityBlockPrune last;
     for (const Command& command : commands_) {
       if (command.kind == Command::kPruneBlocks) last = command.pruned_blocks;
     }
@@ -111,7 +111,7 @@ TEST_F(TransferTest, write_each_event_once_to_each_of_its_streams_at_each_destin
   }
   EXPECT_EQ(read_contents(destination_, "incomplete").size(), 4);
   EXPECT_EQ(read_contents(destination_, "errors").size(), 1);
-  const BlockManifest manifest = run_directory_.read_manifest(1).value();
+  const LuminosityBlockManifest manifest = run_directory_.read_manifest(1).value();
   for (const ManifestFile& file : manifest.files) {
     EXPECT_EQ(compute_crc32c(read_local_file(get_file(1, file.stream)).value()), file.crc32c);
   }
@@ -231,7 +231,8 @@ TEST_F(TransferTest, prune_no_batch_that_a_failed_block_needs) {
   EXPECT_EQ(commands_.back().kind, Command::kPruneBlocks);
   EXPECT_EQ(get_last_prune().block_count, 1);
   const Ledger ledger(open_data_directory(directory_));
-  const RecordedBlocks recorded = read_recorded_blocks(ledger, ledger.read_run_index(1), 0, 1);
+  const RecordedLuminosityBlocks recorded =
+      read_recorded_blocks(ledger, ledger.read_run_index(1), 0, 1);
   EXPECT_EQ(recorded.prunable_end, kFirstEvent + 96);
   EXPECT_EQ(recorded.event_count, commands_.back().receipt.value().event_count);
 
@@ -291,7 +292,8 @@ TEST_F(TransferTest, drop_raw_data_only_with_the_option) {
   options_.drop_raw_data = true;
   options_.print_progress = [this](const std::string& text) {
     if (text != "run=1 is pruned below luminosity_block=5") return;
-    run_.append_entry(BlockPrune{1, 5, kFirstEvent + kEventCount, /*drops_raw_data=*/true});
+    run_.append_entry(
+        LuminosityBlockPrune{1, 5, kFirstEvent + kEventCount, /*drops_raw_data=*/true});
     run_.write_files(directory_);
   };
   EXPECT_TRUE(transfer_and_prune());
@@ -337,7 +339,7 @@ TEST_F(TransferTest, refuse_destination_of_another_cluster) {
 
 TEST_F(TransferTest, tell_reader_that_its_events_were_pruned_meanwhile) {
   const RunReader opened(directory_, 1);
-  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  run_.append_entry(LuminosityBlockPrune{1, 2, kFirstEvent + 200});
   std::erase_if(run_.batches,
                 [](const auto& batch) { return batch.header.first_event < kFirstEvent + 200; });
   run_.write_files(directory_);
@@ -424,7 +426,7 @@ TEST_F(TransferTest, list_no_good_block_of_an_open_run_whose_files_have_all_left
 }
 
 TEST_F(TransferTest, continue_a_run_that_began_elsewhere_only_as_a_new_destination) {
-  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  run_.append_entry(LuminosityBlockPrune{1, 2, kFirstEvent + 200});
   run_.write_files(directory_);
   EXPECT_FALSE(transfer_run());
   EXPECT_FALSE(transfer_and_prune());
@@ -453,7 +455,7 @@ TEST_F(TransferTest, excuse_no_block_that_the_destination_never_had) {
 TEST_F(TransferTest, excuse_no_block_that_was_pruned_elsewhere_after_the_claim) {
   const RunStart start = Ledger(open_data_directory(directory_)).read_run_header(1).start;
   ClaimedDirectory(create_destination(destination_), start).claim_directory(0);
-  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  run_.append_entry(LuminosityBlockPrune{1, 2, kFirstEvent + 200});
   run_.write_files(directory_);
   options_.allow_removed_files = true;
   EXPECT_FALSE(transfer_run());
@@ -468,14 +470,14 @@ TEST_F(TransferTest, take_no_receipt_or_earlier_acceptance_for_the_pruned_blocks
   const DestinationId id = create_destination(destination_).id;
   ASSERT_TRUE(transfer_run());
   fs::remove(run_directory_.get_completion_path());
-  run_.append_entry(BlockPrune{1, 1, kFirstEvent + 100});
+  run_.append_entry(LuminosityBlockPrune{1, 1, kFirstEvent + 100});
   run_.write_files(directory_);
   options_.is_new_destination = true;
   ASSERT_TRUE(transfer_run());
   options_.is_new_destination = false;
   fs::remove(run_directory_.get_completion_path());
   fs::remove(run_directory_.get_manifest_path(1));
-  run_.append_entry(BlockPrune{1, 3, kFirstEvent + 300});
+  run_.append_entry(LuminosityBlockPrune{1, 3, kFirstEvent + 300});
   run_.entries.back().records.emplace_back(DeletionReceipt{1, "", {id}, 2, 3});
   run_.write_files(directory_);
   EXPECT_FALSE(transfer_and_prune());
@@ -607,7 +609,7 @@ TEST_F(TransferTest, stop_pruning_when_another_process_prunes_a_block_that_the_d
   options_.job_count = 1;
   Dataset source = open_data_directory(directory_);
   const fs::path later_directory = root_ / "later";
-  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  run_.append_entry(LuminosityBlockPrune{1, 2, kFirstEvent + 200});
   run_.write_files(later_directory);
   fs::create_directories(run_directory_.get_path());
   WorkLocks locks(run_directory_);
@@ -636,7 +638,7 @@ class TransferGapTest : public TransferTest {
     fs::remove(run_directory_.get_completion_path());
     fs::remove(run_directory_.get_manifest_path(1));
     fs::remove(get_file(1, "physics"));
-    run_.append_entry(BlockPrune{1, 5, kFirstEvent + kEventCount});
+    run_.append_entry(LuminosityBlockPrune{1, 5, kFirstEvent + kEventCount});
     run_.entries.back().records.emplace_back(
         DeletionReceipt{1, "", {create_destination(whole_destination_).id}, 0, 5});
     prune_run_and_start_next();
@@ -708,7 +710,7 @@ TEST_F(TransferTest, excuse_no_gap_whose_receipt_is_later_than_the_ledger_snapsh
 }
 
 TEST_F(TransferGapTest, retire_a_run_that_a_copy_has_pruned) {
-  run_.entries.resize(run_.entries.size() - 3);  // A copy commits no BlockPrune.
+  run_.entries.resize(run_.entries.size() - 3);  // A copy commits no LuminosityBlockPrune.
   prune_run_and_start_next();
   options_.destinations = {root_ / "empty"};
   EXPECT_TRUE(retire_run());
@@ -798,7 +800,7 @@ TEST_F(TransferTest, accept_no_block_that_another_process_prunes_during_a_pass) 
   options_.last_run = 1;
   options_.job_count = 1;
   const fs::path later_directory = root_ / "later";
-  run_.append_entry(BlockPrune{1, 2, kFirstEvent + 200});
+  run_.append_entry(LuminosityBlockPrune{1, 2, kFirstEvent + 200});
   run_.write_files(later_directory);
   fs::create_directories(run_directory_.get_path());
   WorkLocks locks(run_directory_);
@@ -837,7 +839,7 @@ TEST_F(TransferTest, judge_an_empty_block_of_version_2_by_the_records_or_as_unkn
   header.description.extension.reset();
   fs::remove_all(run_directory_.get_path() / "streams");
   fs::create_directories(path.parent_path());
-  BlockManifest manifest = run_directory_.read_manifest(4).value();
+  LuminosityBlockManifest manifest = run_directory_.read_manifest(4).value();
   manifest.files = {StreamWriter({path}, header).finish_file({})};
   fs::remove(run_directory_.get_manifest_path(4));
   write_new_file(run_directory_.get_manifest_path(4), view_text(format_block_manifest(manifest)));
@@ -845,7 +847,7 @@ TEST_F(TransferTest, judge_an_empty_block_of_version_2_by_the_records_or_as_unkn
   EXPECT_EQ(read_flags(path), Details::kQualityUnknown);
 }
 
-TEST(ReferenceBlock, keep_the_outages_at_the_end_of_each_block_before_the_first_event) {
+TEST(ReferenceLuminosityBlock, keep_the_outages_at_the_end_of_each_block_before_the_first_event) {
   LedgerIndexBuilder builder;
   const auto add_record = [&](LedgerRecord record) {
     builder.add_entry({.records = {std::move(record)}}, {});
@@ -892,17 +894,17 @@ TEST_F(TransferTest, find_an_initial_mask_despite_a_run_summary_of_version_2) {
   }
 }
 
-TEST(ReferenceBlock, take_the_masks_of_the_start_before_the_first_event) {
+TEST(ReferenceLuminosityBlock, take_the_masks_of_the_start_before_the_first_event) {
   RunIndex run{.start = {.source_count = 2},
                .luminosity_blocks = {{{.end_time = 1s}}},
-               .block_qualities = {BlockQuality{}}};
+               .block_qualities = {LuminosityBlockQuality{}}};
   EXPECT_EQ(find_good_blocks(run, {}).size(), 1);
   run.outages = {{1, SourceChange::kMask}};
   EXPECT_THAT(find_good_blocks(run, {}), IsEmpty());
   EXPECT_EQ(find_good_blocks(run, {.sources = {0}}).size(), 1);
 }
 
-TEST(ReferenceBlock, ignore_the_outages_of_a_removed_source) {
+TEST(ReferenceLuminosityBlock, ignore_the_outages_of_a_removed_source) {
   for (const auto kind : {SourceChange::kMask, SourceChange::kDown}) {
     LedgerIndexBuilder builder;
     const auto add_record = [&](LedgerRecord record) {
@@ -916,7 +918,7 @@ TEST(ReferenceBlock, ignore_the_outages_of_a_removed_source) {
         .run = 2, .interval = {.luminosity_block = 1, .end_time = 1s, .end_event = 10}});
     add_record(RunStart{.run = 3, .source_count = 3});
     const RunIndex& run = builder.get_index().get_run(2);
-    const std::vector<BlockRange> all_blocks{{0, 1}};
+    const std::vector<LuminosityBlockRange> all_blocks{{0, 1}};
     EXPECT_EQ(find_good_blocks(run, {}), all_blocks);
     EXPECT_THAT(builder.get_index().get_run(3).outages, IsEmpty());
 
@@ -928,8 +930,9 @@ TEST(ReferenceBlock, ignore_the_outages_of_a_removed_source) {
   }
 }
 
-TEST(ReferenceBlock, count_each_event_of_an_outage_once_although_none_lacks_the_source) {
-  RunIndex run{.start = {.source_count = 2}, .block_qualities = std::vector<BlockQuality>(4)};
+TEST(ReferenceLuminosityBlock, count_each_event_of_an_outage_once_although_none_lacks_the_source) {
+  RunIndex run{.start = {.source_count = 2},
+               .block_qualities = std::vector<LuminosityBlockQuality>(4)};
   for (const auto& [first, end] : {EventInterval{0, 10}, {10, 20}, {20, 20}, {20, 30}}) {
     const auto block = static_cast<uint32_t>(run.luminosity_blocks.size());
     run.luminosity_blocks.push_back(
@@ -938,9 +941,9 @@ TEST(ReferenceBlock, count_each_event_of_an_outage_once_although_none_lacks_the_
   run.outages = {{1, SourceChange::kDown, 15, 19},
                  {1, SourceChange::kMask, 16, 20},
                  {1, SourceChange::kGap, 0, 19}};
-  const std::vector<BlockRange> all_blocks{{0, 3}};
+  const std::vector<LuminosityBlockRange> all_blocks{{0, 3}};
   EXPECT_EQ(find_good_blocks(run, {.max_missing_fraction = 0.45}),
-            (std::vector<BlockRange>{{0, 0}, {3, 3}}));
+            (std::vector<LuminosityBlockRange>{{0, 0}, {3, 3}}));
   EXPECT_EQ(find_good_blocks(run, {.max_missing_fraction = 0.5}), all_blocks);
   EXPECT_EQ(find_good_blocks(run, {.sources = {0}}), all_blocks);
 }

@@ -1,4 +1,4 @@
-#include "offline/reader/trigger_files.h"
+#include "offline/reader/luminosity/trigger_files.h"
 
 #include "base/file_replacement.h"
 #include "base/posix_file_system.h"

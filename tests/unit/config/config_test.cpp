@@ -5,7 +5,7 @@
 #include <set>
 
 #include "config/load.h"
-#include "config/units.h"
+#include "config/syntax/units.h"
 
 namespace talvik {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "roles/manager/start_conditions.h"
+#include "roles/manager/run_control/start_conditions.h"
 #include "service/control/diagnosis.h"
 #include "unit/control/fake_cluster.h"
 

@@ -6,7 +6,7 @@
 #include <random>
 #include <set>
 
-#include "etcd/recovery_policy.h"
+#include "etcd/supervisor/recovery_policy.h"
 
 namespace talvik {
 namespace {

@@ -1,9 +1,9 @@
 // tests/cluster/test_etcd.py covers the files that etcd itself writes.
-#include "etcd/etcd_files.h"
+#include "etcd/supervisor/etcd_files.h"
 
 #include <gtest/gtest.h>
 
-#include "etcd/restored_keys.h"
+#include "etcd/supervisor/restored_keys.h"
 #include "support/wal_builder.h"
 
 namespace talvik {

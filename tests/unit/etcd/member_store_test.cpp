@@ -1,9 +1,9 @@
-#include "etcd/member_store.h"
+#include "etcd/supervisor/member_store.h"
 
 #include <gtest/gtest.h>
 
 #include "base/paths.h"
-#include "etcd/restored_keys.h"
+#include "etcd/supervisor/restored_keys.h"
 
 namespace talvik {
 namespace {

@@ -1,4 +1,4 @@
-#include "etcd/recovery_policy.h"
+#include "etcd/supervisor/recovery_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/filter/batch_replicator.h"
+#include "roles/filter/replication/batch_replicator.h"
 
 #include <gmock/gmock.h>
 

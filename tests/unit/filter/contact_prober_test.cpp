@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "roles/filter/fragment_puller.h"
+#include "roles/filter/pull/fragment_puller.h"
 
 namespace talvik {
 namespace {

@@ -1,4 +1,4 @@
-#include "roles/filter/payload_ranges.h"
+#include "roles/filter/pull/payload_ranges.h"
 
 #include <gtest/gtest.h>
 

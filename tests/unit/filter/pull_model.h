@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "roles/filter/fragment_puller.h"
+#include "roles/filter/pull/fragment_puller.h"
 #include "roles/readout/request_server.h"
 
 namespace talvik {

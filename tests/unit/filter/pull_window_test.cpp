@@ -1,5 +1,5 @@
 // The window on a model of a port is tested in fragment_puller_test.cpp.
-#include "roles/filter/pull_window.h"
+#include "roles/filter/pull/pull_window.h"
 
 #include <gtest/gtest.h>
 

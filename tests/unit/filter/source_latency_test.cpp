@@ -1,4 +1,4 @@
-#include "roles/filter/source_latency.h"
+#include "roles/filter/pull/source_latency.h"
 
 #include <gtest/gtest.h>
 

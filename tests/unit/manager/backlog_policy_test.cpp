@@ -1,4 +1,4 @@
-#include "roles/manager/backlog_policy.h"
+#include "roles/manager/scheduling/backlog_policy.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/manager/build_window.h"
+#include "roles/manager/scheduling/build_window.h"
 
 #include <gtest/gtest.h>
 

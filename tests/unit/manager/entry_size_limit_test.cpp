@@ -1,4 +1,4 @@
-#include "roles/manager/entry_size_limit.h"
+#include "roles/manager/leadership/entry_size_limit.h"
 
 #include <gtest/gtest.h>
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "config/load.h"
-#include "roles/manager/log_replica.h"
+#include "roles/manager/leadership/log_replica.h"
 
 namespace talvik {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "roles/manager/filter_pool.h"
-#include "roles/manager/hedge_budget.h"
 #include "roles/manager/receive_delay.h"
+#include "roles/manager/scheduling/filter_pool.h"
+#include "roles/manager/scheduling/hedge_budget.h"
 
 namespace talvik {
 namespace {

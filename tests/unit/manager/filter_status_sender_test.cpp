@@ -1,4 +1,4 @@
-#include "roles/manager/filter_status_sender.h"
+#include "roles/manager/scheduling/filter_status_sender.h"
 
 #include <gtest/gtest.h>
 

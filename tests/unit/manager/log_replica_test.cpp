@@ -1,4 +1,4 @@
-#include "roles/manager/log_replica.h"
+#include "roles/manager/leadership/log_replica.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

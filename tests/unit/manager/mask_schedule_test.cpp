@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
 #include "config/config.h"
-#include "roles/manager/mask_changes.h"
-#include "roles/manager/source_monitor.h"
+#include "roles/manager/sources/mask_changes.h"
+#include "roles/manager/sources/source_monitor.h"
 
 namespace talvik {
 namespace {

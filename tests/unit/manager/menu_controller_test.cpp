@@ -1,4 +1,4 @@
-#include "roles/manager/menu_controller.h"
+#include "roles/manager/menus/menu_controller.h"
 
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>

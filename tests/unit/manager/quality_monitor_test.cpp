@@ -1,4 +1,4 @@
-#include "roles/manager/quality_monitor.h"
+#include "roles/manager/diagnosis/quality_monitor.h"
 
 #include <gmock/gmock.h>
 

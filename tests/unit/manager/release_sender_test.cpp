@@ -1,4 +1,4 @@
-#include "roles/manager/release_sender.h"
+#include "roles/manager/sources/release_sender.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "roles/manager/resync_monitor.h"
+#include "roles/manager/sources/resync_monitor.h"
 
 #include <gtest/gtest.h>
 

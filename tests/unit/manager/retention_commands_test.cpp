@@ -1,4 +1,4 @@
-#include "roles/manager/retention_commands.h"
+#include "roles/manager/storage/retention_commands.h"
 
 #include <gmock/gmock.h>
 
@@ -24,7 +24,7 @@ class RetentionCommandsTest : public testing::Test {
     return "";
   }
 
-  std::string submit_command(Command::Kind kind, RunNumber run, BlockPrune blocks = {}) {
+  std::string submit_command(Command::Kind kind, RunNumber run, LuminosityBlockPrune blocks = {}) {
     return submit_command(
         {.kind = kind,
          .run = run,

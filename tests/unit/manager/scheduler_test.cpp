@@ -1,4 +1,4 @@
-#include "roles/manager/scheduler.h"
+#include "roles/manager/scheduling/scheduler.h"
 
 #include <gmock/gmock.h>
 

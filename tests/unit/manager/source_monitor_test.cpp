@@ -1,4 +1,4 @@
-#include "roles/manager/source_monitor.h"
+#include "roles/manager/sources/source_monitor.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "roles/manager/start_conditions.h"
+#include "roles/manager/run_control/start_conditions.h"
 
 #include <gmock/gmock.h>
 

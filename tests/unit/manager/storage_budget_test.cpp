@@ -1,4 +1,4 @@
-#include "roles/manager/storage_budget.h"
+#include "roles/manager/storage/storage_budget.h"
 
 #include <gtest/gtest.h>
 

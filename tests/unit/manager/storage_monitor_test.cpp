@@ -1,4 +1,4 @@
-#include "roles/manager/storage_monitor.h"
+#include "roles/manager/storage/storage_monitor.h"
 
 #include <gmock/gmock.h>
 

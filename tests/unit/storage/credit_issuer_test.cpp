@@ -1,4 +1,4 @@
-#include "roles/storage/credit_issuer.h"
+#include "roles/storage/intake/credit_issuer.h"
 
 #include <gmock/gmock.h>
 

@@ -74,7 +74,7 @@ TEST(DeletionCrashTest, prune_blocks) {
         for (const EventNumber first_event : {6, 12}) store_segment(cluster, 1, first_event);
       },
       [](StorageCluster& cluster) {
-        cluster.commit(BlockPrune{1, 2, 12});
+        cluster.commit(LuminosityBlockPrune{1, 2, 12});
       });
 }
 

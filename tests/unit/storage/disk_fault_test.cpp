@@ -4,7 +4,7 @@
 #include "format/segment_file.h"
 #include "ledger/ledger_file.h"
 #include "ledger/run_summary_file.h"
-#include "roles/storage/unrecorded_batches.h"
+#include "roles/storage/intake/unrecorded_batches.h"
 #include "unit/storage/storage_cluster.h"
 
 namespace talvik {

@@ -1,11 +1,11 @@
-#include "roles/storage/disk_monitor.h"
+#include "roles/storage/disk/disk_monitor.h"
 
 #include <gtest/gtest.h>
 
 #include "base/paths.h"
 #include "base/posix_file_system.h"
 #include "base/system.h"
-#include "roles/storage/file_io.h"
+#include "roles/storage/disk/file_io.h"
 #include "support/memory_disk.h"
 
 namespace talvik::storage {

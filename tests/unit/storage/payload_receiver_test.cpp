@@ -1,4 +1,4 @@
-#include "roles/storage/payload_receiver.h"
+#include "roles/storage/intake/payload_receiver.h"
 
 #include <gmock/gmock.h>
 

@@ -4,8 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include "roles/storage/buffer_pool.h"
-#include "roles/storage/file_io.h"
+#include "roles/storage/disk/file_io.h"
+#include "roles/storage/intake/buffer_pool.h"
 #include "runtime/event_loop.h"
 
 static bool has_fallocate = true;

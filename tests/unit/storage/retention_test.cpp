@@ -70,10 +70,10 @@ class RetentionTest : public testing::Test {
 
 TEST_F(RetentionTest, delete_only_segments_whose_batches_are_all_pruned) {
   for (const EventNumber first_event : {0, 5, 10}) store_segment(1, first_event, first_event + 5);
-  cluster.commit(BlockPrune{1, 1, 9});
+  cluster.commit(LuminosityBlockPrune{1, 1, 9});
   expect_settled();
   EXPECT_THAT(cluster.read_published(0), SizeIs(10));
-  cluster.commit(BlockPrune{1, 2, 10});
+  cluster.commit(LuminosityBlockPrune{1, 2, 10});
   expect_settled();
   EXPECT_EQ(cluster.read_published(0), cluster.get_placed(0));
 }
@@ -106,7 +106,7 @@ TEST_F(RetentionTest, delete_segment_whose_unpruned_batches_have_moved) {
   for (const BatchKey& key : keys) cluster.commit_outcome(key, {0, 1});
   ASSERT_TRUE(cluster.run_until([&] { return cluster.read_published(0).size() == 2; }));
   ASSERT_THAT(cluster.list_files(0, ".tve"), SizeIs(1));
-  cluster.commit(BlockPrune{1, 1, 1});
+  cluster.commit(LuminosityBlockPrune{1, 1, 1});
   cluster.run_for(1s);
   cluster.commit_relocation({1, 0, 2, {keys[1]}});
   EXPECT_TRUE(cluster.run_until([&] { return cluster.get_status(0).stored_bytes == 0; }));
@@ -119,7 +119,7 @@ TEST_F(RetentionTest, report_no_loss_and_leave_no_file_when_pruning_overtakes_re
     cluster.replace_disk(0);
     cluster.start_node(0);
     for (size_t step = 0; step < step_count; ++step) cluster.step();
-    cluster.commit(BlockPrune{1, 1, step_count + 5});
+    cluster.commit(LuminosityBlockPrune{1, 1, step_count + 5});
     ASSERT_TRUE(cluster.run_until([this] {
       EXPECT_THAT(cluster.get_status(0).lost_events, IsEmpty());
       return cluster.is_settled();

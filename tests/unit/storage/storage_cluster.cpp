@@ -150,7 +150,7 @@ void StorageCluster::commit(LedgerRecord record) {
     storage_change_sequence_ = position_.sequence;
   } else if (const auto* prune = std::get_if<RunPrune>(&record)) {
     std::erase_if(holders_, [&](const auto& pair) { return pair.first.run == prune->run; });
-  } else if (const auto* blocks = std::get_if<BlockPrune>(&record)) {
+  } else if (const auto* blocks = std::get_if<LuminosityBlockPrune>(&record)) {
     holders_.erase(holders_.lower_bound({blocks->run}),
                    holders_.lower_bound({blocks->run, blocks->end_event}));
   }

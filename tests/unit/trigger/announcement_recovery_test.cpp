@@ -1,4 +1,4 @@
-#include "roles/trigger/announcement_recovery.h"
+#include "roles/trigger/record/announcement_recovery.h"
 
 #include <gmock/gmock.h>
 

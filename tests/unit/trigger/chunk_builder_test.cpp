@@ -1,8 +1,8 @@
-#include "roles/trigger/chunk_builder.h"
+#include "roles/trigger/accounting/chunk_builder.h"
 
 #include "format/time_accounting.h"
 #include "roles/common/trigger_window.h"
-#include "roles/trigger/counter_rules.h"
+#include "roles/trigger/device/counter_rules.h"
 #include "support/check_property.h"
 
 namespace talvik {

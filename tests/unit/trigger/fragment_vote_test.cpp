@@ -1,4 +1,4 @@
-#include "roles/trigger/fragment_vote.h"
+#include "roles/trigger/device/fragment_vote.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>

@@ -1,4 +1,4 @@
-#include "roles/trigger/reading_checker.h"
+#include "roles/trigger/device/reading_checker.h"
 
 #include <gmock/gmock.h>
 

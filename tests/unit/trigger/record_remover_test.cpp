@@ -1,4 +1,4 @@
-#include "roles/trigger/record_remover.h"
+#include "roles/trigger/record/record_remover.h"
 
 #include <gmock/gmock.h>
 

@@ -1,8 +1,8 @@
-#include "roles/trigger/record_repair.h"
+#include "roles/trigger/record/record_repair.h"
 
 #include <gtest/gtest.h>
 
-#include "roles/trigger/chunk_builder.h"
+#include "roles/trigger/accounting/chunk_builder.h"
 
 namespace talvik {
 namespace {
@@ -22,7 +22,7 @@ TEST(RecordRepairTest, keep_events_around_a_boundary_uncertain_whichever_chunk_i
                       {}, kTriggerId);
   builder.end_run();
   for (size_t damaged_index = 0; damaged_index + 1 < written.size(); ++damaged_index) {
-    ChunksByBlock chunks;
+    ChunksByLuminosityBlock chunks;
     for (size_t index = 0; index < written.size(); ++index) {
       const TriggerChunk& chunk = written[index];
       if (index != damaged_index) chunks[chunk.interval.luminosity_block].push_back(chunk);

@@ -1,4 +1,4 @@
-#include "roles/trigger/recorder.h"
+#include "roles/trigger/record/recorder.h"
 
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
@@ -22,7 +22,8 @@ TriggerChunk create_chunk(uint32_t index) {
 class RecorderTest : public testing::Test {
  protected:
   /// Restarts the recorder after a power loss, as the successor of the process `incarnation`.
-  RecoveredRecord open_run(const PendingBlocks& origin = {.open = {1}}, bool is_stopped = false) {
+  RecoveredRecord open_run(const PendingLuminosityBlocks& origin = {.open = {1}},
+                           bool is_stopped = false) {
     disk.lose_power();
     RecoveredRecord record;
     recorder.emplace(queue, [](const TriggerChunk&, Time) {});

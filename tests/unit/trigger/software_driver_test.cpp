@@ -2,7 +2,7 @@
 
 #include "config/load.h"
 #include "plugin/trigger/loader.h"
-#include "roles/trigger/device_driver.h"
+#include "roles/trigger/device/device_driver.h"
 
 namespace talvik {
 namespace {

@@ -11,7 +11,7 @@
 #include "base/paths.h"
 #include "base/system.h"
 #include "offline/export/hdf5/hdf5_file.h"
-#include "offline/reader/block_columns.h"
+#include "offline/reader/luminosity/luminosity_block_columns.h"
 
 namespace talvik {
 namespace {

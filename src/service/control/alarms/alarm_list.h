@@ -3,7 +3,7 @@
 
 #include <fmt/core.h>
 
-#include "config/node_list.h"
+#include "config/syntax/node_list.h"
 #include "service/control/diagnosis.h"
 #include "service/control/status_summary.h"
 

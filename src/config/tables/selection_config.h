@@ -1,0 +1,36 @@
+// The [selection] table.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+
+#include "config/tables/fragments_config.h"
+#include "ledger/menu.h"
+
+namespace talvik {
+
+/// How a filter starts a worker process.
+enum class WorkerStart : uint8_t {
+  kAuto,   ///< kFork if the selection declares that safe, and holds nothing that a fork breaks.
+  kFork,   ///< As a copy of one process that has run `create`.
+  kSpawn,  ///< As a new process that runs `create` itself.
+};
+
+struct SelectionConfig {
+  std::filesystem::path plugin;   ///< Empty means the built-in selection.
+  std::string parameters = "{}";  ///< [selection.parameters] as a JSON object.
+  uint32_t slots = 1;
+  Duration timeout = 1s;
+  WorkerStart worker_start = WorkerStart::kAuto;
+  uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
+  uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
+  Duration create_timeout = 120s;
+  Duration conditions_timeout = 10s;  ///< For one call of `load_conditions`.
+  /// Shell patterns of the file names of dependencies that may differ between filters.
+  std::vector<std::string> unchecked_libraries;
+  std::vector<MenuPath> paths;  ///< [[selection.path]]: settings of some of the plug-in's paths.
+  std::vector<MenuStream> streams;  ///< [[selection.stream]].
+};
+
+}  // namespace talvik

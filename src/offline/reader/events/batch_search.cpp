@@ -1,0 +1,103 @@
+#include "offline/reader/events/batch_search.h"
+
+#include <fmt/core.h>
+
+#include "offline/reader/local_files.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr int kMaxAttemptCount = 5;
+
+/// Follows the batch headers, because the file may have no index or a damaged one.
+std::vector<SegmentEntry> list_entries(const InputFile& file, RunNumber run,
+                                       EventInterval first_events) {
+  std::vector<SegmentEntry> entries;
+  BatchHeader header;
+  for (uint64_t offset = kSegmentAlignment; offset + sizeof header <= file.get_size();) {
+    file.read_exactly(offset, {reinterpret_cast<uint8_t*>(&header), sizeof header});
+    if (header.magic != kBatchMagic || header.checksum != compute_header_checksum(header) ||
+        header.size < sizeof header || offset + header.size > file.get_size()) {
+      offset += kSegmentAlignment;
+      continue;
+    }
+    const SegmentEntry entry{header.first_event, header.batch_id, offset, header.size};
+    offset = entry.get_padded_end();
+    if (header.run != run || entry.first_event < first_events.first ||
+        entry.first_event >= first_events.end) {
+      continue;
+    }
+    entries.push_back(entry);
+  }
+  return entries;
+}
+
+void search_file(const fs::path& directory, const std::string& path, RunNumber run,
+                 EventInterval first_events, std::vector<BatchCopy>& copies) {
+  const InputFile file(directory / path);
+  Bytes bytes;
+  for (const SegmentEntry& entry : list_entries(file, run, first_events)) {
+    bytes.resize(entry.size);
+    file.read_exactly(entry.offset, bytes);
+    if (std::holds_alternative<BatchView>(parse_segment_batch(bytes, run, entry))) {
+      copies.push_back({entry.first_event, entry.batch_id, path});
+    }
+  }
+}
+
+/// False if `name` starts with the name of a segment that has no batch in `first_events`.
+bool may_hold_batches(std::string_view name, EventInterval first_events) {
+  const std::optional<SegmentName> segment =
+      parse_segment_name(name.substr(0, name.find('.', name.find('.') + 1)));
+  return !segment ||
+         (segment->lowest_event < first_events.end && segment->highest_event >= first_events.first);
+}
+
+std::vector<BatchCopy> search_files(const fs::path& directory, RunNumber run,
+                                    EventInterval first_events) {
+  std::vector<BatchCopy> copies;
+  // Files move only in this direction, so one that is published meanwhile is found.
+  for (const std::string& parent : {std::string(kStagingDirectory), get_event_directory(run)}) {
+    for (const std::string& name : list_names(directory / parent)) {
+      if (!may_hold_batches(name, first_events)) continue;
+      search_file(directory, fmt::format("{}/{}", parent, name), run, first_events, copies);
+    }
+  }
+  return copies;
+}
+
+}  // namespace
+
+std::vector<BatchCopy> search_node_directory(const fs::path& directory, RunNumber run,
+                                             EventInterval first_events) {
+  for (int attempt = 1;; ++attempt) {
+    try {
+      return search_files(directory, run, first_events);
+    } catch (const std::system_error& error) {
+      // The node has renamed a listed file, for example into quarantine.
+      if (error.code() != std::errc::no_such_file_or_directory || attempt == kMaxAttemptCount)
+        throw;
+    }
+  }
+}
+
+std::vector<StagedBatch> list_staging_directory(const fs::path& directory, RunNumber run,
+                                                EventInterval first_events) {
+  std::vector<StagedBatch> batches;
+  for (const std::string& name : list_names(directory / kStagingDirectory)) {
+    const std::optional<uint64_t> segment_id = parse_staging_name(name);
+    if (!segment_id) continue;
+    try {
+      const InputFile file(directory / get_staging_path(*segment_id));
+      for (const SegmentEntry& entry : list_entries(file, run, first_events))
+        batches.push_back({*segment_id, entry});
+    } catch (const std::runtime_error&) {
+      // The node has just published the file, or the other holder has to serve its batches.
+    }
+  }
+  return batches;
+}
+
+}  // namespace talvik

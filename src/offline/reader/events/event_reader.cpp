@@ -1,0 +1,194 @@
+#include "offline/reader/events/event_reader.h"
+
+#include "offline/reader/events/event_context.h"
+#include "offline/reader/outcomes/kept_outcome_stream.h"
+#include "offline/reader/run_state.h"
+
+namespace talvik {
+namespace {
+
+/// Returns what the ledger says about the event.
+StoredEvent describe_kept_event(const DecidedBlock& block, const KeptEvent& kept) {
+  return {.run = block.outcome.run,
+          .event = block.outcome.first_event + kept.index,
+          .outcome = get_outcome_kind(&kept),
+          .selected = was_selection_run(block.get_missing_ranges(kept.index)),
+          .selection_error = (kept.flags & kEventSelectionError) != 0,
+          .paths = kept.paths,
+          .path_indices = kept.get_paths()};
+}
+
+StoredEvent create_event(const DecidedBlock& block, const StoredEventView& view,
+                         uint16_t source_count) {
+  const auto index = static_cast<uint32_t>(view.header.event - block.outcome.first_event);
+  StoredEvent event = describe_kept_event(block, *find_kept_event(block.outcome, index));
+  event.missing_sources = list_missing_sources(view, source_count);
+  for (const ProductView& product : view.trailer.products)
+    event.products.push_back({std::string(product.name), product.data});
+  set_event_context(event, view.trailer.context);
+  event.fragments.resize(source_count);
+  for (const FragmentHeader* fragment : view.fragments) {
+    event.trigger_time_ns = fragment->trigger_time_ns;
+    event.fragments[fragment->source] = {reinterpret_cast<const uint8_t*>(fragment + 1),
+                                         fragment->payload_size};
+  }
+  return event;
+}
+
+bool contains_event(EventSpan span, EventNumber event) {
+  return span.first_event <= event && event < span.end_event;
+}
+
+std::deque<ReadResult> read_events(BatchFinder& finder, const std::vector<DecidedBlock>& blocks,
+                                   EventSpan span) {
+  std::vector<const BlockOutcome*> outcomes(blocks.size());
+  std::ranges::transform(blocks, outcomes.begin(), [](auto& block) { return &block.outcome; });
+  const std::vector<FetchedBatch> batches = finder.fetch_batches(outcomes);
+  std::deque<ReadResult> results;
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const FetchedBatch& batch = batches[index];
+    if (!batch.memory) {
+      results.emplace_back(std::runtime_error(batch.failure));
+      continue;
+    }
+    for (const StoredEventView& view : batch.view.events) {
+      if (!contains_event(span, view.header.event)) continue;
+      StoredEvent event = create_event(blocks[index], view, batch.view.header.source_count);
+      event.memory = batch.memory;
+      results.emplace_back(std::move(event));
+    }
+  }
+  return results;
+}
+
+/// Plans the reads of the requested events of a run on the storage nodes.
+class StoredRunPlanner {
+ public:
+  StoredRunPlanner(RunStatePointer run, EventSpan span, std::optional<std::string> stream)
+      : run_(std::move(run)),
+        span_(span),
+        stream_(std::move(stream)),
+        outcomes_(run_->ledger, run_->header, span, errors_),
+        finder_(run_->dataset, run_->info.run, {span.first_event, span.end_event},
+                BatchFinder::Scope::kStagedToo) {}
+
+  ReadTask plan_task(uint64_t size_bytes) {
+    std::optional<EventNumber> first_event;
+    const auto read_block = [&] {
+      while (!next_block_ && (next_block_ = outcomes_.read_block())) {
+        if (!is_requested(*next_block_)) next_block_.reset();
+      }
+      // An error ends the task, so that it keeps its position among the events.
+      std::optional<DecidedBlock> block;
+      if (errors_.count == 0) block.swap(next_block_);
+      if (block && !first_event) first_event = block->outcome.first_event;
+      return block;
+    };
+    ReadTask task =
+        plan_batch_reads(finder_, read_block, span_, run_->info.source_count, size_bytes);
+    if (!task) return plan_errors();
+    return [this, task = std::move(task), first_event] {
+      std::deque<ReadResult> results = task();
+      explain_failures(results, *first_event);
+      std::erase_if(results, [this](const ReadResult& result) {
+        const auto* event = std::get_if<StoredEvent>(&result);
+        return event != nullptr && !is_in_stream(*event);
+      });
+      return results;
+    };
+  }
+
+ private:
+  ReadTask plan_errors() {
+    if (errors_.count == 0) return {};
+    return [messages = errors_.take_messages()] {
+      std::deque<ReadResult> results;
+      for (const std::string& message : messages) results.emplace_back(std::runtime_error(message));
+      return results;
+    };
+  }
+
+  bool is_in_stream(const StoredEvent& event) const {
+    return !stream_ || std::ranges::binary_search(run_->paths.list_streams(event), *stream_);
+  }
+
+  bool is_requested(const DecidedBlock& block) const {
+    const BlockOutcome& outcome = block.outcome;
+    return std::ranges::any_of(outcome.kept, [&](const KeptEvent& kept) {
+      return contains_event(span_, outcome.first_event + kept.index) &&
+             (!stream_ || is_in_stream(describe_kept_event(block, kept)));
+    });
+  }
+
+  void explain_failures(std::deque<ReadResult>& results, EventNumber first_event) const {
+    std::optional<std::string> hint;
+    for (ReadResult& result : results) {
+      if (const auto* error = std::get_if<std::runtime_error>(&result)) {
+        if (!hint) hint = find_hint(first_event);
+        result = std::runtime_error(error->what() + *hint);
+      }
+    }
+  }
+
+  std::string find_hint(EventNumber first_event) const {
+    try {
+      if (first_event < Ledger(run_->dataset).get_summary().get_pruned_end(run_->info.run)) {
+        return " (they have been pruned since this reader was opened)";
+      }
+    } catch (const std::runtime_error&) {
+      // An exception would discard the task's readable events.
+    }
+    return {};
+  }
+
+  RunStatePointer run_;
+  EventSpan span_;
+  std::optional<std::string> stream_;
+  ErrorList errors_;
+  KeptOutcomeStream outcomes_;
+  std::optional<DecidedBlock> next_block_;  ///< Requested, and in no task yet.
+  BatchFinder finder_;
+};
+
+}  // namespace
+
+ReadTask plan_batch_reads(BatchFinder& finder, const KeptOutcomeSource& outcomes, EventSpan span,
+                          uint16_t source_count, uint64_t size_bytes) {
+  std::vector<DecidedBlock> blocks;
+  for (uint64_t size = 0; size < size_bytes;) {
+    std::optional<DecidedBlock> block = outcomes();
+    if (!block) break;
+    size += estimate_batch_size(block->outcome, source_count) +
+            kEventOverheadBytes * block->outcome.kept.size();
+    blocks.push_back(std::move(*block));
+  }
+  if (blocks.empty()) return {};
+  return [&finder, blocks = std::move(blocks), span] { return read_events(finder, blocks, span); };
+}
+
+std::optional<StoredEvent> read_next_intact_event(EventReader& reader, ErrorList& errors) {
+  while (true) {
+    try {
+      return reader.read_event();
+    } catch (const std::runtime_error& error) {
+      errors.add_error("{}", error.what());
+    }
+  }
+}
+
+std::unique_ptr<EventReader> StoredRun::open_events(
+    EventSpan span, const std::optional<std::string>& stream) const {
+  if (info.pruned)
+    throw InputError(fmt::format("run={} is pruned: only its outcomes remain", info.run));
+  if (std::max(span.first_event, info.first_event) < header.pruned_blocks.end_event) {
+    throw InputError(fmt::format(
+        "run={}: the events below {} are pruned; read the transferred files, or start there",
+        info.run, header.pruned_blocks.end_event));
+  }
+  const auto planner =
+      std::make_shared<StoredRunPlanner>(shared_from_this(), limit_span(span), stream);
+  return create_prefetching_reader(
+      [planner](uint64_t size_bytes) { return planner->plan_task(size_bytes); });
+}
+
+}  // namespace talvik

@@ -1,0 +1,56 @@
+#pragma once
+
+#include "offline/reader/local_files.h"
+#include "offline/reader/transferred/stream_format.h"
+
+namespace talvik {
+
+/// An open stream file whose header and index are verified. Thread-safe.
+class StreamFile : public std::enable_shared_from_this<StreamFile> {
+ public:
+  /// Throws std::runtime_error if the file is missing, truncated or damaged. A std::shared_ptr must
+  /// own the object. With `bypass_cache`, the file is read with direct I/O.
+  explicit StreamFile(const std::filesystem::path& path, bool bypass_cache = false);
+
+  /// Reads only the header of `path`. Throws std::runtime_error if that is damaged.
+  static StreamFileHeader load_header(const std::filesystem::path& path);
+
+  const std::filesystem::path& get_path() const { return file_.get_path(); }
+  const StreamFileHeader& get_header() const { return header_; }
+  const StreamFileIndex& get_index() const { return index_; }
+  uint64_t get_size() const { return size_; }
+  /// The CRC32C that the whole file has if all its events are intact.
+  uint32_t get_checksum() const { return checksum_; }
+
+  /// The reader verifies the checksums of the file and those that the readouts computed.
+  std::unique_ptr<EventReader> open_events(EventSpan span = {}) const;
+
+ private:
+  struct HeaderOnly {};
+  StreamFile(const std::filesystem::path& path, HeaderOnly /*tag*/);
+
+  void read_header();
+  void read_index();
+  Bytes read_bytes(uint64_t offset, uint64_t size) const;
+  /// Returns the entry that ends where event `index` begins.
+  const StreamFileEntry& get_previous_entry(size_t index) const {
+    return index == 0 ? header_entry_ : index_.entries[index - 1];
+  }
+  StoredEvent parse_event(size_t index, ByteView bytes) const;
+  [[noreturn]] void throw_defect(std::string_view defect) const;
+
+  InputFile file_;
+  uint64_t size_;
+  StreamFileHeader header_;
+  StreamFileEntry header_entry_;
+  StreamFileIndex index_;
+  TimingFlagTable timing_flags_;
+  uint32_t checksum_ = 0;
+};
+
+using StreamFilePointer = std::shared_ptr<const StreamFile>;
+
+/// Returns null if the file is missing, or its header or index is damaged.
+StreamFilePointer try_open_stream_file(const std::filesystem::path& path);
+
+}  // namespace talvik

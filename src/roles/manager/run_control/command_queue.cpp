@@ -1,0 +1,239 @@
+#include "roles/manager/run_control/command_queue.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "config/syntax/node_selector.h"
+#include "roles/manager/sources/mask_changes.h"
+#include "roles/manager/sources/resync.h"
+#include "roles/manager/storage/retention_commands.h"
+
+namespace talvik {
+namespace {
+
+constexpr size_t kMaxPendingCount = 1024;
+constexpr size_t kMaxDeferredCount = 16;
+constexpr size_t kMaxRefusalCount = 2048;
+
+}  // namespace
+
+CommandQueue::CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
+                           const LedgerState& ledger, MenuController& menus)
+    : settings_(settings), sources_(sources), ledger_(ledger), menus_(menus) {}
+
+void CommandQueue::submit(const Command& command, Callback callback) {
+  // A client repeats a command once it has stopped waiting for the earlier request.
+  if (Pending* earlier = find_request(command.request_id)) {
+    std::swap(earlier->callback, callback);
+    return callback({CommandResult::kNotActive, "a repetition has replaced this request"});
+  }
+  if (pending_.size() >= kMaxPendingCount) {
+    return callback({CommandResult::kNotActive,
+                     fmt::format("{} commands are waiting for the outcome log", pending_.size())});
+  }
+  pending_.push_back({command, std::move(callback)});
+}
+
+bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records,
+                                   Time now) {
+  if (std::exchange(yields_next_entry_, false)) return false;
+  for (; !deferred_.empty(); deferred_.pop_back()) pending_.push_front(std::move(deferred_.back()));
+  while (!pending_.empty()) {
+    const Command& command = pending_.front().command;
+    const auto repeated = std::ranges::find(ledger_.recent_requests, command.request_id,
+                                            &CommittedRequest::request_id);
+    if (command.request_id != 0 && repeated != ledger_.recent_requests.end()) {
+      answer_first({.run = repeated->run, .event = repeated->event});
+      continue;
+    }
+    const auto refusal = std::ranges::find(refusals_, command.request_id, &Refusal::request_id);
+    if (refusal != refusals_.end()) {
+      answer_first(refusal->result);
+      continue;
+    }
+    if (now >= command.deadline) {
+      answer_first({CommandResult::kExpired,
+                    fmt::format("cannot {}: the command has expired", describe_command(command))});
+      continue;
+    }
+    if (!command.preparation_error.empty()) {
+      refuse_first(command.preparation_error);
+      continue;
+    }
+    using enum UnmaskHandshake::State;
+    const EventNumber triggered_end = std::max(trigger.totals.end_event, trigger.unmask_event);
+    const UnmaskHandshake::State handshake =
+        command.refusal_reason.empty()
+            ? unmask_.request_credit(find_sources_to_unmask(ledger_, command, triggered_end),
+                                     trigger, now)
+            : kConfirmed;
+    if (handshake == kWaiting || !menus_.prepare_command(command)) {
+      defer_first();
+      continue;
+    }
+    Translation translation = validate_and_translate(command, triggered_end);
+    if (handshake == kTimedOut) translation = "the trigger did not confirm its new credit limit";
+    if (const auto* reason = std::get_if<std::string>(&translation)) {
+      refuse_first(*reason);
+      continue;
+    }
+    if (command.kind != Command::kRecordNotices) {
+      records.emplace_back(OperatorAction{
+          ledger_.run + (command.kind == Command::kStart ? 1 : 0), command.unix_time_ns,
+          command.request_id, describe_command(command), command.user, command.comment});
+    }
+    std::ranges::move(std::get<Records>(translation), std::back_inserter(records));
+    if (command.kind == Command::kStart) records.emplace_back(create_run_checkpoint(ledger_));
+    is_first_in_flight_ = yields_next_entry_ = true;
+    return true;
+  }
+  const auto get_kind = [](const Pending& pending) { return pending.command.kind; };
+  if (std::ranges::count(deferred_, Command::kConfigure, get_kind) == 0) menus_.clear_candidate();
+  if (std::ranges::count(deferred_, Command::kUnmask, get_kind) == 0 &&
+      std::ranges::count(deferred_, Command::kMask, get_kind) == 0) {
+    unmask_.clear_request();
+  }
+  return false;
+}
+
+CommandQueue::Pending* CommandQueue::find_request(uint64_t request_id) {
+  if (request_id == 0) return nullptr;
+  const auto get_id = [](const Pending& pending) { return pending.command.request_id; };
+  const auto queued = std::ranges::find(pending_, request_id, get_id);
+  if (queued != pending_.end()) return &*queued;
+  const auto deferred = std::ranges::find(deferred_, request_id, get_id);
+  return deferred != deferred_.end() ? &*deferred : nullptr;
+}
+
+void CommandQueue::defer_first() {
+  if (deferred_.size() >= kMaxDeferredCount) {
+    answer_first(
+        {CommandResult::kNotActive,
+         fmt::format("{} commands are waiting for the filters or the trigger", deferred_.size())});
+  } else {
+    deferred_.push_back(std::move(pending_.front()));
+    pending_.pop_front();
+  }
+}
+
+void CommandQueue::refuse_first(const std::string& reason) {
+  const Command& command = pending_.front().command;
+  const CommandResult result{CommandResult::kRefused,
+                             fmt::format("cannot {}: {}", describe_command(command), reason),
+                             ledger_.run};
+  // An earlier attempt of the client may still be in the network.
+  if (command.epoch != 0 && command.request_id != 0)
+    refusals_.push_back({command.request_id, result});
+  if (refusals_.size() > kMaxRefusalCount) refusals_.pop_front();
+  answer_first(result);
+}
+
+void CommandQueue::handle_commit() {
+  if (!std::exchange(is_first_in_flight_, false)) return;
+  if (pending_.front().command.kind == Command::kRecordNotices)
+    return answer_first({.run = ledger_.run});
+  const CommittedRequest& request = ledger_.recent_requests.back();
+  answer_first({.run = request.run, .event = request.event});
+}
+
+void CommandQueue::abandon_commands() {
+  std::ranges::move(std::exchange(deferred_, {}), std::back_inserter(pending_));
+  while (!pending_.empty()) answer_first({CommandResult::kNotActive, "this manager was replaced"});
+}
+
+CommandQueue::Translation CommandQueue::validate_and_translate(const Command& command,
+                                                               EventNumber triggered_end) const {
+  const RunScope scope = get_command_spec(command.kind).run_scope;
+  const RunNumber expected_run = ledger_.run + (scope == RunScope::kNext ? 1 : 0);
+  if (scope != RunScope::kStopped && command.run != 0 && command.run != expected_run) {
+    return fmt::format("the command is for run {}, but the {} run is {}", command.run,
+                       scope == RunScope::kNext ? "next" : "current", expected_run);
+  }
+  Translation translation = translate_command(command, triggered_end);
+  if (command.refusal_reason.empty() || std::holds_alternative<std::string>(translation)) {
+    return translation;
+  }
+  return command.refusal_reason + "; --force overrides this";
+}
+
+CommandQueue::Translation CommandQueue::translate_command(const Command& command,
+                                                          EventNumber triggered_end) const {
+  switch (command.kind) {
+    case Command::kStart:
+      if (ledger_.is_run_open()) return change_state({}, RunState::kRunning);
+      return menus_.translate_start({ledger_.run + 1, settings_.first_event, settings_.source_count,
+                                     command.unix_time_ns, command.duration,
+                                     settings_.configuration_text, sources_.describe_plugins()});
+    case Command::kConfigure:
+      return menus_.translate_configure(command);
+    case Command::kPrescale:
+      return menus_.translate_prescale(command);
+    case Command::kPause:
+      return change_state({RunState::kRunning}, RunState::kPaused);
+    case Command::kResume:
+      return change_state({RunState::kPaused}, RunState::kRunning);
+    case Command::kStop:
+      if (ledger_.state == RunState::kDraining) return Records{};
+      return change_state({RunState::kRunning, RunState::kPaused}, RunState::kDraining);
+    case Command::kResync:
+      if (!accepts_resync(ledger_.state)) return change_state({}, RunState::kRunning);
+      return Records{Resync{ledger_.run}};
+    case Command::kMask:
+    case Command::kUnmask:
+      return change_mask(command, triggered_end);
+    case Command::kDrain:
+    case Command::kUndrain:
+      return change_drain(command);
+    case Command::kRecordNotices: {
+      Records records(command.notices.begin(), command.notices.end());
+      for (LedgerRecord& record : records) std::get<Notice>(record).run = ledger_.run;
+      return records.empty() ? Translation("it has no notice") : records;
+    }
+    case Command::kPrune:
+    case Command::kPruneBlocks:
+    case Command::kRetireRun:
+    case Command::kAddDestination:
+    case Command::kRecordTransfer:
+      return translate_retention_command(command, ledger_);
+  }
+  return "the command is unknown";
+}
+
+CommandQueue::Translation CommandQueue::change_state(std::initializer_list<RunState> allowed,
+                                                     RunState next) const {
+  if (std::ranges::count(allowed, ledger_.state) > 0) {
+    return Records{RunStateChange{ledger_.run, next}};
+  }
+  if (ledger_.run == 0) return "no run has been started";
+  return fmt::format("run {} is {}", ledger_.run, get_run_state_name(ledger_.state));
+}
+
+CommandQueue::Translation CommandQueue::change_mask(const Command& command,
+                                                    EventNumber triggered_end) const {
+  if (command.target.role != Role::kReadout ||
+      command.get_target_indices().back() >= settings_.source_count) {
+    return fmt::format("the readouts are 0 to {}", settings_.source_count - 1);
+  }
+  return translate_mask_command(ledger_, command, triggered_end);
+}
+
+CommandQueue::Translation CommandQueue::change_drain(const Command& command) const {
+  Records records;
+  for (const uint16_t filter : command.get_target_indices()) {
+    if (command.target.role != Role::kFilter || filter >= settings_.members.filter_count) {
+      return fmt::format("the filters are 0 to {}", settings_.members.filter_count - 1);
+    }
+    records.emplace_back(FilterChange{filter, command.kind == Command::kDrain});
+  }
+  return records;
+}
+
+void CommandQueue::answer_first(const CommandResult& result) {
+  const Callback callback = std::move(pending_.front().callback);
+  pending_.pop_front();
+  callback(result);
+}
+
+}  // namespace talvik

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "ledger/ledger_state.h"
+#include "roles/manager/manager_settings.h"
+#include "roles/manager/menus/menu_controller.h"
+#include "roles/manager/sources/source_monitor.h"
+#include "roles/manager/sources/unmask_handshake.h"
+#include "wire/command.h"
+
+namespace talvik {
+
+/// Turns operator commands into ledger records, one command per entry.
+class CommandQueue {
+ public:
+  using Callback = std::function<void(CommandResult)>;
+
+  /// The references must outlive the queue.
+  CommandQueue(const ManagerSettings& settings, const SourceMonitor& sources,
+               const LedgerState& ledger, MenuController& menus);
+
+  void submit(const Command& command, Callback callback);
+  /// Adds the records of the next valid command, which must be the only ones in their entry that
+  /// decide events or change masks or the run state. Returns false if there is no command, and once
+  /// after each that it has added, so that a queue of commands does not hold up outcomes.
+  bool collect_records(const TriggerStatus& trigger, std::vector<LedgerRecord>& records, Time now);
+  const UnmaskHandshake& get_unmask_handshake() const { return unmask_; }
+  /// True if a command waits for nothing but the log. It need not wait for `commit_interval`.
+  bool has_pending_command() const { return !pending_.empty(); }
+  /// Confirms the command of the last collect_records call, if there was one.
+  void handle_commit();
+  /// Answers every command with CommandResult::kNotActive.
+  void abandon_commands();
+
+ private:
+  struct Pending {
+    Command command;
+    Callback callback;
+  };
+  struct Refusal {
+    uint64_t request_id = 0;
+    CommandResult result;
+  };
+  using Records = MenuController::Records;
+  using Translation = MenuController::Translation;
+
+  Translation validate_and_translate(const Command& command, EventNumber triggered_end) const;
+  Translation translate_command(const Command& command, EventNumber triggered_end) const;
+  Translation change_state(std::initializer_list<RunState> allowed, RunState next) const;
+  Translation change_mask(const Command& command, EventNumber triggered_end) const;
+  Translation change_drain(const Command& command) const;
+  Pending* find_request(uint64_t request_id);
+  void defer_first();
+  void refuse_first(const std::string& reason);
+  void answer_first(const CommandResult& result);
+
+  const ManagerSettings& settings_;
+  const SourceMonitor& sources_;
+  const LedgerState& ledger_;
+  MenuController& menus_;
+  UnmaskHandshake unmask_{ledger_};
+  std::deque<Pending> pending_;
+  std::vector<Pending> deferred_;  // They wait for other nodes, and later commands pass them.
+  std::deque<Refusal> refusals_;   // The latest ones of commands with Command::epoch.
+  bool yields_next_entry_ = false;
+  bool is_first_in_flight_ = false;
+};
+
+}  // namespace talvik

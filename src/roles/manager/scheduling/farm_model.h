@@ -1,0 +1,123 @@
+#pragma once
+
+#include "base/recent_median.h"
+#include "roles/manager/scheduling/build_window.h"
+#include "roles/manager/scheduling/cost_model.h"
+
+namespace talvik {
+
+/// The measured costs that all filters share, and the limits that follow from them: the size of a
+/// block, the credits of a filter, the builds of the whole farm, and the interval between reports
+/// (docs/scheduling.md). Times that are not a Duration are seconds.
+class FarmModel {
+ public:
+  explicit FarmModel(Duration latency_limit);
+
+  /// Notes that the events below `available_below` can be assigned.
+  void add_available_events(EventNumber available_below, Time now);
+  void restart_event_rate() { rate_sample_ = {}; }
+  /// `costs` are the filter's. The report arrived `report_age` after the assignment, if known.
+  /// `unbuilt` is the load of the whole farm, including this build.
+  void add_build(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
+                 std::optional<Duration> report_age, BuildWindow::Load unbuilt, Time now);
+  void add_selections(const SelectionTimes& times);
+  /// A block of several events has been assigned.
+  void add_block(uint32_t event_count) { latest_block_size_ = event_count; }
+  void add_storage_time(Duration time, Time now);
+  /// `seconds` passed between the arrival of reports and their commit.
+  void add_commit_time(double seconds, Time now);
+  /// Of an assignment and a report, with their queues, and without the filter's work.
+  void add_round_trip(Duration time, Time now);
+  /// One message costs the manager `message_cost`, and `busy_filter_count` filters hold a block.
+  void set_message_cost(Duration message_cost, int64_t busy_filter_count);
+
+  /// Returns the transfer time without the queue that single events are meeting too, so that a
+  /// saturated readout makes no filter look slow.
+  double subtract_common_queue(const BuildTimes& times) const;
+
+  /// Of all filters together.
+  const CostModel& get_mean_costs() const { return mean_costs_; }
+  /// Those of a filter that has not reported yet: the mean costs, without any transfer.
+  const CostModel& get_initial_costs() const { return initial_costs_; }
+  /// The mean size of the events in recent builds.
+  uint64_t get_built_event_bytes() const { return static_cast<uint64_t>(event_bytes_.get_value()); }
+  /// The mean time by which transfers outlast an uncontended one.
+  double get_transfer_queue_seconds() const { return transfer_queue_seconds_.get_value(); }
+  Duration get_round_trip() const { return from_seconds(round_trip_seconds_.get_value()); }
+  /// The longest time that a batch took to store, less the time that has passed since.
+  Duration get_storage_time(Time now) const;
+  /// No longer queue enlarges a block, the build window or the allowance for a report.
+  Duration get_max_queue_time() const;
+  /// How late a report may be because reports queue, and are lost, on their way to the manager.
+  Duration get_report_delay() const;
+  /// The least time between two reports of a filter, apart from one for each block.
+  Duration get_report_interval() const { return report_interval_; }
+  /// How long after its assignment a block may hold back a verdict.
+  Duration get_max_hold_time() const;
+
+  /// The latency that an event may lose because it travels in a block.
+  Duration get_block_budget(const CostModel& costs) const;
+  /// The longest wait for a block to fill.
+  Duration get_fill_timeout(const CostModel& costs, size_t source_count) const;
+  /// The largest block whose transfer and wait for slots add at most `budget` to the latency of a
+  /// single event; or the smallest that the manager can afford, if that is larger.
+  double get_block_size(const CostModel& costs, Duration budget, uint32_t slot_count,
+                        double free_slot_count, uint64_t event_bytes) const;
+  /// Call it once for each new block. True if that block should have a single event, to measure
+  /// the cost of requests.
+  bool take_probe();
+
+  /// The unselected events that keep a filter's slots busy until a further block can arrive.
+  double get_slot_credits(const CostModel& costs, uint32_t slot_count) const;
+  /// True if `unbuilt_bytes` keep a filter's link busy until a further block can arrive.
+  bool fills_link(const CostModel& costs, int64_t unbuilt_bytes) const;
+  /// True if the farm may start another build, beside `block_count` blocks of `event_count` events.
+  bool has_build_credit(int64_t block_count, int64_t event_count, size_t source_count) const;
+
+ private:
+  // A queue counts only as it lasts, so a brief stall or the start of a run enlarges no block.
+  static constexpr Duration kQueueDoublingTime = 100ms;
+
+  double add_transfer(const BuildTimes& times, uint32_t event_count, const CostModel& costs,
+                      Time now);
+  TransferCost get_transfer_cost(const CostModel& costs) const;
+  double get_proven_size(const CostModel& costs, double transfer_budget, uint32_t slot_count,
+                         double event_bytes) const;
+  double get_probe_queue() const;
+  double get_reserved_seconds() const;
+  double get_queue_allowance() const;
+  double get_standing_queue(const RecentMinimum& sustained_seconds) const;
+
+  double limit_seconds_;
+  CostModel mean_costs_;
+  CostModel initial_costs_;
+  TransferCost farm_cost_;                    // From `mean_costs_`, as of the last build.
+  std::pair<EventNumber, Time> rate_sample_;  // The last one that `event_rate_` includes.
+  MovingAverage event_rate_;                  // In Hz; its samples are milliseconds.
+
+  RecentMinimum single_event_seconds_{kCostDoublingTime};
+  std::array<double, 2> probe_seconds_{};  // Of the last two single events.
+  uint64_t block_count_ = 0;
+  uint32_t latest_block_size_ = 0;
+  int64_t build_count_ = 0;  // Without those that later blocks had outgrown.
+  MovingAverage event_bytes_{kSampleWindow};
+  BuildWindow build_window_;
+  RecentMedian request_queue_seconds_;
+  MovingAverage byte_queue_seconds_{kSampleWindow};
+  MovingAverage transfer_queue_seconds_{kSampleWindow};  // Of requests and bytes together.
+  RecentMinimum sustained_request_queue_seconds_{kQueueDoublingTime};
+  MovingAverage first_event_seconds_;      // For each event, in the first transfers of a filter.
+  MovingAverage unqueued_report_seconds_;  // From an assignment until its build is known.
+
+  MovingAverage storage_seconds_;
+  Time storage_queue_end_time_;
+  MovingAverage commit_seconds_;
+  MovingAverage round_trip_seconds_;
+  RecentMinimum overhead_seconds_{kCostDoublingTime};  // The sum of those three.
+  RecentMinimum sustained_round_trip_seconds_{kQueueDoublingTime};
+  RecentMinimum min_round_trip_seconds_{kCostDoublingTime};
+  double message_seconds_ = 0;
+  Duration report_interval_;
+};
+
+}  // namespace talvik

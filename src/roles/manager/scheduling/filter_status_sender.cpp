@@ -1,0 +1,55 @@
+#include "roles/manager/scheduling/filter_status_sender.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kStatusPeriod = 1s;
+constexpr int kMaxBurstCount = 64;
+// Filters use the released events only to discard their reports, so they need few of the gaps.
+constexpr size_t kMaxReleaseGaps = 16;
+
+}  // namespace
+
+void FilterStatusSender::set_status(ManagerStatus status, bool has_changed, size_t filter_count) {
+  status_ = std::move(status);
+  status_.released.limit_gaps(kMaxReleaseGaps);
+  is_outdated_.resize(filter_count);
+  send_times_.resize(filter_count);
+  if (has_changed) is_outdated_.assign(outdated_count_ = filter_count, true);
+}
+
+void FilterStatusSender::update_filter(uint16_t filter, Time now) {
+  if (filter >= is_outdated_.size()) return;
+  if (is_outdated_[filter] || now >= send_times_[filter] + kStatusPeriod / 2)
+    send_status(filter, now);
+}
+
+Time FilterStatusSender::send_due_statuses(Time now) {
+  const int64_t count = std::ssize(is_outdated_);
+  if (count == 0) return kNever;
+  const int64_t last_turn = now.time_since_epoch() / (kStatusPeriod / count);
+  if (has_outdated_filters() || last_turn - periodic_turn_ > count) periodic_turn_ = last_turn;
+  while (periodic_turn_ < last_turn) {
+    const uint16_t filter = ++periodic_turn_ % count;
+    if (now >= send_times_[filter] + kStatusPeriod * 3 / 4) send_status(filter, now);
+  }
+
+  change_send_time_ = std::max(change_send_time_, now - kMaxBurstCount * kFilterStatusSpacing);
+  for (; has_outdated_filters(); change_cursor_ = (change_cursor_ + 1) % count) {
+    if (!is_outdated_[change_cursor_]) continue;
+    if (change_send_time_ >= now) return now + kFilterStatusSpacing;
+    change_send_time_ += kFilterStatusSpacing;
+    send_status(change_cursor_, now);
+  }
+  return kNever;
+}
+
+void FilterStatusSender::send_status(uint16_t filter, Time now) {
+  outdated_count_ -= is_outdated_[filter] ? 1 : 0;
+  is_outdated_[filter] = false;
+  send_times_[filter] = now;
+  status_.send_time = now.time_since_epoch();
+  transport_.send({Role::kFilter, filter}, status_);
+}
+
+}  // namespace talvik

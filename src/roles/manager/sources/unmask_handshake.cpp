@@ -1,0 +1,32 @@
+#include "roles/manager/sources/unmask_handshake.h"
+
+#include <algorithm>
+
+#include "base/random.h"
+
+namespace talvik {
+
+UnmaskHandshake::State UnmaskHandshake::request_credit(const std::vector<SourceId>& sources,
+                                                       const TriggerStatus& trigger, Time now) {
+  if (!ledger_.is_run_open() || trigger.finished || sources.empty()) return State::kConfirmed;
+  for (const SourceId source : sources) {
+    if (std::ranges::count(sources_, source) > 0) continue;
+    sources_.push_back(source);
+    // The answer to an earlier request, also of another manager, must not match.
+    id_ = combine_seeds(id_ ^ ledger_.position.sequence, now.time_since_epoch().count()) | 1;
+    start_time_ = now;
+  }
+  if (trigger.unmask_id == id_) return State::kConfirmed;
+  return now - start_time_ < kTimeout ? State::kWaiting : State::kTimedOut;
+}
+
+void UnmaskHandshake::fill_control(TriggerControl& control, EventNumber next_trigger) const {
+  for (const SourceId source : ledger_.get_masked_sources(next_trigger)) {
+    const EventNumber end_event = ledger_.find_mask_end(source, next_trigger);
+    if (end_event != SourceMask::kOpen) control.mask_ends.push_back({source, end_event});
+  }
+  for (const SourceId source : sources_) control.mask_ends.push_back({source, 0});
+  control.unmask_id = sources_.empty() ? 0 : id_;
+}
+
+}  // namespace talvik

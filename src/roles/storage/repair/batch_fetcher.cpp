@@ -1,0 +1,124 @@
+#include "roles/storage/repair/batch_fetcher.h"
+
+#include <algorithm>
+
+#include "roles/storage/intake/transfer_deadline.h"
+
+namespace talvik::storage {
+namespace {
+
+constexpr Duration kTimeoutRetryInterval = 500ms;
+
+/// At least one batch is read while another is sent. The sender holds each response in memory.
+size_t get_max_request_count(uint64_t largest_size) {
+  constexpr uint64_t kRequestedBytes = 4 << 20;
+  return largest_size == 0 ? 2 : std::clamp<size_t>(kRequestedBytes / largest_size, 2, 16);
+}
+
+}  // namespace
+
+void BatchFetcher::add_batch(const BatchKey& key, const Placement& placement, bool is_probe) {
+  waiting_.push_back({key, placement, is_probe});
+}
+
+std::optional<uint16_t> BatchFetcher::select_peer(const Fetch& fetch, Time now) const {
+  std::optional<uint16_t> selected;
+  for (const uint16_t peer : context_.peers) {
+    if (std::ranges::count(fetch.asked_peers, peer) > 0) continue;
+    if (const auto retry = retry_times_.find(peer);
+        retry != retry_times_.end() && now < retry->second)
+      continue;
+    if (peer == fetch.placement.other_holder || (!selected && !context_.is_down(peer))) {
+      selected = peer;
+    }
+  }
+  return selected;
+}
+
+void BatchFetcher::handle_response(NodeId peer, const FetchResponse& response,
+                                   std::optional<StagingArea::Arrival> arrival, Time now) {
+  const BatchKey& key = response.key;
+  const auto request = std::ranges::find(requested_, key, &Fetch::key);
+  if (request == requested_.end() || request->asked_peers.back() != peer.index) return;
+  Fetch fetch = std::move(*request);
+  requested_.erase(request);
+  if (response.is_present) {
+    ++failures_.batch_count;
+    failures_.has_present_batch = true;
+    return;
+  }
+  if (!arrival) {
+    fetch.is_absent_on_other_holder |=
+        response.is_final && peer.index == fetch.placement.other_holder;
+    return waiting_.push_front(std::move(fetch));
+  }
+  largest_size_ = std::max(largest_size_, arrival->header.size);
+  next_request_time_ = std::max(next_request_time_, now - kRateLimitBurst) +
+                       get_transfer_time(arrival->header.size, context_.config.repair_rate);
+  ++unsynced_count_;
+  unsynced_bytes_ += arrival->header.size;
+  arrival->acknowledge = [this, size_bytes = arrival->header.size](bool synced, Time /*now*/) {
+    --unsynced_count_;
+    unsynced_bytes_ -= size_bytes;
+    if (!synced) ++failures_.batch_count;
+  };
+  staging_.add_batch(std::move(*arrival), now);
+  staging_.place_batch(key, fetch.placement.sequence);
+}
+
+void BatchFetcher::handle_payload_start(NodeId peer, uint64_t size_bytes, Time now) {
+  for (Fetch& fetch : requested_) {
+    if (fetch.asked_peers.back() != peer.index) continue;
+    fetch.deadline = now + get_transfer_timeout(size_bytes);
+  }
+}
+
+void BatchFetcher::handle_disconnect(NodeId peer) {
+  std::erase_if(requested_, [&](const Fetch& fetch) {
+    if (fetch.asked_peers.back() != peer.index) return false;
+    waiting_.push_front(fetch);
+    return true;
+  });
+}
+
+void BatchFetcher::record_failure(const Fetch& fetch) {
+  const Placement& placement = fetch.placement;
+  const bool is_lost = fetch.is_absent_on_other_holder || context_.is_down(*placement.other_holder);
+  ++failures_.batch_count;
+  add_lost_events(is_lost ? failures_.lost_events : failures_.unknown_events,
+                  {fetch.key.run, *placement.other_holder, 1, std::max(placement.event_count, 1U),
+                   fetch.key.first_event + placement.first_index,
+                   fetch.key.first_event + placement.last_index});
+}
+
+Time BatchFetcher::advance(Time now) {
+  while (!waiting_.empty() && requested_.size() < get_max_request_count(largest_size_) &&
+         now >= next_request_time_ && unsynced_bytes_ <= 2 * context_.config.max_unsynced_size) {
+    Fetch fetch = std::move(waiting_.front());
+    waiting_.pop_front();
+    if (context_.get_pruning_ledger().is_pruned(fetch.key)) continue;
+    const std::optional<uint16_t> peer = select_peer(fetch, now);
+    if (!peer) {
+      record_failure(fetch);
+      continue;
+    }
+    fetch.is_probe |=
+        !writer_.has_room(largest_size_, context_.follower.get_status().repair_reserve_bytes);
+    context_.transport.send(get_storage_id(*peer), FetchRequest{fetch.key, fetch.is_probe});
+    fetch.asked_peers.push_back(*peer);
+    fetch.deadline = now + get_transfer_timeout(0);
+    requested_.push_back(std::move(fetch));
+  }
+  Time wake_time = !waiting_.empty() && now < next_request_time_ ? next_request_time_ : kNever;
+  for (Fetch& fetch : requested_) {
+    const uint16_t peer = fetch.asked_peers.back();
+    if (close_stalled_transfer(context_.transport, get_storage_id(peer), "the fetch of a batch",
+                               fetch.deadline, now)) {
+      retry_times_[peer] = now + kTimeoutRetryInterval;
+    }
+    wake_time = std::min(wake_time, fetch.deadline);
+  }
+  return wake_time;
+}
+
+}  // namespace talvik::storage

@@ -1,0 +1,119 @@
+#include "roles/storage/repair/batch_reader.h"
+
+#include "roles/storage/disk/file_io.h"
+
+namespace talvik::storage {
+namespace {
+
+struct ReadResult {
+  Bytes batch;
+  bool damaged = false;
+};
+
+ReadResult read_entry(File& file, RunNumber run, const SegmentEntry& entry) {
+  ReadResult result;
+  if (!read_batch(file, run, entry, result.batch)) return {.damaged = true};
+  return result;
+}
+
+/// Returns `std::nullopt` if `segment` does not list `key`, or its file does not exist.
+std::optional<ReadResult> read_from_segment(FileSystem& disk,
+                                            const BatchReader::CachedSegment& segment,
+                                            const BatchKey& key) {
+  const auto entry = segment.entries.find(key);
+  if (entry == segment.entries.end()) return std::nullopt;
+  const std::unique_ptr<File> file = open_existing_file(disk, segment.path.to_string());
+  return file ? std::optional(read_entry(*file, key.run, entry->second)) : std::nullopt;
+}
+
+BatchReader::CachedSegment load_segment(FileSystem& disk, const SegmentPath& path) {
+  BatchReader::CachedSegment segment{path};
+  const std::unique_ptr<File> file = open_existing_file(disk, path.to_string());
+  if (const auto index = file ? read_segment_index(*file, path.run) : std::nullopt) {
+    for (const SegmentEntry& entry : index->entries) {
+      segment.entries[{path.run, entry.first_event, entry.batch_id}] = entry;
+    }
+  }
+  return segment;
+}
+
+ReadResult read_published_batch(FileSystem& disk, const BatchKey& key,
+                                BatchReader::CachedSegment& cached) {
+  std::optional<ReadResult> result;
+  try_operation([&] { result = read_from_segment(disk, cached, key); }, is_file_fault);
+  if (result && !result->damaged) return std::move(*result);
+  result.reset();
+  const auto search_segments = [&] {
+    for_each_despite_errors(list_segments(disk, key.run), [&](const SegmentPath& path) {
+      if (result || !path.name.covers(key.first_event)) return;
+      cached = load_segment(disk, path);
+      result = read_from_segment(disk, cached, key);
+      if (result && result->damaged) rewrite_segment(disk, path, {});
+    });
+  };
+  // The failure of another file does not matter once the batch is read.
+  try_operation(search_segments, [&](const auto& /*error*/) { return result && !result->damaged; });
+  return std::move(result).value_or(ReadResult{});
+}
+
+/// Reads only indices. Throws if no segment lists `key`, and one that may have it cannot be read.
+bool is_batch_published(FileSystem& disk, const BatchKey& key, BatchReader::CachedSegment& cached) {
+  bool is_listed = false;
+  try_operation(
+      [&] {
+        is_listed = cached.entries.contains(key) &&
+                    open_existing_file(disk, cached.path.to_string()) != nullptr;
+      },
+      is_file_fault);
+  if (is_listed) return true;
+  const auto search_segments = [&] {
+    for_each_despite_errors(list_segments(disk, key.run), [&](const SegmentPath& path) {
+      if (is_listed || !path.name.covers(key.first_event)) return;
+      cached = load_segment(disk, path);
+      is_listed = cached.entries.contains(key);
+    });
+  };
+  try_operation(search_segments, [&](const auto& /*error*/) { return is_listed; });
+  return is_listed;
+}
+
+}  // namespace
+
+void BatchReader::probe_batch(const BatchKey& key, ProbeCompletion completion) {
+  if (has_failed_read_ || staging_.find_batch(key)) {
+    return read(key,
+                [completion = std::move(completion)](std::optional<ByteView> batch, Time /*now*/) {
+                  completion(batch ? std::optional(!batch->empty()) : std::nullopt);
+                });
+  }
+  submit_job(
+      queue_,
+      [key, cached = cached_segment_](FileSystem& disk) {
+        return is_batch_published(disk, key, *cached);
+      },
+      [completion = std::move(completion)](std::optional<bool> is_published, Time /*now*/) {
+        completion(is_published);
+      });
+}
+
+void BatchReader::read(const BatchKey& key, Completion completion) {
+  const std::optional<StagingArea::Location> staged = staging_.find_batch(key);
+  submit_job(
+      queue_,
+      [key, staged, cached = cached_segment_](FileSystem& disk) {
+        const auto file =
+            staged ? open_existing_file(disk, get_staging_path(staged->segment_id)) : nullptr;
+        return file ? read_entry(*file, key.run, staged->entry)
+                    : read_published_batch(disk, key, *cached);
+      },
+      [=, this, completion = std::move(completion)](std::optional<ReadResult>& result, Time now) {
+        has_failed_read_ |= !result;
+        if (result && result->damaged) {
+          if (staged) staging_.discard_damaged_batch(key, staged->segment_id);
+          report_loss_();
+        }
+        completion(result ? std::optional<ByteView>(result->batch) : std::nullopt, now);
+      });
+}
+
+}  // namespace talvik::storage

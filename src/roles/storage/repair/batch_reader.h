@@ -1,0 +1,39 @@
+#pragma once
+
+#include "roles/storage/intake/staging_area.h"
+
+namespace talvik::storage {
+
+/// Reads and verifies staged or published batches for other nodes. A copy that turns out to be
+/// damaged is taken out of service, and `report_loss` is called.
+class BatchReader {
+ public:
+  /// `batch` is empty if the node has no synced and intact copy, and unset after a disk error.
+  using Completion = std::function<void(std::optional<ByteView> batch, Time now)>;
+
+  BatchReader(StagingArea& staging, DiskQueue& maintenance_queue, std::function<void()> report_loss)
+      : staging_(staging), queue_(maintenance_queue), report_loss_(std::move(report_loss)) {}
+
+  void read(const BatchKey& key, Completion completion);
+
+  /// The segment of the previous read, which usually holds the next batch too.
+  struct CachedSegment {
+    SegmentPath path;
+    std::map<BatchKey, SegmentEntry> entries;  ///< Outdated if the file has been rewritten.
+  };
+
+  /// The argument is `std::nullopt` after a disk error.
+  using ProbeCompletion = std::function<void(std::optional<bool>)>;
+  /// Determines whether the node has the batch, if possible from a segment's index alone.
+  void probe_batch(const BatchKey& key, ProbeCompletion completion);
+
+ private:
+  StagingArea& staging_;
+  DiskQueue& queue_;
+  std::function<void()> report_loss_;
+  // Used only on the maintenance queue.
+  std::shared_ptr<CachedSegment> cached_segment_ = std::make_shared<CachedSegment>();
+  bool has_failed_read_ = false;  ///< An index may then list a batch that cannot be read.
+};
+
+}  // namespace talvik::storage

@@ -1,0 +1,81 @@
+#include "roles/trigger/accounting/busy_cause_finder.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+// A manager, the hardware or this process has stalled after this time. The end of such an outage
+// takes as long again to show in the manager's diagnosis.
+constexpr Duration kStallTimeout = 300ms;
+constexpr Duration kSlowSyncTime = 100ms;
+constexpr Duration kMaxDiagnosisAge = 1s;
+// A working readout grants new credit within this time after a restart or a resync.
+constexpr Duration kCreditTimeout = 2s;
+
+// A saturated readout delays its credit too.
+BusyCause explain_hold(BusyCause cause, BusyCause bottleneck) {
+  const bool is_saturation =
+      bottleneck.reason == BusyCause::kReadoutCpu || bottleneck.reason == BusyCause::kReadoutLink;
+  return is_saturation && bottleneck.index == cause.index ? bottleneck : cause;
+}
+
+}  // namespace
+
+void BusyCauseFinder::begin_run(bool is_late, Time now) {
+  call_time_ = now;
+  if (!is_late) return;
+  outage_cause_ = kTriggerId;
+  outage_end_time_ = now;
+  awaits_readouts_ = true;
+}
+
+BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
+  if (now - std::exchange(call_time_, now) > evidence.tick + kStallTimeout) begin_run(true, now);
+  // After a stall of this process, all other evidence is out of date.
+  if (outage_cause_ == kTriggerId && now - outage_end_time_ < kStallTimeout) return kTriggerId;
+  if (const std::optional<BusyCause> cause = find_outage(evidence, now)) {
+    outage_cause_ = *cause;
+    outage_end_time_ = now;
+    awaits_readouts_ |= evidence.is_resyncing;
+  }
+  const Duration recovery_time = now - outage_end_time_;
+  if (recovery_time < kStallTimeout) {
+    // The manager may have said why its own statuses are late.
+    const BusyCause bottleneck = evidence.manager.get_status().bottleneck;
+    const bool is_explained = outage_cause_.reason == BusyCause::kManager &&
+                              bottleneck.get_node() == outage_cause_.get_node() &&
+                              now - evidence.manager.get_status_time() < kMaxDiagnosisAge;
+    return is_explained ? bottleneck : outage_cause_;
+  }
+  const bool lacks_credit = evidence.credit.source && !evidence.credit.end_event;
+  const bool may_be_reconnecting =
+      evidence.hold && evidence.hold->are_readouts_reconnecting && outage_cause_ == kTriggerId;
+  awaits_readouts_ &= (lacks_credit || may_be_reconnecting) && recovery_time < kCreditTimeout;
+  if (awaits_readouts_) return outage_cause_;
+  outage_cause_ = {};
+  if (evidence.hold)
+    return explain_hold(evidence.hold->cause, evidence.manager.get_status().bottleneck);
+  if (evidence.sync_time > kSlowSyncTime) return {BusyCause::kTriggerDisk, 0};
+  if (lacks_credit) return {BusyCause::kReadout, *evidence.credit.source};
+  return evidence.manager.get_status().bottleneck;
+}
+
+std::optional<BusyCause> BusyCauseFinder::find_outage(const Evidence& evidence, Time now) const {
+  if (evidence.hardware_silence > evidence.tick + kStallTimeout) return BusyCause::kHardware;
+  const ManagerFollower& manager = evidence.manager;
+  if (!manager.is_connected() || now - manager.get_status_time() > kStallTimeout) {
+    // A trigger that has heard no readout either may be the one that is cut off.
+    const bool is_manager_lost = credit_time_ > manager.get_status_time() + kStallTimeout / 2 ||
+                                 now - manager.get_status_time() <= kStallTimeout ||
+                                 outage_cause_ == manager.get_manager();
+    return is_manager_lost ? BusyCause(manager.get_manager()) : BusyCause::kUnknown;
+  }
+  if (!evidence.is_resyncing) return std::nullopt;
+  // A resync waits for every readout.
+  const BusyCause bottleneck = manager.get_status().bottleneck;
+  return bottleneck.reason == BusyCause::kReadout && bottleneck.get_node() ? bottleneck
+                                                                           : BusyCause::kResync;
+}
+
+}  // namespace talvik

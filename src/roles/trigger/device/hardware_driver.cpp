@@ -1,0 +1,479 @@
+// Follows trigger hardware. Its checked counters give the run's totals, and the readouts' fragments
+// replace a trigger counter that is lost or wrong.
+#include "base/log.h"
+#include "roles/trigger/device/device_driver.h"
+#include "roles/trigger/device/reading_checker.h"
+
+namespace talvik {
+namespace {
+
+constexpr Duration kPollInterval = 1ms;
+constexpr Duration kResponseTimeout = 1s;
+constexpr Duration kBusyTimeout = 1s;
+// Hardware without live time for this long has raised its busy level.
+constexpr Duration kBusyLevelTime = 100ms;
+// After a longer delay its watchdog may have done so, and it takes as long to clear the level.
+constexpr Duration kMaxPollDelay = 20ms;
+constexpr int kNoRunResultCount = 50;
+// Hardware takes longer than this to lose its power and return.
+constexpr Duration kMinPowerCycleTime = 500ms;
+// The readouts are asked for fragments only if START is pending for longer.
+constexpr Duration kStartAnswerTime = 100ms;
+// Between two counts of the fragments, while full readouts drain.
+constexpr Duration kDrainInterval = 500ms;
+// ReadingChecker accepts no run clock that leads the hardware's by more.
+constexpr Duration kMaxClockLead = 200ms;
+// Bounds the work that a wrong stamp can cause.
+constexpr Duration kMaxUncountedTime = 2h;
+
+class HardwareDriver final : public DeviceDriver {
+ public:
+  HardwareDriver(const TriggerSettings& settings, TriggerDevice& device,
+                 EvidenceCollector& evidence, const CounterCorrections& corrections, Origin origin,
+                 bool is_first_process, Time now)
+      : DeviceDriver(settings, device, std::move(origin), now),
+        evidence_(evidence),
+        phase_(is_first_process ? Phase::kStarting : Phase::kJoining),
+        checker_(settings, get_recorded_counters(), !is_first_process, records_, reading_errors_,
+                 corrections),
+        may_have_fired_(!is_first_process) {
+    builder_.set_corrections(corrections);
+  }
+
+  Duration poll_device(const Conditions& conditions, Time now) override {
+    if (is_finished()) {
+      resync_count_ = conditions.control.state.resync_count;
+      return settings_.tick;
+    }
+    if (now - poll_time_ > kMaxPollDelay && poll_time_ - live_reading_time_ < kBusyLevelTime)
+      stall_end_time_ = now;
+    poll_time_ = now;
+    error_.clear();
+    update_credit(conditions);
+    if (conditions.previous_clock) {
+      checker_.expect_run_time(std::max(*conditions.previous_clock, conditions.start_time), now);
+    }
+    if (phase_ == Phase::kJoining) join_run(conditions, now);
+    if (phase_ == Phase::kStarting) start_run(conditions, now);
+    if (phase_ == Phase::kRunning) {
+      const bool was_enabled = mode_ == TALVIK_TRANSITION_RESUME;
+      update_mode(conditions, now);
+      if (!read_device(conditions, was_enabled, now)) interrupt_run(conditions, now);
+    }
+    const std::optional<ReadingChecker::UnrecordedCount> count = checker_.find_unrecorded_count();
+    const CountEvidence evidence =
+        count && phase_ == Phase::kRunning
+            ? evidence_.check_count(count->events, count->min_stamp_ns, now)
+            : CountEvidence{};
+    while (!is_finished()) {
+      const std::optional<Reading> reading = checker_.take_reading(now, evidence);
+      if (!reading) break;
+      handle_reading(conditions, *reading, now);
+    }
+    if (phase_ == Phase::kCountingFragments && !is_finished()) count_fragments(conditions, now);
+    if (is_finished()) {
+      error_.clear();
+    } else if (error_.empty()) {
+      error_ = find_error(now);
+    }
+    return kPollInterval;
+  }
+
+ private:
+  enum class Phase : uint8_t { kJoining, kStarting, kRunning, kCountingFragments };
+
+  talvik_trigger_counters get_recorded_counters() const {
+    talvik_trigger_counters counters = builder_.get_counters();
+    // The end of the run has closed the block in which the hardware stays.
+    if (has_record_ended_) --counters.luminosity_block;
+    return counters;
+  }
+
+  void join_run(const Conditions& conditions, Time now) {
+    const int result =
+        apply_transition(TALVIK_TRANSITION_JOIN, conditions, builder_.get_counters(), now);
+    if (result == TALVIK_OK) phase_ = Phase::kRunning;
+    if (!confirm_lost_run(result, now)) return;
+    if (has_fired_ || has_run_started(conditions) || conditions.previous_clock)
+      return interrupt_run(conditions, now);
+    no_run_count_ = 0;
+    no_run_time_ = kNever;
+    phase_ = Phase::kStarting;
+  }
+
+  void start_run(const Conditions& conditions, Time now) {
+    resync_count_ = conditions.control.state.resync_count;
+    if (!may_send_start(now)) return;
+    if (!has_sent_start_ && !conditions.credit_limit && conditions.start_time == 0ns) {
+      reading_time_ = now;
+      return;
+    }
+    has_sent_start_ = true;
+    if (conditions.credit_limit > get_next_event() && !std::exchange(may_have_fired_, true))
+      unfired_time_ = now;
+    checker_.expect_run_time(conditions.start_time, now);
+    talvik_trigger_counters counters = builder_.get_counters();
+    counters.clock_ns = counters.time_ns = counters.dead_time_ns = conditions.start_time.count();
+    if (apply_transition(TALVIK_TRANSITION_START, conditions, counters, now) == TALVIK_OK) {
+      phase_ = Phase::kRunning;
+    }
+  }
+
+  // An earlier START may have taken effect without an acknowledgement. If the hardware has lost its
+  // power since, another one would use the numbers of its triggers again.
+  bool may_send_start(Time now) {
+    if (!may_have_fired_ || (unfired_time_ && now - *unfired_time_ < kStartAnswerTime)) return true;
+    const CountEvidence evidence = evidence_.check_start(get_next_event(), now);
+    if (evidence.supported_end > get_next_event()) {
+      has_fired_ = true;
+      phase_ = Phase::kJoining;
+      return false;
+    }
+    unfired_time_ = std::max(unfired_time_, evidence.request_time);
+    if (!has_sent_start_) reading_time_ = now;
+    return unfired_time_ && now - *unfired_time_ < kMinPowerCycleTime;
+  }
+
+  // The run clock leads the hardware's after a stall between reading the two, so a reading must
+  // agree. The latest one is unchecked, and cannot end the run alone.
+  bool has_duration_passed(Duration duration, Time now) const {
+    const Duration end_time = duration + checker_.get_skipped_time();
+    const Duration max_lead = Duration(latest_counters_.time_ns) >= end_time ? 0ns : kMaxClockLead;
+    return duration > 0ns && get_run_time(now) >= end_time + max_lead;
+  }
+
+  void update_mode(const Conditions& conditions, Time now) {
+    const TriggerState& state = conditions.control.state;
+    is_stopping_ |= has_record_ended_ || conditions.status.state >= RunState::kDraining ||
+                    has_duration_passed(conditions.status.run_duration, now);
+    hold_reason_ = checker_.find_hold_reason(conditions.credit_limit.value_or(0), now);
+    // Only a transition shows when a lower limit has taken effect.
+    if (const uint64_t id = conditions.control.unmask_id; id != 0 && id != requested_unmask_id_) {
+      requested_unmask_id_ = id;
+      reset_mode();
+    }
+    uint32_t kind = TALVIK_TRANSITION_RESUME;
+    if (is_stopping_) {
+      kind = TALVIK_TRANSITION_STOP;
+    } else if (applied_resync_count_ != state.resync_count) {
+      kind = TALVIK_TRANSITION_RESYNC;
+    } else if (conditions.status.state == RunState::kPaused) {
+      kind = TALVIK_TRANSITION_PAUSE;
+    } else if (state.is_resync_requested || !hold_reason_.empty()) {
+      kind = TALVIK_TRANSITION_HOLD;
+    }
+    if (std::exchange(requested_kind_, kind) != kind && kind == TALVIK_TRANSITION_PAUSE) {
+      const std::vector<TimeInterval> pauses = find_pauses(conditions, now).pauses;
+      if (!pauses.empty()) sent_pause_starts_.push_back(pauses.back().start);
+    }
+    if (kind != mode_ &&
+        apply_transition(kind, conditions, builder_.get_counters(), now) == TALVIK_OK &&
+        kind == TALVIK_TRANSITION_RESYNC) {
+      applied_resync_count_ = state.resync_count;
+    }
+    device_.set_credit_limit(conditions.credit_limit.value_or(0), now);
+  }
+
+  // True once the hardware has given TALVIK_NO_RUN for long enough to rule out a corrupt result.
+  bool confirm_lost_run(int result, Time now) {
+    if (result == TALVIK_OK) no_run_count_ = 0;
+    if (result != TALVIK_NO_RUN) return false;
+    no_run_time_ = now;
+    return ++no_run_count_ >= kNoRunResultCount;
+  }
+
+  // Returns false if the hardware has lost the run.
+  bool read_device(const Conditions& conditions, bool was_enabled, Time now) {
+    talvik_trigger_counters counters{};
+    const int result = read_counters(counters, now);
+    if (result == TALVIK_OK) {
+      // Hardware that is busy while the buffers are less than half full is so by itself.
+      const bool has_capacity =
+          !conditions.is_storage_limited && !conditions.is_source_hold &&
+          !conditions.is_mask_limited &&
+          credit_ > conditions.status.released.count_unreleased_below(get_next_event()) &&
+          conditions.credit_limit > counters.next_event;
+      BusyCause cause = conditions.busy_cause;
+      const bool is_held =
+          conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
+      if (!is_held && !was_enabled && was_paused_ && cause != BusyCause::kHardware)
+        cause = kTriggerId;  // The resume came late.
+      if (!is_held && has_capacity && stall_end_time_ > now - kMaxPollDelay) cause = kTriggerId;
+      if (!is_held && (!hold_reason_.empty() || (has_capacity && cause != kTriggerId)))
+        cause = BusyCause::kHardware;
+      is_busy_ = mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
+      needs_credit_ = is_busy_ && !has_capacity;
+      checker_.add_reading(
+          {counters, now, get_sequence(), mode_, cause, highest_limit_, device_.get_paused_time()});
+    }
+    return !confirm_lost_run(result, now);
+  }
+
+  void handle_reading(const Conditions& conditions, const Reading& reading, Time now) {
+    const talvik_trigger_counters& counters = reading.counters;
+    if (reading.time >= no_run_time_) {
+      no_run_time_ = kNever;
+      reading_errors_.add_error("the result TALVIK_NO_RUN did not last", now);
+    }
+    if (counters.clock_ns > clock_ns_) {
+      clock_ns_ = counters.clock_ns;
+      clock_.add_sample(Duration(clock_ns_), reading.time);
+      reading_time_ = now;
+    }
+    if (std::exchange(event_count_, counters.next_event) != counters.next_event) firing_time_ = now;
+    resync_count_ = applied_resync_count_;
+    check_busy_level(conditions, counters, now);
+    builder_.add_uncertainty(
+        {.live_time = reading.unmeasured_time, .vetoed_count = reading.unmeasured_vetoed_count});
+    const CounterCorrections previous = std::exchange(corrections_, checker_.get_corrections());
+    corrections_.start_delay = previous.start_delay;
+    corrections_.start_paused_time = previous.start_paused_time;
+    measure_start_delay(conditions, reading, now);
+    builder_.set_corrections(corrections_);
+    if (reading.disputed_event_count > 0) add_disputed_events(reading.disputed_event_count);
+    const bool is_paused = std::exchange(reading_mode_, reading.mode) == reading.mode &&
+                           reading.mode == TALVIK_TRANSITION_PAUSE;
+    // A counter that is ahead moves the first events of a luminosity block into the previous one.
+    const bool ends_block = counters.luminosity_block > builder_.get_open_block();
+    const Uncertainty moved_events{.event_count = ends_block ? checker_.get_max_counter_lead() : 0};
+    builder_.add_uncertainty(moved_events);
+    add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
+                {find_sent_pauses(conditions, now), get_max_paused_time(reading)});
+    builder_.add_uncertainty(moved_events);
+    paused_time_ = reading.paused_time;
+    std::erase_if(sent_pause_starts_, [&](Duration start) {
+      return start + kCommandTimeout < Duration(counters.time_ns);
+    });
+    was_paused_ = conditions.status.state == RunState::kPaused ||
+                  (was_paused_ && reading.mode != TALVIK_TRANSITION_RESUME);
+    add_disputed_events(reading.disputed_event_count);
+    if (phase_ == Phase::kRunning && mode_ != 0 && reading.mode == mode_ &&
+        reading.sequence == get_sequence()) {
+      confirm_mode(reading, now);
+    }
+  }
+
+  // The ledger's pauses that this process has sent, or that were in force at the last reading.
+  // Only the latter start by that reading.
+  std::vector<TimeInterval> find_sent_pauses(const Conditions& conditions, Time now) const {
+    const Duration start_time(get_counters().time_ns);
+    std::vector<TimeInterval> pauses = find_pauses(conditions, now).pauses;
+    std::erase_if(pauses, [&](const TimeInterval& pause) {
+      return !(was_paused_ && pause.start <= start_time) &&
+             std::ranges::none_of(sent_pause_starts_, [&](Duration start) {
+               return std::chrono::abs(start - pause.start) < kCommandTimeout;
+             });
+    });
+    for (TimeInterval& pause : pauses) {
+      if (!was_paused_) pause.start = std::max(pause.start, start_time + 1ns);
+    }
+    return pauses;
+  }
+
+  // Returns a bound of the time in PAUSE since the last reading. A wrong counter cannot change the
+  // run's live time, and only a reading that spans kCommandTimeout depends on it.
+  Duration get_max_paused_time(const Reading& reading) const {
+    const Duration previous = std::max(paused_time_.value_or(0ns), 0ns);
+    return reading.paused_time >= previous ? *reading.paused_time - previous : Duration::max();
+  }
+
+  // If they have fired after all, a later record counts them in a later luminosity block.
+  void add_disputed_events(uint64_t event_count) {
+    if (std::exchange(disputed_block_, builder_.get_open_block()) != disputed_block_ ||
+        event_count == 0) {
+      added_disputed_count_ = 0;
+    }
+    if (event_count <= added_disputed_count_) return;
+    builder_.add_uncertainty({.event_count = event_count - added_disputed_count_});
+    added_disputed_count_ = event_count;
+  }
+
+  // `reading` follows the acknowledgement of the present mode and of the limit that came with it.
+  void confirm_mode(const Reading& reading, Time now) {
+    if (std::exchange(unmask_id_, requested_unmask_id_) != requested_unmask_id_) {
+      unmask_event_ = reading.counters.next_event;
+    }
+    if (mode_ == TALVIK_TRANSITION_RESUME) return;
+    if (mode_ == TALVIK_TRANSITION_STOP) {
+      if (!stop_time_) stop_time_ = now;
+      // Hardware whose other counters do not freeze must not keep the run open.
+      if (reading.is_steady || now - std::max(*stop_time_, firing_time_) > kResponseTimeout) {
+        return checker_.get_corrections().dispute ? await_fragments(now) : finish_run();
+      }
+    }
+    if (reading.is_steady) {
+      final_count_ = reading.counters.next_event;
+    } else {
+      reading_errors_.add_error("the counters changed after PAUSE, HOLD or STOP was acknowledged",
+                                now);
+      reset_mode();
+    }
+  }
+
+  // With every event decided, the credit cannot grow, so hardware that needs more waits forever.
+  void check_busy_level(const Conditions& conditions, const talvik_trigger_counters& counters,
+                        Time now) {
+    const int64_t live_time_ns = counters.time_ns - counters.dead_time_ns;
+    const bool was_live = std::exchange(live_time_ns_, live_time_ns) != live_time_ns;
+    if (was_live) live_reading_time_ = now;
+    if (was_live || conditions.is_storage_limited || conditions.is_mask_limited ||
+        mode_ != TALVIK_TRANSITION_RESUME || credit_.value_or(0) == 0 ||
+        conditions.status.decided_below < counters.next_event) {
+      busy_start_time_.reset();
+    } else if (!busy_start_time_) {
+      busy_start_time_ = now;
+    }
+  }
+
+  std::string find_error(Time now) const {
+    if (has_lost_run_) return "the hardware has lost the run, which ends with the last fragments";
+    if (phase_ != Phase::kCountingFragments && now - reading_time_ > kResponseTimeout) {
+      return reading_errors_.get_error(now).empty()
+                 ? "the hardware does not answer"
+                 : "the hardware does not answer with valid counters";
+    }
+    if (!hold_reason_.empty()) return "the hardware is held, because " + hold_reason_;
+    if (!busy_start_time_ || reading_time_ - *busy_start_time_ < kBusyTimeout) return {};
+    return fmt::format(
+        "the hardware stays busy although it has credit={} and all buffers are empty; if it needs "
+        "a larger margin, raise readout.buffer_size",
+        credit_.value_or(0));
+  }
+
+  // The hardware's clock starts when START arrives, so it omits the time that START was under way.
+  // The first readings may have been delayed too.
+  void measure_start_delay(const Conditions& conditions, const Reading& reading, Time now) {
+    if (!awaits_start_delay_) return;
+    const Duration start_age = conditions.control.start_age + conditions.status_age;
+    if (!first_reading_time_) {
+      first_reading_time_ = now;
+      // Until the managers have the run clock, they date each command from the commit of the start.
+      early_pauses_ = find_run_pauses(conditions.control, conditions.control.start_age, 0ns);
+    }
+    if (reading.time < *first_reading_time_ + kStartAnswerTime && !is_stopping_) return;
+    awaits_start_delay_ = false;
+    const Duration delay = start_age - *get_run_time(now);
+    if (delay <= kRunStartTimeout + 2 * get_max_drift(start_age) || corrections_.time_ns != 0)
+      return;
+    // A late START sets the clock to the time that had passed before it was sent.
+    const Duration send_time = *get_run_time(*first_reading_time_);
+    const Duration stop_time = std::clamp(early_pauses_.stop_time, send_time, send_time + delay);
+    corrections_.start_delay =
+        stop_time - send_time - early_pauses_.sum_paused_time({send_time, stop_time});
+    corrections_.start_paused_time = delay - corrections_.start_delay;
+  }
+
+  void interrupt_run(const Conditions& conditions, Time now) {
+    if (!has_record_ended_) {
+      spdlog::warn("run={} was interrupted: the trigger hardware has lost it",
+                   conditions.status.run);
+    }
+    has_lost_run_ = true;
+    await_fragments(now);
+  }
+
+  void await_fragments(Time now) {
+    if (has_record_ended_) return finish_run();
+    phase_ = Phase::kCountingFragments;
+    final_count_time_ = next_count_time_ = now + settings_.source_timeout;
+    // A readout's timeout for a missing fragment starts only once its event is counted.
+    if (has_lost_run_) next_count_time_ = std::min(final_count_time_, now + kDrainInterval);
+  }
+
+  // Ends the run after the last event that the ledger, a record or the fragments prove, or
+  // that the hardware has counted within its live time.
+  void count_fragments(const Conditions& conditions, Time now) {
+    talvik_trigger_counters counters = builder_.get_counters();
+    if (!checker_.get_corrections().dispute)
+      evidence_.mark_counted(counters.time_ns - kMaxCounterSkew.count());
+    const EventNumber previous_end = counters.next_event;
+    const int64_t start_ns = counters.time_ns;
+    const int64_t max_time_ns = start_ns + (has_lost_run_ ? kMaxUncountedTime.count() : 0);
+    const EventNumber recorded_end = records_.find_recorded_end(counters.next_event, max_time_ns);
+    // A record that follows a lost one needs the counter as a second witness.
+    const EventNumber confirmed_end =
+        std::max(recorded_end, has_lost_run_ ? latest_counters_.next_event : 0);
+    std::vector<talvik_trigger_record> records = records_.get_counted_records();
+    for (const talvik_trigger_record& record : records_.find_records(previous_end, max_time_ns)) {
+      if (record.event >= confirmed_end) break;
+      counters.next_event = record.event + 1;
+      counters.time_ns = record.time_ns;
+      records.push_back(record);
+    }
+    const std::optional<ProvenEnd> proven =
+        evidence_.find_proven_end(previous_end, start_ns + 1, records, next_count_time_, now);
+    if (!proven) return;
+    if (proven->last_stamp_ns <= max_time_ns)
+      counters.time_ns = std::max(counters.time_ns, proven->last_stamp_ns);
+    counters.next_event = std::max({counters.next_event, proven->end_event,
+                                    conditions.control.issued_end, checker_.get_plausible_end()});
+    // The hardware's dead time and luminosity blocks in that interval are lost.
+    const Duration length(counters.time_ns - start_ns);
+    builder_.add_uncertainty({length, counters.next_event - recorded_end,
+                              length > 0ns ? checker_.get_max_offered_count(length) : 0});
+    add_reading(counters, BusyCause::kHardware, now);
+    // A front end with flow control delivers the rest only once these events are released.
+    const bool had_outcomes =
+        std::exchange(has_outcomes_, conditions.status.decided_below >= counters.next_event);
+    has_full_readout_ = counters.next_event > previous_end
+                            ? has_full_readout_ || proven->has_full_readout
+                            : proven->has_full_readout && !had_outcomes;
+    const bool is_early = next_count_time_ < final_count_time_;
+    is_draining_ = has_full_readout_ || is_early;
+    if (!is_draining_) return finish_run();
+    resync_count_ = conditions.control.state.resync_count;
+    next_count_time_ = std::min(now + kDrainInterval, is_early ? final_count_time_ : kNever);
+  }
+
+  EvidenceCollector& evidence_;
+  Phase phase_;
+  ReadingChecker checker_;
+  bool may_have_fired_;               // A START with credit may have reached the hardware.
+  std::optional<Time> unfired_time_;  // No trigger had fired by then.
+  bool has_fired_ = false;            // A readout has shown it, before any reading.
+  bool has_lost_run_ = false;
+  Time next_count_time_;           // Of the fragments, in kCountingFragments.
+  Time final_count_time_;          // Every fragment that finds room arrives by then.
+  bool has_full_readout_ = false;  // Further fragments may wait in its front end.
+  bool has_outcomes_ = false;      // Every event had one at the last count of the fragments.
+  uint32_t disputed_block_ = 0;
+  uint64_t added_disputed_count_ = 0;  // To the uncertainty of that luminosity block.
+  std::string hold_reason_;
+  int no_run_count_ = 0;
+  Time no_run_time_ = kNever;  // Of the last such result, until a later reading is accepted.
+  uint64_t requested_unmask_id_ = 0;
+  EventNumber event_count_ = 0;
+  Time firing_time_;  // At which `event_count_` last changed.
+  std::optional<Time> stop_time_;
+  int64_t live_time_ns_ = 0;
+  std::optional<Time> busy_start_time_;
+  bool has_sent_start_ = false;
+  bool is_stopping_ = false;
+  uint32_t applied_resync_count_ = 0;
+  int64_t clock_ns_ = -1;
+  uint32_t reading_mode_ = 0;    // Of the last accepted reading.
+  uint32_t requested_kind_ = 0;  // By the last update_mode, acknowledged or not.
+  std::vector<Duration> sent_pause_starts_;
+  std::optional<Duration> paused_time_;  // Of the last accepted reading.
+  bool awaits_start_delay_ = !has_record_ended_ && builder_.get_counters().time_ns == 0;
+  std::optional<Time> first_reading_time_;
+  RunPauses early_pauses_;  // At that time, counted from the commit of the start.
+  Time poll_time_ = reading_time_;
+  Time live_reading_time_ = reading_time_;  // Of the last accepted reading with live time.
+  std::optional<Time>
+      stall_end_time_;  // Of the last stall of this process that began in live time.
+};
+
+}  // namespace
+
+std::unique_ptr<DeviceDriver> create_hardware_driver(const TriggerSettings& settings,
+                                                     TriggerDevice& device,
+                                                     EvidenceCollector& evidence,
+                                                     DeviceDriver::Origin origin,
+                                                     bool is_first_process, Time now) {
+  const CounterCorrections corrections = origin.corrections;
+  return std::make_unique<HardwareDriver>(settings, device, evidence, corrections,
+                                          std::move(origin), is_first_process, now);
+}
+
+}  // namespace talvik

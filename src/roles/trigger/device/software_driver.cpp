@@ -1,0 +1,200 @@
+// Schedules a software trigger `trigger.lookahead` ahead, so that each trigger is synced, committed
+// and announced before its time.
+#include "base/log.h"
+#include "roles/trigger/device/counter_rules.h"
+#include "roles/trigger/device/device_driver.h"
+
+namespace talvik {
+namespace {
+
+// After a longer delay of a poll, statuses may be waiting for this process.
+constexpr Duration kMaxPollDelay = 50ms;
+// The run clock follows that of another node if it lags by more than this.
+constexpr Duration kMaxClockLag = 100ms;
+// A restarted trigger waits this long for the readouts, whose run clock may beat the manager's.
+constexpr Duration kClockQueryTimeout = 1s;
+constexpr Duration kStartPollInterval = 1ms;
+// Enough for two equal readings in a row, if one is corrupt.
+constexpr int kMaxReadingCount = 4;
+
+class SoftwareDriver final : public DeviceDriver {
+ public:
+  SoftwareDriver(const TriggerSettings& settings, TriggerDevice& device, Origin origin, Time now)
+      : DeviceDriver(settings, device, std::move(origin), now), creation_time_(now) {}
+
+  Duration poll_device(const Conditions& conditions, Time now) override {
+    const bool has_stalled =
+        now - std::exchange(reading_time_, now) > settings_.tick + kMaxPollDelay;
+    error_.clear();
+    update_credit(conditions);
+    // Its triggers reach each readout only within that readout's credit.
+    unmask_id_ = conditions.control.unmask_id;
+    const uint32_t resync_count = conditions.control.state.resync_count;
+    if (!get_run_time(now) || is_finished() ||
+        (resync_count_ != resync_count && set_mode(TALVIK_TRANSITION_RESYNC, conditions, now))) {
+      resync_count_ = resync_count;
+    }
+    if (!get_run_time(now) && !is_finished()) {
+      if (!is_ready(conditions, now)) return kStartPollInterval;
+      start_clock(conditions, now);
+      stall_end_time_ = now;
+    }
+    if (!get_run_time(now) || is_finished()) return settings_.tick;
+    // A pause or a stop may have been committed meanwhile.
+    if (has_stalled && !std::exchange(stall_end_time_, stall_end_time_.value_or(now)))
+      return kStartPollInterval;
+    follow_previous_clock(conditions, now);
+    const RunPauses pauses = find_pauses(conditions, now);
+    if (stall_end_time_ &&
+        pauses.confirmed_time < *get_run_time(*stall_end_time_) - kCommandTimeout)
+      return kStartPollInterval;
+    stall_end_time_.reset();
+    schedule_triggers(conditions, pauses, now);
+    return settings_.tick;
+  }
+
+ private:
+  bool is_ready(const Conditions& conditions, Time now) const {
+    // Without the clock, or the times of the last triggers, only waiting shows that they have
+    // fired.
+    const bool has_started = has_run_started(conditions);
+    const bool has_last_times =
+        conditions.control.state.lost_record_end < conditions.control.issued_end;
+    if (has_started && !(conditions.previous_clock && has_last_times) &&
+        now < creation_time_ + settings_.lookahead) {
+      return false;
+    }
+    if (conditions.credit_limit) return true;
+    if (conditions.previous_clock) return now >= creation_time_ + kClockQueryTimeout;
+    return !has_started && conditions.start_time > 0ns;
+  }
+
+  bool set_mode(uint32_t kind, const Conditions& conditions, Time now) {
+    return mode_ == kind ||
+           apply_transition(kind, conditions, builder_.get_counters(), now) == TALVIK_OK;
+  }
+
+  Duration get_horizon() const { return Duration(builder_.get_counters().time_ns); }
+
+  void start_clock(const Conditions& conditions, Time now) {
+    const bool has_started = has_run_started(conditions);
+    const Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
+                                       get_horizon() - settings_.lookahead);
+    outage_end_ = run_time;
+    outage_cause_ = conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause;
+    builder_.add_lost_events(conditions.control.issued_end, run_time);
+    // A clock that resumed at the end of the record would understate every later commit time.
+    if (has_started && !conditions.previous_clock && !conditions.is_start_time_measured) {
+      if (!has_record_ended_) {
+        spdlog::warn("run={} was interrupted: no node kept its clock", conditions.status.run);
+      }
+      return finish_run();
+    }
+    if (!has_record_ended_ && !set_mode(TALVIK_TRANSITION_START, conditions, now)) return;
+    clock_.add_sample(run_time, now);
+    if (has_record_ended_) finish_run();
+  }
+
+  // All samples from which the clock has started may have been delayed.
+  void follow_previous_clock(const Conditions& conditions, Time now) {
+    const Duration max_lag = kMaxClockLag + 4 * get_max_drift(now - creation_time_);
+    const Duration previous_clock = conditions.previous_clock.value_or(0ns);
+    if (previous_clock <= *get_run_time(now) + max_lag) return;
+    clock_.add_sample(previous_clock, now);
+    outage_end_ = previous_clock;
+    outage_cause_ = kTriggerId;
+  }
+
+  void schedule_triggers(const Conditions& conditions, const RunPauses& pauses, Time now) {
+    const RunState state = conditions.status.state;
+    Duration end_time = *get_run_time(now);
+    if (state == RunState::kRunning) end_time += settings_.lookahead;
+    if (state == RunState::kPaused) end_time = std::min(end_time, pauses.confirmed_time);
+    end_time = std::min(end_time, pauses.stop_time);
+    while (get_horizon() < end_time && schedule_segment(conditions, pauses.pauses, end_time, now)) {
+    }
+    was_paused_ = state == RunState::kPaused;
+    if (state >= RunState::kDraining || get_horizon() >= pauses.stop_time) finish_run();
+  }
+
+  // Schedules up to the next change of the conditions. Returns false if it made no progress.
+  bool schedule_segment(const Conditions& conditions, std::span<const TimeInterval> pauses,
+                        Duration end_time, Time now) {
+    const Duration run_time = *get_run_time(now);
+    const Duration start_time = get_horizon();
+    uint32_t mode = conditions.control.state.is_resync_requested
+                        ? uint32_t{TALVIK_TRANSITION_HOLD}
+                        : uint32_t{TALVIK_TRANSITION_RESUME};
+    const auto pause = std::ranges::find_if(
+        pauses, [start_time](const TimeInterval& other) { return other.end > start_time; });
+    if (pause != pauses.end() && pause->start <= start_time) {
+      mode = TALVIK_TRANSITION_PAUSE;
+      end_time = std::min(end_time, pause->end);
+    } else {
+      if (pause != pauses.end()) end_time = std::min(end_time, pause->start);
+      if (was_paused_ && run_time - start_time > kCommandTimeout) {
+        outage_end_ = std::max(outage_end_, run_time);
+        outage_cause_ = kTriggerId;
+      }
+    }
+    const bool is_outage = start_time < outage_end_;
+    if (is_outage) end_time = std::min(end_time, outage_end_);
+    if (!set_mode(mode, conditions, now)) return false;
+    device_.set_credit_limit(is_outage ? 0 : conditions.credit_limit.value_or(0), now);
+    device_.schedule_triggers(std::min(run_time, end_time), end_time);
+    highest_horizon_ = std::max(highest_horizon_, end_time);
+    const std::optional<talvik_trigger_counters> counters = read_valid_counters(now);
+    if (!counters) return false;
+    if (mode != TALVIK_TRANSITION_RESUME) final_count_ = counters->next_event;
+    const BusyCause cause = is_outage ? outage_cause_ : conditions.busy_cause;
+    add_reading(*counters, mode == TALVIK_TRANSITION_PAUSE ? std::nullopt : std::optional(cause),
+                now);
+    return get_horizon() > start_time;
+  }
+
+  // The counters change only in `schedule_triggers`, so two readings in a row must be equal.
+  std::optional<talvik_trigger_counters> read_valid_counters(Time now) {
+    std::optional<talvik_trigger_counters> previous;
+    for (int attempt = 0; attempt < kMaxReadingCount; ++attempt) {
+      talvik_trigger_counters counters{};
+      if (read_counters(counters, now) != TALVIK_OK) continue;
+      if (previous && are_counts_equal(*previous, counters)) {
+        const std::string defect = find_defect(counters);
+        if (defect.empty()) return counters;
+        error_ = "invalid counters: " + defect;
+        break;
+      }
+      if (previous) reading_errors_.add_error("two readings of the same counters differ", now);
+      previous = counters;
+    }
+    return std::nullopt;
+  }
+
+  std::string find_defect(const talvik_trigger_counters& counters) const {
+    if (Duration(counters.time_ns) > highest_horizon_) {
+      return fmt::format("time_ns={} exceeds horizon_ns={}", counters.time_ns,
+                         highest_horizon_.count());
+    }
+    if (counters.next_event > std::max(highest_limit_, get_next_event())) {
+      return fmt::format("next_event={} exceeds credit_limit={}", counters.next_event,
+                         highest_limit_);
+    }
+    return find_sequence_defect(builder_.get_counters(), counters).description;
+  }
+
+  Time creation_time_;
+  std::optional<Time> stall_end_time_;  // Set until a status confirms the time before it.
+  Duration highest_horizon_{};
+  Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.
+  BusyCause outage_cause_;
+};
+
+}  // namespace
+
+std::unique_ptr<DeviceDriver> create_software_driver(const TriggerSettings& settings,
+                                                     TriggerDevice& device,
+                                                     DeviceDriver::Origin origin, Time now) {
+  return std::make_unique<SoftwareDriver>(settings, device, std::move(origin), now);
+}
+
+}  // namespace talvik

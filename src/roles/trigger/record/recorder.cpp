@@ -1,0 +1,152 @@
+#include "roles/trigger/record/recorder.h"
+
+#include "base/log.h"
+
+#include <utility>
+
+namespace talvik {
+namespace {
+
+constexpr Duration kRetryDelay = 100ms;
+constexpr Duration kSpaceQueryInterval = 1s;
+constexpr Duration kMaxMergedLength = 4s;  // Time offsets are 32 bits of nanoseconds.
+
+bool has_all_times(const TriggerChunk& chunk) {
+  return chunk.time_offsets.size() == chunk.interval.end_event - chunk.interval.first_event;
+}
+
+/// Extends `chunk` by `next`, or returns false if one chunk cannot describe both.
+bool merge_chunk(TriggerChunk& chunk, const TriggerChunk& next) {
+  TriggerInterval& interval = chunk.interval;
+  if (chunk.ends_luminosity_block || !has_all_times(chunk) || !has_all_times(next) ||
+      next.interval.end_time - interval.start_time > kMaxMergedLength ||
+      (interval.paused_time > 0ns) != (next.interval.paused_time > 0ns)) {
+    return false;
+  }
+  const auto shift =
+      static_cast<uint32_t>((next.interval.start_time - interval.start_time).count());
+  if (!chunk.types.empty() || !next.types.empty()) {
+    chunk.types.resize(chunk.time_offsets.size());
+    chunk.types.insert(chunk.types.end(), next.types.begin(), next.types.end());
+    chunk.types.resize(chunk.time_offsets.size() + next.time_offsets.size());
+  }
+  for (const uint32_t offset : next.time_offsets) chunk.time_offsets.push_back(shift + offset);
+  interval.extend(next.interval);
+  chunk.uncertainty += next.uncertainty;
+  chunk.ends_luminosity_block = next.ends_luminosity_block;
+  chunk.ends_run = next.ends_run;
+  chunk.corrections = next.corrections;
+  return true;
+}
+
+}  // namespace
+
+/// The files of one run.
+struct Recorder::Files {
+  RunNumber run = 0;
+  std::optional<uint32_t> open_block;
+  std::unique_ptr<File> file;
+  std::map<uint32_t, uint64_t> synced_sizes;  // By luminosity block; only the latest ones.
+  TriggerLineage lineage;
+
+  void confirm_blocks(FileSystem& file_system, uint32_t block_count) {
+    if (block_count <= lineage.confirmed_block_count) return;
+    write_lineage(file_system, run, {lineage.incarnations, block_count});
+    lineage.confirmed_block_count = block_count;
+  }
+
+  // After a failure, the next call writes the same record, or a longer one, at the same offset.
+  void write_chunk(FileSystem& file_system, const TriggerChunk& chunk) {
+    const uint32_t block = chunk.interval.luminosity_block;
+    if (open_block != block) {
+      file = file_system.open_file(get_trigger_record_path(run, block));
+      file_system.sync_directory(get_run_directory_name(run));
+      open_block = block;
+      synced_sizes.erase(synced_sizes.begin(), synced_sizes.lower_bound(block));
+    }
+    Bytes record;
+    append_trigger_chunk(record, chunk);
+    file->write(synced_sizes[block], record);
+    file->sync();
+    synced_sizes[block] += record.size();
+  }
+};
+
+Recorder::Recorder(DiskQueue& disk, ChunkCallback on_synced)
+    : disk_(disk), on_synced_(std::move(on_synced)) {}
+
+void Recorder::open_run(const RecordOrigin& origin, ReadCallback on_read) {
+  origin_ = origin;
+  confirmed_block_count_ = 0;
+  on_read_ = std::move(on_read);
+  files_ = std::make_shared<Files>(Files{.run = origin.run});
+  unwritten_.clear();
+}
+
+void Recorder::append(TriggerChunk chunk) { unwritten_.push_back(std::move(chunk)); }
+
+void Recorder::advance(Time now) {
+  if (now >= space_query_time_) submit_space_query();
+  if (has_job_ || now < retry_time_ || (!on_read_ && unwritten_.empty())) return;
+  has_job_ = true;
+  if (!wait_start_) wait_start_ = now;
+  on_read_ ? submit_read() : submit_write();
+}
+
+Duration Recorder::get_wait_time(Time now) const { return now - wait_start_.value_or(now); }
+
+void Recorder::submit_space_query() {
+  space_query_time_ = kNever;
+  auto free_bytes = std::make_shared<std::optional<uint64_t>>();
+  disk_.submit(
+      [free_bytes](FileSystem& file_system) { *free_bytes = file_system.get_free_bytes(); },
+      [this, free_bytes](std::error_code /*error*/, Time now) {
+        free_bytes_ = *free_bytes;
+        space_query_time_ = now + kSpaceQueryInterval;
+      });
+}
+
+void Recorder::submit_read() {
+  auto record = std::make_shared<RecoveredRecord>();
+  disk_.submit(
+      [files = files_, record, origin = origin_](FileSystem& file_system) {
+        *record = recover_record(file_system, origin);
+        files->lineage = record->lineage;
+        files->synced_sizes = record->file_sizes;
+      },
+      [this, files = files_, record](std::error_code error, Time now) {
+        if (finish_job(*files, error, now)) std::exchange(on_read_, nullptr)(*record, now);
+      });
+}
+
+void Recorder::submit_write() {
+  while (unwritten_.size() > 1 && merge_chunk(unwritten_[0], unwritten_[1])) {
+    unwritten_.erase(unwritten_.begin() + 1);
+  }
+  auto chunk = std::make_shared<const TriggerChunk>(unwritten_.front());
+  disk_.submit(
+      [files = files_, chunk, block_count = confirmed_block_count_](FileSystem& file_system) {
+        files->confirm_blocks(file_system, block_count);
+        files->write_chunk(file_system, *chunk);
+      },
+      [this, files = files_, chunk](std::error_code error, Time now) {
+        if (!finish_job(*files, error, now)) return;
+        unwritten_.pop_front();
+        on_synced_(*chunk, now);
+      });
+}
+
+// Returns true if the job succeeded and its `files` are still open.
+bool Recorder::finish_job(const Files& files, std::error_code error, Time now) {
+  has_job_ = false;
+  const std::string previous_error = std::exchange(error_, error ? error.message() : "");
+  if (error) {
+    if (error_ != previous_error) spdlog::error("trigger record of run={}: {}", files.run, error_);
+    retry_time_ = now + kRetryDelay;
+    return false;
+  }
+  wait_start_.reset();
+  return &files == files_.get();
+}
+
+}  // namespace talvik
