@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/recorded_fraction.h"
+#include "ledger/released_checkpoint.h"
 #include "ledger/restoration.h"
 
 namespace talvik {
@@ -10,7 +11,6 @@ namespace {
 
 // Exceeds the length of the command queue, in which a repetition may wait behind other commands.
 constexpr size_t kRecentRequestCount = 2048;
-constexpr std::array<size_t, kLedgerVersion> kCheckpointFieldCounts = {19, 20, 25, 31, SIZE_MAX};
 // Every readout gets the release state. Beyond the minimum, it has an exception only if that
 // releases an interval of this length.
 constexpr uint64_t kMinReleasedEventCount = 32;
@@ -57,17 +57,12 @@ bool is_automatic_mask(const LedgerEntry& entry, const LedgerRecord& record) {
 std::optional<LedgerState> decode_checkpoint(ByteView checkpoint) {
   uint16_t version = 0;
   if (!Decoder(checkpoint).read(version) || !is_known_ledger_version(version)) return std::nullopt;
-  LedgerState state;
-  Decoder decoder(checkpoint);
-  size_t index = 0;
-  const bool is_valid = state.visit_fields([&](auto&... fields) {
-    return ((index++ >= kCheckpointFieldCounts[version - 1] || decoder.read(fields)) && ...);
-  });
-  if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
-  if (version < 4) state.pending_blocks.open = {state.run, state.luminosity.start_next(false)};
-  if (version < 5) remove_failures_without_mask(state);
-  if (version < 5) estimate_state_changes(state);
-  state.version = kLedgerVersion;
+  if (version == kLedgerVersion) return decode<LedgerState>(checkpoint);
+  std::optional<LedgerState> state = decode_released_checkpoint(checkpoint, version);
+  if (state && version < 5) {
+    remove_failures_without_mask(*state);
+    estimate_state_changes(*state);
+  }
   return state;
 }
 

@@ -18,9 +18,9 @@
 namespace talvik {
 
 /// Of entries and checkpoints. Version 2 added the records from TriggerReservation on, version 3
-/// those from RejectedEvents on, version 4 those from TriggerProgress on, and version 5 those from
-/// LedgerIdentity on.
-inline constexpr uint16_t kLedgerVersion = 5;
+/// those from RejectedEvents on, version 4 those from TriggerProgress on, version 5 those from
+/// LedgerIdentity on, and version 6 those after EventRecovery.
+inline constexpr uint16_t kLedgerVersion = 6;
 
 constexpr bool is_known_ledger_version(uint16_t version) {
   return version >= 1 && version <= kLedgerVersion;

@@ -6,7 +6,7 @@
 
 namespace talvik {
 
-inline constexpr uint16_t kWireVersion = 5;
+inline constexpr uint16_t kWireVersion = 6;
 
 struct FrameHeader {
   uint32_t checksum = 0;  ///< CRC32C of the rest of this header, then the body.
