@@ -1,0 +1,65 @@
+#include <fmt/core.h>
+
+#include "cli/cluster_options.h"
+#include "cli/subcommand.h"
+#include "config/copied_directory.h"
+#include "config/disk_label.h"
+#include "transport/local_address.h"
+
+namespace talvik {
+namespace {
+
+struct FormatOptions {
+  ClusterOptions cluster;
+  std::vector<std::string> selectors;
+  bool renews = false;
+};
+
+/// Returns the nodes of this machine that `selectors` name, and that have a disk.
+std::vector<NodeId> select_local_disks(const Config& config,
+                                       const std::vector<std::string>& selectors) {
+  std::vector<NodeId> nodes;
+  for (const std::string& selector : selectors) {
+    const size_t previous_count = nodes.size();
+    for (const NodeId node : select_nodes(config, parse_node_selector(selector))) {
+      const auto settings = config.nodes.find(node);
+      if (has_disk(node) && settings != config.nodes.end() &&
+          is_local_address(settings->second.endpoint.host)) {
+        nodes.push_back(node);
+      }
+    }
+    if (nodes.size() == previous_count)
+      throw InputError(
+          fmt::format("{} is no trigger, storage or etcd node of this host", selector));
+  }
+  return nodes;
+}
+
+int format_nodes(const FormatOptions& options) {
+  if (options.selectors.empty()) throw InputError("name the nodes to format, such as storage:1");
+  const Config config = options.cluster.load_cluster();
+  check_original_directory(options.cluster.get_data_directory(), config);
+  for (const NodeId node : select_local_disks(config, options.selectors)) {
+    const bool is_new = format_disk(config, node, options.renews);
+    fmt::print("{} {} for {}\n", config.nodes.at(node).data_directory.string(),
+               is_new ? "is now formatted" : "was already formatted", format_node_id(node));
+  }
+  return 0;
+}
+
+SubcommandAction define_format(CLI::App& parser) {
+  const auto options = std::make_shared<FormatOptions>();
+  parser.add_option("nodes", options->selectors,
+                    "Nodes of this host whose disk is new, such as storage:1, etcd or trigger");
+  options->cluster.add_to(parser);
+  parser.add_flag("--renew", options->renews,
+                  "Give a formatted directory a new disk id, and keep its files");
+  return [options] { return format_nodes(*options); };
+}
+
+const bool kRegistered = register_subcommand(
+    "format", "Declare a directory as a node's new disk, which replaces its previous one",
+    define_format);
+
+}  // namespace
+}  // namespace talvik

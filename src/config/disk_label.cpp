@@ -1,0 +1,111 @@
+#include "config/disk_label.h"
+
+#include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <regex>
+
+#include "base/file_lock.h"
+#include "base/paths.h"
+#include "base/posix_file_system.h"
+#include "ledger/records.h"
+
+namespace talvik {
+namespace {
+
+namespace fs = std::filesystem;
+
+/// Throws InputError if root would create files in the directory of a user who runs the nodes.
+void check_user(const fs::path& directory) {
+  fs::path existing = fs::absolute(directory);
+  struct stat status {};
+  while (stat(existing.c_str(), &status) != 0 && existing.has_relative_path())
+    existing = existing.parent_path();
+  if (geteuid() != 0 || status.st_uid == 0) return;
+  throw InputError(fmt::format(
+      "{0} belongs to uid={1}, who could not use files that root creates; use `sudo -u '#{1}'`",
+      existing.string(), status.st_uid));
+}
+
+}  // namespace
+
+std::string format_disk_owner(const Config& config, NodeId node) {
+  return fmt::format("{} of cluster {}", format_node_id(node), config.cluster.name);
+}
+
+std::optional<DiskLabel> read_disk_label(const fs::path& directory) {
+  const fs::path path = directory / kDiskLabelName;
+  const std::optional<std::string> text = read_file_if_exists(path);
+  if (!text) return std::nullopt;
+  const size_t owner_size = std::min(text->rfind("\nledger version "), text->size());
+  DiskLabel label{text->substr(0, owner_size)};
+  label.owner.erase(label.owner.find_last_not_of(" \r\n") + 1);
+  const std::regex pattern(R"(\nledger version (\d{1,9})(\ndisk ([0-9a-f]{16})( adopted)?\n)?)");
+  const std::string fields = text->substr(owner_size);
+  std::smatch match;
+  if (!std::regex_search(fields, match, pattern)) return label;
+  label.ledger_version = std::stoul(match[1]);
+  label.disk_id = match[3].matched ? std::stoull(match[3], nullptr, 16) : 0;
+  label.is_adopted = match[4].matched;
+  if (label.ledger_version <= kLedgerVersion) return label;
+  throw InputError(fmt::format(
+      "a build with ledger version {} has used the disk of {:.300}, and this build has version {}; "
+      "install the newer build again",
+      label.ledger_version, label.owner, kLedgerVersion));
+}
+
+// Builds before ledger version 5 compare the whole file with its first line, and so refuse it.
+void write_disk_label(const fs::path& directory, const DiskLabel& label) {
+  const std::string text =
+      fmt::format("{}\nledger version {}\ndisk {:016x}{}\n", label.owner, kLedgerVersion,
+                  label.disk_id, label.is_adopted ? " adopted" : "");
+  if (!fs::exists(directory / kDiskLabelName))
+    return replace_file(directory / kDiskLabelName, text);
+  // A write in place needs no new block, so it also succeeds on a full disk.
+  const auto file = create_file_system(directory)->open_file(kDiskLabelName, OpenMode::kExisting);
+  file->write(0, view_text(text));
+  file->truncate(text.size());
+  file->sync();
+}
+
+bool is_formatted(const fs::path& directory) {
+  if (read_disk_label(directory).value_or(DiskLabel{}).disk_id != 0) return true;
+  if (!fs::exists(directory)) return false;
+  const std::regex pattern("ledger|ledger-id|(run|member)-.*");
+  return std::ranges::any_of(fs::directory_iterator(directory), [&](const auto& entry) {
+    return std::regex_match(entry.path().filename().string(), pattern) && !fs::is_empty(entry);
+  });
+}
+
+bool format_disk(const Config& config, NodeId node, bool renews) try {
+  const fs::path& directory = config.nodes.at(node).data_directory;
+  const std::string owner = format_disk_owner(config, node);
+  // A renewal may change the cluster's name, because the ledger's identity protects the files.
+  const std::optional<DiskLabel> label = read_disk_label(directory);
+  if (label && label->owner != owner &&
+      !(renews && label->owner.starts_with(format_node_id(node) + " "))) {
+    throw InputError(fmt::format("cannot format {} for {}: its file {} names {:.300}",
+                                 directory.string(), owner, kDiskLabelName, label->owner));
+  }
+  if (!renews && is_formatted(directory)) return false;
+  if (const std::optional<pid_t> holder = find_lock_holder(directory / kNodeLockName)) {
+    throw InputError(fmt::format("cannot format {}: process {} runs on it; stop that node first",
+                                 directory.string(), *holder));
+  }
+  check_user(directory);
+  create_durable_directories(directory);
+  write_disk_label(directory, {.owner = owner, .disk_id = draw_system_random() | 1});
+  return true;
+} catch (const std::system_error& error) {
+  throw InputError(
+      fmt::format("cannot format the disk of {}: {}", format_node_id(node), error.what()));
+}
+
+void format_disks(const Config& config, const std::vector<NodeId>& nodes) {
+  for (const NodeId node : nodes) {
+    if (has_disk(node)) format_disk(config, node);
+  }
+}
+
+}  // namespace talvik

@@ -1,0 +1,42 @@
+// The file `identity`, which makes a directory the disk of one node (docs/formats.md).
+#pragma once
+
+#include "config/config.h"
+
+namespace talvik {
+
+inline constexpr const char* kDiskLabelName = "identity";
+
+struct DiskLabel {
+  std::string owner;            ///< Such as "storage:1 of cluster NAME".
+  uint32_t ledger_version = 0;  ///< Of the newest build that has used the directory.
+  uint64_t disk_id = 0;         ///< 0 in the label of a release before ledger version 6.
+  bool is_adopted = false;      ///< The upgrade has drawn `disk_id`, and not `talvik format`.
+};
+
+inline bool has_disk(NodeId node) {
+  return node.role == Role::kTrigger || node.role == Role::kStorage || node.role == Role::kEtcd;
+}
+
+std::string format_disk_owner(const Config& config, NodeId node);
+
+/// Returns `std::nullopt` if `directory` has no label. Throws std::system_error if it is
+/// unreadable, and InputError if a build with a newer ledger version has written it.
+std::optional<DiskLabel> read_disk_label(const std::filesystem::path& directory);
+
+/// Stores `label` durably, with this build's ledger version. Throws std::system_error on failure.
+void write_disk_label(const std::filesystem::path& directory, const DiskLabel& label);
+
+/// True if the label of `directory` has a disk id, or if an earlier release has stored a ledger, a
+/// log or a trigger record there. No other directory is a disk. Throws like read_disk_label.
+bool is_formatted(const std::filesystem::path& directory);
+
+/// Creates the directory of `node` with a new disk id, and deletes nothing. Returns false, and
+/// changes nothing, if is_formatted holds and `renews` is not set. Throws InputError if the
+/// directory is another node's, is in use, or cannot be written.
+bool format_disk(const Config& config, NodeId node, bool renews = false);
+
+/// Formats those of `nodes` that have a disk.
+void format_disks(const Config& config, const std::vector<NodeId>& nodes);
+
+}  // namespace talvik
