@@ -181,6 +181,7 @@ class LedgerIndexBuilder {
   void add_record(const LuminosityBlockPrune& /*prune*/) {}
   void add_record(const EventLoss& /*loss*/) {}
   void add_record(const EventRecovery& /*recovery*/) {}
+  void add_record(const StorageRetirement& /*retirement*/) {}
   void add_record(const NodeMounts& /*mounts*/) {}
   void add_record(const RunCheckpoint& /*checkpoint*/) {}
   void add_record(const RunRetirement& /*retirement*/) {}

@@ -333,6 +333,7 @@ void LedgerState::apply(const StorageChange& change) {
   storage.resize(std::max<size_t>(storage.size(), change.node + 1));
   storage[change.node] = {change.up, true, change.incarnation};
   storage_change_sequence = position.sequence;
+  std::erase(retired_storage_nodes, change.node);
 }
 
 void LedgerState::apply(const Relocation& relocation) {

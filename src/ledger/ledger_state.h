@@ -87,6 +87,7 @@ struct LedgerState {
   std::vector<NodeMounts> node_mounts;  ///< The latest of each node.
   PendingEdit pending_edit;
   std::vector<CommittedFilterChange> filter_changes;  ///< The latest of each filter in this run.
+  std::vector<uint16_t> retired_storage_nodes;  ///< This and all later fields are since version 6.
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
@@ -94,7 +95,7 @@ struct LedgerState {
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
                 latest_menu_generation, settings_baselines, state_changes, earlier_followed_runs,
-                node_mounts, pending_edit, filter_changes)
+                node_mounts, pending_edit, filter_changes, retired_storage_nodes)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -131,6 +132,7 @@ struct LedgerState {
   void apply(const SourceChange& change);
   void apply(const SourceFailure& failure);
   void apply(const StorageChange& change);
+  void apply(const StorageRetirement& record) { retired_storage_nodes.push_back(record.node); }
   void apply(const NodeMounts& mounts);
   void apply(const Relocation& relocation);
   void apply(const RunPrune& prune);

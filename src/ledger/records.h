@@ -174,6 +174,13 @@ struct StorageChange {
   TALVIK_FIELDS(node, up, incarnation)
 };
 
+/// The retirement of `node` has ended: the other nodes have two copies of every batch, and archive
+/// each later entry before it does. Its next StorageChange revokes this.
+struct StorageRetirement {
+  uint16_t node = 0;
+  TALVIK_FIELDS(node)
+};
+
 /// `batches` were on `kept_node` and `old_node`, and are now on `kept_node` and `new_node`.
 struct Relocation {
   uint16_t kept_node = 0;
@@ -256,7 +263,7 @@ using LedgerRecord =
                  PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
                  TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
                  EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
-                 UnknownTypeCount, EventRecovery>;
+                 UnknownTypeCount, EventRecovery, StorageRetirement>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the
