@@ -162,6 +162,15 @@ CommandResult ClusterDriver::submit_command(Command command, Duration timeout) {
   }
 }
 
+Duration ClusterDriver::get_stall_timeout() const {
+  // A selection may initialize itself in its first event.
+  const bool is_in_first_event =
+      get_status() != nullptr && count_decided_events(*get_status()) == 0 &&
+      std::ranges::any_of(get_status()->filters, &FilterReport::assigned_events);
+  return talvik::get_stall_timeout(deployment_.config) +
+         (is_in_first_event ? deployment_.config.selection.create_timeout : 0ns);
+}
+
 void ClusterDriver::start_monitor(Duration interval) {
   snapshot_.reset();
   progress_time_ = monitor_time_ = get_monotonic_time();

@@ -51,7 +51,7 @@ class ClusterDriver {
   const ClusterStatus* get_status() const;
   /// Since the cluster last got closer to being ready or settled, or the monitor was started.
   Duration get_time_without_progress() const { return get_monotonic_time() - progress_time_; }
-  Duration get_stall_timeout() const { return talvik::get_stall_timeout(deployment_.config); }
+  Duration get_stall_timeout() const;
   /// Names what the cluster is waiting for.
   std::string describe_wait() const;
   /// True if every running node reports, and no run, repair or start of a node is in progress.

@@ -16,8 +16,10 @@ add_dependencies(talvik_plugin talvik-selection-worker synthetic_source builtin_
 file(GLOB worker_sources CONFIGURE_DEPENDS worker/*.cpp)
 add_executable(talvik-selection-worker ${worker_sources})
 target_link_libraries(talvik-selection-worker PRIVATE talvik_selector)
-# With lazy binding, each forked worker would resolve its symbols again.
-target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed LINKER:-z,now)
+# With lazy binding, each forked worker would resolve its symbols again. The runtimes are static, so
+# that a selection can bring its own.
+target_link_options(talvik-selection-worker PRIVATE LINKER:--as-needed LINKER:-z,now
+  -static-libstdc++ -static-libgcc)
 set_target_properties(talvik-selection-worker PROPERTIES
   RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib/talvik)
 install(TARGETS talvik-selection-worker RUNTIME DESTINATION lib/talvik)

@@ -25,7 +25,7 @@ OfflineWorker::OfflineWorker(const std::filesystem::path& library_path,
 }
 
 void OfflineWorker::start_process() {
-  scheduler_.emplace(1, kMaxEncodedDuration, kMaxEncodedDuration, results_);
+  scheduler_.emplace(1, kMaxEncodedDuration, kMaxEncodedDuration, kMaxEncodedDuration, results_);
   process_.emplace(library_, setup_,
                    std::vector{event_memory_.get_descriptor(), scheduler_->get_queue_descriptor(),
                                scheduler_->get_product_descriptor(), notification_.get()});

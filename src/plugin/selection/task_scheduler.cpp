@@ -14,9 +14,6 @@ namespace {
 constexpr int kMaxCrashCount = 2;
 // Bounds the attempts at an event that gets its worker killed, as by exhausting memory.
 constexpr int kMaxInterruptionCount = 3;
-// Added to the timeout of an event until its worker has a verdict: a selection may initialize
-// itself in its first call of `select`, which a failed load of conditions delays.
-constexpr Duration kInitializationTimeout = 10s;
 // A worker marks its task within a few instructions of claiming the position.
 constexpr Duration kClaimTimeout = 2s;
 // Larger products do not keep their pages.
@@ -34,7 +31,7 @@ bool is_unfinished(TaskState state) {
 }  // namespace
 
 TaskScheduler::TaskScheduler(uint32_t slot_count, Duration timeout, Duration conditions_timeout,
-                             ResultQueue& results)
+                             Duration create_timeout, ResultQueue& results)
     : timeout_(timeout),
       conditions_timeout_(conditions_timeout),
       results_(results),
@@ -42,7 +39,7 @@ TaskScheduler::TaskScheduler(uint32_t slot_count, Duration timeout, Duration con
       queue_(*reinterpret_cast<TaskQueue*>(memory_.get_bytes().data())),
       product_file_(memfd_create("talvik-products", MFD_CLOEXEC)),
       free_tasks_(TaskQueue::kCapacity),
-      has_selected_(slot_count) {
+      initialization_(slot_count, create_timeout) {
   check_system_call(static_cast<bool>(product_file_), "memfd_create");
   std::iota(free_tasks_.rbegin(), free_tasks_.rend(), 0);
 }
@@ -143,7 +140,7 @@ void TaskScheduler::find_claimed_tasks() {
     const uint32_t position = queued_.front().position;
     const SlotIndex slot = queue_.get_owner(position, queued_.front().task);
     if (slot == TaskQueue::kUnclaimed && end_position_ - position <= claim_distance) return;
-    if (slot >= has_selected_.size()) return handle_corruption();
+    if (slot >= initialization_.get_slot_count()) return handle_corruption();
     Event& event = claimed_.emplace_back(std::move(queued_.front()));
     event.slot = slot;
   }
@@ -176,7 +173,7 @@ size_t TaskScheduler::collect_verdicts(bool is_polled) {
         state == TaskState::kDone ? read_result(event) : std::nullopt;
     is_corrupt_ |= !result;
     if (!result) return false;
-    if (!result->verdict.error) has_selected_[event.slot] = true;
+    if (!result->verdict.error) initialization_.add_verdict(event.slot, result->selection_time);
     results_.add_result(event.job, std::move(*result));
     free_tasks_.push_back(event.task);
     return true;
@@ -212,10 +209,9 @@ std::optional<EventResult> TaskScheduler::read_result(const Event& event) {
   return EventResult{event.index, std::move(verdict), false, result.selection_time};
 }
 
-// It does not depend on earlier events, so that their failures never cause that of a healthy one.
 Duration TaskScheduler::get_timeout(const Event& event) const {
   if (event.is_loading) return conditions_timeout_;
-  return timeout_ + (has_selected_[event.slot] ? 0ns : kInitializationTimeout);
+  return timeout_ + initialization_.get_extra_time(event.slot);
 }
 
 std::vector<SlotIndex> TaskScheduler::charge_running_time(Duration interval) {
@@ -256,6 +252,7 @@ void TaskScheduler::recover_tasks(SlotRange slots, const WorkerExit& exit, bool 
               "load_conditions timed out for luminosity_block={}; see selection.conditions_timeout",
               event.job->request.luminosity_block));
     } else if (event.is_timed_out) {
+      initialization_.add_timeout(event.slot);
       fail_event(event, "it exceeded selection.timeout");
     } else if ((has_crashed && (++event.crash_count == kMaxCrashCount || !retries_crash)) ||
                (has_started(state) && ++event.interruption_count == kMaxInterruptionCount)) {
@@ -265,7 +262,8 @@ void TaskScheduler::recover_tasks(SlotRange slots, const WorkerExit& exit, bool 
     }
   }
   claimed_.erase(first_lost, claimed_.end());
-  std::fill_n(has_selected_.begin() + slots.first, slots.count, false);
+  for (SlotIndex slot = slots.first; slots.contains(slot); ++slot)
+    initialization_.replace_worker(slot);
   dispatch_tasks();
   queue_.wake_consumers(slots.count);  // The worker may have died with a wake-up for a queued task.
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/shared_memory.h"
+#include "plugin/selection/initialization_timeout.h"
 #include "plugin/selection/result_queue.h"
 #include "plugin/selection/task_queue.h"
 
@@ -25,7 +26,7 @@ class TaskScheduler {
  public:
   /// See SelectionConfig for the timeouts. `results` must outlive the scheduler.
   TaskScheduler(uint32_t slot_count, Duration timeout, Duration conditions_timeout,
-                ResultQueue& results);
+                Duration create_timeout, ResultQueue& results);
   TaskScheduler(const TaskScheduler&) = delete;
   TaskScheduler& operator=(const TaskScheduler&) = delete;
   /// Abandons every event without a result.
@@ -99,7 +100,7 @@ class TaskScheduler {
   uint32_t end_position_ = 0;
   uint32_t claim_position_ = 0;  // The queue's, when it was last read.
   bool is_corrupt_ = false;
-  std::vector<bool> has_selected_;  // By slot: its present worker has returned a verdict.
+  InitializationTimeout initialization_;
 };
 
 }  // namespace talvik

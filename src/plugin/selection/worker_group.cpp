@@ -362,8 +362,9 @@ void WorkerGroup::handle_start_failure(std::string error) {
 
 // Forked workers outlive their parent for a moment, so the next ones get a queue of their own.
 void WorkerGroup::reset_slots() {
-  auto scheduler = std::make_unique<TaskScheduler>(
-      settings_.slots, settings_.timeout, settings_.conditions_timeout, environment_.results);
+  auto scheduler = std::make_unique<TaskScheduler>(settings_.slots, settings_.timeout,
+                                                   settings_.conditions_timeout,
+                                                   settings_.create_timeout, environment_.results);
   if (scheduler_ && scheduler_->is_corrupt() && !is_mismatched())
     scheduler->adopt_events(*scheduler_);
   scheduler_ = std::move(scheduler);

@@ -15,6 +15,7 @@
 #include "plugin/worker/fork_server.h"
 #include "plugin/worker/loaded_libraries.h"
 #include "plugin/worker/memory_reporter.h"
+#include "plugin/worker/program_environment.h"
 #include "plugin/worker/slot_runner.h"
 
 namespace talvik {
@@ -32,6 +33,7 @@ void send_start_report(const StartReport& report) {
 /// Loads the sealed library under the name of its original file, which errors and dladdr show.
 SelectionPlugin load_plugin(const std::string& original_path) {
   const std::string path = fmt::format("/proc/self/fd/{}", int{kLibraryDescriptor});
+  load_as_program(path);
   try {
     SelectionPlugin plugin(path);
     link_map* library = nullptr;
@@ -60,15 +62,18 @@ class Worker {
   /// Creates the instances of the other threads, one at a time.
   StartReport start_threads() {
     for (uint32_t index = 1; index < setup_.thread_count; ++index) {
-      std::promise<void> creation;
-      std::future<void> result = creation.get_future();
-      std::thread(&Worker::run_thread, this, index, std::move(creation), first_slot_).detach();
+      const auto creation = std::make_shared<std::promise<void>>();
+      std::future<void> result = creation->get_future();
+      start_slot_thread([this, index, creation, first_slot = first_slot_] {
+        run_thread(index, *creation, first_slot);
+      });
       result.get();
     }
     SelectionDescription description = selector_.get_description();
     description.version = format_selection_version(
         {description.version,
-         libraries_.list_dependencies(setup_.library_path, setup_.unchecked_libraries)});
+         libraries_.list_dependencies(setup_.library_path,
+                                      add_runtime_patterns(setup_.unchecked_libraries))});
     return {.description = description,
             .spawn_reason = selector_.declares_fork_safety()
                                 ? fork_safety_.find_exclusive_resource()
@@ -107,7 +112,7 @@ class Worker {
     if (message.error[0] == '\0') runner_.run_slot(slot, selector_);
   }
 
-  void run_thread(uint32_t index, std::promise<void> creation,
+  void run_thread(uint32_t index, std::promise<void>& creation,
                   const std::shared_future<SlotIndex>& first_slot) {
     std::optional<Selector> selector;
     try {
