@@ -20,10 +20,11 @@ function createFindingContent({ message, advice }) {
   return [createElement("strong", "", `${message}.`), ...parts];
 }
 
-function renderDiagnosis(finding) {
-  getElement("diagnosis").className = `finding ${finding.severity}`;
-  setChildren("diagnosis", createFindingContent(finding));
-  document.title = `${finding.message} – Talvik`;
+/** Each of `findings` is followed by its own advice. The first gives the colour and the title. */
+function renderDiagnosis(...findings) {
+  getElement("diagnosis").className = `finding ${findings[0].severity}`;
+  setChildren("diagnosis", findings.flatMap((finding) => [...createFindingContent(finding), createElement("span", "", " ")]));
+  document.title = `${findings[0].message} – Talvik`;
 }
 
 /** The top line has the colour of the most severe finding, and names it. */
@@ -32,8 +33,7 @@ function renderFindings({ diagnosis, alarms }) {
   const otherAlarms = alarms.filter((alarm) => alarm.code !== diagnosis.code);
   const worst = otherAlarms.reduce(
     (previous, alarm) => (getRank(alarm) > getRank(previous) ? alarm : previous), diagnosis);
-  renderDiagnosis(worst === diagnosis ? diagnosis
-    : { ...diagnosis, severity: worst.severity, message: `${worst.message}. ${diagnosis.message}` });
+  renderDiagnosis(...new Set([worst, diagnosis]));
   setChildren("alarms", otherAlarms.map(
     (alarm) => createElement("li", `finding ${alarm.severity}`, ...createFindingContent(alarm))));
 }

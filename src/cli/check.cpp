@@ -1,5 +1,7 @@
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "cli/subcommand.h"
 #include "config/describe.h"
 #include "config/load.h"
@@ -18,12 +20,30 @@ struct CheckOptions {
   bool list_nodes = false;
 };
 
+/// The kernel exempts root from this list, but the service does not run as root.
+void check_unprivileged_congestion_control(const Config& config) {
+  const std::string& algorithm = config.tcp.congestion_control;
+  std::ifstream file("/proc/sys/net/ipv4/tcp_allowed_congestion_control");
+  if (algorithm.empty() || !file || list_local_nodes(config).empty()) return;
+  for (std::string name; file >> name;) {
+    if (name == algorithm) return;
+  }
+  const std::string message = fmt::format(
+      "tcp.congestion_control={} needs root, because net.ipv4.tcp_allowed_congestion_control lacks "
+      "it",
+      algorithm);
+  // The service runs only files with [[host]] tables, and root may run any other itself.
+  if (!config.hosts.empty()) throw InputError(message);
+  fmt::print(stderr, "warning: {}\n", message);
+}
+
 /// Loads each plug-in library, but creates no instance, so it touches no hardware.
 void check_named_files(const Config& config) {
   check_cluster_plugins(config);
   check_selection_library(config);
   find_tls_files(config, TlsIdentity::kClient);
   check_network_requirements(config, list_local_nodes(config));
+  check_unprivileged_congestion_control(config);
 }
 
 SubcommandAction define_check(CLI::App& parser) {

@@ -20,8 +20,6 @@ constexpr Duration kMinTestInterval = 50ms;
 constexpr uint16_t kMaxTestBackoffCount = 8;
 // A path has failed when this test starts, at least 750 ms after the first.
 constexpr uint16_t kFailureTestCount = 5;
-// A smaller buffer overflows within a millisecond at 25 Gbit/s, or with one request of each filter.
-constexpr uint32_t kMinReceiveBufferSize = 2 << 20;
 
 static_assert(sizeof(DatagramHeader) + kMaxDatagramBodySize + kMinPayloadPartSize <=
               kMinDatagramSize);
@@ -45,15 +43,14 @@ DatagramSessions::DatagramSessions(NodeId self, const sockaddr_in& address, Even
                  (sizeof(DatagramHeader) + kMaxDatagramBodySize));
   if (const uint32_t size = get_faults().small_buffer_bytes) {
     spdlog::warn(
-        "net.core.rmem_max limits the UDP receive buffer to {} bytes, so bursts of "
-        "datagrams are dropped; set it to 16777216",
+        "a UDP buffer is limited to {} bytes, so bursts of datagrams are dropped or delayed; set "
+        "net.core.rmem_max and net.core.wmem_max to 16777216",
         size);
   }
 }
 
 DatagramFaults DatagramSessions::get_faults() const {
-  const uint32_t size = socket_.get_receive_buffer_size();
-  return {.small_buffer_bytes = size < kMinReceiveBufferSize ? size : 0,
+  return {.small_buffer_bytes = socket_.get_small_buffer_size(),
           .failed_path_count = static_cast<uint16_t>(failed_peers_.size()),
           .first_failed_source = failed_peers_.empty() ? SourceId{} : *failed_peers_.begin()};
 }

@@ -15,6 +15,8 @@ namespace {
 constexpr size_t kSmallSlotSize = 512;
 constexpr size_t kLargeSlotSize = 64 << 10;
 constexpr int kReceiveBufferSize = 16 << 20;
+// A smaller buffer overflows within a millisecond at 25 Gbit/s, or with one request of each filter.
+constexpr int kMinReceiveBufferSize = 2 << 20;
 constexpr int kSendBufferSize = 1 << 20;
 constexpr size_t kMaxQueuedSize = 64 << 20;
 // Bounds the time between two runs of the loop's pollers.
@@ -51,9 +53,12 @@ DatagramSocket::DatagramSocket(const sockaddr_in& address, bool receives_payload
   check_system_call(socket_ && bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address),
                                     sizeof address) == 0,
                     "bind a UDP socket");
-  receive_buffer_size_ =
+  const uint32_t receive_size =
       set_buffer_size(socket_.get(), SO_RCVBUFFORCE, SO_RCVBUF, kReceiveBufferSize);
-  set_buffer_size(socket_.get(), SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferSize);
+  const uint32_t send_size =
+      set_buffer_size(socket_.get(), SO_SNDBUFFORCE, SO_SNDBUF, kSendBufferSize);
+  if (send_size < kSendBufferSize) small_buffer_size_ = send_size;
+  if (receive_size < kMinReceiveBufferSize) small_buffer_size_ = receive_size;
   set_option(socket_.get(), IPPROTO_IP, IP_MTU_DISCOVER, IP_PMTUDISC_DO);
   if (receives_payloads) set_option(socket_.get(), SOL_UDP, UDP_GRO, 1);
   const size_t slot_size = receives_payloads ? kLargeSlotSize : kSmallSlotSize;

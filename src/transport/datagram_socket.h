@@ -34,8 +34,9 @@ class DatagramSocket {
   /// that is 0. It copies them only if the socket is full.
   void send_segments(const sockaddr_in& address, std::span<iovec> parts, uint16_t segment_size);
   void flush();
-  /// The size that the kernel has granted, in the unit of net.core.rmem_max.
-  uint32_t get_receive_buffer_size() const { return receive_buffer_size_; }
+  /// The size of the receive or send buffer if net.core.rmem_max or wmem_max makes it too small, or
+  /// 0.
+  uint32_t get_small_buffer_size() const { return small_buffer_size_; }
 
  private:
   static constexpr size_t kBatchSize = 32;
@@ -74,7 +75,7 @@ class DatagramSocket {
   std::deque<QueuedSend> queue_;
   Bytes queued_bytes_;
   size_t sent_size_ = 0;  // Of queued_bytes_.
-  uint32_t receive_buffer_size_ = 0;
+  uint32_t small_buffer_size_ = 0;
   bool is_full_ = false;
   bool has_segmentation_ = true;
 };

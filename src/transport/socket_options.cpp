@@ -63,7 +63,9 @@ void set_common_options(int socket, const TcpConfig& config) {
   const std::string& algorithm = config.congestion_control;
   if (!algorithm.empty() &&
       setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, algorithm.data(), algorithm.size()) != 0) {
-    throw InputError(fmt::format("tcp.congestion_control={}: {}", algorithm, std::strerror(errno)));
+    throw InputError(
+        fmt::format("tcp.congestion_control={}: {}{}", algorithm, std::strerror(errno),
+                    errno == EPERM ? "; add it to net.ipv4.tcp_allowed_congestion_control" : ""));
   }
   const auto timeout_us = static_cast<int>(config.min_retransmission_timeout / 1us);
   if (timeout_us > 0 && !set_option(socket, IPPROTO_TCP, kTcpRtoMinUs, timeout_us) &&

@@ -83,6 +83,19 @@ def test_check_names_defect(cluster, text, expected_text):
     assert result.returncode == 2 and expected_text in result.stderr
 
 
+def test_check_refuses_congestion_control_that_only_root_may_use(cluster):
+    available, allowed = (
+        set(Path(f"/proc/sys/net/ipv4/tcp_{kind}_congestion_control").read_text().split())
+        for kind in ("available", "allowed"))
+    if available <= allowed:
+        pytest.skip("every user may use every algorithm")
+    result = cluster.call("check", cluster.write_scenario({
+        "tcp.congestion_control": min(available - allowed),
+        "host": [{"address": "127.0.0.1", "data_directory": cluster.data_directory, "nodes": [
+            "trigger", "manager", "etcd", "readout", "filter", "storage"]}]}), check=False)
+    assert result.returncode == 2 and "tcp_allowed_congestion_control" in result.stderr
+
+
 def test_refuse_directory_of_newer_build(cluster):
     cluster.run({"trigger.duration": "200ms"})
     path = cluster.data_directory / "storage-0/identity"

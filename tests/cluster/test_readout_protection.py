@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 
-from harness import BINARY, TIMEOUT_SECONDS, create_host_network, wait_until
+from harness import BINARY, REPOSITORY, TIMEOUT_SECONDS, create_host_network, wait_until
 
 FILTERS = ("filter:0", "filter:1")
 
@@ -87,6 +87,23 @@ def test_keep_readout_of_killed_launcher_until_the_run_has_ended(cluster):
     cluster.wait_for_events()
     assert stop_run(cluster)["incomplete"] == 0
     wait_until(lambda: not cluster.find_node("readout:3"))
+
+
+def test_stop_command_of_service_waits_for_readout_of_killed_launcher(cluster):
+    host = start_hosts(cluster)
+    kill_launcher_of(cluster, "readout:3")
+    wait_for_watchdog(cluster.data_directory)
+    unit = (REPOSITORY / "packaging/systemd/talvik.service.in").read_text()
+    command = (unit.partition("\nExecStop=")[2].splitlines()[0].replace("$$", "$")
+               .replace("@unit_prefix@/bin/talvik", str(BINARY))
+               .replace("/etc/talvik/cluster.toml", " ".join(map(str, host)) + " --timeout 200ms"))
+    with subprocess.Popen(command, shell=True, stderr=subprocess.PIPE, text=True) as process:
+        assert "keep running" in process.stderr.readline()
+        cluster.wait_for_events(1000)
+        is_waiting = process.poll() is None
+        assert stop_run(cluster)["incomplete"] == 0
+        process.communicate(timeout=TIMEOUT_SECONDS)
+    assert is_waiting and process.returncode == 0
 
 
 @pytest.mark.parametrize("command", ["run", "up"])

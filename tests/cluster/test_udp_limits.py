@@ -1,5 +1,7 @@
 """Hosts whose UDP sockets lack offload, buffer space or a path."""
 
+import pytest
+
 from harness import BINARY
 
 
@@ -25,10 +27,11 @@ def test_send_single_datagrams_if_segmentation_fails(cluster):
     assert "use TCP" not in (cluster.data_directory / "logs/filter-0.log").read_text()
 
 
-def test_small_socket_buffer_raises_an_alarm(cluster):
-    start_limited_run(cluster, "small_buffer")
+@pytest.mark.parametrize("limit", ["small_buffer", "small_send_buffer"])
+def test_small_socket_buffer_raises_an_alarm(cluster, limit):
+    start_limited_run(cluster, limit)
     wait_for_alarm_message(cluster, "socket_buffer_small",
-                           "readout:0-3, filter:0-1 limited to a UDP receive buffer of 212992")
+                           "readout:0-3, filter:0-1 limited to a UDP buffer of 212992")
 
 
 def test_blocked_datagrams_raise_an_alarm(cluster):

@@ -52,9 +52,10 @@ int getsockopt(int socket, int level, int name, void* value, socklen_t* size) no
 }
 
 int setsockopt(int socket, int level, int name, const void* value, socklen_t size) noexcept {
-  if (level == SOL_SOCKET && has_limit("small_buffer")) {
-    if (name == SO_RCVBUFFORCE) return fail_with_error(EPERM);
-    if (name == SO_RCVBUF)
+  const bool is_send = has_limit("small_send_buffer");
+  if (level == SOL_SOCKET && (is_send || has_limit("small_buffer"))) {
+    if (name == (is_send ? SO_SNDBUFFORCE : SO_RCVBUFFORCE)) return fail_with_error(EPERM);
+    if (name == (is_send ? SO_SNDBUF : SO_RCVBUF))
       value = &std::min(*static_cast<const int*>(value), kDefaultMaxBufferSize);
   }
   return static_cast<int>(syscall(SYS_setsockopt, socket, level, name, value, size));

@@ -11,15 +11,8 @@
 namespace talvik {
 namespace {
 
-constexpr double kFillRateWindowSeconds = 30;
 // A smaller difference between two wall clocks may be the delay of a message.
 constexpr double kMinClockShiftSeconds = 1;
-
-MovingAverage create_fill_rate(double bytes_per_s) {
-  MovingAverage rate(kFillRateWindowSeconds);
-  rate.add_sample(bytes_per_s, kFillRateWindowSeconds);  // One burst is no trend.
-  return rate;
-}
 
 double compute_rate(uint64_t previous, uint64_t current, double interval_s) {
   return static_cast<double>(get_increase(previous, current)) / interval_s;
@@ -149,10 +142,7 @@ void ActivityHistory::shift_samples(double shift_s) {
 void ActivityHistory::update_fill_rates(const ClusterStatus& previous, const ClusterStatus& current,
                                         double interval_s) {
   const auto add_sample = [&](NodeId node, uint64_t free_before, uint64_t free_after) {
-    const auto rate = recent_.fill_rates.try_emplace(node, create_fill_rate(0)).first;
-    rate->second.add_sample(
-        (static_cast<double>(free_before) - static_cast<double>(free_after)) / interval_s,
-        interval_s);
+    recent_.fill_rates[node].add_sample(free_before, free_after, interval_s);
   };
   for (size_t index = 0;
        index < std::min(previous.storage_nodes.size(), current.storage_nodes.size()); ++index) {
@@ -191,7 +181,7 @@ void ActivityHistory::inherit_activity(SharedActivity activity, Time now) {
     latest_time = std::max(latest_time, time);
   }
   for (const auto& [node, bytes_per_s] : activity.fill_rates)
-    recent_.fill_rates.insert_or_assign(node, create_fill_rate(bytes_per_s));
+    recent_.fill_rates.insert_or_assign(node, FillRate(bytes_per_s));
   path_history_ = std::move(activity.path_history);
   const Duration delay = std::clamp<Duration>(activity.trigger_copy_delay, 0ns, 1h);
   recent_.trigger_copy_delay = delay;

@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 
-#include "base/moving_average.h"
 #include "service/control/data_quality.h"
+#include "service/control/fill_rate.h"
 
 namespace talvik {
 
@@ -26,10 +26,10 @@ struct ActivitySample {
 };
 
 struct RecentActivity {
-  std::optional<ActivitySample> sample;        ///< The latest one.
-  std::map<NodeId, MovingAverage> fill_rates;  ///< Of disks, in bytes per second.
-  uint64_t failover_count = 0;                 ///< In the last minute.
-  FaultCounts faults;                          ///< In the last few seconds.
+  std::optional<ActivitySample> sample;  ///< The latest one.
+  std::map<NodeId, FillRate> fill_rates;
+  uint64_t failover_count = 0;  ///< In the last minute.
+  FaultCounts faults;           ///< In the last few seconds.
   std::vector<PathActivity> paths;
   /// For how long a storage node has lacked a part of the trigger record of a stopped run.
   Duration trigger_copy_delay{};
@@ -44,7 +44,7 @@ struct SharedActivity {
     Duration age{};  ///< Since it was last seen.
     TALVIK_FIELDS(epoch, age)
   };
-  struct FillRate {
+  struct NodeFillRate {
     NodeId node;
     double bytes_per_s = 0;
     TALVIK_FIELDS(node, bytes_per_s)
@@ -53,7 +53,7 @@ struct SharedActivity {
   double unix_time_s = 0;  ///< The present, on the clock of `samples`.
   std::vector<ActivitySample> samples;
   std::vector<EpochAge> epochs;
-  std::vector<FillRate> fill_rates;
+  std::vector<NodeFillRate> fill_rates;
   PathHistory path_history;
   Duration trigger_copy_delay{};
   TALVIK_FIELDS(unix_time_s, samples, epochs, fill_rates, path_history, trigger_copy_delay)

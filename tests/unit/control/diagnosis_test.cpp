@@ -289,6 +289,19 @@ TEST_F(DiagnosisTest, warn_of_disk_that_will_reach_its_reserve_also_after_failov
   EXPECT_THAT(get_alarm_codes(), ElementsAre("disk_filling"));
 }
 
+TEST_F(DiagnosisTest, keep_disk_warning_between_bursts_of_writes) {
+  StorageReport& node = status_.storage_nodes[0];
+  node.reserved_bytes = node.status.free_bytes - 500'000'000;
+  sample_next_second();
+  for (int second = 0; second < 600; ++second) {
+    if (second % 120 == 0) node.status.free_bytes -= 30'000'000;
+    sample_next_second();
+    ASSERT_THAT(get_alarm_codes(), ElementsAre("disk_filling")) << second;
+  }
+  for (int second = 0; second < 600; ++second) sample_next_second();
+  EXPECT_THAT(get_alarm_codes(), ElementsAre());
+}
+
 TEST_F(DiagnosisTest, raise_alarms_for_one_fault_in_few_events) {
   sample_next_second();
   status_.counts.rejected += 50;

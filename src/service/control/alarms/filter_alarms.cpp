@@ -102,13 +102,13 @@ void add_datagram_alarm(AlarmList& alarms, std::string_view code, auto DatagramF
 }
 
 void check_datagrams(AlarmList& alarms) {
-  add_datagram_alarm(alarms, "socket_buffer_small", &DatagramFaults::small_buffer_bytes,
-                     "Set net.core.rmem_max to 16777216 on its host, and restart it.",
-                     [](const DatagramFaults& faults) {
-                       return fmt::format(
-                           "limited to a UDP receive buffer of {} bytes, which drops bursts",
+  add_datagram_alarm(
+      alarms, "socket_buffer_small", &DatagramFaults::small_buffer_bytes,
+      "Set net.core.rmem_max and net.core.wmem_max to 16777216 on its host, and restart it.",
+      [](const DatagramFaults& faults) {
+        return fmt::format("limited to a UDP buffer of {} bytes, which drops or delays bursts",
                            faults.small_buffer_bytes);
-                     });
+      });
   add_datagram_alarm(
       alarms, "tcp_fallback", &DatagramFaults::is_port_unavailable,
       "Its log has the cause. End the program that has the port, and restart the node.",
