@@ -107,7 +107,7 @@ class EntryValidator {
   }
 
   void check_record(const SourceChange& change) {
-    require(change.kind <= SourceChange::kUnmask,
+    require(change.kind <= SourceChange::kScheduledUnmask,
             "malformed record: source={} has a change of kind={}", change.source, int{change.kind});
   }
 

@@ -79,7 +79,7 @@ void apply_source_change(const SourceChange& change, std::vector<SourceOutage>& 
     outages.push_back({change.source, change.kind, 0, change.event});
   } else if (change.kind == SourceChange::kDown || change.kind == SourceChange::kMask) {
     outages.push_back({change.source, change.kind, change.event});
-  } else {
+  } else if (change.kind != SourceChange::kScheduledUnmask) {
     const auto kind = change.kind == SourceChange::kUp ? SourceChange::kDown : SourceChange::kMask;
     for (SourceOutage& outage : outages) {
       if (outage.source != change.source || outage.kind != kind) continue;

@@ -236,7 +236,10 @@ void LedgerState::apply(const RunStart& start) {
   std::erase_if(masks, [this](const SourceMask& mask) {
     return mask.events.end != SourceMask::kOpen || mask.source >= source_count;
   });
-  for (SourceMask& mask : masks) mask.events.first = first_event;
+  for (SourceMask& mask : masks) {
+    mask.events.first = first_event;
+    if (mask.scheduled_end != SourceMask::kOpen) mask.scheduled_end = first_event;
+  }
   remove_failures_without_mask(*this);
 }
 
@@ -315,8 +318,12 @@ void LedgerState::apply(const SourceChange& change) {
       masks.push_back({change.source, {change.event, SourceMask::kOpen}});
       break;
     case SourceChange::kUnmask:
+    case SourceChange::kScheduledUnmask:
       for (SourceMask& mask : masks) {
-        if (mask.source == change.source) mask.events.end = std::min(mask.events.end, change.event);
+        if (mask.source != change.source) continue;
+        mask.scheduled_end = std::min(mask.scheduled_end, change.event);
+        if (change.kind == SourceChange::kUnmask)
+          mask.events.end = std::min(mask.events.end, change.event);
       }
   }
 }

@@ -8,7 +8,9 @@ struct SourceMask {
   static constexpr EventNumber kOpen = UINT64_MAX;
   SourceId source = 0;
   EventInterval events;  ///< `end` is kOpen until the source is unmasked.
-  TALVIK_FIELDS(source, events)
+  /// At most `events.end`. See SourceChange::kScheduledUnmask. Since version 6.
+  EventNumber scheduled_end = kOpen;
+  TALVIK_FIELDS(source, events, scheduled_end)
 };
 
 struct StorageState {

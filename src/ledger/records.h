@@ -157,6 +157,7 @@ struct SourceChange {
     kGap,     ///< The readout restarted or missed triggers, and may lack any event below `event`.
     kMask,    ///< Masked from `event` on.
     kUnmask,  ///< No longer masked from `event` on.
+    kScheduledUnmask,  ///< Ends no mask. The manager commits a kUnmask, not before `event`.
   };
   RunNumber run = 0;
   SourceId source = 0;

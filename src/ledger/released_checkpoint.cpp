@@ -1,9 +1,19 @@
 #include "ledger/released_checkpoint.h"
 
 namespace talvik {
+namespace {
+
+struct ReleasedMask {
+  SourceId source = 0;
+  EventInterval events;
+  TALVIK_FIELDS(source, events)
+};
+
+}  // namespace
 
 std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint16_t version) {
   LedgerState state;
+  std::vector<ReleasedMask> masks;
   Decoder decoder(checkpoint);
   const auto read_since = [&](uint16_t first_version, auto&... fields) {
     return version < first_version || (decoder.read(fields) && ...);
@@ -12,7 +22,7 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
       read_since(1, state.version, state.position, state.run, state.state, state.first_event,
                  state.source_count, state.run_duration, state.run_stop_sequence,
                  state.decided_below, state.decided_above, state.counts, state.luminosity,
-                 state.down_sources, state.gap_ends, state.masks, state.storage,
+                 state.down_sources, state.gap_ends, masks, state.storage,
                  state.storage_change_sequence, state.draining_filters, state.recent_requests) &&
       read_since(2, state.reservation) &&
       read_since(3, state.last_retired_run, state.pruned_runs, state.trigger, state.menus,
@@ -23,6 +33,7 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
                  state.settings_baselines, state.state_changes, state.earlier_followed_runs,
                  state.node_mounts, state.pending_edit, state.filter_changes);
   if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
+  for (const auto& [source, events] : masks) state.masks.push_back({source, events, events.end});
   if (version < 4) state.pending_blocks.open = {state.run, state.luminosity.start_next(false)};
   state.version = kLedgerVersion;
   return state;
