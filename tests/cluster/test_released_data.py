@@ -8,7 +8,9 @@ checkpoint of an open run.
 A build of commit cbf6d5c made data/release-cbf6d5c.tar.xz with record_released_data.py, which lists
 its five runs. A build of commit 92b5397 made data/release-92b5397.tar.xz, which has a transfer
 destination, with record_released_transfer.py. A build of commit 96d4b4e made
-data/release-96d4b4e.tar.xz and data/transfer-96d4b4e.tar.xz with the same two programs. Never
+data/release-96d4b4e.tar.xz and data/transfer-96d4b4e.tar.xz with the same two programs. A build of
+commit 35c09291 made data/release-35c09291.tar.xz and data/transfer-35c09291.tar.xz with them, and
+data/faults-35c09291.tar.xz with record_released_faults.py, which lists its four runs. Never
 regenerate an archive with a later build.
 """
 
@@ -16,15 +18,20 @@ import csv
 import json
 import re
 import shutil
+import sys
 import tarfile
 from pathlib import Path
 
 import pytest
 
-from harness import count_decided, wait_until
+from harness import BINARY, count_decided, wait_until
+from record_released_faults import SETTINGS as FAULT_SETTINGS
 from record_released_transfer import SETTINGS as TRANSFER_SETTINGS
 from transfer_support import take_run
 from test_udp_detector import stop_run
+
+sys.path.insert(0, str(BINARY.parents[1] / "python"))
+import talvik  # noqa: E402
 
 PRUNE_AND_RETIRE = ["--prune", "--redundant", "--retire"]
 ARCHIVE = Path(__file__).with_name("data") / "release-0.1.0.tar.xz"
@@ -83,8 +90,9 @@ def test_continue_from_released_archives_alone(released_cluster):
     check_continuation(released_cluster)
 
 
-# Of run 3: `recorded_fraction` times `offered`, in the audit by a build of commit 96d4b4e.
-FIRST_MASKED_EVENTS = {"release-cbf6d5c.tar.xz": 268, "release-96d4b4e.tar.xz": 267}
+# Of run 3: `recorded_fraction` times `offered`, in the audit by a build of commit 96d4b4e or later.
+FIRST_MASKED_EVENTS = {"release-cbf6d5c.tar.xz": 268, "release-96d4b4e.tar.xz": 267,
+                       "release-35c09291.tar.xz": 263}
 
 
 @pytest.fixture(params=FIRST_MASKED_EVENTS)
@@ -164,7 +172,8 @@ def test_transfer_and_retire_runs_of_a_release_without_transfer(five_runs):
                 == read_answer(five_runs, "dump", run))
 
 
-@pytest.fixture(params=["release-92b5397.tar.xz", "transfer-96d4b4e.tar.xz"])
+@pytest.fixture(params=["release-92b5397.tar.xz", "transfer-96d4b4e.tar.xz",
+                        "transfer-35c09291.tar.xz"])
 def transferred_runs(cluster, request):
     with tarfile.open(ARCHIVE.with_name(request.param)) as archive:
         archive.extractall(cluster.directory)
@@ -193,13 +202,16 @@ def test_repeat_released_answers_for_transferred_runs(transferred_runs):
 
 def test_mark_continued_directories_so_that_released_builds_refuse_them(transferred_runs):
     cluster = transferred_runs
-    labels = {path: path.read_text() for path in cluster.data_directory.glob("*/identity")}
+    labels = {path: path.read_text().removesuffix("ledger version 5\n")
+              for path in cluster.data_directory.glob("*/identity")}
     assert {path.parent.name.split("-")[0] for path in labels} == {"trigger", "storage", "etcd"}
     cluster.up(TRANSFER_SETTINGS)
     cluster.down()
-    # Those builds start only if the file has nothing but the label that they wrote.
+    # Those builds start only if the file has nothing but their label and, in 35c09291, a ledger
+    # version of at most 5.
     for path, label in labels.items():
-        assert re.fullmatch(re.escape(label) + r"ledger version [1-9]\d*\n", path.read_text())
+        assert re.fullmatch(re.escape(label) + r"ledger version ([6-9]|\d\d+)\n",
+                            path.read_text())
 
 
 def test_continue_released_transfer_without_writing_its_files_again(transferred_runs):
@@ -241,6 +253,9 @@ def test_list_no_released_block_with_a_selection_error_after_its_retirement(tran
     wait_until(lambda: list_good_blocks() == expected)
 
 
+# 35c09291 has written complete.json at the retirement already.
+@pytest.mark.parametrize("transferred_runs", ["release-92b5397.tar.xz", "transfer-96d4b4e.tar.xz"],
+                         indirect=True)
 def test_allow_manifests_of_a_retired_run_to_move_after_the_upgrade(transferred_runs):
     cluster = transferred_runs
     destination = cluster.directory / "tier-0"
@@ -279,3 +294,49 @@ def test_list_all_runs_although_an_outdated_summary_has_lost_its_ledger_file(tra
     result = cluster.call("good-blocks", cluster.data_directory, "--max-dead-time", 1, check=False)
     assert result.returncode == 1 and "run=3 may have further good blocks" in result.stderr
     assert {"3", "6"} & set(json.loads(result.stdout)) == {"6"}
+
+
+@pytest.fixture
+def faulty_runs(cluster):
+    with tarfile.open(ARCHIVE.with_name("faults-35c09291.tar.xz")) as archive:
+        archive.extractall(cluster.directory)
+    return cluster
+
+
+def check_faulty_runs(cluster):
+    for run in (1, 2, 3):
+        arguments = [cluster.data_directory, "--run", run]
+        commands = [["outcomes"], ["good-blocks", "--max-dead-time", 1]]
+        for command in commands + [["dump", "--fragments"]] * (run < 3):
+            assert (cluster.call(*command, *arguments).stdout
+                    == read_answer(cluster, command[0], run))
+        expected = json.loads(read_answer(cluster, "audit", run))
+        del expected["audit"]["ledger_entries"]
+        check_contains(audit_runs(cluster, "--run", run), expected)
+
+
+def test_repeat_released_answers_for_a_replaced_disk_a_menu_and_lost_events(faulty_runs):
+    check_faulty_runs(faulty_runs)
+    assert (faulty_runs.call("outcomes", faulty_runs.data_directory, "--run", 4).stdout
+            == read_answer(faulty_runs, "outcomes", 4))
+    faulty_runs.call("audit", faulty_runs.directory / "tier-0", "--run", 1)
+
+
+def test_continue_released_open_run_with_its_configured_menu(faulty_runs):
+    cluster = faulty_runs
+    released = list(csv.DictReader(read_answer(cluster, "outcomes", 4).splitlines()))
+    cluster.up(FAULT_SETTINGS)
+    cluster.wait_for_status(lambda status: status["settled"])
+    take_run(cluster, 100)
+    destination = cluster.directory / "tier-0"
+    cluster.call("transfer", destination, "--config", cluster.config_path, "--run", 4)
+    cluster.down()
+    check_faulty_runs(cluster)
+    continued = cluster.read_outcomes(4)
+    assert released and not any("trigger_record_lost" in row["flags"] for row in continued)
+    assert ([(row["event"], row["outcome"]) for row in continued[:len(released)]]
+            == [(row["event"], row["outcome"]) for row in released])
+    cluster.audit()
+    cluster.call("audit", destination, "--run", 4)
+    prescales = talvik.Run(cluster.data_directory, 5).load_path_counts()["prescale"]
+    assert (prescales[:, 0] == 3).all()
