@@ -40,6 +40,15 @@ def wait_until(predicate, timeout=TIMEOUT_SECONDS):
     return result
 
 
+def is_process_running(process_id):
+    """A process has released its ports and locks once only its zombie main thread is left."""
+    try:
+        status = Path(f"/proc/{process_id}/status").read_text()
+    except OSError:
+        return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status
+
+
 def create_fault(action, target, at="500ms", length=None, **keys):
     """Returns a [[fault]] table. `length` is its key `for`."""
     return {"action": action, "target": target, "at": at, **keys,
@@ -84,6 +93,7 @@ class Cluster:
         self._marker = uuid.uuid4().hex
         self.environment = {**os.environ, "TALVIK_TEST_CLUSTER": self._marker}
         self._launchers = []
+        self._unsupervised_nodes = []
 
     def write_scenario(self, settings=None, faults=()):
         keys = {**DEFAULT_SETTINGS, **(settings or {}), "fault": list(faults) or None}
@@ -182,6 +192,39 @@ class Cluster:
     def signal_node(self, node, signal_number):
         os.killpg(wait_until(lambda: self.find_node(node)), signal_number)
 
+    def start_node(self, node, config_path=None, **options):
+        """Starts `talvik node` without a launcher, as talvik-node@ does. `options` go to Popen."""
+        role, index = node.split(":")
+        with (self.directory / f"{role}-{index}.log").open("a") as log:
+            self._unsupervised_nodes.append(subprocess.Popen(
+                [BINARY, "node", role, "--config", config_path or self.config_path, "--id", index],
+                env=self.environment, stdout=log, stderr=log, start_new_session=True, **options))
+
+    def kill_nodes(self, *nodes):
+        """Returns once the processes have ended. They stay down with restart.policy = "never"."""
+        process_ids = {node: wait_until(lambda: self.find_node(node)) for node in nodes}
+        for process_id in process_ids.values():
+            os.killpg(process_id, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, process_ids.values())))
+
+    @contextlib.contextmanager
+    def pause_nodes(self, *nodes):
+        process_ids = [wait_until(lambda: self.find_node(node)) for node in nodes]
+        for process_id in process_ids:
+            os.killpg(process_id, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for process_id in process_ids:
+                with contextlib.suppress(ProcessLookupError):
+                    os.killpg(process_id, signal.SIGCONT)
+
+    def _kill_unsupervised_nodes(self):
+        for process in self._unsupervised_nodes:
+            if process.poll() is None:
+                os.killpg(process.pid, signal.SIGKILL)
+                process.wait()
+
     def signal_processes(self, signal_number):
         for process_id in self.find_processes():
             with contextlib.suppress(ProcessLookupError):  # A worker can end at any time.
@@ -197,12 +240,14 @@ class Cluster:
         """Ends all nodes at once, as a power cut does. The watchdog would drain the run first."""
         self.kill_processes("watchdog")
         self.kill_processes("run", "up", "bench")
+        self._kill_unsupervised_nodes()
         wait_until(lambda: not self.find_processes())
 
     def close(self):
         """Ends the launchers, and returns the commands of the processes that outlive them."""
         self.kill_processes("watchdog")
         self.kill_processes("run", "up", "bench")
+        self._kill_unsupervised_nodes()
         for launcher in self._launchers:
             launcher.kill()
             launcher.wait()

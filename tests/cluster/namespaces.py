@@ -1,0 +1,142 @@
+"""The fixtures `network` and `mounts`, which move a test into a namespace of its own.
+
+Every process that the test starts inherits the namespace, so no packet filter or mount reaches the
+host or another test. Both fixtures skip the test without root.
+"""
+
+import contextlib
+import ctypes
+import itertools
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness import DEFAULT_SETTINGS
+
+CLONE_FLAGS = {"mnt": 0x20000, "ipc": 0x8000000, "net": 0x40000000}
+LIBC = ctypes.CDLL(None, use_errno=True)
+ROLES = ["trigger", "readout", "manager", "filter", "storage", "etcd"]
+COUNT_KEYS = ["triggers", "readouts", "managers", "filters", "storage_nodes", "etcd_members"]
+DEFAULT_COUNTS = {"cluster.triggers": 1, "cluster.managers": 3, "cluster.etcd_members": 3}
+
+
+@contextlib.contextmanager
+def enter_namespace(kind):
+    """Moves the calling thread into a new namespace. `kind` is a key of CLONE_FLAGS."""
+    working_directory = os.getcwd()
+    with open(f"/proc/thread-self/ns/{kind}") as original:
+        if LIBC.unshare(CLONE_FLAGS[kind]) != 0:
+            pytest.skip(f"cannot create a namespace of {kind=}: {os.strerror(ctypes.get_errno())}")
+        try:
+            yield
+        finally:
+            assert LIBC.setns(original.fileno(), CLONE_FLAGS[kind]) == 0
+            os.chdir(working_directory)
+
+
+def run_tool(name, *arguments, **options):
+    program = shutil.which(name, path=os.environ["PATH"] + ":/usr/sbin:/sbin")
+    return subprocess.run([program, *map(str, arguments)], text=True, capture_output=True,
+                          **options)
+
+
+def require_feature(result):
+    if result.returncode != 0:
+        pytest.skip(f"{result.args[0]} is not supported: {result.stderr.strip()}")
+
+
+def get_address(node):
+    role, index = node.split(":")
+    return f"127.{ROLES.index(role) + 1}.0.{int(index) + 1}"
+
+
+def get_group_id(node):
+    role, index = node.split(":")
+    return 40000 + 1000 * ROLES.index(role) + int(index)
+
+
+class Network:
+    """A private loopback device with a packet filter."""
+
+    def __init__(self):
+        self._table_numbers = itertools.count()
+
+    @staticmethod
+    def add_hosts(settings):
+        """Returns `settings` with one [[host]] table for each node, at `get_address(node)`."""
+        counts = {**DEFAULT_COUNTS, **DEFAULT_SETTINGS, **settings}
+        nodes = [f"{role}:{index}" for role, key in zip(ROLES, COUNT_KEYS)
+                 for index in range(counts[f"cluster.{key}"])]
+        return {**settings,
+                "host": [{"address": get_address(node), "nodes": [node]} for node in nodes]}
+
+    @contextlib.contextmanager
+    def drop_packets(self, *matches):
+        """Drops each packet that satisfies one of the nftables expressions in `matches`."""
+        table = f"table ip faults_{next(self._table_numbers)}"
+        rules = "".join(f"{match} drop\n" for match in matches)
+        run_tool("nft", "-f", "-", check=True,
+                 input=f"{table} {{\nchain drops {{\ntype filter hook output priority 0\n"
+                       f"{rules}}}\n}}\n")
+        try:
+            yield
+        finally:
+            run_tool("nft", f"delete {table}", check=True)
+
+    def cut_links(self, nodes, peers):
+        """Partitions `nodes` from `peers`. The cluster needs `add_hosts`.
+
+        A node's HTTP and etcd clients bind no address, so they are cut only after `label_node`.
+        """
+        own, other = ("{" + ", ".join(map(get_address, side)) + "}" for side in (nodes, peers))
+        groups = "{" + ", ".join(str(get_group_id(node)) for node in nodes) + "}"
+        return self.drop_packets(f"ip saddr {own} ip daddr {other}",
+                                 f"ip saddr {other} ip daddr {own}",
+                                 f"meta skgid {groups} ip daddr {other}")
+
+    @staticmethod
+    def label_node(cluster, node):
+        """Restarts `node` with a group id by which `cut_links` finds all its sockets."""
+        cluster.kill_nodes(node)
+        cluster.start_node(node, group=get_group_id(node))
+
+
+class Mounts:
+    """A private mount table, whose mounts end with the last process in it."""
+
+    @staticmethod
+    def mount_tmpfs(directory, size_bytes):
+        """Moves the contents of `directory` to a new file system, which is mounted there."""
+        directory.mkdir(parents=True, exist_ok=True)
+        contents = directory.rename(directory.with_name(directory.name + ".contents"))
+        directory.mkdir()
+        require_feature(run_tool("mount", "-t", "tmpfs", "-o", f"size={size_bytes}", "disk",
+                                 directory))
+        run_tool("cp", "-a", f"{contents}/.", directory, check=True)
+        shutil.rmtree(contents)
+
+    @staticmethod
+    def fill_disk(directory, free_bytes=0):
+        """Leaves `free_bytes` on the file system of `directory`, and returns the filler's path."""
+        path = directory / "filler"
+        with path.open("wb", buffering=0) as file, contextlib.suppress(OSError):
+            while shutil.disk_usage(directory).free > free_bytes:
+                file.write(bytes(65536))
+        return path
+
+
+@pytest.fixture
+def network():
+    with enter_namespace("net"):
+        require_feature(run_tool("ip", "link", "set", "lo", "up"))
+        require_feature(run_tool("nft", "add table ip probe"))
+        yield Network()
+
+
+@pytest.fixture
+def mounts():
+    with enter_namespace("mnt"):
+        require_feature(run_tool("mount", "--make-rprivate", "/"))
+        yield Mounts()
