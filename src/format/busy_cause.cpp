@@ -35,8 +35,9 @@ constexpr auto kReasonSpecs = std::to_array<ReasonSpec>({
     {"filter_memory"},
     {"slots"},
     {"selection", Role::kFilter},
+    {"unmeasured"},
 });
-static_assert(kReasonSpecs.size() == BusyCause::kSelection + 1);
+static_assert(kReasonSpecs.size() == BusyCause::kUnmeasured + 1);
 
 const ReasonSpec& get_spec(BusyCause::Reason reason) {
   return kReasonSpecs[reason < kReasonSpecs.size() ? reason : BusyCause::kUnknown];

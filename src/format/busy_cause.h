@@ -34,6 +34,7 @@ struct BusyCause {
     kFilterMemory,
     kSlots,
     kSelection,
+    kUnmeasured,  ///< No continuous clock measured this time, so its luminosity block is not good.
   };
   static constexpr uint16_t kNoIndex = UINT16_MAX;
 

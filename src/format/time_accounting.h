@@ -15,6 +15,10 @@ inline Duration sum_dead_times(const std::vector<DeadTime>& dead_times) {
   return sum;
 }
 
+inline bool has_unmeasured_time(const TriggerInterval& interval) {
+  return std::ranges::count(interval.dead_times, BusyCause::kUnmeasured, &DeadTime::cause) > 0;
+}
+
 /// Returns the seconds for each name that `get_name` gives to a cause.
 template <class Function>
 std::map<std::string, double> group_dead_times(const std::vector<DeadTime>& dead_times,

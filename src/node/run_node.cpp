@@ -81,8 +81,7 @@ class NodeProcess {
     DeferringQueue disk(
         create_read_only_queue(std::move(queue), [&server] { return server.has_missing_mount(); }));
     const auto device = load_trigger_device(config_);
-    const Time unix_epoch = std::chrono::steady_clock::now() - get_unix_time();
-    TriggerSettings settings = create_trigger_settings(config_, unix_epoch);
+    TriggerSettings settings = create_trigger_settings(config_);
     settings.ledger_id = read_ledger_id(node_.data_directory);
     Trigger trigger(settings, draw_system_random(), transport_, disk, *device);
     loop_.add_poller([&](Time) {

@@ -184,6 +184,12 @@ struct ClusterStatus {
   std::vector<DeadTime> dead_times;
   /// After `run_time`, and not paused. It counts as dead until the trigger reports it.
   Duration unreported_time{};
+  /// The parts of `run_time`, `dead_times` and `vetoed` that the ledger lacks. A restart of the
+  /// trigger, or a pause that it has yet to hear of, can revoke them.
+  Duration provisional_time{};
+  Duration provisional_dead_time{};
+  uint64_t provisional_vetoed = 0;
+  Duration uncounted_time{};  ///< The part of `dead_times` in which no vetoes were counted.
   std::optional<BusyCause> busy_cause;
   BusyCause bottleneck;  ///< What the oldest undecided event waits for.
   /// The late events that are being decided behind fresh ones. 0 in a stall or an overload.

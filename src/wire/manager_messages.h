@@ -66,6 +66,14 @@ struct StartWitness {
   TALVIK_FIELDS(run, age)
 };
 
+/// Manager to the trigger, periodically during a run, once it is no longer active. It shows that
+/// the lack of statuses is not its fault.
+struct ManagerWait {
+  static constexpr MessageType kType = MessageType::kManagerWait;
+  BusyCause cause;  ///< What a takeover waits for.
+  TALVIK_FIELDS(cause)
+};
+
 /// Manager to any other role, during a census or after a cold start of etcd. A Witness answers it.
 struct WitnessRequest {
   static constexpr MessageType kType = MessageType::kWitnessRequest;

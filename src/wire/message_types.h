@@ -39,6 +39,7 @@ enum class MessageType : uint16_t {
   kCensusResult,
   kWitnessRequest,
   kStartWitness,
+  kManagerWait,
   kSuccession = 55,
   kReadoutContacts,
   kStandbyConnections,

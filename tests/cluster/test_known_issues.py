@@ -103,7 +103,6 @@ def test_report_short_lag_that_all_readouts_share(cluster):
     assert "readout_lag" in [alarm["code"] for alarm in cluster.wait_for_events(300)["alarms"]]
 
 
-@pytest.mark.xfail(strict=False, reason="only the wall clock spans a restart of all managers")
 def test_keep_backlog_age_if_all_managers_restart_with_a_clock_that_is_ahead(cluster):
     cluster.start_run(
         {"cluster.managers": 1, "trigger.duration": "2h", "trigger.luminosity_block": "500ms"},

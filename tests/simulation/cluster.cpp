@@ -185,9 +185,7 @@ void Cluster::start_node(NodeId node) {
                    .create_source = [&] { return create_source(workload_, node.index, observer); },
                    .create_selection = create_pool,
                    .create_disk_queue = [&host] { return host.disk.create_queue(); },
-                   .hardware = hardware_.get(),
-                   .unix_epoch = host.process.get_local_time() - simulator_.get_time() -
-                                 kInitialUnixTime - trigger_wall_clock_error});
+                   .hardware = hardware_.get()});
   network_.handle_start(node);
 }
 

@@ -52,8 +52,6 @@ class Cluster {
 
   /// If set, sees each message that a node sends.
   std::function<void(const Message&)> on_send;
-  /// Of the trigger processes that start from now on.
-  Duration trigger_wall_clock_error{};
 
   /// Does nothing if `node` is running.
   void start_node(NodeId node);

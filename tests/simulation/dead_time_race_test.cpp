@@ -58,6 +58,12 @@ class DeadTimeRace : public HardwareFixture {
     }
   }
 
+  Duration get_dead_time(BusyCause cause) {
+    const std::vector<DeadTime> dead_times = get_status().dead_times;
+    const auto found = std::ranges::find(dead_times, cause, &DeadTime::cause);
+    return found != dead_times.end() ? found->duration : 0ns;
+  }
+
   void restart_managers() {
     for (const NodeId node : cluster->get_nodes()) {
       if (node.role == Role::kManager) restart_node(node, StopMode::kKill);
@@ -190,17 +196,40 @@ TEST_P(DeadTimeRace, FireNoGeneratorTriggerInPauseDuringHang) {
   check_totals();
 }
 
-// A known issue, so the check is expected to fail.
-TEST_P(DeadTimeRace, KeepReportedVetoesOfLogOutageAcrossRestartOfAllNodes) {
+TEST_P(DeadTimeRace, RevokeOnlyProvisionalTotalsAtRestartOfAllNodes) {
   start_cluster({"cluster.managers=1", "trigger.rate=2kHz", "readout.buffer_size=20kB"});
   set_log_fault(LogFault::kLoseRequest);
   simulator.run_for(2s);
-  const uint64_t reported_count = get_status().vetoed;
+  const ClusterStatus status = get_status();
+  EXPECT_GT(status.provisional_vetoed, 0);
+  EXPECT_GT(status.provisional_dead_time, 1s);
   restart_cluster(StopMode::kKill);
   set_log_fault(LogFault::kNone);
   wait_for("the run ends", [&] { return cluster->get_run().state == RunState::kStopped; });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(cluster->get_run().vetoed_count, reported_count),
-                          "reported_count");
+  simulator.run_for(100ms);
+  const ClusterStatus final_status = get_status();
+  EXPECT_GE(final_status.vetoed, status.vetoed - status.provisional_vetoed);
+  EXPECT_GE(final_status.run_time, status.run_time - status.provisional_time);
+  EXPECT_GE(sum_dead_times(final_status.dead_times),
+            sum_dead_times(status.dead_times) - status.provisional_dead_time);
+  EXPECT_EQ(final_status.provisional_time, 0ns);
+}
+
+TEST_P(DeadTimeRace, ChargeHangToTriggerAlthoughManagerAnswersLate) {
+  prepare_cluster();
+  send_command(Command::kStart);
+  simulator.run_for(1s);
+  set_outage(Outage::kHung, true);
+  const NodeId manager = cluster->get_leader();
+  cluster->get_network().block_link(manager, kTriggerId);
+  simulator.run_for(5s);
+  set_outage(Outage::kHung, false);
+  simulator.run_for(1s);
+  cluster->get_network().unblock_link(manager, kTriggerId);
+  simulator.run_for(2s);
+  EXPECT_GT(get_dead_time(kTriggerId), 3500ms);
+  EXPECT_LT(get_dead_time(manager), 1s);
+  finish_test();
 }
 
 TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfManagers) {
@@ -230,8 +259,7 @@ TEST_P(DeadTimeRace, KeepPauseBeforeRunClockAcrossRestartOfAllNodes) {
   finish_test();
 }
 
-// A known issue, so the check is expected to fail.
-TEST_P(DeadTimeRace, KeepPauseWithoutStartWitnessAcrossRestartOfManagers) {
+TEST_P(DeadTimeRace, MarkPauseThatNoClockDatesAsUnmeasured) {
   prepare_cluster();
   set_outage(Outage::kHung, true);
   send_command(Command::kStart);
@@ -243,7 +271,9 @@ TEST_P(DeadTimeRace, KeepPauseWithoutStartWitnessAcrossRestartOfManagers) {
   restart_managers();
   set_outage(Outage::kKilled, false);
   simulator.run_for(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(get_status().paused_time, 600ms), "paused_time");
+  EXPECT_GT(get_dead_time(BusyCause::kUnmeasured), 600ms);
+  EXPECT_LT(sum_dead_times(get_status().dead_times) - get_dead_time(BusyCause::kUnmeasured), 100ms);
+  finish_test();
 }
 
 TEST_P(DeadTimeRace, CountNoOutageAsPausedWithoutStartWitness) {
@@ -288,12 +318,6 @@ TEST_P(DeadTimeRace, KeepScheduledPauseThatLaterManagerCannotDate) {
 
 class HardwareDeadTimeRace : public DeadTimeRace {
  protected:
-  Duration get_dead_time(BusyCause cause) {
-    const std::vector<DeadTime> dead_times = get_status().dead_times;
-    const auto found = std::ranges::find(dead_times, cause, &DeadTime::cause);
-    return found != dead_times.end() ? found->duration : 0ns;
-  }
-
   /// In one outage of its link, hardware without triggers misses a pause and its resume, and is
   /// then busy for 2 s. Returns the run's dead time.
   Duration measure_dead_time_after_undelivered_pause() {
@@ -431,7 +455,28 @@ TEST_P(HardwareDeadTimeRace, KeepObeyedPauseWithoutTriggersOrReadings) {
   get_faults().on_counters = nullptr;
   simulator.run_for(1s);
   stop_run();
-  EXPECT_NEAR(to_seconds(get_status().paused_time), 2, kToleranceSeconds);
+  // Without the counter, these readings equal those of an undelivered pause and 2 s of busy time.
+  const Duration paused_time = get_status().paused_time;
+  const Duration unmeasured_time = get_dead_time(BusyCause::kUnmeasured);
+  EXPECT_NEAR(to_seconds(paused_time), GetParam() == 1 ? 2 : 0, kToleranceSeconds);
+  EXPECT_NEAR(to_seconds(unmeasured_time), GetParam() == 1 ? 0 : 2, kToleranceSeconds);
+}
+
+TEST_P(HardwareDeadTimeRace, KeepOrMarkPauseAmongLostRecords) {
+  start_hardware({"readout.buffer_size=2MB"}, {.record_capacity = 16});
+  get_hardware().reports_paused_time = GetParam() == 1;
+  get_hardware().drops_replies = true;
+  simulator.run_for(500ms);
+  send_command(Command::kPause);
+  simulator.run_for(1s);
+  send_command(Command::kResume);
+  simulator.run_for(1s);
+  get_hardware().drops_replies = false;
+  simulator.run_for(500ms);
+  stop_run();
+  const Duration unmeasured_time = get_dead_time(BusyCause::kUnmeasured);
+  EXPECT_NEAR(to_seconds(get_status().paused_time + unmeasured_time), 1, 0.05);
+  EXPECT_EQ(unmeasured_time > 0ns, GetParam() != 1);
 }
 
 TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPause) {
@@ -439,12 +484,11 @@ TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPause) {
   EXPECT_NEAR(to_seconds(measure_dead_time_after_undelivered_pause()), 2, 0.05);
 }
 
-// A known issue, so the check is expected to fail.
 TEST_P(HardwareDeadTimeRace, KeepBusyTimeAfterUndeliveredPauseWithoutPauseCounter) {
   start_hardware();
   get_hardware().reports_paused_time = false;
-  const Duration dead_time = measure_dead_time_after_undelivered_pause();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(to_seconds(dead_time), 2, 0.05), "dead_time");
+  EXPECT_NEAR(to_seconds(measure_dead_time_after_undelivered_pause()), 2, 0.05);
+  EXPECT_NEAR(to_seconds(get_dead_time(BusyCause::kUnmeasured)), 2, 0.05);
 }
 
 // The event query denies the events beyond `totals` if `trigger_reading_time` follows the request.

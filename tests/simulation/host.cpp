@@ -19,9 +19,8 @@ void Host::start_node(const Environment& environment) {
       trigger_device = environment.hardware != nullptr
                            ? environment.hardware->create_device(process)
                            : create_generator(config);
-      return process.start(
-          std::make_unique<Trigger>(create_trigger_settings(config, environment.unix_epoch),
-                                    incarnation, *transport, *disk_queue, *trigger_device));
+      return process.start(std::make_unique<Trigger>(create_trigger_settings(config), incarnation,
+                                                     *transport, *disk_queue, *trigger_device));
     case Role::kReadout:
       source = environment.create_source();
       if (environment.hardware != nullptr) {

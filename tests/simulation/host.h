@@ -28,7 +28,6 @@ struct Host {
     std::function<std::unique_ptr<SelectionPool>()> create_selection;
     std::function<std::unique_ptr<DiskQueue>()> create_disk_queue;
     TriggerHardware* hardware = nullptr;  ///< Null means the built-in generator.
-    std::optional<Time> unix_epoch;       ///< See TriggerSettings.
   };
 
   Host(Simulator& simulator, NodeId id, Duration max_disk_delay)

@@ -1,6 +1,5 @@
 // The trigger restarts while no other node has the run clock, or the time of the run's start.
-#include <gtest/gtest-spi.h>
-
+#include "format/time_accounting.h"
 #include "simulation/race_fixture.h"
 #include "wire/storage_messages.h"
 #include "wire/trigger_messages.h"
@@ -43,6 +42,27 @@ class RunClockRace : public Race {
     simulator.require(abs(get_omitted_time()) < 100ms, "wrong run clock: it lacks {:.3f}s",
                       to_seconds(get_omitted_time()));
     finish_test();
+    EXPECT_TRUE(list_unmeasured_blocks().empty());
+  }
+
+  /// The run lacks at most the outage, and all its time before the first event is unmeasured.
+  void check_unmeasured_start() {
+    EXPECT_GT(get_omitted_time(), 0ns);
+    EXPECT_LT(get_omitted_time(), 2500ms);
+    finish_test();
+    const std::vector<TriggerInterval> blocks = list_unmeasured_blocks();
+    ASSERT_FALSE(blocks.empty());
+    EXPECT_EQ(blocks.front().luminosity_block, 0);
+    EXPECT_EQ(blocks.front().dead_times.front().cause, BusyCause::kUnmeasured);
+    EXPECT_LE(blocks.back().start_time, 1100ms);
+  }
+
+  std::vector<TriggerInterval> list_unmeasured_blocks() {
+    std::vector<TriggerInterval> blocks;
+    for (const LuminosityBlock& block : get_records<LuminosityBlock>()) {
+      if (has_unmeasured_time(block.interval)) blocks.push_back(block.interval);
+    }
+    return blocks;
   }
 };
 
@@ -52,24 +72,16 @@ TEST_P(RunClockRace, CountOutageOfControlNodesDuringStart) {
   check_run_clock();
 }
 
-TEST_P(RunClockRace, CountOutageOfAllNodesDuringStart) {
+TEST_P(RunClockRace, MarkOutageOfAllNodesDuringStartAsUnmeasured) {
   finish_first_run();
   lose_power_during_start(
       {Role::kTrigger, Role::kManager, Role::kReadout, Role::kFilter, Role::kStorage});
-  check_run_clock();
+  check_unmeasured_start();
 }
 
-TEST_P(RunClockRace, IgnoreWallClockWhileManagerKnowsStartTime) {
+TEST_P(RunClockRace, CountOutageOfTriggerDuringStart) {
   finish_first_run();
-  cluster->trigger_wall_clock_error = 30s;
   lose_power_during_start({Role::kTrigger});
-  check_run_clock();
-}
-
-TEST_P(RunClockRace, IgnoreWallClockWhileReadoutKnowsStartTime) {
-  finish_first_run();
-  cluster->trigger_wall_clock_error = GetParam() < 2 ? 30s : -30s;
-  lose_power_during_start({Role::kTrigger, Role::kManager});
   check_run_clock();
 }
 
@@ -92,22 +104,10 @@ TEST_P(RunClockRace, CountTimeInWhichReadoutsHadNotReadTheStart) {
   check_run_clock();
 }
 
-// A known issue (10.8), so the check is expected to fail.
-TEST_P(RunClockRace, IgnoreWallClockAfterRestartOfAllNodes) {
+TEST_P(RunClockRace, MarkOutageOfAllWitnessesDuringStartAsUnmeasured) {
   finish_first_run();
-  cluster->trigger_wall_clock_error = -30s;
   lose_power_during_start({Role::kTrigger, Role::kManager, Role::kReadout});
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(abs(get_omitted_time()), 100ms), "get_omitted_time");
-  finish_test();
-}
-
-TEST_P(RunClockRace, IgnoreImplausibleWallClock) {
-  finish_first_run();
-  cluster->trigger_wall_clock_error = GetParam() < 2 ? 24h : -24h;
-  lose_power_during_start({Role::kTrigger, Role::kManager, Role::kReadout});
-  EXPECT_GT(get_omitted_time(), 0ns);
-  EXPECT_LT(get_omitted_time(), 2500ms);
-  finish_test();
+  check_unmeasured_start();
 }
 
 TEST_P(RunClockRace, ContinueGeneratorWhoseClockNoNodeHasHeard) {

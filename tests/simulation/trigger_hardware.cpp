@@ -101,18 +101,18 @@ class TriggerHardware::Device final : public TriggerDevice {
     const Duration max_delay = hardware_.settings_.max_link_delay;
     const bool is_late = simulator.draw_chance(hardware_.late_probability);
     // The device may be destroyed before the write arrives.
-    simulator.schedule(simulator.draw_duration(10us, is_late ? kMaxLateDelay : max_delay),
-                       [this, &simulator, &hardware = hardware_, &process = process_, max_delay,
-                        generation = process_.get_generation(), write = write_] {
-                         std::optional<Reply> reply = hardware.apply_write(write);
-                         if (!reply || process.get_generation() != generation ||
-                             simulator.draw_chance(hardware.loss_probability)) {
-                           return;
-                         }
-                         process.post(
-                             simulator.draw_duration(10us, max_delay),
-                             [this, reply = std::move(*reply)](Time) { handle_reply(reply); });
-                       });
+    simulator.schedule(
+        simulator.draw_duration(10us, is_late ? kMaxLateDelay : max_delay),
+        [this, &simulator, &hardware = hardware_, &process = process_, max_delay,
+         generation = process_.get_generation(), write = write_] {
+          std::optional<Reply> reply = hardware.apply_write(write);
+          if (!reply || hardware.drops_replies || process.get_generation() != generation ||
+              simulator.draw_chance(hardware.loss_probability)) {
+            return;
+          }
+          process.post(simulator.draw_duration(10us, max_delay),
+                       [this, reply = std::move(*reply)](Time) { handle_reply(reply); });
+        });
   }
 
   void handle_reply(const Reply& reply) {

@@ -67,6 +67,8 @@ class TriggerHardware {
   std::function<void()> on_repeated_start;
   /// Of each message between the trigger node and the hardware.
   double loss_probability = 0;
+  /// Writes arrive, but their replies are lost.
+  bool drops_replies = false;
   /// Of each write: it arrives up to 600 ms late, also if its process has stopped by then.
   double late_probability = 0;
   /// If set: a front end delivers only injected fragments, and completes no transition, while this

@@ -22,9 +22,9 @@ class TriggerRace : public Race {
     return totals;
   }
 
-  Duration get_trigger_dead_time() const {
+  Duration get_dead_time(BusyCause cause) const {
     const std::vector<DeadTime> dead_times = sum_first_run().dead_times;
-    const auto match = std::ranges::find(dead_times, BusyCause(kTriggerId), &DeadTime::cause);
+    const auto match = std::ranges::find(dead_times, cause, &DeadTime::cause);
     return match == dead_times.end() ? 0ns : match->duration;
   }
 
@@ -39,10 +39,12 @@ class TriggerRace : public Race {
     simulator.run_for(1s);
     execute_command(*cluster, {Command::kResume});
     simulator.run_for(3s);
+    const NodeId manager = cluster->get_leader();
     if (stops_run) execute_command(*cluster, {Command::kStop});
     finish_test();
     EXPECT_NEAR(to_seconds(sum_first_run().paused_time), 2, 0.15);
-    EXPECT_NEAR(to_seconds(get_trigger_dead_time()), 3.05, 0.06);
+    // The trigger has heard every node but the manager.
+    EXPECT_NEAR(to_seconds(get_dead_time(manager)), 3.05, 0.06);
   }
 
   void check_resync(std::optional<HardwareSettings> hardware) {

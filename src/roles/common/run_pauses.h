@@ -21,6 +21,11 @@ struct RunPauses {
 
   /// Returns the part of `interval` that `pauses` cover.
   Duration sum_paused_time(TimeInterval interval) const { return sum_overlap(pauses, interval); }
+  /// Likewise, with the time after the stop.
+  Duration sum_idle_time(TimeInterval interval) const {
+    const Duration end = std::clamp(stop_time, interval.start, interval.end);
+    return sum_paused_time({interval.start, end}) + (interval.end - end);
+  }
 };
 
 /// `send_time` is the run time at which `control` was sent. An `end_time` above 0 counts as a stop.

@@ -80,13 +80,24 @@ Time Manager::advance(Time now) {
   if (!active_) {
     const bool is_preferred =
         2 * connected_peers_.size() > census_.count_peers() && !census_.has_other_successor(now);
-    return std::min({census_.advance_as_standby(now),
+    return std::min({census_.advance_as_standby(now), send_wait_cause(now),
                      standbys_.advance_as_standby(connected_peers_, now),
                      replica_.advance_as_standby(is_preferred, now)});
   }
   active_->set_limiting_etcd_member(etcd_health_.limiting_member);
   const Time deadline = active_->advance(now);
   return std::min(deadline, replica_.advance_writes(now));
+}
+
+Time Manager::send_wait_cause(Time now) {
+  constexpr Duration kWaitReportInterval = 100ms;
+  if (!replica_.get_state().is_run_open()) wait_report_time_ = kNever;
+  if (now < wait_report_time_) return wait_report_time_;
+  BusyCause cause = BusyCause::kManager;
+  if (const std::vector<uint16_t> nodes = replica_.list_awaited_nodes(now); !nodes.empty())
+    cause = {BusyCause::kStorage, nodes.size() == 1 ? nodes.front() : BusyCause::kNoIndex};
+  transport_.send(kTriggerId, ManagerWait{cause});
+  return wait_report_time_ = now + kWaitReportInterval;
 }
 
 void Manager::resign_if_cut_off(Time now) {
@@ -146,6 +157,7 @@ void Manager::handle_role_change(Time now) {
     active_ = std::make_unique<ActiveManager>(settings_, transport_, replica_, clock_, now);
   } else {
     std::exchange(active_, nullptr)->get_commands().abandon_commands();
+    wait_report_time_ = now;
   }
 }
 

@@ -32,6 +32,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   void request_witnesses() override;
   void handle_entry(const LedgerEntry& entry, bool is_recent, Time now) override;
   void resign_if_cut_off(Time now);
+  Time send_wait_cause(Time now);
   void update_timeline(bool is_recent, Time now);
   void apply_witnessed_starts();
 
@@ -46,6 +47,7 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
   std::set<NodeId> connected_peers_;                               // Without managers.
   std::set<uint16_t> connected_managers_;                          // Includes this one.
   Time isolation_check_time_;
+  Time wait_report_time_ = kNever;  // Of the next ManagerWait.
   EtcdHealth etcd_health_;
   std::unique_ptr<ActiveManager> active_;
 };

@@ -55,6 +55,11 @@ void Trigger::handle_disconnect(NodeId peer, Time /*now*/) {
 bool Trigger::handle_message(const Frame& frame, Time now) {
   if (frame.peer.role == Role::kManager) {
     if (manager_.handle_witness_request(frame)) return true;
+    if (frame.type == ManagerWait::kType) {
+      return dispatch_message<ManagerWait>(frame, [&](const ManagerWait& wait) {
+        if (frame.peer == manager_.get_manager()) run_.cause_finder.handle_wait(wait.cause, now);
+      });
+    }
     return dispatch_message<ManagerStatus>(frame, [&](const ManagerStatus& status) {
       if (status.trigger) handle_manager_status(frame.peer, status, now);
       return status.trigger.has_value();
@@ -116,7 +121,8 @@ void Trigger::handle_manager_status(NodeId peer, const ManagerStatus& status, Ti
   reopen_run_if_outdated(status);
   const TriggerControl& control = get_control();
   if (control.storage_limit) run_.storage_limit = *control.storage_limit;
-  run_.start_age.add_sample(control, settings_.unix_epoch, now);
+  run_.start_age.add_sample(control.start_age, now);
+  run_.is_start_age_measured |= control.has_seen_start;
   run_.previous_clock.add_sample(status.run_time, now);
   if (control.incarnation == incarnation_ && run_.is_read) {
     run_.record.release_committed(control);
@@ -200,11 +206,21 @@ void Trigger::restore_run(const RecoveredRecord& record, Time now) {
   send_status(now);
 }
 
-// A readout may yet tell a restarted manager when the run was started, which beats the wall clock.
+// A readout may yet tell a restarted manager when the run was started.
 bool Trigger::awaits_start_witness(Time now) const {
-  return !run_.start_age.is_measured() && !run_.previous_clock.get_run_time(now) &&
+  return !run_.is_start_age_measured && !run_.previous_clock.get_run_time(now) &&
          run_.record.get_open_block().end_time == 0ns &&
-         run_.start_age.get_lower_bound(now) < kRunStartTimeout;
+         run_.start_age.get_run_time(now) < kRunStartTimeout;
+}
+
+// Once all managers and readouts have restarted, only hardware that is in the run has a continuous
+// clock, and that dates neither the start nor the other commands.
+bool Trigger::has_unmeasured_outage(Time now) const {
+  return !run_.is_start_age_measured && !run_.previous_clock.get_run_time(now) &&
+         (run_.record.get_open_block().end_time == 0ns ||
+          !std::ranges::all_of(get_control().state_changes, [](const TimedStateChange& change) {
+            return change.run_time.has_value();
+          }));
 }
 
 void Trigger::create_driver(Time now) {
@@ -347,7 +363,7 @@ void Trigger::poll_device(Time now) {
                                             now - manager_.get_status_time(),
                                             get_start_time(now),
                                             run_.previous_clock.get_run_time(now),
-                                            run_.start_age.is_measured(),
+                                            run_.is_start_age_measured,
                                             is_storage_limited && storage.cause,
                                             hold.has_value(),
                                             is_mask_limited};
@@ -356,7 +372,9 @@ void Trigger::poll_device(Time now) {
     flush_time_ = now + settings_.tick;
     driver.flush_chunk();
   }
-  record_chunks(driver.find_pauses(conditions, now));
+  if (!had_clock && driver.get_run_time(now) && has_unmeasured_outage(now))
+    run_.classifier.set_unmeasured_end(*driver.get_run_time(now));
+  record_chunks(driver.find_pauses(conditions, now), cause);
   const bool is_busy =
       status.state == RunState::kRunning && !driver.is_finished() && had_clock &&
       (driver.needs_credit() ||
@@ -378,9 +396,7 @@ void Trigger::poll_device(Time now) {
 // The clock starts when every node is ready, unless the start times out or the trigger restarts in
 // it. Then it counts from the commit of the start, and the whole delay is dead time.
 Duration Trigger::get_start_time(Time now) const {
-  const Duration start_age = run_.previous_clock.get_run_time(now)
-                                 ? run_.start_age.get_lower_bound(now)
-                                 : run_.start_age.estimate_age(now);
+  const Duration start_age = run_.start_age.get_run_time(now).value_or(0ns);
   return run_.has_seen_start && start_age < kRunStartTimeout ? 0ns : start_age;
 }
 
@@ -442,9 +458,9 @@ EventNumber Trigger::await_confirmation(EventNumber limit, Time now) {
   return run_.awaits_confirmation ? std::min(limit, run_.driver->get_next_event()) : limit;
 }
 
-void Trigger::record_chunks(const RunPauses& pauses) {
+void Trigger::record_chunks(const RunPauses& pauses, BusyCause cause) {
   run_.confirmed_time = pauses.confirmed_time;
-  std::vector<TriggerChunk> chunks = run_.classifier.take_chunks(pauses);
+  std::vector<TriggerChunk> chunks = run_.classifier.take_chunks(pauses, cause);
   if (chunks.empty()) return;
   for (TriggerChunk& chunk : chunks) {
     chunk.corrections.type_dead_times =

@@ -5,7 +5,6 @@
 #include "roles/common/manager_follower.h"
 #include "roles/trigger/accounting/busy_cause_finder.h"
 #include "roles/trigger/accounting/run_totals.h"
-#include "roles/trigger/accounting/start_age.h"
 #include "roles/trigger/device/device_driver.h"
 #include "roles/trigger/record/announcement_recovery.h"
 #include "roles/trigger/record/ledger_binding.h"
@@ -49,14 +48,15 @@ class Trigger final : public Node {
     std::vector<talvik_trigger_record> recent_records;
     RunTotals classified_totals;
     PauseClassifier classifier;
-    Duration confirmed_time{};          // See RunPauses.
-    std::optional<Duration> busy_time;  // The last run time without credit, after dead time.
-    bool awaits_confirmation = false;   // Of `busy_time`, so the device gets no credit.
-    bool has_dead_time = false;         // In the last recorded chunk.
-    StartAge start_age;
-    RunTimeBound previous_clock;  // Of the previous process, from the managers and readouts.
-    bool is_read = false;         // The record on disk has been read.
-    bool has_seen_start = false;  // This process was running before the run started.
+    Duration confirmed_time{};           // See RunPauses.
+    std::optional<Duration> busy_time;   // The last run time without credit, after dead time.
+    bool awaits_confirmation = false;    // Of `busy_time`, so the device gets no credit.
+    bool has_dead_time = false;          // In the last recorded chunk.
+    RunTimeBound start_age;              // The time since the commit of the start.
+    bool is_start_age_measured = false;  // Otherwise it omits an outage of unknown length.
+    RunTimeBound previous_clock;         // Of the previous process, from the managers and readouts.
+    bool is_read = false;                // The record on disk has been read.
+    bool has_seen_start = false;         // This process was running before the run started.
     bool is_record_missing = false;
     bool has_record_ended = false;
     bool is_replaced = false;              // Another process has taken the reservation.
@@ -86,12 +86,13 @@ class Trigger final : public Node {
   void add_span(TriggerSpan span);
   void take_spans();
   void request_announcements(SourceId source);
+  bool has_unmeasured_outage(Time now) const;
   Duration get_start_time(Time now) const;
   EventNumber delay_limit(EventNumber limit, Time now);
   EventNumber extend_limit(EventNumber credit_limit);
   EventNumber apply_hold(const std::optional<Broadcaster::Hold>& hold, EventNumber limit, Time now);
   EventNumber await_confirmation(EventNumber limit, Time now);
-  void record_chunks(const RunPauses& pauses);
+  void record_chunks(const RunPauses& pauses, BusyCause cause);
   void update_progress(Time now);
   void send_records(Time now);
   void send_status(Time now);

@@ -5,7 +5,7 @@
 
 namespace talvik {
 
-TriggerSettings create_trigger_settings(const Config& config, std::optional<Time> unix_epoch) {
+TriggerSettings create_trigger_settings(const Config& config) {
   uint64_t event_count = UINT32_MAX;
   for (SourceId source = 0; source < config.cluster.readouts; ++source) {
     const auto payload_size = static_cast<size_t>(get_mean_payload_size(config, source));
@@ -22,7 +22,6 @@ TriggerSettings create_trigger_settings(const Config& config, std::optional<Time
           .silence_timeout = trigger.silence_timeout,
           .busy_delay = trigger.busy_delay,
           .source_timeout = config.manager.source_timeout,
-          .unix_epoch = unix_epoch,
           .types = trigger.types,
           .answered_types = list_answered_types(config)};
 }

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <optional>
-
 #include "config/tables/trigger_config.h"
 
 namespace talvik {
@@ -20,13 +18,11 @@ struct TriggerSettings {
   Duration silence_timeout{};
   Duration busy_delay{};
   Duration source_timeout{};  ///< A fragment may arrive this long after its trigger.
-  /// The time of this process's clock at which its wall clock read 0.
-  std::optional<Time> unix_epoch;
   std::vector<TriggerTypeConfig> types;
   std::vector<AnsweredTypes> answered_types;  ///< See list_answered_types.
   uint64_t ledger_id = 0;                     ///< From kLedgerIdFile; 0 if the disk has none.
 };
 
-TriggerSettings create_trigger_settings(const Config& config, std::optional<Time> unix_epoch = {});
+TriggerSettings create_trigger_settings(const Config& config);
 
 }  // namespace talvik

@@ -4,17 +4,12 @@
 
 namespace talvik {
 
-Duration BacklogClock::measure_age(const ClusterStatus& status, Time now, Duration unix_time) {
+Duration BacklogClock::measure_age(const ClusterStatus& status, Time now) {
   if (!status.active) return {};
-  const bool is_new_epoch = std::exchange(epoch_, status.epoch) != status.epoch;
+  has_measured_ = true;
   std::map<RunNumber, Time> origins;
   for (const TransferBacklog::Span& span : status.transfer.spans) {
     const Duration block_time(span.unix_time_ns);
-    if (is_new_epoch) {
-      // If the predecessor knew no backlog of this run, its oldest block has ended since.
-      const Time earliest = inheritance_time_ ? *inheritance_time_ - block_time : Time::min();
-      origins_.try_emplace(span.run, std::max(now - unix_time, earliest));
-    }
     Time origin = now - block_time;  // The block has ended by now.
     if (const auto known = origins_.find(span.run); known != origins_.end())
       origin = std::min(origin, known->second);
@@ -27,7 +22,7 @@ Duration BacklogClock::measure_age(const ClusterStatus& status, Time now, Durati
 }
 
 std::optional<std::vector<RunClockReading>> BacklogClock::share_readings(Time now) const {
-  if (!epoch_) return std::nullopt;
+  if (!has_measured_) return std::nullopt;
   std::vector<RunClockReading> readings;
   readings.reserve(origins_.size());
   for (const auto& [run, origin] : origins_) readings.push_back({run, (now - origin).count()});
@@ -35,8 +30,7 @@ std::optional<std::vector<RunClockReading>> BacklogClock::share_readings(Time no
 }
 
 void BacklogClock::inherit_readings(const std::vector<RunClockReading>& readings, Time now) {
-  epoch_.reset();
-  inheritance_time_ = now;
+  has_measured_ = false;
   origins_.clear();
   for (const auto& [run, unix_time_ns] : readings) origins_[run] = now - Duration(unix_time_ns);
 }

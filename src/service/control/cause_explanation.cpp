@@ -168,12 +168,19 @@ Explanation explain_cause(const ClusterStatus& status, BusyCause cause) {
     case BusyCause::kSlots:
       return {"all selection slots are in use; " + count_working_filters(status),
               "Lower the trigger rate, add filters, or use a faster selection."};
-    case BusyCause::kSelection:
-      return {name + " has a selection that does not return, in every slot",
+    case BusyCause::kSelection: {
+      const FilterReport* filter = find_report(status.filters, cause);
+      return {name + (filter != nullptr && !filter->status.is_selection_stalled
+                          ? " holds an event whose selection has not ended"
+                          : " has a selection that does not return, in every slot"),
               "Read its log, and check what the selection waits for. Each event is tried again "
               "after selection.timeout."};
+    }
     case BusyCause::kStorage:
       return explain_storage(status, cause);
+    case BusyCause::kUnmeasured:
+      return {"no continuous clock measured this time",
+              "Its luminosity block is not good. Read the log for restarts and losses of power."};
     case BusyCause::kUnknown:
       break;
   }

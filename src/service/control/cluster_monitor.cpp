@@ -50,8 +50,7 @@ std::optional<ClusterStatus> ClusterMonitor::get_status() const {
   status->transfer.max_backlog_age = get_max_backlog_age(config_);
   {
     const std::lock_guard lock(mutex_);
-    status->transfer.backlog_age =
-        backlog_clock_.measure_age(*status, get_monotonic_time(), get_unix_time());
+    status->transfer.backlog_age = backlog_clock_.measure_age(*status, get_monotonic_time());
   }
   // A paused standby keeps its connection open.
   std::vector<uint16_t> unreachable;

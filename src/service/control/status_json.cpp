@@ -171,6 +171,9 @@ void visit_members(Of<ClusterStatus> auto& status, auto& visit) {
   visit("paused_time_s", status.paused_time);
   visit("dead_times", status.dead_times);
   visit("unreported_time_s", status.unreported_time);
+  visit("provisional_time_s", status.provisional_time);
+  visit("provisional_dead_time_s", status.provisional_dead_time);
+  visit("provisional_vetoed", status.provisional_vetoed);
   visit_cause("busy_cause", "busy_reason", status.busy_cause, visit);
   visit_cause("bottleneck", "bottleneck_reason", status.bottleneck, visit);
   visit("draining_events", status.draining_event_count);

@@ -80,6 +80,18 @@ std::string format_excluded_rows(const json& nodes_by_state) {
   return text;
 }
 
+std::string format_provisional_row(const json& status) {
+  constexpr double kMinShownSeconds = 1;  // A healthy cluster commits its totals sooner.
+  const double unreported_seconds = status.value("unreported_time_s", 0.0);
+  const double seconds = status.value("provisional_time_s", 0.0) + unreported_seconds;
+  if (seconds < kMinShownSeconds) return {};
+  return format_row(
+      "", fmt::format("provisional: the last {:.1f} s, with {:.1f} s of dead time and "
+                      "{} vetoes, are not committed",
+                      seconds, status.value("provisional_dead_time_s", 0.0) + unreported_seconds,
+                      status.value("provisional_vetoed", uint64_t{0})));
+}
+
 std::string format_run_rows(const json& status) {
   const auto get = [&](const char* key) { return get_text(status.at(key)); };
   return format_row("run",
@@ -92,7 +104,7 @@ std::string format_run_rows(const json& status) {
          format_row("dead time", fmt::format("{:.3f}%, {} triggers vetoed",
                                              status.at("dead_time_fraction").get<double>() * 100,
                                              get("vetoed"))) +
-         format_row("recorded", format_recorded_fraction(status));
+         format_provisional_row(status) + format_row("recorded", format_recorded_fraction(status));
 }
 
 std::string format_recent_rows(const json& sample) {

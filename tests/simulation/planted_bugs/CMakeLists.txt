@@ -340,6 +340,6 @@ talvik_plant_race_bug(uncounted_mask roles/manager/sources/source_recovery.cpp
   CountMaskWithDistantEndTowardMaxMasked "unjustified mask")
 # The hardware's vetoes count as paused although the run is not.
 talvik_plant_bug(paused_vetoes roles/trigger/accounting/pause_classifier.cpp
-  "classify_first_chunk(pauses)"
-  "classify_first_chunk(pauses), exclude_vetoes(waiting_.front(), is_software_ ? 0 : 1)"
+  "classify_first_chunk(pauses, cause)"
+  "classify_first_chunk(pauses, cause), exclude_vetoes(waiting_.front(), is_software_ ? 0 : 1)"
   "wrong dead time")

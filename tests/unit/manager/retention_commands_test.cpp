@@ -115,50 +115,35 @@ TEST(RunCheckpoint, keep_results_of_recent_requests) {
   EXPECT_EQ(encode(restored.recent_requests), encode(ledger.recent_requests));
 }
 
-TEST(BacklogClockTest, ignore_steps_of_the_wall_clock) {
-  const auto create_status = [](RunState state) {
-    ClusterStatus status{.active = true, .epoch = 1, .run = 1, .state = state};
-    status.transfer = {
-        .run = 1, .start_unix_time = 100h, .spans = {{1, 1, Duration(100h).count()}}};
-    return status;
-  };
-  const Time start = Time{} + 1h;
-  for (const Duration unix_time : {99h, 101h}) {
-    BacklogClock clock;
-    clock.measure_age({.active = true, .epoch = 1}, start, 100h);
-    EXPECT_EQ(clock.measure_age(create_status(RunState::kRunning), start, unix_time), 0s);
-    EXPECT_EQ(clock.measure_age(create_status(RunState::kStopped), start + 20s, 50h), 20s);
-  }
-  // A new manager dates a run by its later blocks or the wall clock, whichever gives more.
-  ClusterStatus status = create_status(RunState::kRunning);
+TEST(BacklogClockTest, date_backlog_by_its_blocks_and_the_monotonic_clock) {
+  ClusterStatus status{.active = true, .epoch = 1, .run = 1};
+  status.transfer = {.run = 1, .start_unix_time = 100h, .spans = {{1, 1, Duration(100h).count()}}};
+  BacklogClock clock;
+  EXPECT_EQ(clock.measure_age(status, Time(1h)), 0s);
+  EXPECT_EQ(clock.measure_age(status, Time(1h + 20s)), 20s);
+  // A new manager knows only that the last block has ended.
   status.transfer.spans.push_back({1, 2, Duration(100h + 60s).count()});
-  EXPECT_EQ(BacklogClock().measure_age(status, start, 99h), 60s);
-  EXPECT_EQ(BacklogClock().measure_age(status, start, 101h), 1h);
-  status.state = RunState::kStopped;
-  EXPECT_EQ(BacklogClock().measure_age(status, start, 101h), 1h);
-  EXPECT_EQ(BacklogClock().measure_age(status, start, 99h), 60s);
+  EXPECT_EQ(BacklogClock().measure_age(status, Time(1h)), 60s);
 }
 
-TEST(BacklogClockTest, keep_age_through_failover_to_another_wall_clock) {
+TEST(BacklogClockTest, keep_age_through_failover) {
   constexpr Duration kUnixTime = 500'000h;
   const ClusterStatus idle{.active = true, .epoch = 1, .run = 1};
   ClusterStatus status = idle;
   status.transfer = {.run = 1, .start_unix_time = kUnixTime, .spans = {{1, 1, kUnixTime.count()}}};
   ClusterStatus next_status = status;
   ++next_status.epoch;
-  for (const Duration unix_time : {kUnixTime - 1h, kUnixTime + 1h}) {
-    BacklogClock active;
-    const auto measure_after_failover = [&](Time copy_time) {
-      BacklogClock standby;
-      const Bytes readings = encode(active.share_readings(copy_time).value());
-      standby.inherit_readings(decode<std::vector<RunClockReading>>(readings).value(), Time(7h));
-      return standby.measure_age(next_status, Time(7h + 2s), unix_time);
-    };
-    active.measure_age(idle, Time(1h), kUnixTime);
-    EXPECT_LE(measure_after_failover(Time(1h)), 2s);
-    active.measure_age(status, Time(1h), kUnixTime);
-    EXPECT_EQ(measure_after_failover(Time(1h + 20s)), 22s);
-  }
+  BacklogClock active;
+  const auto measure_after_failover = [&](Time copy_time) {
+    BacklogClock standby;
+    const Bytes readings = encode(active.share_readings(copy_time).value());
+    standby.inherit_readings(decode<std::vector<RunClockReading>>(readings).value(), Time(7h));
+    return standby.measure_age(next_status, Time(7h + 2s));
+  };
+  active.measure_age(idle, Time(1h));
+  EXPECT_LE(measure_after_failover(Time(1h)), 2s);
+  active.measure_age(status, Time(1h));
+  EXPECT_EQ(measure_after_failover(Time(1h + 20s)), 22s);
 }
 
 }  // namespace

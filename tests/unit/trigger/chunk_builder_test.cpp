@@ -66,7 +66,7 @@ TEST(ChunkBuilder, account_for_every_instant_and_event_of_any_readings) {
     RC_ASSERT(total.vetoed_count + chunks.back().corrections.paused_vetoed_count ==
               counters.vetoed_count);
     RC_ASSERT(total.end_time.count() == counters.time_ns);
-    const Duration dead_time = total.dead_times.empty() ? 0ns : total.dead_times[0].duration;
+    const Duration dead_time = sum_dead_times(total.dead_times);
     RC_ASSERT((dead_time + total.paused_time).count() == counters.dead_time_ns);
     RC_ASSERT(to_seconds(total.paused_time) <= 3);
   });
@@ -133,7 +133,13 @@ TEST(ChunkBuilder, keep_a_pause_between_the_triggers_of_one_reading) {
     TriggerInterval total;
     for (const TriggerChunk& chunk : classifier.take_chunks({.pauses = {{2300ms, 6300ms}}}))
       total.extend(chunk.interval);
-    EXPECT_EQ(total.paused_time, 4s) << "has_lost_records=" << has_lost_records;
+    // The live time of the lost records, 1.8 s, may lie in the pause.
+    EXPECT_NEAR(to_seconds(total.paused_time), has_lost_records ? 2.2 : 4,
+                has_lost_records ? 0.02 : 0);
+    ASSERT_EQ(total.dead_times.size(), 1);
+    EXPECT_EQ(total.dead_times[0].cause,
+              has_lost_records ? BusyCause(BusyCause::kUnmeasured) : kTriggerId);
+    EXPECT_EQ(total.paused_time + total.dead_times[0].duration, 4400ms);
   }
 }
 
@@ -151,7 +157,7 @@ TEST(ChunkBuilder, place_lost_events_and_vetoes_after_a_pause_that_was_in_force)
                        .next_event = 200,
                        .vetoed_count = 350,
                        .dead_time_ns = 8'000'000'000},
-                      {}, kTriggerId, {pauses.pauses});
+                      {}, kTriggerId, {.pauses = pauses.pauses, .was_paused = true});
   builder.end_run();
   TriggerInterval total;
   for (const TriggerChunk& chunk : classifier.take_chunks(pauses)) {

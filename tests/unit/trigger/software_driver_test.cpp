@@ -68,5 +68,40 @@ TEST(SoftwareDriverTest, write_the_same_record_whichever_bit_of_a_reading_is_fli
   }
 }
 
+/// Returns the totals of a generator with unlimited credit that is polled after each of
+/// `intervals`.
+TriggerInterval poll_generator(const std::vector<Duration>& intervals) {
+  const Config config = parse_config("trigger.rate = '1kHz'");
+  const auto device = create_generator(config);
+  const TriggerSettings settings = create_trigger_settings(config);
+  TriggerInterval totals;
+  uint64_t sequence = 0;
+  const ChunkBuilder::Output output{
+      [](const TriggerSpan&) {},
+      [&](const MeasuredChunk& measured) { totals.extend(measured.chunk.interval); }};
+  const auto driver =
+      create_software_driver(settings, *device, {ChunkBuilder(1, {}, 0, {}, output), sequence}, {});
+  const ManagerStatus status{.run = 1, .state = RunState::kRunning};
+  Time now;
+  for (const Duration interval : intervals) {
+    now += interval;
+    // After a stall, the driver asks for another poll before it schedules.
+    while (driver->poll_device({.status = status, .control = {}, .credit_limit = UINT32_MAX}, now) <
+           settings.tick) {
+    }
+    driver->flush_chunk();
+  }
+  return totals;
+}
+
+TEST(SoftwareDriverTest, count_dead_time_only_if_the_lag_grows) {
+  EXPECT_TRUE(poll_generator({0s, 2s, 1s, 300ms, 20ms, 20ms}).dead_times.empty());
+  const TriggerInterval totals = poll_generator({0s, 200ms, 400ms, 20ms});
+  ASSERT_EQ(totals.dead_times.size(), 1);
+  EXPECT_EQ(totals.dead_times[0].cause, BusyCause(BusyCause::kTriggerCpu, 0));
+  EXPECT_EQ(totals.dead_times[0].duration, 300ms);
+  EXPECT_GT(totals.vetoed_count, 200);
+}
+
 }  // namespace
 }  // namespace talvik

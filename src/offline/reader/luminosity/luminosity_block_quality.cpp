@@ -190,6 +190,7 @@ uint32_t compute_quality_flags(const LuminosityBlockView& block,
       conditions.max_dead_time_fraction) {
     flags |= Details::kDeadTime;
   }
+  if (has_unmeasured_time(interval)) flags |= Details::kUncertain;
   if (block.has_lost_events) flags |= Details::kLostEvents;
   if (!block.quality) return flags | Details::kQualityUnknown;
   if (!block.has_error_count && conditions.max_error_fraction < 1)

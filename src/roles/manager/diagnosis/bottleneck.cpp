@@ -409,6 +409,10 @@ BusyCause BottleneckMonitor::find_stall_cause() const {
   if (!filter.connected || filter.is_silent) return {BusyCause::kFilter, holder->filter};
   if (get_storing_seconds() > to_seconds(kMaxRecoveryTime)) return explain_slow_storage();
   if (filter.status.is_selection_stalled) return {BusyCause::kSelection, holder->filter};
+  // The holder has reported, so it is direct evidence where the farm shows no cause.
+  if (default_cause == BusyCause::kUnknown && holder->stage == EventStage::kUnselected &&
+      !filter.status.blocked_on)
+    return {BusyCause::kSelection, holder->filter};
   return default_cause;
 }
 

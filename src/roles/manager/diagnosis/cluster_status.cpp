@@ -39,20 +39,22 @@ void describe_failure(const SourceFailure& failure, ReadoutReport& readout) {
   readout.holds_trigger = failure.response == SourceFailure::kHold;
 }
 
-/// Returns the whole run so far.
-TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus& trigger) {
+TriggerInterval sum_committed_intervals(const LedgerState& ledger) {
   const CounterCorrections& corrections = ledger.pending_blocks.open.corrections;
-  if (trigger.run == ledger.run && ledger.is_run_open()) {
-    TriggerInterval totals =
-        create_start_interval(trigger.start_delay, corrections.start_paused_time);
-    totals.extend(trigger.totals);
-    return totals;
-  }
   TriggerInterval totals =
       create_start_interval(corrections.start_delay, corrections.start_paused_time);
   totals.extend(ledger.luminosity);
   for (const TriggerProgress& block : ledger.pending_blocks.list_blocks())
     totals.extend(block.interval);
+  return totals;
+}
+
+/// Returns the whole run so far.
+TriggerInterval sum_run_intervals(const LedgerState& ledger, const TriggerStatus& trigger) {
+  if (trigger.run != ledger.run || !ledger.is_run_open()) return sum_committed_intervals(ledger);
+  TriggerInterval totals = create_start_interval(
+      trigger.start_delay, ledger.pending_blocks.open.corrections.start_paused_time);
+  totals.extend(trigger.totals);
   return totals;
 }
 
@@ -76,8 +78,7 @@ Duration measure_unreported_time(const LedgerState& ledger, RunClock& clock, Dur
   TriggerControl control;
   timeline.fill_control(ledger, clock.get_lower_bound(now), control, now);
   const RunPauses pauses = find_run_pauses(control, *run_time, ledger.run_duration);
-  const TimeInterval interval{end_time, std::clamp(pauses.stop_time, end_time, *run_time)};
-  return interval.end - interval.start - pauses.sum_paused_time(interval);
+  return *run_time - end_time - pauses.sum_idle_time({end_time, *run_time});
 }
 
 }  // namespace
@@ -93,6 +94,11 @@ void ActiveManager::fill_cluster_status(ClusterStatus& status, Time now) const {
   status.unreported_time = measure_unreported_time(ledger_, clock_, totals.end_time, now);
   status.paused_time = totals.paused_time;
   status.dead_times = totals.dead_times;
+  const TriggerInterval committed = sum_committed_intervals(ledger_);
+  status.provisional_time = std::max(totals.end_time - committed.end_time, 0ns);
+  status.provisional_dead_time =
+      std::max(sum_dead_times(totals.dead_times) - sum_dead_times(committed.dead_times), 0ns);
+  status.provisional_vetoed = status.vetoed - std::min(status.vetoed, committed.vetoed_count);
   status.busy_cause = trigger_.status.busy_cause;
   status.bottleneck = bottleneck_.find_stall_cause();
   status.draining_event_count = scheduler_.count_draining_events(now);

@@ -189,21 +189,27 @@ void LogReplica::verify_witnesses() {
   }
 }
 
+bool LogReplica::are_witnesses_overdue(Time now) const {
+  return now - start_time_.value_or(now) >= kWitnessTimeout;
+}
+
+std::vector<uint16_t> LogReplica::list_awaited_nodes(Time now) const {
+  if (has_seen_writer_) return {};
+  return witnesses_.list_awaited_nodes(are_witnesses_overdue(now));
+}
+
 // Returns true if the witnesses allow a takeover, and updates `witness_refusal_`.
 bool LogReplica::check_witnesses(Time now) {
-  const bool is_overdue = now - start_time_.value_or(now) >= kWitnessTimeout;
   std::string reason = witnesses_.find_identity_conflict();
   if (!reason.empty()) {
     reason.insert(0, kRefusalPrefix);
-  } else if (!has_seen_writer_) {
-    const std::vector<uint16_t> nodes = witnesses_.list_awaited_nodes(is_overdue);
-    if (!nodes.empty()) {
-      reason = fmt::format("the outcome log is not used until storage:{} has reported its ledger",
-                           fmt::join(nodes, " or storage:"));
-    }
+  } else if (const std::vector<uint16_t> nodes = list_awaited_nodes(now); !nodes.empty()) {
+    reason = fmt::format("the outcome log is not used until storage:{} has reported its ledger",
+                         fmt::join(nodes, " or storage:"));
   }
   const bool is_allowed = reason.empty();
-  if (!is_overdue && !has_seen_writer_) reason.clear();  // The nodes are still starting.
+  if (!are_witnesses_overdue(now) && !has_seen_writer_)
+    reason.clear();  // The nodes are still starting.
   if (std::exchange(witness_refusal_, reason) != reason && !reason.empty())
     spdlog::critical("{}", reason);
   return is_allowed;

@@ -34,6 +34,8 @@ class LogReplica {
   const LedgerState& get_state() const { return tail_.get_state(); }
   /// Why this replica does not take the log over; empty if it may.
   const std::string& get_refusal() const { return refusal_.empty() ? witness_refusal_ : refusal_; }
+  /// Standby: returns the storage nodes whose witnesses a takeover waits for.
+  std::vector<uint16_t> list_awaited_nodes(Time now) const;
   /// The nodes that hold another ledger.
   const std::set<NodeId>& get_foreign_nodes() const { return witnesses_.get_foreign_nodes(); }
   /// Why this replica last discarded an entry of its own, and resigned; empty if it never has.
@@ -72,6 +74,7 @@ class LogReplica {
   void handle_snapshot(LogSnapshot snapshot, Time now);
   bool apply_snapshot(LogSnapshot& snapshot, Time now);
   void verify_witnesses();
+  bool are_witnesses_overdue(Time now) const;
   bool check_witnesses(Time now);
   void prepare_write(std::optional<LedgerEntry> entry);
   void send_write(Time now);

@@ -10,7 +10,8 @@ namespace {
 constexpr Duration kStallTimeout = 300ms;
 constexpr Duration kSlowSyncTime = 100ms;
 constexpr Duration kMaxDiagnosisAge = 1s;
-// A working readout grants new credit within this time after a restart or a resync.
+// A working node reconnects, and a readout grants new credit, within this time after a stall, a
+// restart or a resync.
 constexpr Duration kCreditTimeout = 2s;
 
 // A saturated readout delays its credit too.
@@ -26,7 +27,7 @@ void BusyCauseFinder::begin_run(bool is_late, Time now) {
   call_time_ = now;
   if (!is_late) return;
   outage_cause_ = kTriggerId;
-  outage_end_time_ = now;
+  stall_end_time_ = outage_end_time_ = now;
   awaits_readouts_ = true;
 }
 
@@ -61,16 +62,22 @@ BusyCause BusyCauseFinder::find_cause(const Evidence& evidence, Time now) {
   return evidence.manager.get_status().bottleneck;
 }
 
+BusyCause BusyCauseFinder::explain_manager_silence(const ManagerFollower& manager, Time now) const {
+  if (manager_wait_ && now - manager_wait_->first < kStallTimeout) return manager_wait_->second;
+  const Time status_time = manager.get_status_time();
+  // A stall of this process closes connections, and the statuses that follow it may have waited.
+  if (status_time < stall_end_time_ + kStallTimeout && now < stall_end_time_ + kCreditTimeout)
+    return BusyCause::kUnknown;
+  // A trigger that has heard no readout either may be the one that is cut off.
+  if (credit_time_ > status_time + kStallTimeout / 2) return manager.get_manager();
+  return now - status_time <= kStallTimeout ? BusyCause::kManager : BusyCause::kUnknown;
+}
+
 std::optional<BusyCause> BusyCauseFinder::find_outage(const Evidence& evidence, Time now) const {
   if (evidence.hardware_silence > evidence.tick + kStallTimeout) return BusyCause::kHardware;
   const ManagerFollower& manager = evidence.manager;
-  if (!manager.is_connected() || now - manager.get_status_time() > kStallTimeout) {
-    // A trigger that has heard no readout either may be the one that is cut off.
-    const bool is_manager_lost = credit_time_ > manager.get_status_time() + kStallTimeout / 2 ||
-                                 now - manager.get_status_time() <= kStallTimeout ||
-                                 outage_cause_ == manager.get_manager();
-    return is_manager_lost ? BusyCause(manager.get_manager()) : BusyCause::kUnknown;
-  }
+  if (!manager.is_connected() || now - manager.get_status_time() > kStallTimeout)
+    return explain_manager_silence(manager, now);
   if (!evidence.is_resyncing) return std::nullopt;
   // A resync waits for every readout.
   const BusyCause bottleneck = manager.get_status().bottleneck;

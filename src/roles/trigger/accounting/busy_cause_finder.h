@@ -6,7 +6,8 @@
 namespace talvik {
 
 /// Decides what the trigger charges its dead time to during one run. A full buffer is usually a
-/// symptom, so the manager's diagnosis counts unless the trigger has evidence of its own.
+/// symptom, so the manager's diagnosis counts unless the trigger has evidence of its own. It names
+/// a node only on evidence that it has gathered while its own process ran.
 class BusyCauseFinder {
  public:
   struct Evidence {
@@ -23,13 +24,18 @@ class BusyCauseFinder {
   /// it.
   void begin_run(bool is_late, Time now);
   void handle_credit(Time now) { credit_time_ = now; }
+  /// Notes a ManagerWait of the manager that the trigger follows.
+  void handle_wait(BusyCause cause, Time now) { manager_wait_ = {now, cause}; }
   /// Call it on each poll of the device.
   BusyCause find_cause(const Evidence& evidence, Time now);
 
  private:
   std::optional<BusyCause> find_outage(const Evidence& evidence, Time now) const;
+  BusyCause explain_manager_silence(const ManagerFollower& manager, Time now) const;
 
   Time call_time_;
+  Time stall_end_time_ = Time::min();  // Of this process.
+  std::optional<std::pair<Time, BusyCause>> manager_wait_;
   Time credit_time_;
   BusyCause outage_cause_;
   Time outage_end_time_;

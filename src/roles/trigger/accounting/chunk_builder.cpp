@@ -42,9 +42,13 @@ ChunkBuilder::ChunkBuilder(RunNumber run, const TriggerInterval& open_block, uin
 
 void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
                                std::span<const talvik_trigger_record> records,
-                               std::optional<BusyCause> cause, const SentPauses& sent_pauses) {
+                               std::optional<BusyCause> cause,
+                               const PauseEvidence& pause_evidence) {
   // The end of a long reading must show how long the device has missed a pause.
   if (!cause && chunk_.interval.paused_time == 0ns) flush_chunk();
+  const TriggerInterval& open = chunk_.interval;
+  if (reading_.unlocated_time > kCommandTimeout && open.start_time < open.end_time)
+    close_chunk(false);
   const talvik_trigger_counters previous = std::exchange(counters_, counters);
   const Duration end_time(counters.time_ns);
   const Duration length = end_time - Duration(previous.time_ns);
@@ -54,14 +58,20 @@ void ChunkBuilder::add_reading(const talvik_trigger_counters& counters,
       std::clamp(Duration(counters.dead_time_ns - previous.dead_time_ns), 0ns, length);
   const std::vector<talvik_trigger_record> valid_records = select_valid_records(records);
   const std::vector<TimeInterval> pauses =
-      find_obeyed_pauses(previous, counters, valid_records, inactive_time, sent_pauses);
+      find_obeyed_pauses(previous, counters, valid_records, inactive_time, pause_evidence);
   const Duration start_time(previous.time_ns);
   const Duration resume_time =
       !pauses.empty() && pauses[0].start == start_time ? pauses[0].end : start_time;
+  reading_ = {{start_time, end_time},
+              sum_overlap(pauses, {start_time, end_time}),
+              length > kCommandTimeout
+                  ? measure_unlocated_time(previous, valid_records, length - inactive_time)
+                  : 0ns};
   remainder_ = {.resume_time = resume_time,
+                .obeyed_pauses = pauses,
                 .inactive_intervals = find_inactive_intervals(previous, counters, valid_records,
                                                               inactive_time, pauses),
-                .inactive_time = inactive_time - (resume_time - start_time),
+                .inactive_time = inactive_time - reading_.obeyed_pause_time,
                 .vetoed_count =
                     counters.vetoed_count - std::min(counters.vetoed_count, previous.vetoed_count),
                 .cause = cause,
@@ -111,6 +121,13 @@ void ChunkBuilder::add_lost_events(EventNumber end_event, Duration last_time) {
   extend_chunk(std::max(interval.end_time,
                         std::min({last_time, get_block_end(), Duration(counters_.time_ns)})));
   close_chunk(false);
+}
+
+void ChunkBuilder::add_unmeasured_time(Duration end_time) {
+  talvik_trigger_counters counters = counters_;
+  counters.time_ns = std::max(counters.time_ns, end_time.count());
+  counters.dead_time_ns += counters.time_ns - counters_.time_ns;
+  add_reading(counters, {}, BusyCause::kUnmeasured);
 }
 
 void ChunkBuilder::flush_chunk() {
@@ -179,11 +196,10 @@ void ChunkBuilder::cut_chunks(Duration time) {
 
 void ChunkBuilder::extend_chunk(Duration time) {
   TriggerInterval& interval = chunk_.interval;
-  const Duration inactive_time =
-      sum_overlap(remainder_.inactive_intervals, {interval.end_time, time});
+  const Duration paused_time = sum_overlap(remainder_.obeyed_pauses, {interval.end_time, time});
+  const Duration veto_time =
+      sum_overlap(remainder_.inactive_intervals, {interval.end_time, time}) - paused_time;
   uint64_t vetoed_count = remainder_.vetoed_count;
-  const Duration veto_time = sum_overlap(
-      remainder_.inactive_intervals, {std::max(interval.end_time, remainder_.resume_time), time});
   if (veto_time < remainder_.inactive_time) {
     vetoed_count = static_cast<uint64_t>(static_cast<double>(vetoed_count) * to_seconds(veto_time) /
                                          to_seconds(remainder_.inactive_time));
@@ -194,10 +210,11 @@ void ChunkBuilder::extend_chunk(Duration time) {
   remainder_.added_uncertain_time += uncertain_time;
   interval.end_time = time;
   interval.vetoed_count += vetoed_count;
+  interval.paused_time += paused_time;
   if (remainder_.cause) {
-    add_dead_time(interval.dead_times, *remainder_.cause, inactive_time);
+    add_dead_time(interval.dead_times, *remainder_.cause, veto_time);
   } else {
-    interval.paused_time += inactive_time;
+    interval.paused_time += veto_time;
   }
   remainder_.inactive_time -= veto_time;
   remainder_.vetoed_count -= vetoed_count;
@@ -223,7 +240,7 @@ void ChunkBuilder::close_chunk(bool ends_luminosity_block) {
   }
   const EventInterval veto_counts{
       std::exchange(first_vetoed_count_, remainder_.previous_vetoed_count), counters_.vetoed_count};
-  output_.on_chunk({std::exchange(chunk_, std::move(next)), veto_counts});
+  output_.on_chunk({std::exchange(chunk_, std::move(next)), veto_counts, reading_});
 }
 
 }  // namespace talvik

@@ -36,9 +36,11 @@ class ChunkBuilder {
   /// Inactive time is charged to `cause`. Without one, the device was paused throughout.
   void add_reading(const talvik_trigger_counters& counters,
                    std::span<const talvik_trigger_record> records, std::optional<BusyCause> cause,
-                   const SentPauses& sent_pauses = {});
+                   const PauseEvidence& pause_evidence = {});
   /// Adds the events below `end_event`, which have no record and fire by `last_time`.
   void add_lost_events(EventNumber end_event, Duration last_time);
+  /// Adds the time up to `end_time`, of which the device has lost its counters, as dead time.
+  void add_unmeasured_time(Duration end_time);
   /// Marks a part of the open luminosity block as an estimate.
   void add_uncertainty(const Uncertainty& uncertainty) { chunk_.uncertainty += uncertainty; }
   /// Sets the corrections that the next reading includes.
@@ -50,11 +52,12 @@ class ChunkBuilder {
  private:
   /// What is left to account for of the current reading.
   struct Remainder {
-    /// The end of the pause with which the reading starts. No event or veto is placed before it.
+    /// The end of the pause with which the reading starts. No event is placed before it.
     Duration resume_time{};
+    std::vector<TimeInterval> obeyed_pauses;
     std::vector<TimeInterval> inactive_intervals;  ///< Of the whole reading.
     std::vector<Duration> cut_times;               ///< The ends of the long ones.
-    Duration inactive_time{};                      ///< From `resume_time` on.
+    Duration inactive_time{};                      ///< Outside `obeyed_pauses`.
     uint64_t vetoed_count = 0;
     std::optional<BusyCause> cause;
     uint64_t previous_vetoed_count = 0;   ///< The counter before the reading.
@@ -74,6 +77,7 @@ class ChunkBuilder {
 
   Output output_;
   talvik_trigger_counters counters_;
+  ReadingSummary reading_;  // Of the last reading.
   Remainder remainder_;
   TriggerChunk chunk_;
   uint64_t first_vetoed_count_;  // The counter at the last reading before `chunk_`.

@@ -41,35 +41,39 @@ std::vector<TimeInterval> find_obeyed_pauses(const talvik_trigger_counters& prev
                                              const talvik_trigger_counters& counters,
                                              std::span<const talvik_trigger_record> records,
                                              Duration inactive_time,
-                                             const SentPauses& sent_pauses) {
+                                             const PauseEvidence& evidence) {
   const Duration start_time(previous.time_ns);
   std::vector<TimeInterval> pauses;
-  inactive_time = std::min(inactive_time, sent_pauses.max_paused_time);
-  for (const TimeInterval& pause : sent_pauses.intervals) {
+  inactive_time = std::min(inactive_time, evidence.paused_time.value_or(inactive_time));
+  for (const TimeInterval& pause : evidence.pauses) {
     Duration start = std::max(pause.start, start_time);
     Duration end = std::min(pause.end, Duration(counters.time_ns));
     const Duration min_length = end - start - kCommandTimeout;
     if (min_length <= 0ns) continue;
     const auto next = std::ranges::lower_bound(records, (start + (end - start) / 2).count(), {},
                                                &talvik_trigger_record::time_ns);
-    EventInterval lost_events{previous.next_event, counters.next_event};
-    if (next != records.begin()) {
-      start = std::max(start, Duration(std::prev(next)->time_ns + 1));
-      lost_events.first = std::prev(next)->event + 1;
-    }
-    if (next != records.end()) {
-      end = std::min(end, Duration(next->time_ns));
-      lost_events.end = next->event;
-    }
-    // Events without a record may have fired in the pause, unless it was already in force.
-    const bool was_paused = pause.start <= start_time && start == start_time;
+    if (next != records.begin()) start = std::max(start, Duration(std::prev(next)->time_ns + 1));
+    if (next != records.end()) end = std::min(end, Duration(next->time_ns));
+    const bool was_paused = evidence.was_paused && pause.start <= start_time && start == start_time;
     const Duration length = std::min(end - start, inactive_time);
-    if (length < min_length || (lost_events.first < lost_events.end && !was_paused)) continue;
+    if (length < min_length || !(was_paused || evidence.paused_time)) continue;
     if (!was_paused) start = end - length;
     pauses.push_back({start, start + length});
     inactive_time -= length;
   }
   return pauses;
+}
+
+Duration measure_unlocated_time(const talvik_trigger_counters& previous,
+                                std::span<const talvik_trigger_record> records,
+                                Duration live_time) {
+  int64_t time_ns = previous.time_ns;
+  for (const talvik_trigger_record& record : records) {
+    const Duration gap(record.time_ns - time_ns);
+    time_ns = record.time_ns;
+    if (gap <= kCommandTimeout) live_time -= gap;
+  }
+  return std::max(live_time, 0ns);
 }
 
 std::vector<TimeInterval> find_inactive_intervals(const talvik_trigger_counters& previous,

@@ -5,19 +5,24 @@
 
 namespace talvik {
 
-/// The ledger's pauses that a device may have received before a reading.
-struct SentPauses {
-  std::vector<TimeInterval> intervals;         ///< In order.
-  Duration max_paused_time = Duration::max();  ///< Of the device, since the previous reading.
+/// What shows that a device has obeyed a pause between two readings.
+struct PauseEvidence {
+  std::vector<TimeInterval> pauses;     ///< The ledger's, in order.
+  bool was_paused = false;              ///< At the first reading.
+  std::optional<Duration> paused_time;  ///< The device's own measurement.
 };
 
-/// Returns the parts of `sent_pauses` between the readings `previous` and `counters` that the
-/// device has obeyed: no event can have fired in them, and they fit into `inactive_time`. A pause
-/// that starts by `previous` must have been in force then.
+/// Returns the parts of the pauses between the readings `previous` and `counters` that the device
+/// has obeyed: `evidence` covers them, no record lies in them, and they fit into `inactive_time`.
 std::vector<TimeInterval> find_obeyed_pauses(const talvik_trigger_counters& previous,
                                              const talvik_trigger_counters& counters,
                                              std::span<const talvik_trigger_record> records,
-                                             Duration inactive_time, const SentPauses& sent_pauses);
+                                             Duration inactive_time, const PauseEvidence& evidence);
+
+/// Returns the part of `live_time` after the reading `previous` that does not fit between `records`
+/// that are at most kCommandTimeout apart. It may lie anywhere up to the next reading.
+Duration measure_unlocated_time(const talvik_trigger_counters& previous,
+                                std::span<const talvik_trigger_record> records, Duration live_time);
 
 /// Estimates where the `inactive_time` between the readings `previous` and `counters` lies.
 /// It fills `obeyed_pauses` first. The rest ends the reading if it fits after the last record, and

@@ -34,15 +34,20 @@ void PauseClassifier::add_chunk(MeasuredChunk measured) {
   corrections_ = chunk.corrections;
 }
 
-std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses) {
+std::vector<TriggerChunk> PauseClassifier::take_chunks(const RunPauses& pauses, BusyCause cause) {
   std::vector<TriggerChunk> chunks;
   for (; !waiting_.empty(); waiting_.pop_front()) {
     TriggerChunk& chunk = waiting_.front().chunk;
-    const TriggerInterval& interval = chunk.interval;
+    TriggerInterval& interval = chunk.interval;
     const bool is_live = interval.paused_time == 0ns && interval.dead_times.empty();
     if (chunks.size() >= urgent_count_ && !is_live && interval.end_time > pauses.confirmed_time)
       break;
-    classify_first_chunk(pauses);
+    update_ambiguous_time(pauses);
+    classify_first_chunk(pauses, cause);
+    if (interval.start_time < unmeasured_end_) {
+      const Duration dead_time = sum_dead_times(std::exchange(interval.dead_times, {}));
+      add_dead_time(interval.dead_times, BusyCause::kUnmeasured, dead_time);
+    }
     chunk.corrections.paused_vetoed_count = paused_vetoed_count_;
     if (chunk.ends_luminosity_block) uncertain_veto_end_ = 0;
     chunks.push_back(std::move(chunk));
@@ -61,7 +66,20 @@ bool PauseClassifier::has_missed_command(Duration command_time) const {
   return false;
 }
 
-void PauseClassifier::classify_first_chunk(const RunPauses& pauses) {
+// A reading gives only the total of its live time. What no record locates may lie in a pause that
+// the device has missed, and then as much inactive time lies outside that pause.
+void PauseClassifier::update_ambiguous_time(const RunPauses& pauses) {
+  const auto& [interval, obeyed_pause_time, unlocated_time] = waiting_.front().reading;
+  if (waiting_.front().chunk.interval.start_time < unmeasured_end_) return;
+  ambiguous_time_ = std::min(unlocated_time, pauses.sum_idle_time(interval) - obeyed_pause_time);
+  if (ambiguous_time_ > kCommandTimeout) {
+    unmeasured_end_ = interval.end;
+  } else {
+    ambiguous_time_ = {};
+  }
+}
+
+void PauseClassifier::classify_first_chunk(const RunPauses& pauses, BusyCause cause) {
   TriggerInterval& interval = waiting_.front().chunk.interval;
   const Duration dead_time = sum_dead_times(interval.dead_times);
   const bool was_device_paused = interval.paused_time > 0ns;
@@ -87,14 +105,17 @@ void PauseClassifier::classify_first_chunk(const RunPauses& pauses) {
   const bool follows_late_chunk = std::exchange(was_late_, is_late);
   const Duration paused_time =
       pauses.sum_paused_time({inactive.start, stop_time}) + (inactive.end - stop_time);
-  const Duration change = std::min(paused_time - interval.paused_time, dead_time);
+  Duration change = std::min(paused_time - interval.paused_time, dead_time);
+  const Duration withheld_time = std::clamp(change, 0ns, ambiguous_time_);
+  ambiguous_time_ -= withheld_time;
+  change -= withheld_time;
   if (change > 0ns) {
     convert_dead_time(interval, change);
     if (is_late || follows_late_chunk)
       exclude_vetoes(waiting_.front(), to_seconds(change) / to_seconds(dead_time));
   } else if (change < -kMaxClockJitter && !is_software_) {
     interval.paused_time += change;
-    add_dead_time(interval.dead_times, kTriggerId, -change);  // The resume came late.
+    add_dead_time(interval.dead_times, cause, -change);  // The resume came late.
   }
 }
 

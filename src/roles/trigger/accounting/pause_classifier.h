@@ -9,16 +9,25 @@ namespace talvik {
 /// A command that reaches the trigger device within this time takes effect when it arrives.
 inline constexpr Duration kCommandTimeout = 250ms;
 
+/// What the device has measured between two readings.
+struct ReadingSummary {
+  TimeInterval interval;
+  Duration obeyed_pause_time{};  ///< See find_obeyed_pauses.
+  Duration unlocated_time{};     ///< See measure_unlocated_time.
+};
+
 /// A chunk as the device measured it: its time is paused only where the device was paused.
 struct MeasuredChunk {
   TriggerChunk chunk;
   /// The device's veto counter at the readings that enclose the chunk.
   EventInterval veto_counts;
+  ReadingSummary reading;  ///< The one in which the chunk ends.
 };
 
 /// Divides the inactive time of chunks into paused and dead time by the ledger's commands, however
 /// late the device has got them. A chunk with inactive time waits until a manager has confirmed
-/// that time, unless an event or a correction waits behind it.
+/// that time, unless an event or a correction waits behind it. Inactive time that may lie inside or
+/// outside a pause becomes unmeasured dead time.
 class PauseClassifier {
  public:
   PauseClassifier() = default;
@@ -28,19 +37,24 @@ class PauseClassifier {
       : is_software_(is_software), paused_vetoed_count_(corrections.paused_vetoed_count) {}
 
   void add_chunk(MeasuredChunk measured);
-  /// Returns the next chunks that can be recorded.
-  std::vector<TriggerChunk> take_chunks(const RunPauses& pauses);
+  /// Makes the dead time of the chunks that start before `time` unmeasured.
+  void set_unmeasured_end(Duration time) { unmeasured_end_ = time; }
+  /// Returns the next chunks that can be recorded. A late resume is charged to `cause`.
+  std::vector<TriggerChunk> take_chunks(const RunPauses& pauses, BusyCause cause = {});
   const std::deque<MeasuredChunk>& get_waiting_chunks() const { return waiting_; }
 
  private:
   bool has_missed_command(Duration command_time) const;
-  void classify_first_chunk(const RunPauses& pauses);
+  void update_ambiguous_time(const RunPauses& pauses);
+  void classify_first_chunk(const RunPauses& pauses, BusyCause cause);
   void exclude_vetoes(MeasuredChunk& measured, double share);
 
   bool is_software_ = false;
   std::deque<MeasuredChunk> waiting_;
   size_t urgent_count_ = 0;  // The first ones of `waiting_`, which must not wait.
   std::optional<CounterCorrections> corrections_;  // Of the last added chunk.
+  Duration unmeasured_end_{};
+  Duration ambiguous_time_{};  // So much dead time before `unmeasured_end_` must not become paused.
   uint64_t paused_vetoed_count_ = 0;
   uint64_t uncertain_veto_end_ = 0;  // The open block's uncertainty has the device's lower vetoes.
   bool was_late_ = false;            // The last chunk was paused time that the device had missed.

@@ -102,8 +102,8 @@ void DeviceDriver::update_credit(const Conditions& conditions) {
 
 void DeviceDriver::add_reading(const talvik_trigger_counters& counters,
                                std::optional<BusyCause> cause, Time now,
-                               const SentPauses& sent_pauses) {
-  builder_.add_reading(counters, records_.get_records(), cause, sent_pauses);
+                               const PauseEvidence& pause_evidence) {
+  builder_.add_reading(counters, records_.get_records(), cause, pause_evidence);
   records_.release_records(counters, now);
 }
 

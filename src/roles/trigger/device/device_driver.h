@@ -88,7 +88,7 @@ class DeviceDriver {
   int read_counters(talvik_trigger_counters& counters, Time now);
   void update_credit(const Conditions& conditions);
   void add_reading(const talvik_trigger_counters& counters, std::optional<BusyCause> cause,
-                   Time now, const SentPauses& sent_pauses = {});
+                   Time now, const PauseEvidence& pause_evidence = {});
   void finish_run();
 
   const TriggerSettings& settings_;

@@ -162,10 +162,6 @@ class HardwareDriver final : public DeviceDriver {
     } else if (state.is_resync_requested || !hold_reason_.empty()) {
       kind = TALVIK_TRANSITION_HOLD;
     }
-    if (std::exchange(requested_kind_, kind) != kind && kind == TALVIK_TRANSITION_PAUSE) {
-      const std::vector<TimeInterval> pauses = find_pauses(conditions, now).pauses;
-      if (!pauses.empty()) sent_pause_starts_.push_back(pauses.back().start);
-    }
     if (kind != mode_ &&
         apply_transition(kind, conditions, builder_.get_counters(), now) == TALVIK_OK &&
         kind == TALVIK_TRANSITION_RESYNC) {
@@ -196,10 +192,10 @@ class HardwareDriver final : public DeviceDriver {
       BusyCause cause = conditions.busy_cause;
       const bool is_held =
           conditions.control.state.is_resync_requested || cause == BusyCause::kResync;
-      if (!is_held && !was_enabled && was_paused_ && cause != BusyCause::kHardware)
-        cause = kTriggerId;  // The resume came late.
+      const bool is_resuming = !was_enabled && was_paused_;
       if (!is_held && has_capacity && stall_end_time_ > now - kMaxPollDelay) cause = kTriggerId;
-      if (!is_held && (!hold_reason_.empty() || (has_capacity && cause != kTriggerId)))
+      if (!is_held &&
+          (!hold_reason_.empty() || (has_capacity && !is_resuming && cause != kTriggerId)))
         cause = BusyCause::kHardware;
       is_busy_ = mode_ == TALVIK_TRANSITION_RESUME && reading_time_ > live_reading_time_;
       needs_credit_ = is_busy_ && !has_capacity;
@@ -238,12 +234,9 @@ class HardwareDriver final : public DeviceDriver {
     const Uncertainty moved_events{.event_count = ends_block ? checker_.get_max_counter_lead() : 0};
     builder_.add_uncertainty(moved_events);
     add_reading(counters, is_paused ? std::nullopt : std::optional(reading.busy_cause), now,
-                {find_sent_pauses(conditions, now), get_max_paused_time(reading)});
+                {find_pauses(conditions, now).pauses, was_paused_, measure_paused_time(reading)});
     builder_.add_uncertainty(moved_events);
     paused_time_ = reading.paused_time;
-    std::erase_if(sent_pause_starts_, [&](Duration start) {
-      return start + kCommandTimeout < Duration(counters.time_ns);
-    });
     was_paused_ = conditions.status.state == RunState::kPaused ||
                   (was_paused_ && reading.mode != TALVIK_TRANSITION_RESUME);
     add_disputed_events(reading.disputed_event_count);
@@ -253,28 +246,11 @@ class HardwareDriver final : public DeviceDriver {
     }
   }
 
-  // The ledger's pauses that this process has sent, or that were in force at the last reading.
-  // Only the latter start by that reading.
-  std::vector<TimeInterval> find_sent_pauses(const Conditions& conditions, Time now) const {
-    const Duration start_time(get_counters().time_ns);
-    std::vector<TimeInterval> pauses = find_pauses(conditions, now).pauses;
-    std::erase_if(pauses, [&](const TimeInterval& pause) {
-      return !(was_paused_ && pause.start <= start_time) &&
-             std::ranges::none_of(sent_pause_starts_, [&](Duration start) {
-               return std::chrono::abs(start - pause.start) < kCommandTimeout;
-             });
-    });
-    for (TimeInterval& pause : pauses) {
-      if (!was_paused_) pause.start = std::max(pause.start, start_time + 1ns);
-    }
-    return pauses;
-  }
-
-  // Returns a bound of the time in PAUSE since the last reading. A wrong counter cannot change the
-  // run's live time, and only a reading that spans kCommandTimeout depends on it.
-  Duration get_max_paused_time(const Reading& reading) const {
-    const Duration previous = std::max(paused_time_.value_or(0ns), 0ns);
-    return reading.paused_time >= previous ? *reading.paused_time - previous : Duration::max();
+  // A wrong counter of the time in PAUSE cannot change the run's live time, and only a reading that
+  // spans kCommandTimeout depends on it.
+  std::optional<Duration> measure_paused_time(const Reading& reading) const {
+    if (paused_time_ < 0ns || reading.paused_time < paused_time_) return std::nullopt;
+    return *reading.paused_time - *paused_time_;
   }
 
   // If they have fired after all, a later record counts them in a later luminosity block.
@@ -451,9 +427,7 @@ class HardwareDriver final : public DeviceDriver {
   bool is_stopping_ = false;
   uint32_t applied_resync_count_ = 0;
   int64_t clock_ns_ = -1;
-  uint32_t reading_mode_ = 0;    // Of the last accepted reading.
-  uint32_t requested_kind_ = 0;  // By the last update_mode, acknowledged or not.
-  std::vector<Duration> sent_pause_starts_;
+  uint32_t reading_mode_ = 0;            // Of the last accepted reading.
   std::optional<Duration> paused_time_;  // Of the last accepted reading.
   bool awaits_start_delay_ = !has_record_ended_ && builder_.get_counters().time_ns == 0;
   std::optional<Time> first_reading_time_;

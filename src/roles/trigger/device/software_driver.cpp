@@ -1,5 +1,7 @@
 // Schedules a software trigger `trigger.lookahead` ahead, so that each trigger is synced, committed
 // and announced before its time.
+#include <map>
+
 #include "base/log.h"
 #include "roles/trigger/device/counter_rules.h"
 #include "roles/trigger/device/device_driver.h"
@@ -40,6 +42,7 @@ class SoftwareDriver final : public DeviceDriver {
       stall_end_time_ = now;
     }
     if (!get_run_time(now) || is_finished()) return settings_.tick;
+    record_cause(*get_run_time(now), conditions.busy_cause);
     // A pause or a stop may have been committed meanwhile.
     if (has_stalled && !std::exchange(stall_end_time_, stall_end_time_.value_or(now)))
       return kStartPollInterval;
@@ -76,12 +79,26 @@ class SoftwareDriver final : public DeviceDriver {
 
   Duration get_horizon() const { return Duration(builder_.get_counters().time_ns); }
 
+  // Time is scheduled late after a stall or a pause, when the cause may be another one.
+  void record_cause(Duration end_time, BusyCause cause) {
+    causes_.erase(causes_.begin(), causes_.upper_bound(get_horizon()));
+    const auto entry = causes_.try_emplace(end_time, cause).first;
+    if (entry != causes_.begin() && std::prev(entry)->second == entry->second)
+      causes_.erase(std::prev(entry));
+  }
+
+  // Vetoes the triggers before `end_time`.
+  void add_outage(Duration end_time, BusyCause cause) {
+    outage_end_ = end_time;
+    causes_[end_time] = cause;
+  }
+
   void start_clock(const Conditions& conditions, Time now) {
     const bool has_started = has_run_started(conditions);
     const Duration run_time = std::max(conditions.previous_clock.value_or(conditions.start_time),
                                        get_horizon() - settings_.lookahead);
-    outage_end_ = run_time;
-    outage_cause_ = conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause;
+    add_outage(run_time,
+               conditions.previous_clock || has_started ? kTriggerId : conditions.busy_cause);
     builder_.add_lost_events(conditions.control.issued_end, run_time);
     // A clock that resumed at the end of the record would understate every later commit time.
     if (has_started && !conditions.previous_clock && !conditions.is_start_time_measured) {
@@ -101,8 +118,7 @@ class SoftwareDriver final : public DeviceDriver {
     const Duration previous_clock = conditions.previous_clock.value_or(0ns);
     if (previous_clock <= *get_run_time(now) + max_lag) return;
     clock_.add_sample(previous_clock, now);
-    outage_end_ = previous_clock;
-    outage_cause_ = kTriggerId;
+    add_outage(previous_clock, kTriggerId);
   }
 
   void schedule_triggers(const Conditions& conditions, const RunPauses& pauses, Time now) {
@@ -111,10 +127,20 @@ class SoftwareDriver final : public DeviceDriver {
     if (state == RunState::kRunning) end_time += settings_.lookahead;
     if (state == RunState::kPaused) end_time = std::min(end_time, pauses.confirmed_time);
     end_time = std::min(end_time, pauses.stop_time);
+    if (state == RunState::kRunning && !was_paused_) veto_growing_lag(*get_run_time(now));
     while (get_horizon() < end_time && schedule_segment(conditions, pauses.pauses, end_time, now)) {
     }
     was_paused_ = state == RunState::kPaused;
     if (state >= RunState::kDraining || get_horizon() >= pauses.stop_time) finish_run();
+  }
+
+  // The triggers of one stall fire late, as those of hardware are read late. A process that then
+  // falls further behind is saturated, and would never catch up.
+  void veto_growing_lag(Duration run_time) {
+    const Duration lag = run_time - std::max(get_horizon(), outage_end_);
+    const Duration previous_lag = std::exchange(lag_, lag);
+    if (previous_lag > 0ns && lag >= std::max(previous_lag, kMaxPollDelay))
+      add_outage(run_time, {BusyCause::kTriggerCpu, 0});
   }
 
   // Schedules up to the next change of the conditions. Returns false if it made no progress.
@@ -132,13 +158,16 @@ class SoftwareDriver final : public DeviceDriver {
       end_time = std::min(end_time, pause->end);
     } else {
       if (pause != pauses.end()) end_time = std::min(end_time, pause->start);
-      if (was_paused_ && run_time - start_time > kCommandTimeout) {
+      if (was_paused_ && run_time - start_time > kCommandTimeout)
         outage_end_ = std::max(outage_end_, run_time);
-        outage_cause_ = kTriggerId;
-      }
     }
     const bool is_outage = start_time < outage_end_;
     if (is_outage) end_time = std::min(end_time, outage_end_);
+    BusyCause cause = conditions.busy_cause;
+    if (const auto past = causes_.upper_bound(start_time); past != causes_.end()) {
+      end_time = std::min(end_time, past->first);
+      cause = past->second;
+    }
     if (!set_mode(mode, conditions, now)) return false;
     device_.set_credit_limit(is_outage ? 0 : conditions.credit_limit.value_or(0), now);
     device_.schedule_triggers(std::min(run_time, end_time), end_time);
@@ -146,7 +175,6 @@ class SoftwareDriver final : public DeviceDriver {
     const std::optional<talvik_trigger_counters> counters = read_valid_counters(now);
     if (!counters) return false;
     if (mode != TALVIK_TRANSITION_RESUME) final_count_ = counters->next_event;
-    const BusyCause cause = is_outage ? outage_cause_ : conditions.busy_cause;
     add_reading(*counters, mode == TALVIK_TRANSITION_PAUSE ? std::nullopt : std::optional(cause),
                 now);
     return get_horizon() > start_time;
@@ -185,8 +213,9 @@ class SoftwareDriver final : public DeviceDriver {
   Time creation_time_;
   std::optional<Time> stall_end_time_;  // Set until a status confirms the time before it.
   Duration highest_horizon_{};
+  Duration lag_{};         // Of the horizon behind the run clock, at the start of the last poll.
   Duration outage_end_{};  // Earlier triggers are vetoed, because nothing could have fired them.
-  BusyCause outage_cause_;
+  std::map<Duration, BusyCause> causes_;  // Of the unscheduled time up to each run time.
 };
 
 }  // namespace
