@@ -46,6 +46,13 @@ TEST(LedgerStateTest, track_outcomes_in_any_order_across_checkpoints) {
   });
 }
 
+/// A SourceMask before ledger version 6.
+struct ReleasedMask {
+  SourceId source = 0;
+  EventInterval events;
+  TALVIK_FIELDS(source, events)
+};
+
 TEST(LedgerStateTest, forget_automatic_mask_of_removed_source) {
   LedgerState state = create_running_state();
   for (const SourceId source : {1, 3}) {
@@ -63,9 +70,18 @@ TEST(LedgerStateTest, forget_automatic_mask_of_removed_source) {
   Bytes checkpoint;
   Encoder encoder(checkpoint);
   size_t index = 0;
+  const auto write_field = [&]<class Field>(const Field& field) {
+    if constexpr (std::is_same_v<Field, std::vector<SourceMask>>) {
+      encoder.write(std::vector{ReleasedMask{field.at(0).source, field.at(0).events}});
+    } else {
+      encoder.write(field);
+    }
+  };
   state.visit_fields(
-      [&](auto&... fields) { ((index++ < 31 ? encoder.write(fields) : void()), ...); });
-  EXPECT_EQ(decode_checkpoint(checkpoint).value().source_failures.size(), 1);
+      [&](auto&... fields) { ((index++ < 31 ? write_field(fields) : void()), ...); });
+  const LedgerState decoded = decode_checkpoint(checkpoint).value();
+  EXPECT_EQ(decoded.source_failures.size(), 1);
+  EXPECT_EQ(decoded.masks.at(0).scheduled_end, SourceMask::kOpen);
 }
 
 TEST(LedgerStateTest, carry_only_open_masks_into_the_next_run) {
