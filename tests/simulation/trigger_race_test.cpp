@@ -31,6 +31,7 @@ class TriggerRace : public Race {
   /// Pauses for 2 s, of which the trigger misses the second half and the 3 s after the resume.
   void end_pause_without_trigger(std::optional<HardwareSettings> hardware, bool stops_run) {
     start_cluster({"manager.source_timeout=20s"}, {}, hardware);
+    const NodeId manager = cluster->get_leader();
     execute_command(*cluster, {Command::kPause});
     simulator.run_for(1s);
     cluster->get_network().should_delay = [](const Message& message) {
@@ -39,7 +40,6 @@ class TriggerRace : public Race {
     simulator.run_for(1s);
     execute_command(*cluster, {Command::kResume});
     simulator.run_for(3s);
-    const NodeId manager = cluster->get_leader();
     if (stops_run) execute_command(*cluster, {Command::kStop});
     finish_test();
     EXPECT_NEAR(to_seconds(sum_first_run().paused_time), 2, 0.15);
