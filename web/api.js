@@ -86,7 +86,7 @@ export async function submitCommand(command) {
   const [high, low] = crypto.getRandomValues(new Uint32Array(2));
   const body = { ...command, request_id: (high >>> 12) * 2 ** 32 + low + 1 };
   const deadline = performance.now() +
-    (command.command === "configure" ? CONFIGURE_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
+    (["configure", "apply"].includes(command.command) ? CONFIGURE_TIMEOUT_MS : COMMAND_TIMEOUT_MS);
   while (performance.now() < deadline) {
     try {
       // The epoch keeps a delayed attempt from taking effect after a later one was refused.

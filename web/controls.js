@@ -22,16 +22,16 @@ const capitalize = (text) => text[0].toUpperCase() + text.slice(1);
 
 /** `argument` is the text or the file name that the command has, if any. */
 function describeCommand({ command, target, run }, argument, state) {
-  const subject = target ?? argument;
+  const subject = command === "apply" ? "the cluster file's selection" : target ?? argument;
   if (subject === undefined) return `${capitalize(command)} run ${run}`;
-  const isForNextRun = command === "configure" || ALLOWED_STATES.start.includes(state);
+  const isForNextRun = ["configure", "apply"].includes(command) || ALLOWED_STATES.start.includes(state);
   return `${capitalize(command)} ${subject} ${isForNextRun ? `from run ${run + 1}` : `in run ${run}`}`;
 }
 
 function describeEffect(name, { run, event }) {
   if (name.endsWith("mask")) return `run ${run}, from event ${event}`;
   if (name === "prescale" && event > 0) return `run ${run}, from luminosity block ${event}`;
-  return ["prescale", "configure"].includes(name) ? `from run ${run + 1}` : `run ${run}`;
+  return ["prescale", "configure", "apply"].includes(name) ? `from run ${run + 1}` : `run ${run}`;
 }
 
 function renderConfirmButton() {
@@ -76,7 +76,7 @@ async function prepareCommand(spec, argumentInput) {
 async function executeCommand(command) {
   const label = getElement("command-title").textContent;
   // Stop must stay available while the filters prepare a selection, which can take minutes.
-  getElement("controls").disabled = command.command !== "configure";
+  getElement("controls").disabled = !["configure", "apply"].includes(command.command);
   setNote("command-result", `${label}: sending…`);
   try {
     const result = await submitCommand(command);

@@ -8,6 +8,7 @@
 #include "config/load.h"
 #include "config/menu_file.h"
 #include "config/syntax/units.h"
+#include "plugin/selection/menu_setup.h"
 #include "service/control/client.h"
 #include "service/control/command_json.h"
 #include "service/control/run_end.h"
@@ -46,8 +47,7 @@ std::string describe_effect(const Command& command, const CommandResult& result)
     return fmt::format("run {}, from event {}", result.run, result.event);
   if (command.kind == Command::kPrescale && result.event > 0)
     return fmt::format("run {}, from luminosity block {}", result.run, result.event);
-  const bool sets_next_menu =
-      command.kind == Command::kPrescale || command.kind == Command::kConfigure;
+  const bool sets_next_menu = command.kind == Command::kPrescale || command.sets_menu();
   return sets_next_menu ? fmt::format("from run {}", result.run + 1)
                         : fmt::format("run {}", result.run);
 }
@@ -57,6 +57,7 @@ Command create_command(const ControlOptions& options, const Config& config) {
   Command command = options.command;
   command.argument = fmt::to_string(fmt::join(options.arguments, " "));
   if (command.kind == Command::kConfigure) command.argument = read_menu(command.argument, config);
+  if (command.kind == Command::kApply) command.selection_hash = compute_selection_hash(config);
   if (command.kind == Command::kPrescale) check_prescale_syntax(command.argument);
   command.duration = parse_duration(options.duration);
   if (!options.from_event.empty()) command.from_event = parse_integer(options.from_event);
@@ -76,10 +77,9 @@ void wait_for_stop(ControlClient& client, RunNumber run, Duration timeout) {
 int run_control(const ControlOptions& options) {
   const Config config = options.cluster.load_live_cluster();
   const Command command = create_command(options, config);
-  const bool is_configure = command.kind == Command::kConfigure;
   // Workers that cannot be forked start after the first one has shown that.
-  const Duration timeout =
-      options.cluster.get_timeout() + (is_configure ? 2 * config.selection.create_timeout : 0ns);
+  const Duration timeout = options.cluster.get_timeout() +
+                           (command.sets_menu() ? 2 * config.selection.create_timeout : 0ns);
   const std::string label = describe_command(command);
   ControlClient client(config);
   const CommandResult result = client.submit_command(command, timeout);

@@ -83,7 +83,7 @@ SubcommandAction define_watchdog(CLI::App& parser) {
 const bool kRegistered =
     register_subcommand("watchdog", "", define_watchdog) &&
     register_subcommand("up", "Start and supervise this host's nodes", define_up) &&
-    register_subcommand("reload", "Add or retire filters and storage nodes of a running cluster",
+    register_subcommand("reload", "Add or retire filters and storage nodes, or apply [selection]",
                         define_reload) &&
     register_subcommand("down", "Stop the nodes that talvik up started", define_down);
 

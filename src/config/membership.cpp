@@ -11,6 +11,12 @@ toml::table parse_without_members(const Config& config) {
   toml::table& cluster = *document.emplace<toml::table>("cluster").first->second.as_table();
   for (const char* key : {"filters", "storage_nodes", "aggregators", "retired"}) cluster.erase(key);
   document.erase("host");
+  toml::table worker_settings;
+  for (const char* key : kWorkerKeys) {
+    if (const toml::node* value = document["selection"][key].node())
+      worker_settings.insert(key, *value);
+  }
+  document.insert_or_assign("selection", std::move(worker_settings));
   return document;
 }
 
@@ -137,6 +143,8 @@ void adopt_members(Config& config, const Config& next) {
     if (is_moved_control_node(config, next, node)) settings = next.nodes.at(node);
   }
   config.retired_nodes = next.retired_nodes;
+  config.selection = next.selection;
+  config.scenario.selection = next.scenario.selection;
 }
 
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next) {

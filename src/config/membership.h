@@ -23,10 +23,10 @@ void check_control_hosts(const Config& current, const Config& next, NodeId runni
 /// The address of an aggregator that no [[host]] table lists depends on the other members.
 std::vector<NodeId> list_moved_aggregators(const Config& current, const Config& next);
 
-/// Calls check_membership_change, then gives `config` the members of `next` and nothing else of it.
+/// Calls check_membership_change, then gives `config` the members and [selection] of `next`.
 void adopt_members(Config& config, const Config& next);
 
-/// Returns a key, other than those that list the members, that the two files set differently.
+/// Returns a key, other than those of the members and the menu, that the two files set differently.
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next);
 
 }  // namespace talvik

@@ -8,9 +8,7 @@ Config parse_menu_file(const Config& cluster, std::string_view text, const std::
   Config config = cluster;
   config.selection = {};
   const auto read_menu = [&](TableReader& table) {
-    for (const char* key :
-         {"slots", "timeout", "create_timeout", "conditions_timeout", "worker_start",
-          "worker_threads", "spare_workers", "unchecked_libraries"}) {
+    for (const char* key : kWorkerKeys) {
       if (table.contains(key)) table.fail(key, "belongs in the cluster file, not in a menu");
     }
     read_selection_menu(table, config);

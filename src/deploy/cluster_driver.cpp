@@ -6,6 +6,7 @@
 #include "deploy/launcher_command.h"
 #include "deploy/status_text.h"
 #include "http/access_policy.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
@@ -68,7 +69,8 @@ void ClusterDriver::wait_for_cluster() {
   const size_t started_count = cluster_.get_processes().get_process_ids().size();
   RunNumber interrupted_run = 0;
   bool is_ready = false;
-  wait_until("start", [&](const ClusterStatus& status) {
+  bool is_menu_checked = false;
+  const auto is_started = [&](const ClusterStatus& status) {
     if (is_waiting_for_undrain(status)) return has_all_reports(status);
     if (is_taking_data(status)) return is_ready = true;
     if (is_run_in_progress(status)) {
@@ -77,10 +79,11 @@ void ClusterDriver::wait_for_cluster() {
       }
       return false;
     }
-    // Only a running cluster can replace a menu that `configure` has set.
-    if (!status.menu.next_run_error.empty() && !status.menu.is_configured &&
-        has_all_reports(status)) {
-      throw InputError(status.menu.next_run_error);
+    if (has_all_reports(status)) {
+      const MenuReport& menu = status.menu;
+      if (!menu.is_recorded && !menu.next_run_error.empty()) throw InputError(menu.next_run_error);
+      if (!is_menu_checked && (menu.ignores_cluster_file || !menu.next_run_error.empty()))
+        return true;
     }
     // `ready` needs only one filter, while the others may still be dialing hundreds of readouts.
     is_ready = (status.ready && find_blocked_filters(status).empty() &&
@@ -93,13 +96,35 @@ void ClusterDriver::wait_for_cluster() {
                                   (!status.etcd.has_quorum || !status.etcd.absent_members.empty());
     return has_all_reports(status) && ((is_ready && !is_etcd_starting) || needs_operator ||
                                        get_time_without_progress() > kReadinessTimeout);
-  });
+  };
+  wait_until("start", is_started);
+  is_menu_checked = true;
+  if (is_menu_outdated(get_status()->menu)) {
+    apply_selection(*get_status());
+    wait_until("start", is_started);
+  }
   is_starting_ = false;
   startup_time_ = get_monotonic_time() - launch_time_;
   console_.print_message(fmt::format("{} nodes {} in {:.1f} s; console at {}/", started_count,
                                      is_ready ? "ready" : "started", to_seconds(*startup_time_),
                                      get_http_origin(deployment_.config, {Role::kManager, 0})));
   if (!is_ready) console_.print_message("the cluster is not ready for a run: " + describe_wait());
+}
+
+void ClusterDriver::apply_selection(ClusterStatus status) {
+  const CommandResult result =
+      submit_command({.kind = Command::kApply},
+                     get_stall_timeout() + 2 * deployment_.config.selection.create_timeout);
+  start_monitor();  // Drops the old status.
+  if (result.status == CommandResult::kCommitted) {
+    return console_.print_message(
+        fmt::format("the changed selection applies from run {}", result.run + 1));
+  }
+  // Only a running cluster can replace a menu that `configure` has set.
+  if (!is_run_in_progress(status) &&
+      (status.menu.ignores_cluster_file || !status.menu.is_configured))
+    throw InputError(result.message);
+  console_.print_message(result.message);
 }
 
 void ClusterDriver::close_open_run() {

@@ -26,6 +26,7 @@ class ClusterDriver {
   void start_nodes(const std::set<NodeId>& absent_nodes = {});
   /// Returns once every started node reports, any interrupted run is closed, and the cluster is
   /// ready; or once it needs an operator or makes no more progress. It then prints the reasons.
+  /// It applies an edit of [selection] or of its files, so only a whole cluster may call it.
   void wait_for_cluster();
   /// Stops a run that is still open after wait_for_cluster, as one of trigger hardware is, and
   /// waits for the cluster again. Throws std::runtime_error if that run cannot drain.
@@ -62,6 +63,8 @@ class ClusterDriver {
 
  private:
   bool has_all_reports(const ClusterStatus& status);
+  /// Throws InputError if the cluster file's selection cannot start, unless a run is in progress.
+  void apply_selection(ClusterStatus status);
   void read_snapshot(Time now);
   void check_startup();
 

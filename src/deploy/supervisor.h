@@ -53,6 +53,9 @@ class Supervisor {
   void start_awaited_nodes(const ClusterStatus& status);
   /// Returns why the reload is not complete, or an empty string.
   std::string describe_reload_wait(const ClusterStatus* status) const;
+  /// Applies this host's [selection] if the active manager runs here. Returns why the reload must
+  /// wait for that, or an empty string.
+  std::string apply_selection(const ClusterStatus* status);
   void advance_reload();
 
   Config source_;
@@ -69,7 +72,10 @@ class Supervisor {
   std::set<NodeId> stopped_retired_nodes_;  // The others, while their trigger files may be needed.
   // Plus a run's number, it is the `request_id` of each attempt to stop that run.
   uint64_t stop_request_base_ = draw_system_random();
-  std::string stop_refusal_;  // Why the latest attempt was refused, or empty.
+  std::string stop_refusal_;              // Why the latest attempt was refused, or empty.
+  bool is_selection_checked_ = true;      // Since the last reload.
+  std::optional<Command> apply_command_;  // While the filters prepare its menu.
+  Result selection_result_;               // Its message follows that of the reload.
   bool is_monitoring_ = false;
   Time next_report_time_;
 };

@@ -9,6 +9,7 @@
 #include "deploy/supervisor.h"
 #include "format/segment_file.h"
 #include "offline/reader/node_files.h"
+#include "plugin/selection/menu_setup.h"
 
 namespace talvik {
 namespace {
@@ -106,7 +107,7 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
   if (const std::optional<std::string> key = find_changed_setting(source_, next)) {
     throw InputError(
         fmt::format("{} changes {}, which needs a restart; a reload takes only cluster.filters, "
-                    "cluster.storage_nodes, cluster.retired and [[host]]",
+                    "cluster.storage_nodes, cluster.retired, [[host]] and the menu in [selection]",
                     options.file.string(), *key));
   }
   check_retirements(next);
@@ -118,6 +119,9 @@ void Supervisor::reload_members(const SupervisorRequest& request) {
   change_members(deployment_, next, options.file, options.host);
   source_ = std::move(next);
   options_ = std::move(options);
+  is_selection_checked_ = false;
+  apply_command_.reset();
+  selection_result_ = {};
 
   LocalCluster& cluster = driver_.get_cluster();
   // A new node may take the port of one.
@@ -239,6 +243,35 @@ std::string Supervisor::describe_reload_wait(const ClusterStatus* status) const 
   return {};
 }
 
+std::string Supervisor::apply_selection(const ClusterStatus* status) {
+  if (!is_selection_checked_) {
+    // A reload that replaces a manager's machine must not depend on an answer.
+    if (status == nullptr)
+      return driver_.get_time_without_progress() < kStatusTimeout ? driver_.describe_wait() : "";
+    const NodeId manager{Role::kManager, status->active_manager};
+    const bool is_local = std::ranges::count(deployment_.nodes, manager) > 0;
+    const std::string hash = compute_selection_hash(deployment_.config);
+    if (hash != status->menu.selection_hash) {
+      if (is_local) return format_node_id(manager) + " has not reloaded the file";
+      selection_result_.message = fmt::format(
+          "; its [selection] applies once the host of {} has reloaded it", format_node_id(manager));
+    } else if (is_local && is_menu_outdated(status->menu)) {
+      apply_command_ = {
+          .kind = Command::kApply, .request_id = draw_system_random(), .selection_hash = hash};
+    }
+    is_selection_checked_ = true;
+  }
+  if (!apply_command_) return {};
+  const CommandResult result = driver_.submit_command(*apply_command_, 0s);
+  if (result.status == CommandResult::kNotActive) return "the filters are starting the selection";
+  apply_command_.reset();
+  selection_result_ =
+      result.status == CommandResult::kCommitted
+          ? Result{0, fmt::format("; its selection applies from run {}", result.run + 1)}
+          : Result{1, ", but " + result.message};
+  return {};
+}
+
 void Supervisor::advance_reload() {
   if (driver_.get_status() != nullptr && !signals_.is_stop_requested() && stop_requests_.empty())
     start_awaited_nodes(*driver_.get_status());
@@ -262,7 +295,8 @@ void Supervisor::advance_reload() {
       return true;
     });
   }
-  const std::string reason = describe_reload_wait(status);
+  std::string reason = reload_requests_.empty() ? "" : apply_selection(status);
+  if (reason.empty()) reason = describe_reload_wait(status);
   Result result{1, reason};
   const bool is_blocked = status != nullptr && joining_nodes_.empty() && !retiring_nodes_.empty() &&
                           std::ranges::all_of(retiring_nodes_, [&](NodeId node) {
@@ -282,14 +316,16 @@ void Supervisor::advance_reload() {
         "keep their disks",
         count);
   } else {
-    result = {0, "reloaded " + options_.file.string()};
+    result = {selection_result_.exit_status,
+              "reloaded " + options_.file.string() + selection_result_.message};
   }
+  const Duration timeout = driver_.get_stall_timeout() +
+                           (apply_command_ ? 2 * deployment_.config.selection.create_timeout : 0ns);
   reload_requests_.remove_if([&](const PendingRequest& request) {
     // Copying a full disk takes hours.
     const bool is_copying = joining_nodes_.empty() && !retiring_nodes_.empty();
-    const bool is_over =
-        reason.empty() || is_blocked ||
-        has_expired(request, is_copying ? Duration::max() : driver_.get_stall_timeout());
+    const bool is_over = reason.empty() || is_blocked ||
+                         has_expired(request, is_copying ? Duration::max() : timeout);
     if (is_over) request.client.send_reply(result.message, result.exit_status);
     return is_over || !request.client.is_connected();
   });

@@ -127,6 +127,11 @@ class EntryValidator {
     }
   }
 
+  void check_record(const PrescaleRequest& request) {
+    check_record(PrescaleChange{request.run, UINT32_MAX, request.prescales});
+    require(!state_.pending_prescales, "wrong boundary: an earlier prescale request has no block");
+  }
+
   void check_record(const PrescaleDelay& delay) {
     check_record(PrescaleChange{delay.run, delay.luminosity_block});
     const std::vector<PrescaleChange>& changes = state_.menus.run_menu.changes;

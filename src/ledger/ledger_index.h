@@ -196,6 +196,7 @@ class LedgerIndexBuilder {
   void add_record(const TriggerProgress& progress);
   void add_record(const MenuRecord& record);
   void add_record(const MenuGeneration& /*record*/) {}
+  void add_record(const PrescaleRequest& /*request*/) {}
   void add_record(const PrescaleChange& change);
   void add_record(const PrescaleDelay& delay);
   void add_record(const PendingEdit& /*edit*/) {}

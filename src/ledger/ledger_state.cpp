@@ -1,6 +1,7 @@
 #include "ledger/ledger_state.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ledger/recorded_fraction.h"
 #include "ledger/released_checkpoint.h"
@@ -85,9 +86,7 @@ void LedgerState::apply_entry(const LedgerEntry& entry, LedgerPosition next_posi
         action != nullptr && action->command == kRestorationCommand && entry.version >= 5) {
       trigger.fencing_token = compute_next_token(trigger, action->unix_time_ns);
     }
-    const auto* prescales = std::get_if<PrescaleChange>(&record);
-    if (prescales != nullptr && !recent_requests.empty())
-      recent_requests.back().event = prescales->luminosity_block;
+    if (entry.version < 6) convert_released_menu_record(*this, record);
   }
   std::erase_if(masks, [this](const SourceMask& mask) {
     return mask.events.end <= std::max(decided_below, mask.events.first);
@@ -294,6 +293,9 @@ void LedgerState::apply(const LuminosityBlock& block) {
   transfer_backlog.add_block(
       run, luminosity.luminosity_block,
       static_cast<int64_t>(trigger.run_id + block.interval.end_time.count()));
+  std::erase_if(conditions, [this](const ConditionsRecord& record) {
+    return record.luminosity_block < luminosity.luminosity_block;
+  });
   luminosity.extend(block.interval);
   pending_blocks.release_below(++luminosity.luminosity_block);
   // Before version 4, a block has no TriggerProgress.
@@ -379,7 +381,26 @@ void LedgerState::apply(const TransferProgress& progress) {
 
 void LedgerState::apply(const MenuRecord& record) {
   menus.apply(record);
-  pending_edit = {};
+  if (record.run == 0) return;
+  pending_prescales.reset();
+  conditions.clear();
+}
+
+void LedgerState::apply(const PrescaleChange& change) {
+  menus.apply(change);
+  const auto pending = std::exchange(pending_prescales, std::nullopt);
+  // Before version 6, the change was in the entry of its command.
+  const auto request =
+      std::find_if(recent_requests.rbegin(), recent_requests.rend(),
+                   [&](auto next) { return !pending || next.request_id == pending->request_id; });
+  if (request != recent_requests.rend()) request->event = change.luminosity_block;
+}
+
+void LedgerState::apply(const ConditionsRecord& record) {
+  const auto known = std::ranges::equal_range(conditions, record.luminosity_block, {},
+                                              &ConditionsRecord::luminosity_block);
+  if (known.empty() || (known.size() == 1 && known.front().version != record.version))
+    conditions.insert(known.end(), record);
 }
 
 void LedgerState::apply(const PrescaleDelay& delay) {
@@ -389,7 +410,6 @@ void LedgerState::apply(const PrescaleDelay& delay) {
 
 void LedgerState::apply(const MenuGeneration& record) {
   latest_menu_generation = record.generation;
-  settings_baselines = record.baselines;
   if (record.run != 0) run_menu_generation = record.generation;
 }
 

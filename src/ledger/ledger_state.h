@@ -81,23 +81,24 @@ struct LedgerState {
   LedgerId ledger_id = 0;                      ///< This and all later fields are since version 5.
   uint64_t run_menu_generation = 0;
   uint64_t latest_menu_generation = 0;
-  std::vector<NodeSettings> settings_baselines;  ///< Of the latest MenuGeneration.
   /// The open run's pauses, resumes and stop, from the first that `pending_blocks` may not reflect.
   std::vector<CommittedStateChange> state_changes;
   /// The set of the runs in each `transfer_backlog.followed_runs` that a later one has replaced.
   std::vector<EventInterval> earlier_followed_runs;
-  std::vector<NodeMounts> node_mounts;  ///< The latest of each node.
-  PendingEdit pending_edit;
+  std::vector<NodeMounts> node_mounts;                ///< The latest of each node.
   std::vector<CommittedFilterChange> filter_changes;  ///< The latest of each filter in this run.
   std::vector<uint16_t> retired_storage_nodes;  ///< This and all later fields are since version 6.
+  std::optional<PrescaleRequest> pending_prescales;  ///< Until its PrescaleChange.
+  /// Up to two versions of each block since the last committed one; sorted by block.
+  std::vector<ConditionsRecord> conditions;
   TALVIK_FIELDS(version, position, run, state, first_event, source_count, run_duration,
                 run_stop_sequence, decided_below, decided_above, counts, luminosity, down_sources,
                 gap_ends, masks, storage, storage_change_sequence, draining_filters,
                 recent_requests, reservation, last_retired_run, pruned_runs, trigger, menus,
                 open_alarms, pending_blocks, destinations, transfer_backlog, block_prunes,
                 masked_rejected_count, source_failures, ledger_id, run_menu_generation,
-                latest_menu_generation, settings_baselines, state_changes, earlier_followed_runs,
-                node_mounts, pending_edit, filter_changes, retired_storage_nodes)
+                latest_menu_generation, state_changes, earlier_followed_runs, node_mounts,
+                filter_changes, retired_storage_nodes, pending_prescales, conditions)
 
   /// Applies the next entry, after which the ledger is at `next_position`. A committed entry cannot
   /// be withdrawn, so it accepts any; see `find_entry_defect`.
@@ -156,14 +157,15 @@ struct LedgerState {
   void apply(const StateChangeTime& time);
   void apply(const StateChangeAge& age);
   void apply(const MenuRecord& record);
-  void apply(const PendingEdit& edit) { pending_edit = edit; }
+  void apply(const PendingEdit& /*edit*/) {}
   void apply(const MenuGeneration& record);
-  void apply(const PrescaleChange& change) { menus.apply(change); }
+  void apply(const PrescaleRequest& request) { pending_prescales = request; }
+  void apply(const PrescaleChange& change);
   void apply(const PrescaleDelay& delay);
   void apply(const PrescaleStart& start) { menus.apply(start); }
   void apply(const PathCounts& record) { menus.apply(record); }
   void apply(const UnknownTypeCount& /*record*/) {}
-  void apply(const ConditionsRecord& /*record*/) {}
+  void apply(const ConditionsRecord& record);
   void apply(const LedgerIdentity& identity) { ledger_id = identity.id; }
 };
 

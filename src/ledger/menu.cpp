@@ -1,14 +1,36 @@
 #include "ledger/menu.h"
 
 #include <fmt/format.h>
+#include <isa-l/igzip_lib.h>
 
 #include <cmath>
+#include <memory>
 
 #include "base/checksum.h"
 #include "base/random.h"
 
 namespace talvik {
 namespace {
+
+// As the gap before a first path, it would exceed kMaxPathCount. A raw DEFLATE stream follows it.
+constexpr std::array<uint8_t, 2> kCompressionMarker{0xff, 0x7f};
+static_assert(kMaxPathCount < 0x3fff);
+constexpr size_t kMinCompressedSize = 256;
+constexpr size_t kMaxPackedSize = 22 * kMaxPathCount;
+
+// Returns nothing if `stream` is malformed.
+Bytes inflate_path_counts(ByteView stream) {
+  Bytes packed(kMaxPackedSize);
+  const auto state = std::make_unique_for_overwrite<inflate_state>();
+  isal_inflate_init(state.get());
+  state->next_in = const_cast<uint8_t*>(stream.data());
+  state->avail_in = stream.size();
+  state->next_out = packed.data();
+  state->avail_out = packed.size();
+  const bool is_valid = isal_inflate_stateless(state.get()) == ISAL_DECOMP_OK;
+  packed.resize(is_valid ? state->total_out : 0);
+  return packed;
+}
 
 bool passes_prescale(double prescale, uint64_t hash) {
   if (!(prescale >= 1 && prescale <= kMaxPrescale)) return false;
@@ -94,7 +116,28 @@ Bytes pack_path_counts(std::span<const PathCount> counts) {
   return packed;
 }
 
+Bytes compress_path_counts(Bytes packed) {
+  if (packed.size() < kMinCompressedSize) return packed;
+  Bytes compressed(packed.size());
+  std::ranges::copy(kCompressionMarker, compressed.begin());
+  const auto stream = std::make_unique_for_overwrite<isal_zstream>();
+  isal_deflate_stateless_init(stream.get());
+  stream->level = 1;
+  stream->next_in = packed.data();
+  stream->avail_in = packed.size();
+  stream->next_out = &compressed[kCompressionMarker.size()];
+  stream->avail_out = compressed.size() - kCompressionMarker.size();
+  if (isal_deflate_stateless(stream.get()) != COMP_OK) return packed;  // It would be longer.
+  compressed.resize(kCompressionMarker.size() + stream->total_out);
+  return compressed;
+}
+
 void add_path_counts(std::vector<PathCount>& counts, ByteView packed) {
+  Bytes inflated;
+  if (std::ranges::mismatch(kCompressionMarker, packed).in1 == kCompressionMarker.end()) {
+    inflated = inflate_path_counts(packed.subspan(kCompressionMarker.size()));
+    packed = inflated;
+  }
   uint64_t gap = 0;
   PathCount count;
   for (size_t path = 0; read_varint(packed, gap) && gap < kMaxPathCount - path &&

@@ -55,8 +55,10 @@ struct Menu {
 };
 
 struct MenuOrigin {
-  bool is_configured = false;  ///< By a `configure` command, and not by the cluster file.
-  uint64_t settings_hash = 0;  ///< Of the [selection] table in the manager's cluster file.
+  bool is_configured = false;  ///< By a `configure` command, and not from the cluster file.
+  /// MenuRequest::compute_settings_hash of the active manager's cluster file at the last `apply` or
+  /// `configure`, or else at the first menu.
+  uint64_t settings_hash = 0;
   TALVIK_FIELDS(is_configured, settings_hash)
 };
 
@@ -79,9 +81,7 @@ struct NodeSettings {
 struct MenuGeneration {
   RunNumber run = 0;
   uint64_t generation = 0;
-  /// What an edit is measured against; sorted by node. The entries of trigger:N, with N > 0, are
-  /// the hashes of the baselines that were replaced N changes ago.
-  std::vector<NodeSettings> baselines;
+  std::vector<NodeSettings> baselines;  ///< Only in ledger version 5.
   TALVIK_FIELDS(run, generation, baselines)
 };
 
@@ -91,8 +91,16 @@ struct PathPrescale {
   TALVIK_FIELDS(path, prescale)
 };
 
-/// Written before `luminosity_block` begins. It has no effect on an event until its
-/// PrescaleStart, but the next run inherits it in any case.
+/// A `prescale` command in a run. The next PrescaleChange gives it a luminosity block.
+struct PrescaleRequest {
+  RunNumber run = 0;
+  uint64_t request_id = 0;  ///< As in its OperatorAction.
+  std::vector<PathPrescale> prescales;
+  TALVIK_FIELDS(run, request_id, prescales)
+};
+
+/// `luminosity_block` begins after the commit of the PrescaleRequest. It has no effect on an event
+/// until its PrescaleStart, but the next run inherits it in any case.
 struct PrescaleChange {
   RunNumber run = 0;
   uint32_t luminosity_block = 0;
@@ -100,21 +108,17 @@ struct PrescaleChange {
   TALVIK_FIELDS(run, luminosity_block, prescales)
 };
 
-/// Moves the last PrescaleChange to `luminosity_block`, because its block began during the write of
-/// the previous entry.
+/// Only in ledger version 5. It moves the last PrescaleChange to `luminosity_block`.
 struct PrescaleDelay {
   RunNumber run = 0;
   uint32_t luminosity_block = 0;
   TALVIK_FIELDS(run, luminosity_block)
 };
 
-/// An edit of [selection] during the current or last run that has no MenuRecord yet, as because its
-/// selection has not started. The next PendingEdit or MenuRecord replaces it.
+/// Only in ledger version 5. It has no effect.
 struct PendingEdit {
-  uint64_t file_id = 0;  ///< Of the settings and the library's content. 0 means no edit.
-  std::vector<NodeSettings> baselines;  ///< What a further edit or a revert is measured against.
-  /// All that commands have set since the edit, whose menu takes them by name. The indices are
-  /// those of the run's menu.
+  uint64_t file_id = 0;
+  std::vector<NodeSettings> baselines;
   std::vector<PathPrescale> prescales;
   TALVIK_FIELDS(file_id, baselines, prescales)
 };
@@ -160,6 +164,8 @@ struct PathCount {
 
 /// Encodes the elements of `counts`, which is indexed by path, that are not zero.
 Bytes pack_path_counts(std::span<const PathCount> counts);
+/// Returns a shorter form of `packed` if it is long. Only a PathCounts record may have that form.
+Bytes compress_path_counts(Bytes packed);
 /// Adds `packed` to `counts`, which grows as needed. Stops at the first malformed element.
 void add_path_counts(std::vector<PathCount>& counts, ByteView packed);
 

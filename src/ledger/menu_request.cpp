@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/checksum.h"
+#include "ledger/selection_version.h"
 
 namespace talvik {
 namespace {
@@ -25,32 +26,62 @@ std::string_view trim_trailing_blanks(std::string_view text) {
   return text.substr(0, text.find_last_not_of(" \t") + 1);
 }
 
-/// Returns the index of the "=" that ends the path name at the start of `text`, or npos.
-size_t find_name_end(std::string_view text, const std::set<std::string_view>& known_names) {
-  size_t name_end = text.find('=');
-  for (size_t index = name_end; index < text.size(); index = text.find('=', index + 1)) {
-    const std::string_view name = trim_trailing_blanks(text.substr(0, index));
-    if (name.size() > kMaxPathNameSize) break;
-    if (known_names.contains(name)) name_end = index;
+/// Removes the separators, the path name and the "=" at the start of `text`, and returns the name.
+std::string_view take_path_name(std::string_view& text,
+                                const std::set<std::string_view>& known_names) {
+  const std::string_view item = skip_characters(text, kSeparators);
+  std::string_view name = trim_trailing_blanks(item.substr(0, item.find('=')));
+  const size_t item_start = text.size() - item.size();
+  size_t known_size = 0;
+  for (size_t start = item_start - std::min(item_start, kMaxPathNameSize); start <= item_start;
+       ++start) {
+    for (size_t size = known_size + 1; size <= std::min(text.size() - start, kMaxPathNameSize);
+         ++size) {
+      if (!skip_characters(text.substr(start + size), " \t").starts_with('=') ||
+          !known_names.contains(text.substr(start, size))) {
+        continue;
+      }
+      name = text.substr(start, size);
+      known_size = size;
+    }
   }
-  return name_end;
+  const size_t equals = text.find('=', name.data() + name.size() - text.data());
+  if (name.empty() || name.size() > kMaxPathNameSize || equals == std::string_view::npos)
+    throw InputError(fmt::format("\"{:.{}}\" is not of the form PATH=VALUE", item, kMaxQuotedSize));
+  text = skip_characters(text.substr(equals + 1), " \t");
+  return name;
 }
 
 }  // namespace
 
 uint64_t SelectionDescription::compute_id() const { return compute_crc64(encode(*this)); }
 
+// Without `files`, it equals the hash of a node in a MenuGeneration of ledger version 5.
 uint64_t MenuRequest::compute_settings_hash() const {
-  MenuRequest settings = *this;
-  settings.code.library.erase(0, code.library.rfind('/') + 1);
-  settings.code.digest = {};
-  return compute_crc64(encode(settings));
+  Bytes settings =
+      encode(SelectionCode{code.library.substr(code.library.rfind('/') + 1), {}, code.parameters});
+  Encoder encoder(settings);
+  encoder.write(paths);
+  encoder.write(streams);
+  for (const std::string& file : files) encoder.write(file);
+  return compute_crc64(settings) ^ compute_crc64(view_text(code.library));
+}
+
+std::string format_selection_hash(uint64_t settings_hash) {
+  return fmt::format("{:016x}", settings_hash);
 }
 
 SelectionDescription describe_selection(const Menu& menu) {
   SelectionDescription description{menu.name, menu.version};
   for (const MenuPath& path : menu.paths) description.path_names.push_back(path.name);
   return description;
+}
+
+MenuRequest create_menu_request(const Menu& menu, const SelectionDescription& selection) {
+  MenuRequest request{menu.code, menu.paths, menu.streams, list_selection_files(menu.version)};
+  const std::set<std::string_view> names(selection.path_names.begin(), selection.path_names.end());
+  std::erase_if(request.paths, [&](const MenuPath& path) { return !names.contains(path.name); });
+  return request;
 }
 
 std::vector<uint16_t> find_paths(const SelectionDescription& selection,
@@ -93,14 +124,8 @@ std::vector<MenuPath> parse_prescales(std::string_view text,
   const std::set<std::string_view> known_names(path_names.begin(), path_names.end());
   std::vector<MenuPath> paths;
   std::set<std::string_view> names;
-  for (text = skip_characters(text, kSeparators); paths.empty() || !text.empty();) {
-    std::string_view name = text.substr(0, find_name_end(text, known_names));
-    if (name.empty() || name.size() == text.size() || name.size() > kMaxPathNameSize) {
-      throw InputError(
-          fmt::format("\"{:.{}}\" is not of the form PATH=VALUE", text, kMaxQuotedSize));
-    }
-    text = skip_characters(text.substr(name.size() + 1), " \t");
-    name = trim_trailing_blanks(name);
+  while (paths.empty() || !skip_characters(text, kSeparators).empty()) {
+    const std::string_view name = take_path_name(text, known_names);
     const std::string_view value = text.substr(0, text.find_first_of(kSeparators));
     double prescale = -1;
     const char* value_end = value.data() + value.size();
@@ -113,14 +138,14 @@ std::vector<MenuPath> parse_prescales(std::string_view text,
     if (!names.insert(name).second)
       throw InputError(fmt::format("path \"{}\" is given twice", name));
     paths.push_back({std::string(name), prescale});
-    text = skip_characters(text.substr(value.size()), kSeparators);
+    text.remove_prefix(std::min(value.size() + 1, text.size()));  // With one separator.
   }
   return paths;
 }
 
 void check_prescale_syntax(std::string_view text) {
   // Only the last "=" cannot be part of a name, so the check starts at the word before it.
-  const std::string_view prefix = trim_trailing_blanks(text.substr(0, text.rfind('=')));
+  const std::string_view prefix = text.substr(0, text.rfind('='));
   const size_t word_start = prefix.substr(0, prefix.size() - 1).find_last_of(kSeparators) + 1;
   const std::string word(prefix.substr(word_start));
   parse_prescales(text.substr(word_start), {&word, 1});

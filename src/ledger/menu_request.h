@@ -21,13 +21,19 @@ struct MenuRequest {
   SelectionCode code;
   std::vector<MenuPath> paths;  ///< Any of the plug-in's, in any order.
   std::vector<MenuStream> streams;
-  TALVIK_FIELDS(code, paths, streams)
+  std::vector<std::string> files;  ///< See SelectionConfig.
+  TALVIK_FIELDS(code, paths, streams, files)
 
-  /// Covers everything but the directory and the content of the library.
+  /// Covers the paths of the library and of `files`, but not their contents.
   uint64_t compute_settings_hash() const;
 };
 
+std::string format_selection_hash(uint64_t settings_hash);
+
 SelectionDescription describe_selection(const Menu& menu);
+
+/// Returns the settings of `menu`, without those of the paths that `selection` lacks.
+MenuRequest create_menu_request(const Menu& menu, const SelectionDescription& selection = {});
 
 /// Returns the index of each of `names`. Throws InputError if `selection` lacks one.
 std::vector<uint16_t> find_paths(const SelectionDescription& selection,
@@ -38,7 +44,8 @@ Menu resolve_menu(const MenuRequest& request, const SelectionDescription& select
 
 /// Parses "PATH=VALUE" items, separated by commas or line ends, or by spaces after a value. Throws
 /// InputError if there is none, or one is malformed or repeats a path. PATH is the longest of
-/// `path_names` that an "=" follows, or else ends at the first "=".
+/// `path_names` that an "=" follows, even if it begins or ends with a separator. Otherwise it ends
+/// at the first "=".
 std::vector<MenuPath> parse_prescales(std::string_view text,
                                       std::span<const std::string> path_names = {});
 

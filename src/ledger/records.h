@@ -264,7 +264,7 @@ using LedgerRecord =
                  PrescaleStart, PathCounts, TriggerProgress, DestinationRecord, DeletionReceipt,
                  TransferProgress, SourceFailure, ConditionsRecord, LedgerIdentity, MenuGeneration,
                  EventLoss, StateChangeTime, NodeMounts, PrescaleDelay, PendingEdit, StateChangeAge,
-                 UnknownTypeCount, EventRecovery, StorageRetirement>;
+                 UnknownTypeCount, EventRecovery, StorageRetirement, PrescaleRequest>;
 
 using OutcomeFunction = std::function<void(const BlockOutcome&)>;
 /// Calls `function` with one outcome for each range of `rejected`, in event order. They share the

@@ -11,9 +11,29 @@ struct ReleasedMask {
 
 }  // namespace
 
+// MenuOrigin::settings_hash lacked the directory of the cluster file's library. Only a baseline has
+// it for a configured menu; without one, this takes that of the menu's library.
+static void convert_menu_origin(MenuOrigin& origin, const std::string& library,
+                                std::span<const NodeSettings> baselines) {
+  const auto manager =
+      std::ranges::find(baselines, Role::kManager, [](auto entry) { return entry.node.role; });
+  origin.settings_hash = origin.is_configured && manager != baselines.end()
+                             ? manager->hash
+                             : origin.settings_hash ^ compute_crc64(view_text(library));
+}
+
+void convert_released_menu_record(LedgerState& state, const LedgerRecord& record) {
+  if (const auto* menu = std::get_if<MenuRecord>(&record))
+    convert_menu_origin(state.menus.origin, menu->menu.code.library, {});
+  if (const auto* generation = std::get_if<MenuGeneration>(&record))
+    convert_menu_origin(state.menus.origin, "", generation->baselines);
+}
+
 std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint16_t version) {
   LedgerState state;
   std::vector<ReleasedMask> masks;
+  std::vector<NodeSettings> baselines;
+  PendingEdit pending_edit;
   Decoder decoder(checkpoint);
   const auto read_since = [&](uint16_t first_version, auto&... fields) {
     return version < first_version || (decoder.read(fields) && ...);
@@ -30,11 +50,12 @@ std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint1
       read_since(4, state.pending_blocks, state.destinations, state.transfer_backlog,
                  state.block_prunes, state.masked_rejected_count, state.source_failures) &&
       read_since(5, state.ledger_id, state.run_menu_generation, state.latest_menu_generation,
-                 state.settings_baselines, state.state_changes, state.earlier_followed_runs,
-                 state.node_mounts, state.pending_edit, state.filter_changes);
+                 baselines, state.state_changes, state.earlier_followed_runs, state.node_mounts,
+                 pending_edit, state.filter_changes);
   if (!is_valid || !decoder.get_remaining().empty()) return std::nullopt;
   for (const auto& [source, events] : masks) state.masks.push_back({source, events, events.end});
   if (version < 4) state.pending_blocks.open = {state.run, state.luminosity.start_next(false)};
+  convert_menu_origin(state.menus.origin, state.menus.get_latest_menu().code.library, baselines);
   state.version = kLedgerVersion;
   return state;
 }

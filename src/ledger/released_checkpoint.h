@@ -9,4 +9,7 @@ namespace talvik {
 /// `checkpoint` is malformed.
 std::optional<LedgerState> decode_released_checkpoint(ByteView checkpoint, uint16_t version);
 
+/// Call it after `state` has applied `record` from an entry before version 6.
+void convert_released_menu_record(LedgerState& state, const LedgerRecord& record);
+
 }  // namespace talvik

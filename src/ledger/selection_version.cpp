@@ -1,6 +1,14 @@
 #include "ledger/selection_version.h"
 
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <filesystem>
 #include <sstream>
+
+#include "base/checksum.h"
+#include "base/system.h"
 
 namespace talvik {
 
@@ -18,6 +26,35 @@ SelectionVersion parse_selection_version(const std::string& text) {
   for (std::string dependency; std::getline(input, dependency, '\0');)
     version.dependencies.push_back(dependency);
   return version;
+}
+
+std::vector<std::string> list_selection_files(const std::string& text) {
+  std::vector<std::string> paths;
+  for (const std::string& dependency : parse_selection_version(text).dependencies) {
+    if (dependency.starts_with('/')) paths.push_back(dependency.substr(0, dependency.rfind('=')));
+  }
+  return paths;
+}
+
+std::optional<uint64_t> compute_file_checksum(int descriptor, uint64_t offset, uint64_t size,
+                                              uint64_t seed) {
+  for (Bytes chunk(64 << 10); size > 0;) {
+    const ssize_t count = TEMP_FAILURE_RETRY(
+        pread(descriptor, chunk.data(), std::min(chunk.size(), size), static_cast<off_t>(offset)));
+    if (count < 0) return std::nullopt;
+    if (count == 0) break;
+    seed = compute_crc64(ByteView(chunk).first(count), seed);
+    offset += count;
+    size -= count;
+  }
+  return seed;
+}
+
+std::optional<std::string> identify_selection_file(const std::string& path) {
+  if (std::error_code error; !std::filesystem::is_regular_file(path, error)) return std::nullopt;
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const std::optional<uint64_t> checksum = compute_file_checksum(file.get());
+  return checksum ? std::optional(fmt::format("{}={:016x}", path, *checksum)) : std::nullopt;
 }
 
 }  // namespace talvik

@@ -1,6 +1,8 @@
 // The contents of the `version` of a Menu or SelectionDescription (docs/formats.md).
 #pragma once
 
+#include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -8,12 +10,23 @@ namespace talvik {
 
 struct SelectionVersion {
   std::string plugin_version;
-  /// One "FILE_NAME=BUILD_ID" for each shared library that the plug-in has loaded; sorted.
+  /// One "FILE_NAME=IDENTITY" for each shared library that the plug-in has loaded, and one
+  /// "PATH=CHECKSUM" for each of `selection.files`, whose paths are absolute; sorted.
   std::vector<std::string> dependencies;
 };
 
 /// Without dependencies, it returns `version.plugin_version`.
 std::string format_selection_version(const SelectionVersion& version);
 SelectionVersion parse_selection_version(const std::string& text);
+/// Returns the paths of `selection.files` that the version `text` records.
+std::vector<std::string> list_selection_files(const std::string& text);
+
+/// Returns the CRC-64 of `size` bytes from `offset`, or of those up to the end of the file. Returns
+/// `std::nullopt` if it cannot read them.
+std::optional<uint64_t> compute_file_checksum(int descriptor, uint64_t offset = 0,
+                                              uint64_t size = UINT64_MAX, uint64_t seed = 0);
+/// Returns the element of SelectionVersion::dependencies for `path`, or `std::nullopt` unless that
+/// is a readable, regular file.
+std::optional<std::string> identify_selection_file(const std::string& path);
 
 }  // namespace talvik

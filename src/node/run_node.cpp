@@ -138,6 +138,7 @@ class NodeProcess {
     });
     ControlServer server(config_, id_.index, loop_, manager);
     control_server_ = &server;
+    set_selection_hash_ = [&](uint64_t hash) { manager.set_selection_hash(hash); };
     loop_.set_coalescing_interval(kControlCoalescingInterval);
     run_loop(manager);
   }
@@ -145,6 +146,7 @@ class NodeProcess {
   void run_filter() {
     const auto selection = create_selection_pool(make_pool_settings(config_, id_.index), loop_);
     Filter filter(config_, draw_system_random(), create_relay_if_enabled(), *selection);
+    set_selection_hash_ = [&](uint64_t hash) { selection->set_settings_hash(hash); };
     loop_.set_coalescing_interval(config_.filter.coalescing_interval);
     run_loop(filter);
   }
@@ -202,6 +204,7 @@ class NodeProcess {
     if (control_server_ != nullptr) control_server_->set_members(*next);
     if (storage_server_ != nullptr) storage_server_->set_members(*next);
     transport_.set_members(*next);
+    if (set_selection_hash_) set_selection_hash_(make_menu_request(*next).compute_settings_hash());
     role_->handle_membership(get_membership(*next), now);
     spdlog::info("reloaded: filters={} storage_nodes={} retired={}", next->cluster.filters,
                  next->cluster.storage_nodes, next->retired_nodes.size());
@@ -237,6 +240,7 @@ class NodeProcess {
   Node* role_ = nullptr;
   ControlServer* control_server_ = nullptr;
   DataServer* storage_server_ = nullptr;
+  std::function<void(uint64_t)> set_selection_hash_;
   std::unique_ptr<const Config> reloaded_config_;
 };
 

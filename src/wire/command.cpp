@@ -46,6 +46,8 @@ const std::vector<CommandSpec>& get_command_specs() {
        RunScope::kCluster, {}, "prescales"},
       {Command::kAddDestination, "add_destination", "", RunScope::kCluster},
       {Command::kRecordTransfer, "record_transfer", "", RunScope::kStopped},
+      {Command::kApply, "apply", "Give the next run an edit of [selection], or of the selection's files",
+       RunScope::kCluster},
   };
   // clang-format on
   return specs;

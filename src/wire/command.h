@@ -45,6 +45,7 @@ struct Command {
     kPrescale,
     kAddDestination,
     kRecordTransfer,
+    kApply,
   };
   Kind kind = kStart;
   NodeId target;                          ///< See CommandSpec::target_roles.
@@ -65,8 +66,9 @@ struct Command {
   std::vector<uint32_t> lost_blocks;   ///< Likewise: those that lack kept events.
   std::vector<uint32_t> recovered_blocks;  ///< kRecordTransfer. See EventRecovery.
   std::vector<Notice> notices;             ///< kRecordNotices, which gets no OperatorAction.
-  MenuRequest menu;               ///< kConfigure. The control server makes it from `argument`.
-  DestinationRecord destination;  ///< kAddDestination.
+  MenuRequest menu;  ///< The control server makes it from `argument`, or for kApply from its file.
+  std::string selection_hash;              ///< kApply. Unless it is empty, MenuReport must have it.
+  DestinationRecord destination;           ///< kAddDestination.
   std::optional<DeletionReceipt> receipt;  ///< A deletion needs it, or `force`.
   RecordedLuminosityBlocks
       recorded_blocks;              ///< Those that a deletion covers. Set by the control server.
@@ -78,6 +80,7 @@ struct Command {
   std::string preparation_error;  ///< Set by the control server. Only a repetition can succeed.
 
   bool is_deletion() const { return kind == kPrune || kind == kPruneBlocks || kind == kRetireRun; }
+  bool sets_menu() const { return kind == kConfigure || kind == kApply; }
   std::string get_target_name() const;
   std::vector<uint16_t> get_target_indices() const;
 };

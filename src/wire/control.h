@@ -133,9 +133,13 @@ struct MenuReport {
   bool is_configured = false;  ///< The next run's menu is from a `configure` command.
   std::string next_run_error;  ///< Why the farm cannot run that menu, if it cannot.
   bool is_next_run_prepared = true;
-  bool ignores_cluster_file =
-      false;                        ///< The manager's has a newer selection, but most filters' not.
-  std::string conditions_conflict;  ///< See ConditionsRecorder::get_conflict.
+  bool ignores_cluster_file = false;  ///< Its [selection] differs from the last applied one.
+  bool is_recorded = false;           ///< The ledger has a menu.
+  std::string selection_hash;         ///< Of that table in the manager's cluster file.
+  std::string next_library;           ///< This and the next two are of the next run's menu.
+  std::string next_sha256;
+  std::vector<std::string> next_files;  ///< As in SelectionVersion::dependencies.
+  std::string conditions_conflict;      ///< See ConditionsRecorder::get_conflict.
 };
 
 inline bool is_writable(const StorageReport& storage) {

@@ -9,18 +9,17 @@ namespace talvik {
 
 struct RequestedSelection {
   SelectionCode code;
-  /// `code.library` is the `selection.plugin` of the manager's cluster file, so the filter looks at
-  /// that of its own.
-  bool uses_own_path = false;
   uint64_t generation = 0;  ///< See MenuGeneration.
   /// While its workers report another description, the filter keeps restarting them. 0 is any.
   uint64_t description_id = 0;
-  TALVIK_FIELDS(code, uses_own_path, generation, description_id)
+  std::vector<std::string> files;  ///< See SelectionConfig.
+  TALVIK_FIELDS(code, generation, description_id, files)
 
   uint64_t compute_id() const { return code.compute_id(generation); }
 };
 
-/// Manager to filter: it starts these selections, and ends every other one but `retained_id`.
+/// Manager to filter: it starts these selections, and ends every other one, but `retained_id` only
+/// if that is not ready.
 struct SelectionRequest {
   static constexpr MessageType kType = MessageType::kSelectionRequest;
   static constexpr size_t kMaxCount = 3;
@@ -48,11 +47,9 @@ struct SelectionState {
 /// connection.
 struct SelectionStatus {
   static constexpr MessageType kType = MessageType::kSelectionStatus;
-  uint64_t settings_hash = 0;  ///< This and `file_id` are of its cluster file, when it started.
-  uint64_t file_id = 0;
+  uint64_t settings_hash = 0;  ///< Of its cluster file; see MenuRequest. Only an alarm needs it.
   std::vector<SelectionState> selections;
-  uint64_t library_path_hash = 0;  ///< Of that file's `selection.plugin` on the filter's host.
-  TALVIK_FIELDS(settings_hash, file_id, selections, library_path_hash)
+  TALVIK_FIELDS(settings_hash, selections)
   bool operator==(const SelectionStatus&) const = default;
 
   /// A selection that the filter has not heard of is preparing.

@@ -3,33 +3,11 @@
 import re
 import signal
 import subprocess
-import threading
 import time
 
 import pytest
 
 from harness import create_fault, create_host_network, wait_until
-from selection_support import check_prescales_in_log_stalls, check_worker_after_refused_configure
-
-
-@pytest.mark.xfail(strict=False, reason="a failed create looks like a busy device")
-def test_keep_only_worker_through_refused_configure(cluster):
-    check_worker_after_refused_configure(cluster, locks_device=False)
-
-
-@pytest.mark.xfail(strict=False, reason="a failed create looks like a busy device")
-def test_keep_only_worker_with_a_device_through_refused_configure(cluster):
-    check_worker_after_refused_configure(cluster, locks_device=True)
-
-
-@pytest.mark.xfail(strict=False, reason="4.9: a new manager cannot tell that a commit was late")
-def test_move_late_prescale_although_its_manager_is_replaced(cluster, detector):
-    def replace_manager() -> None:
-        # etcd commits the pending write only while its connection is open.
-        cluster.signal_node("manager:0", signal.SIGSTOP)
-        threading.Timer(0.3, cluster.signal_node, ["manager:0", signal.SIGKILL]).start()
-
-    check_prescales_in_log_stalls(cluster, detector, replace_manager)
 
 
 @pytest.mark.xfail(strict=False, reason="7.11: only its node can hold the trigger hardware")

@@ -12,6 +12,7 @@ from harness import BINARY, wait_until
 from node_cluster import NodeCluster, list_nodes
 from selection_support import (find_alarm, find_plugin, install_library, list_accepted,
                                run_edited_node, stop_run)
+from test_menu_commands import list_prescales
 
 
 @pytest.fixture
@@ -33,9 +34,9 @@ def check_verdicts(cluster, run=1, remainder=0):
     cluster.audit()
 
 
-def take_run(cluster):
-    cluster.wait_for_status(lambda status: status["ready"])
-    cluster.control("start")
+def take_run(cluster, *options):
+    cluster.wait_for_status(lambda status: status["ready"] or options)
+    cluster.control("start", *options)
     cluster.wait_for_events(300)
     return stop_run(cluster)
 
@@ -98,15 +99,29 @@ def test_keep_library_of_run_after_its_file_is_replaced(cluster, library):
 
 
 def test_exclude_filter_with_stale_library(cluster, library, stale_library):
+    cluster.up(create_settings(library))
+    take_run(cluster)
+    install_library(stale_library, library)
+    shutil.rmtree(cluster.data_directory / "filter-0/selections")
+    cluster.signal_node("filter:0", signal.SIGKILL)
+    status = cluster.wait_for_status(lambda status: find_alarm(status, "filter_mismatched"))
+    assert "sha256" in status["filters"][0]["menu_error"]
+    message = find_alarm(status, "filter_mismatched")["message"]
+    assert "filter:0" in message and str(library) in message
+    assert "talvik ctl apply" in cluster.control("start", check=False).stderr
+    decided_count = status["filters"][0]["decided_events"]
+    assert take_run(cluster, "--force")["filters"][0]["decided_events"] <= decided_count
+    check_verdicts(cluster, run=2)
+    install_library(find_plugin("modulo0_plugins"), library)
+    cluster.wait_for_status(lambda status: status["filters"][0]["slots"] > 0)
+
+
+def test_ignore_library_in_the_cluster_file_of_a_filter(cluster, library, stale_library):
     with start_with_edited_node(cluster, library, "filter:0", str(library), str(stale_library)):
+        cluster.control("drain", "1,2")
         status = take_run(cluster)
         check_verdicts(cluster, run=2)
-        assert status["filters"][0]["decided_events"] == 0
-        assert "sha256" in status["filters"][0]["menu_error"]
-        message = find_alarm(status, "filter_mismatched")["message"]
-        assert "filter:0" in message and str(stale_library) in message
-        install_library(library, stale_library)
-        cluster.wait_for_status(lambda status: status["filters"][0]["slots"] > 0)
+        assert "filter:0" in find_alarm(status, "selection_settings_differ")["message"]
 
 
 def test_use_prescales_of_ledger_on_filter_with_other_settings(cluster, library):
@@ -137,8 +152,56 @@ def test_ignore_stale_library_of_one_manager(cluster, library, stale_library):
         nodes.kill_node("manager:1")
         nodes.kill_node("manager:2")
         cluster.wait_for_status(lambda status: find_alarm(status, "cluster_file_ignored"))
-        take_run(cluster)
+        assert "is not applied" in cluster.control("start", check=False).stderr
+        assert "another [selection]" in cluster.control("apply", check=False).stderr
+        take_run(cluster, "--force")
         check_verdicts(cluster, run=2)
+
+
+def test_keep_menu_if_all_nodes_restart_with_a_stale_file(cluster, library, stale_library):
+    cluster.up({**create_settings(library), "cluster.managers": 1})
+    cluster.control("prescale", "fourth=10")
+    epoch = take_run(cluster)["epoch"]
+    cluster.config_path.write_text(
+        cluster.config_path.read_text().replace(str(library), str(stale_library)))
+    restart_filters(cluster)
+    cluster.signal_node("manager:0", signal.SIGKILL)
+    cluster.wait_for_status(lambda status: status["epoch"] > epoch)
+    assert "talvik ctl apply" in cluster.control("start", check=False).stderr
+    assert take_run(cluster, "--force")["menu"]["library"] == str(library)
+    assert list_prescales(cluster)[0] == 10
+
+    cluster.control("apply")
+    take_run(cluster)
+    check_verdicts(cluster, run=3, remainder=1)
+
+
+def test_apply_edit_or_replaced_library_by_reload(cluster, library, stale_library):
+    def reload_cluster(settings, check=True):
+        return cluster.call("reload", cluster.write_scenario(settings), "--data",
+                            cluster.data_directory, check=check)
+
+    cluster.up(create_settings(library))
+    cluster.control("start")
+    assert "applies from run 2" in reload_cluster(create_settings(stale_library)).stdout
+    cluster.wait_for_events(300)
+    stop_run(cluster)
+    assert not find_alarm(take_run(cluster), "selection_settings_differ")
+    check_verdicts(cluster, run=1, remainder=0)
+    check_verdicts(cluster, run=2, remainder=1)
+
+    cluster.control("prescale", "fourth=10")
+    assert "applies" not in reload_cluster(create_settings(stale_library)).stdout
+    digest = install_library(library, stale_library)
+    reload_cluster(create_settings(stale_library))
+    assert take_run(cluster)["menu"]["sha256"] == digest
+    assert list_prescales(cluster)[0] == 10
+
+    result = reload_cluster({**create_settings(library), "selection.path": [{"name": "absent"}]},
+                            check=False)
+    assert result.returncode != 0 and "not a path" in result.stderr + result.stdout
+    assert reload_cluster({**create_settings(library), "selection.slots": 3},
+                          check=False).returncode == 2
 
 
 def test_store_last_events_whole_if_no_filter_has_the_library(cluster, library):

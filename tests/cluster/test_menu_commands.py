@@ -2,7 +2,10 @@
 
 import importlib
 import json
+import os
+import re
 import signal
+import threading
 import time
 
 import h5py
@@ -10,8 +13,7 @@ import pytest
 
 from control_api import get_active_node, request_from_active_manager
 from harness import BINARY, REPOSITORY, format_toml, wait_until
-from selection_support import (check_prescales_in_log_stalls, compile_library, find_plugin,
-                               list_accepted, stop_run)
+from selection_support import compile_library, find_plugin, list_accepted, stop_run
 
 
 @pytest.fixture
@@ -155,21 +157,62 @@ def test_change_prescales_at_luminosity_block_boundary(cluster):
         "replay", cluster.data_directory, "--run", 1).stderr
 
 
-def test_commit_prescale_before_its_block_although_the_log_stalls(cluster, detector):
-    check_prescales_in_log_stalls(cluster, detector)
+def count_recorded_prescales(cluster):
+    return sum(path.read_bytes().count(b"prescale jet=2")
+               for path in cluster.data_directory.glob("storage-0/ledger/*/*.tvl"))
+
+
+@pytest.mark.parametrize("failed_node", [None, "trigger:0", "manager:0"])
+def test_commit_prescale_before_its_block_although_the_log_stalls(cluster, detector, failed_node):
+    block_seconds = 0.5
+    cluster.up({**detector.start(), "cluster.managers": 1, "cluster.etcd_members": 1,
+                "restart.budget": 20})
+    cluster.control("start")
+    run_time_s = cluster.wait_for_events()["run_time_s"]
+    latest_start = time.monotonic() - run_time_s
+    # Only a write that carries the command shows it, so the stall begins at various times.
+    for index, delay_ms in enumerate(range(0, 40, 3)):
+        cluster.wait_for_events(20)
+        etcd = wait_until(lambda: cluster.find_node("etcd:0"))
+        earliest_commit_s = time.monotonic() - latest_start
+        command = cluster.spawn("ctl", "prescale", "jet=2", "--config", cluster.config_path)
+        time.sleep(delay_ms / 1000)
+        os.killpg(etcd, signal.SIGSTOP)
+        time.sleep(2 * block_seconds)
+        was_committed = count_recorded_prescales(cluster) > index
+        if failed_node == "trigger:0":
+            cluster.signal_node(failed_node, signal.SIGKILL)
+            time.sleep(0.6)
+        elif failed_node:
+            # etcd commits the pending write only while its connection is open.
+            cluster.signal_node(failed_node, signal.SIGSTOP)
+            threading.Timer(0.3, cluster.signal_node, [failed_node, signal.SIGKILL]).start()
+        if not was_committed:
+            earliest_commit_s = time.monotonic() - latest_start
+        os.killpg(etcd, signal.SIGCONT)
+        assert command.wait() == 0, (delay_ms, cluster.output_path.read_text())
+        block = int(re.search(r"luminosity block (\d+)", cluster.output_path.read_text())[1])
+        assert block * block_seconds > earliest_commit_s
+        wait_until(lambda: count_recorded_prescales(cluster) == index + 1)
     stop_run(cluster)
-    cluster.down()
     cluster.call("audit", cluster.data_directory)
 
 
-def test_move_late_prescale_although_the_trigger_node_fails(cluster, detector):
-    def kill_trigger_node() -> None:
-        cluster.signal_node("trigger:0", signal.SIGKILL)
-        time.sleep(0.6)  # The stall goes on until the trigger's last status has expired.
-
-    check_prescales_in_log_stalls(cluster, detector, kill_trigger_node)
+@pytest.mark.parametrize("locks_device", [False, True])
+def test_keep_only_worker_through_refused_configure(cluster, locks_device):
+    plugin = find_plugin("scripted_selection")
+    cluster.up({"cluster.filters": 1, "selection.accept_fraction": None, "selection.plugin": plugin,
+                "selection.worker_start": "spawn", "selection.spare_workers": 0,
+                "selection.parameters": {"directory": cluster.directory, "scripts": [],
+                                         "locks_device": locks_device}})
+    cluster.control("start")
+    cluster.wait_for_events(1500)
     stop_run(cluster)
-    cluster.call("audit", cluster.data_directory)
+    worker = int((cluster.directory / "creations").read_text().split()[-1])
+    result = configure(cluster, check=False, plugin=plugin,
+                       parameters={"directory": cluster.directory, "create": "throw"})
+    assert "no calibration file" in result.stderr
+    assert os.path.exists(f"/proc/{worker}")
 
 
 def test_read_products_from_hdf5_and_from_stream_without_fragments(cluster, talvik):
@@ -198,13 +241,14 @@ def test_read_products_from_hdf5_and_from_stream_without_fragments(cluster, talv
                 for offset in products["offset"][:][rows].tolist()] == accepted
 
 
-def test_prescale_path_whose_name_has_equals_signs(cluster):
-    name = "njets>=2 eta<=0.5 "
+@pytest.mark.parametrize("name", ['njets>=2 eta<=0.5 odd, "first" byte', ",odd", "odd "])
+def test_prescale_path_whose_name_has_separators(cluster, name):
     source = (REPOSITORY / "tests/plugins/parity_selection.c").read_text()
     library = compile_library(cluster.directory / "libcuts.so",
-                              source.replace('"odd,', f'"{name}odd,'), "-I", REPOSITORY / "include")
+                              source.replace(r'"odd, \"first\" byte"', json.dumps(name)),
+                              "-I", REPOSITORY / "include")
     cluster.up({"selection.plugin": library})
-    cluster.control("prescale", f'{name}odd, "first" byte=10')
+    cluster.control("prescale", f"{name}=10")
     cluster.control("start")
     cluster.wait_for_events()
     assert list_prescales(cluster) == [10]

@@ -92,3 +92,16 @@ def test_override_a_configured_value_with_that_of_the_cluster_file(cluster):
                               "selection.throw_fraction=0", "--set", "selection.hang_events=[]",
                               check=False)
         assert result.returncode == expected_status and "events replayed" in result.stderr
+
+
+def test_keep_the_configured_fraction_of_the_classes_that_are_not_overridden(cluster):
+    cluster.up({"selection.accept_fraction": 0.1,
+                "fragments.class": [{"name": "rare", "fraction": 0.1, "accept_fraction": 0},
+                                    {"name": "common", "fraction": 0.8}]})
+    menu_path = cluster.directory / "menu.toml"
+    menu_path.write_text("[selection]\naccept_fraction = 0.9\n")
+    cluster.control("configure", menu_path)
+    take_run(cluster)
+    cluster.down()
+    cluster.call("replay", cluster.data_directory, "--run", 1, "--set",
+                 "fragments.class.0.accept_fraction=1")

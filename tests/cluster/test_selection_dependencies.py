@@ -2,6 +2,7 @@
 
 import json
 import signal
+import subprocess
 
 import pytest
 
@@ -67,8 +68,9 @@ def test_resolve_indirect_dependency_by_the_run_path_of_its_parent(cluster):
     assert replay_run(cluster).returncode == 0
 
 
-@pytest.mark.parametrize("build_id", ["sha1", "none"])
-def test_exclude_filter_with_another_dependency_until_most_have_it(cluster, build_id):
+@pytest.mark.parametrize("build_id", ["sha1", "none", "0x" + "ab" * 20],
+                         ids=["different", "absent", "equal"])
+def test_exclude_filter_with_another_dependency_until_it_is_applied(cluster, build_id):
     option = f"-Wl,--build-id={build_id}"
     helper = install_helper(cluster.directory / "site", 0, option)
     settings = create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}")
@@ -180,7 +182,7 @@ def test_run_the_release_of_the_latest_configure_or_edit(cluster):
         check_verdicts(cluster, remainder, run)
 
 
-def test_continue_run_if_filters_get_another_release_before_the_manager(cluster):
+def test_continue_run_if_nodes_restart_with_another_release(cluster):
     helpers = [install_helper(cluster.directory / f"release-{index}", index) for index in range(2)]
     settings = create_settings(cluster, helpers[0], "-Wl,-rpath,$ORIGIN")
     libraries = [helper.with_name("libselection.so") for helper in helpers]
@@ -193,11 +195,90 @@ def test_continue_run_if_filters_get_another_release_before_the_manager(cluster)
     cluster.config_path.write_text(
         cluster.config_path.read_text().replace("release-0", "release-1"))
     restart_filter(cluster, 0)
-    status = cluster.wait_for_status(lambda status: find_alarm(status, "filter_mismatched"))
+    status = cluster.wait_for_events()
     cluster.signal_node("manager:0", signal.SIGKILL)
     cluster.wait_for_status(lambda later: later["decided_below"] > status["triggered"] + 100)
     stop_run(cluster)
     check_verdicts(cluster, 0)
+
+
+def test_accept_stripped_copy_of_dependency(cluster):
+    helper = install_helper(cluster.directory / "site", 0, "-g")
+    cluster.run(create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}"))
+    size = helper.stat().st_size
+    subprocess.run(["strip", helper], check=True)
+    assert helper.stat().st_size < size
+    assert replay_run(cluster).returncode == 0
+
+
+@pytest.mark.parametrize("worker_start", ["spawn", "fork"])
+def test_keep_workers_if_dependency_is_touched(cluster, worker_start):
+    helper = install_helper(cluster.directory / "site", 0)
+    cluster.up({**create_settings(cluster, helper, f"-Wl,-rpath,{helper.parent}"),
+                "selection.worker_start": worker_start})
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    helper.touch()
+    cluster.wait_for_events(500)
+    assert [node["lost_workers"] for node in stop_run(cluster)["filters"]] == [0, 0, 0]
+    check_verdicts(cluster, 0)
+
+
+@pytest.fixture
+def model_settings(cluster):
+    """The selection reads its remainder from the file `model` for each event."""
+    (cluster.directory / "model").write_text("0")
+    library = compile_library(cluster.directory / "libselection.so", f"""
+        #include <stdio.h>
+        static int read_remainder(void) {{
+          FILE* file = fopen("{cluster.directory}/model", "r");
+          const int digit = fgetc(file);
+          fclose(file);
+          return digit - '0';
+        }}
+        #undef REMAINDER
+        #define REMAINDER read_remainder()
+        #include "modulo_plugins.c"
+        """)
+    return {"selection.accept_fraction": None, "selection.plugin": library,
+            "selection.files": ["model"]}
+
+
+def replace_model(cluster, text):
+    (cluster.directory / "next").write_text(text)
+    (cluster.directory / "next").replace(cluster.directory / "model")
+
+
+def test_give_no_verdict_from_changed_selection_file(cluster, model_settings):
+    cluster.up(model_settings)
+    cluster.control("start")
+    cluster.wait_for_events(200)
+    replace_model(cluster, "1")
+    cluster.wait_for_status(lambda status: all(node["menu_error"] for node in status["filters"]))
+    replace_model(cluster, "0")
+    cluster.wait_for_status(lambda status: all(node["slots"] for node in status["filters"]))
+    stop_run(cluster)
+    check_verdicts(cluster, 0)
+
+
+def test_take_changed_selection_file_only_by_a_command(cluster, model_settings):
+    cluster.up(model_settings)
+    take_run(cluster)
+    assert replay_run(cluster).returncode == 0
+    replace_model(cluster, "1")
+    assert "model differs" in cluster.control("start", check=False).stderr
+    refused = replay_run(cluster)
+    assert refused.returncode == 2 and f"{cluster.directory}/model=" in refused.stderr
+    cluster.control("apply")
+    take_run(cluster)
+    cluster.down()
+    replace_model(cluster, "2")
+    cluster.run(model_settings)
+    for remainder in range(3):
+        check_verdicts(cluster, remainder, run=remainder + 1)
+    (cluster.directory / "model").unlink()
+    result = cluster.call("check", cluster.write_scenario(model_settings), check=False)
+    assert result.returncode == 2 and "selection.files" in result.stderr
 
 
 def test_do_not_record_unchecked_library(cluster):

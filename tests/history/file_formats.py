@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import json
 import struct
+import zlib
 
 from plugin_records import DAMAGED_DIGEST, MISSING_DIGEST
 from plugin_records import compute_event_digest, compute_fragment_digest
@@ -87,6 +88,9 @@ LEDGER_RECORDS = [
     ("state_change_age", {"run": "I", "start_age": "q"}),
     ("unknown_type_count", {"run": "I", "block": "I", "event_count": "Q"}),
     ("event_recovery", {"run": "I", "blocks": [{"first": "Q", "end": "Q"}]}),
+    ("storage_retirement", {"node": "H"}),
+    ("prescale_request", {"run": "I", "request_id": "Q",
+                          "prescales": PRESCALE_CHANGE["prescales"]}),
 ]
 TRIGGER_CHUNK = {"run": "I", **INTERVAL, "time_offsets": ["I"], "ends_block": "?", "ends_run": "?"}
 TRIGGER_CHUNK_2 = {**TRIGGER_CHUNK, "types": ["H"], "replaces_damage": "?"}
@@ -214,7 +218,8 @@ def unpack_path_counts(record):
     """Yields the path, and its counts before and after the prescale, from a PathCounts record."""
     numbers = []
     value = shift = 0
-    for byte in record["packed_counts"]:
+    packed = bytes(record["packed_counts"])
+    for byte in zlib.decompress(packed[2:], -15) if packed.startswith(b"\xff\x7f") else packed:
         value, shift = value | (byte & 0x7F) << shift, shift + 7
         if byte < 0x80:
             numbers.append(value)

@@ -8,11 +8,6 @@ void MenuChecker::check_record(const LedgerRecord& record) {
     for (const MenuPath& path : menu->menu.paths) run_.prescales[0].push_back(path.prescale);
   } else if (const auto* change = std::get_if<PrescaleChange>(&record)) {
     run_.unstarted_changes.push_back(*change);
-  } else if (const auto* delay = std::get_if<PrescaleDelay>(&record)) {
-    simulator_.require(!run_.unstarted_changes.empty(),
-                       "wrong boundary: run={} moves a change that has started", delay->run);
-    if (!run_.unstarted_changes.empty())
-      run_.unstarted_changes.back().luminosity_block = delay->luminosity_block;
   } else if (const auto* start = std::get_if<PrescaleStart>(&record)) {
     check_start(*start);
   } else if (const auto* counts = std::get_if<PathCounts>(&record)) {

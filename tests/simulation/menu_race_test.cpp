@@ -1,7 +1,5 @@
 // A prescale change races with assignment, a hedge and a failover. The MenuChecker compares each
 // committed verdict with the ledger's prescales, and their first event with the luminosity block's.
-#include <gtest/gtest-spi.h>
-
 #include "simulation/race_fixture.h"
 
 namespace talvik::simulation {
@@ -28,29 +26,39 @@ class MenuRace : public Race {
     cluster->submit_command({.kind = Command::kPrescale, .argument = "0=0 1=2.5 69=2"});
   }
 
-  /// Commits the change only after events of its luminosity block were assigned without it.
-  /// Its PrescaleDelay does not commit until the next set_log_fault.
-  void commit_change_late(const std::function<void()>& inject_fault = [] {}) {
+  /// Submits a change, and loses each write from the first one with a `Record` on, for 350 ms.
+  /// The events of several luminosity blocks are assigned without the change meanwhile.
+  template <class Record>
+  void stall_change() {
     const auto is_held = std::make_shared<bool>(false);
     cluster->get_log().choose_fault = [is_held](uint16_t, const LogWrite* write) {
-      *is_held |= has_record<PrescaleChange>(write);
+      *is_held |= has_record<Record>(write);
       return *is_held ? LogFault::kLoseRequest : LogFault::kNone;
     };
     change_prescales();
-    wait_for("the change is sent to the log", [&] { return *is_held; });
+    wait_for("the record is sent to the log", [&] { return *is_held; });
     cluster->on_send = [this](const Message& message) {
       if (const auto assignment = message.decode_as<Assignment>())
         assigned_end = std::max(assigned_end, assignment->events.get_end());
     };
     simulator.run_for(350ms);
     cluster->on_send = nullptr;
-    inject_fault();
-    cluster->get_log().choose_fault = [leader = cluster->get_leader()](uint16_t manager,
-                                                                       const LogWrite* write) {
-      return manager == leader.index && !has_record<PrescaleDelay>(write) ? LogFault::kNone
-                                                                          : LogFault::kLoseRequest;
+  }
+
+  /// Commits the stalled `Record`, but no later write until the next set_log_fault.
+  template <class Record>
+  void commit_stalled_record() {
+    cluster->get_log().choose_fault = [](uint16_t, const LogWrite* write) {
+      return has_record<Record>(write) ? LogFault::kNone : LogFault::kLoseRequest;
     };
-    wait_for("the change is committed", [&] { return !get_records<PrescaleChange>().empty(); });
+    wait_for("the record is committed", [&] { return !get_records<Record>().empty(); });
+    commit_time = simulator.get_time() - cluster->get_run().start_time;
+  }
+
+  void expect_block_after_commit() {
+    set_log_fault(LogFault::kNone);
+    EXPECT_GT(finish_with_one_start(), assigned_end);
+    EXPECT_GT(get_records<PrescaleChange>().at(0).luminosity_block * 100ms, commit_time);
   }
 
   EventNumber finish_with_one_start() {
@@ -62,69 +70,55 @@ class MenuRace : public Race {
   }
 
   EventNumber assigned_end = 0;
+  Duration commit_time{};
 };
 
-// The trigger falls silent after a status that overstates the block length, so the manager that
-// assigned the events takes the change for punctual.
+TEST_P(MenuRace, ApplyLateRequestFromBlockAfterItsCommit) {
+  start_farm(1);
+  stall_change<PrescaleRequest>();
+  commit_stalled_record<PrescaleRequest>();
+  expect_block_after_commit();
+}
+
+TEST_P(MenuRace, ApplyLateRequestFromBlockAfterItsCommitAlthoughManagerFails) {
+  start_farm(GetParam() % 2 == 0 ? 1 : 3);
+  stall_change<PrescaleRequest>();
+  const NodeId leader = cluster->get_leader();
+  commit_stalled_record<PrescaleRequest>();
+  restart_node(leader, StopMode::kKill);
+  expect_block_after_commit();
+}
+
+TEST_P(MenuRace, ApplyLateRequestFromBlockAfterItsCommitAlthoughTriggerNodeFails) {
+  start_farm(1);
+  stall_change<PrescaleRequest>();
+  cluster->stop_node(kTriggerId, StopMode::kKill);
+  if (GetParam() % 2 == 0) cluster->start_node(kTriggerId);
+  simulator.run_for(600ms);
+  commit_stalled_record<PrescaleRequest>();
+  set_log_fault(LogFault::kNone);
+  simulator.run_for(300ms);
+  if (GetParam() % 2 != 0) {
+    EXPECT_TRUE(cluster->has_pending_commands());
+    cluster->start_node(kTriggerId);
+  }
+  expect_block_after_commit();
+}
+
 TEST_P(MenuRace, RefuseVerdictsAssignedBeforeLateChange) {
   start_farm(1);
-  const NodeId manager = cluster->get_leader();
-  const uint64_t epoch = cluster->get_status(manager).epoch;
-  TriggerStatus status = cluster->get_status(manager).trigger.status;
-  status.block_length = 1h;
-  commit_change_late([&] {
-    cluster->get_network().block_link(kTriggerId, manager);
-    cluster->get_network().probe_node({kTriggerId, manager, TriggerStatus::kType, encode(status)});
-  });
-  set_log_fault(LogFault::kNone);
-  simulator.run_for(20ms);
-  cluster->get_network().unblock_link(kTriggerId, manager);
-  EXPECT_LT(finish_with_one_start(), assigned_end);
-  EXPECT_EQ(cluster->get_status(manager).epoch, epoch);
-  // Expected failure: journal/bugs/04-09-late-prescale.md.
-  const size_t delay_count = get_records<PrescaleDelay>().size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(delay_count, 0), "delay_count");
-}
-
-TEST_P(MenuRace, MoveLateChangeAlthoughTriggerNodeHasFailed) {
-  start_farm(1);
-  Duration earliest_commit_time{};
-  commit_change_late([&] {
-    earliest_commit_time = get_run_time() + 600ms;
-    cluster->stop_node(kTriggerId, StopMode::kKill);
-    if (GetParam() % 2 == 0) cluster->start_node(kTriggerId);
-    simulator.run_for(600ms);
-  });
-  set_log_fault(LogFault::kNone);
-  ASSERT_TRUE(wait_for("it moves", [&] { return !get_records<PrescaleDelay>().empty(); }));
-  EXPECT_GT(get_records<PrescaleDelay>().back().luminosity_block * 100ms, earliest_commit_time);
-  if (GetParam() % 2 != 0) cluster->start_node(kTriggerId);
-  EXPECT_GT(finish_with_one_start(), assigned_end);
-}
-
-TEST_P(MenuRace, RefuseRepeatedVerdictsOfOldMenuAfterRestart) {
-  start_farm(1);
-  commit_change_late();
-  restart_node(cluster->get_leader(), StopMode::kKill);
+  stall_change<PrescaleChange>();
+  commit_stalled_record<PrescaleChange>();
   set_log_fault(LogFault::kNone);
   EXPECT_LT(finish_with_one_start(), assigned_end);
 }
 
-TEST_P(MenuRace, MoveLateChangeAndRefuseVerdictsAssignedWithIt) {
-  start_farm(1);
-  commit_change_late();
-  simulator.run_for(350ms);
-  set_log_fault(LogFault::kNone);
-  ASSERT_TRUE(wait_for("it moves twice", [&] { return get_records<PrescaleDelay>().size() == 2; }));
-  EXPECT_GT(get_records<PrescaleDelay>().back().luminosity_block * 100ms, get_run_time());
-  EXPECT_GT(finish_with_one_start(), assigned_end);
-  EXPECT_EQ(get_records<PrescaleDelay>().size(), 2);
-}
-
-TEST_P(MenuRace, RefuseRepeatedVerdictsOfOldMenuAfterFailover) {
-  start_farm(3);
-  commit_change_late();
-  restart_node(cluster->get_leader(), StopMode::kKill);
+TEST_P(MenuRace, RefuseRepeatedVerdictsOfOldMenuAfterRestartOrFailover) {
+  start_farm(GetParam() % 2 == 0 ? 1 : 3);
+  stall_change<PrescaleChange>();
+  const NodeId leader = cluster->get_leader();
+  commit_stalled_record<PrescaleChange>();
+  restart_node(leader, StopMode::kKill);
   set_log_fault(LogFault::kNone);
   EXPECT_LT(finish_with_one_start(), assigned_end);
 }
@@ -150,7 +144,7 @@ TEST_P(MenuRace, HedgeOldEventsWithOldMenuAfterBoundary) {
   EXPECT_GT(finish_with_one_start(), held_event);
 }
 
-INSTANTIATE_TEST_SUITE_P(Timing, MenuRace, testing::Range<uint64_t>(0, 5));
+INSTANTIATE_TEST_SUITE_P(Timing, MenuRace, testing::Range<uint64_t>(0, 10));
 
 }  // namespace
 }  // namespace talvik::simulation

@@ -29,7 +29,7 @@ class SelectionModel : public SelectionPool {
   }
 
  private:
-  SelectionStatus status_{MenuRequest{}.compute_settings_hash(), SelectionCode{}.compute_id()};
+  SelectionStatus status_{MenuRequest{}.compute_settings_hash()};
 };
 
 }  // namespace talvik::simulation

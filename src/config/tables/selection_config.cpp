@@ -58,6 +58,12 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
   table.read_integer("spare_workers", selection.spare_workers, 0, 1024);
   table.read_list("unchecked_libraries", selection.unchecked_libraries,
                   [](std::string_view text) { return std::string(text); });
+  table.read_boolean("exclusive", selection.exclusive);
+  if (selection.exclusive &&
+      (selection.worker_threads != selection.slots || selection.spare_workers > 0)) {
+    table.fail("exclusive",
+               "needs selection.worker_threads = selection.slots and selection.spare_workers = 0");
+  }
   if (selection.slots % selection.worker_threads != 0) {
     table.fail("worker_threads", fmt::format("must divide selection.slots = {}", selection.slots));
   }
@@ -71,6 +77,7 @@ void read_workers(TableReader& table, SelectionConfig& selection) {
 void read_selection_menu(TableReader& table, Config& config) {
   SelectionConfig& selection = config.selection;
   table.read_path("plugin", selection.plugin);
+  table.read_paths("files", selection.files);
   table.read_json("parameters", selection.parameters);
   table.read_tables("path", [&](auto& entry) { read_trigger_path(entry, selection.paths); });
   table.read_tables("stream", [&](auto& entry) { read_stream(entry, config); });

@@ -17,6 +17,11 @@ enum class WorkerStart : uint8_t {
   kSpawn,  ///< As a new process that runs `create` itself.
 };
 
+/// The keys of [selection] that describe a filter's workers. The other keys describe the menu.
+inline constexpr std::array kWorkerKeys{
+    "slots",          "timeout",       "create_timeout", "conditions_timeout", "worker_start",
+    "worker_threads", "spare_workers", "exclusive",      "unchecked_libraries"};
+
 struct SelectionConfig {
   std::filesystem::path plugin;   ///< Empty means the built-in selection.
   std::string parameters = "{}";  ///< [selection.parameters] as a JSON object.
@@ -25,10 +30,13 @@ struct SelectionConfig {
   WorkerStart worker_start = WorkerStart::kAuto;
   uint32_t worker_threads = 1;  ///< The slots of one worker process. Several imply kSpawn.
   uint32_t spare_workers = 2;   ///< With kSpawn: the initialized workers that wait for a failure.
+  bool exclusive = false;  ///< Between runs, the old worker ends before that of a new menu starts.
   Duration create_timeout = 120s;
   Duration conditions_timeout = 10s;  ///< For one call of `load_conditions`.
   /// Shell patterns of the file names of dependencies that may differ between filters.
   std::vector<std::string> unchecked_libraries;
+  /// The absolute paths of other files that the selection reads. The menu has their checksums.
+  std::vector<std::string> files;
   std::vector<MenuPath> paths;  ///< [[selection.path]]: settings of some of the plug-in's paths.
   std::vector<MenuStream> streams;  ///< [[selection.stream]].
 };

@@ -69,7 +69,7 @@ ReplayCounts replay_run(const RunReader& run, const ReplayOptions& options, std:
   const RunInfo& info = run.get_info();
   ReplayMenu menu(info, run.read_menus(), options);
   OfflineWorker worker(get_selection_library_path(menu.get_code().library),
-                       {menu.get_code().parameters, info.source_count});
+                       {menu.get_code().parameters, info.source_count}, menu.list_files());
   const std::vector<std::string> online_names = run.list_paths();
   const SelectionDescription& selection = worker.get_description();
   menu.set_selection(selection);

@@ -99,14 +99,20 @@ std::vector<MenuPath> list_overridden_paths(const MenuRequest& original, const M
 ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& options)
     : run_(run.run), menus_(std::move(menus)) {
   const std::string name = "the recorded configuration";
-  const Config recorded = parse_recorded_config(run.configuration, name);
+  SelectionCode& code = menus_.menu.code;
+  Config recorded = parse_recorded_config(run.configuration, name);
+  // An event class without an `accept_fraction` has that of the menu, and not that of the file.
+  if (code.library.empty() && !code.parameters.empty()) {
+    const double fraction = json::parse(code.parameters).at("accept_fraction");
+    recorded =
+        parse_config(recorded.text, name, {fmt::format("selection.accept_fraction={}", fraction)});
+  }
   const MenuRequest original = make_menu_request(recorded);
   std::vector<std::string> file_overrides = options.overrides;
   std::erase_if(file_overrides, [](const auto& text) {
     return text.starts_with(std::string(kParametersKey) + '.');
   });
   const MenuRequest changed = make_menu_request(parse_config(recorded.text, name, file_overrides));
-  SelectionCode& code = menus_.menu.code;
   if (code.parameters.empty()) code = original.code;  // Its release recorded no menu.
 
   // The run's menu may come from `configure`, so only the overridden values replace its own.
@@ -146,14 +152,21 @@ ReplayMenu::ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& o
   overridden_paths_ = list_overridden_paths(original, changed, options.overrides);
 }
 
+std::vector<std::string> ReplayMenu::list_files() const {
+  return list_selection_files(format_selection_version({"", required_dependencies_}));
+}
+
 void ReplayMenu::set_selection(const SelectionDescription& selection) {
   const std::vector<std::string> loaded = parse_selection_version(selection.version).dependencies;
   for (const std::string& dependency : required_dependencies_) {
-    if (std::ranges::binary_search(loaded, dependency)) continue;
-    throw InputError(
-        fmt::format("the run's selection had the dependency {}, but here it loads another build or "
-                    "none; to replay with that, name the selection with --plugin {}",
-                    dependency, get_code().library));
+    // Before ledger version 6, the checksum did not follow a build id.
+    const auto match = std::ranges::lower_bound(loaded, dependency);
+    if (match != loaded.end() && (*match == dependency || match->starts_with(dependency + '+')))
+      continue;
+    throw InputError(fmt::format(
+        "the run's selection had the dependency {}, but here it loads other contents or "
+        "none; to replay with that, name the selection with --plugin {}",
+        dependency, get_code().library));
   }
   std::vector<MenuPath>& paths = menus_.menu.paths;
   const std::string recorded_version = parse_selection_version(menus_.menu.version).plugin_version;

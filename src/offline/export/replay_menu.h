@@ -12,6 +12,8 @@ class ReplayMenu {
   ReplayMenu(const RunInfo& run, RunMenu menus, const ReplayOptions& options);
 
   const SelectionCode& get_code() const { return menus_.menu.code; }
+  /// Returns the run's `selection.files`, unless another library replaces the run's.
+  std::vector<std::string> list_files() const;
   /// Throws InputError if an override names a path that `selection` lacks, or if it is the run's
   /// library, and lacks a dependency that the run recorded, or reports another version or other
   /// paths for the same parameters.

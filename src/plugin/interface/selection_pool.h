@@ -65,6 +65,8 @@ class SelectionPool {
   /// The filter's event memory: page-aligned, and constant for the life of the pool.
   virtual MutableByteView get_event_memory() = 0;
   virtual void set_selections(const SelectionRequest& request) = 0;
+  /// Replaces SelectionStatus::settings_hash.
+  virtual void set_settings_hash(uint64_t /*hash*/) {}
   virtual const SelectionStatus& get_status() const = 0;
   /// Has no paths unless the selection has been ready.
   virtual SelectionDescription get_description(uint64_t selection_id) const = 0;

@@ -20,32 +20,22 @@ fs::path get_selection_library_path(const fs::path& library) {
   return library.empty() ? get_private_file_path("libbuiltin_selection.so") : library;
 }
 
-LibraryStore::LibraryStore(fs::path own_path, fs::path cache_directory)
-    : own_path_(std::move(own_path)),
-      cache_directory_(std::move(cache_directory)),
-      own_library_(std::make_shared<SealedLibrary>(get_selection_library_path(own_path_))) {}
-
-LibraryDigest LibraryStore::get_own_digest() const {
-  return own_path_.empty() ? LibraryDigest{} : own_library_->get_digest();
-}
+LibraryStore::LibraryStore(fs::path cache_directory)
+    : cache_directory_(std::move(cache_directory)),
+      builtin_library_(std::make_shared<SealedLibrary>(get_selection_library_path({}))) {}
 
 LibraryStore::Library LibraryStore::find_library(const RequestedSelection& request,
                                                  const std::vector<LibraryDigest>& pinned_digests) {
   const SelectionCode& code = request.code;
-  if (code.library.empty()) {
-    return own_path_.empty() ? own_library_
-                             : std::make_shared<SealedLibrary>(get_selection_library_path({}));
-  }
+  if (code.library.empty()) return builtin_library_;
   const std::lock_guard lock(cache_mutex_);
-  const fs::path path = request.uses_own_path ? own_library_->get_path() : fs::path(code.library);
+  const fs::path path = code.library;
   try {
-    const bool is_own =
-        own_library_->get_digest() == code.digest && own_library_->get_path() == path;
-    Library library = is_own ? own_library_ : std::make_shared<SealedLibrary>(path);
+    Library library = std::make_shared<SealedLibrary>(path);
     if (library->get_digest() != code.digest) {
-      throw InputError(fmt::format("{} has sha256={:.16}, but the menu has {} with sha256={:.16}",
-                                   path.string(), format_digest(library->get_digest()),
-                                   code.library, format_digest(code.digest)));
+      throw InputError(fmt::format("{} has sha256={:.16}, but the menu has sha256={:.16}",
+                                   code.library, format_digest(library->get_digest()),
+                                   format_digest(code.digest)));
     }
     cache_library(*library, pinned_digests);
     return library;

@@ -14,12 +14,10 @@ class LibraryStore {
  public:
   using Library = std::shared_ptr<const SealedLibrary>;
 
-  /// Reads the library of the cluster file, `own_path`, at once; an empty path means the built-in
-  /// one. Throws InputError if it cannot. An empty `cache_directory` disables the copies.
-  LibraryStore(std::filesystem::path own_path, std::filesystem::path cache_directory);
+  /// Reads the built-in library at once, and throws InputError if it cannot. An empty
+  /// `cache_directory` disables the copies.
+  explicit LibraryStore(std::filesystem::path cache_directory);
 
-  /// As in SelectionCode.
-  LibraryDigest get_own_digest() const;
   /// Throws InputError if no file has the requested digest. It blocks on the disk, and is
   /// thread-safe. It deletes no copy whose digest is in `pinned_digests`.
   Library find_library(const RequestedSelection& request,
@@ -30,9 +28,8 @@ class LibraryStore {
                      const std::vector<LibraryDigest>& pinned_digests) const;
   std::filesystem::path get_cache_path(const LibraryDigest& digest) const;
 
-  std::filesystem::path own_path_;
   std::filesystem::path cache_directory_;
-  Library own_library_;
+  Library builtin_library_;
   std::mutex cache_mutex_;
 };
 

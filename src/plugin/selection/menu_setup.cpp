@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "config/preferred_filters.h"
+#include "ledger/selection_version.h"
 #include "plugin/builtin_parameters.h"
 #include "plugin/selection/library_store.h"
 #include "plugin/selection/worker_process.h"
@@ -55,7 +56,12 @@ MenuRequest make_menu_request(const Config& config) {
            .parameters = selection.plugin.empty() ? make_builtin_selection_parameters(config)
                                                   : selection.parameters},
           selection.paths,
-          selection.streams};
+          selection.streams,
+          selection.files};
+}
+
+std::string compute_selection_hash(const Config& config) {
+  return format_selection_hash(make_menu_request(config).compute_settings_hash());
 }
 
 MenuRequest load_menu_request(const Config& config) {
@@ -65,10 +71,34 @@ MenuRequest load_menu_request(const Config& config) {
   return request;
 }
 
+MenuRequest load_applied_request(const Config& config, const MenuReport& menu) {
+  if (menu.ignores_cluster_file || !menu.is_recorded) return load_menu_request(config);
+  if (menu.next_library.empty()) return {};
+  return {{menu.next_library, compute_library_digest(menu.next_library)}};
+}
+
+std::optional<std::string> find_changed_file(const MenuReport& menu) {
+  for (const std::string& recorded : menu.next_files) {
+    const std::string path = recorded.substr(0, recorded.rfind('='));
+    if (identify_selection_file(path).value_or(recorded) != recorded) return path;
+  }
+  try {
+    if (format_digest(compute_library_digest(menu.next_library)) != menu.next_sha256)
+      return menu.next_library;
+  } catch (const InputError&) {  // NOLINT(bugprone-empty-catch): only the filters need the file.
+  }
+  return std::nullopt;
+}
+
+bool is_menu_outdated(const MenuReport& menu) {
+  return menu.ignores_cluster_file || (menu.is_recorded && !menu.next_run_error.empty()) ||
+         find_changed_file(menu);
+}
+
 WorkerPoolSettings make_pool_settings(const Config& config, uint16_t filter) {
   const std::filesystem::path& directory = config.nodes.at({Role::kFilter, filter}).data_directory;
   return {.selection = config.selection,
-          .file_menu = make_menu_request(config),
+          .settings_hash = make_menu_request(config).compute_settings_hash(),
           .source_count = config.cluster.readouts,
           .filter_index = filter,
           .memory_size = config.filter.memory,
@@ -84,6 +114,10 @@ void check_selection_library(const Config& config) {
     if (!description.path_names.empty()) find_paths(description, selection.paths);
   } catch (const InputError& error) {
     throw InputError(fmt::format("selection.path: {}", error.what()));
+  }
+  for (const std::string& path : selection.files) {
+    if (!identify_selection_file(path))
+      throw InputError(fmt::format("selection.files: {} is not a readable, regular file", path));
   }
   // A selection may name its paths only once it is created.
   const MenuRequest request = load_menu_request(config);

@@ -15,9 +15,9 @@ constexpr int kExitCheckIntervalMs = 100;
 }  // namespace
 
 OfflineWorker::OfflineWorker(const std::filesystem::path& library_path,
-                             const SelectionContext& context)
+                             const SelectionContext& context, std::vector<std::string> files)
     : library_(library_path),
-      setup_{.context = context},
+      setup_{.context = context, .files = std::move(files)},
       event_memory_(SharedMemory::create_memory("talvik-events", kEventMemorySize)),
       notification_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
   check_system_call(static_cast<bool>(notification_), "eventfd");

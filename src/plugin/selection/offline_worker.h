@@ -9,7 +9,8 @@ namespace talvik {
 class OfflineWorker {
  public:
   /// Throws InputError if the selection does not start.
-  OfflineWorker(const std::filesystem::path& library_path, const SelectionContext& context);
+  OfflineWorker(const std::filesystem::path& library_path, const SelectionContext& context,
+                std::vector<std::string> files = {});
 
   const SelectionDescription& get_description() const { return description_; }
   /// `payloads` has one view for each source, with a null pointer if that is masked. An event that

@@ -51,13 +51,8 @@ void WorkerGroup::end_processes() {
       }));
 }
 
-void WorkerGroup::update_request(const RequestedSelection& request) {
-  request_.uses_own_path = request.uses_own_path;
-  request_.description_id = request.description_id;
-}
-
 SelectionState WorkerGroup::get_state() const {
-  // A reload keeps the description, so that the filter's alarm and its vote on the next menu last.
+  // A reload keeps the description, so that the filter's alarm lasts.
   if (get_slot_count() > 0 || (is_reloading_ && error_.empty()))
     return {id_, SelectionState::kReady, description_id_};
   return {id_, error_.empty() ? SelectionState::kPreparing : SelectionState::kFailed, 0, error_};
@@ -122,12 +117,6 @@ void WorkerGroup::check_workers(Duration interval) {
   fill_slots();
 }
 
-void WorkerGroup::retry_start() {
-  error_.clear();
-  has_create_error_ = false;
-  retry_delay_ = {};
-}
-
 bool WorkerGroup::is_mismatched() const {
   return request_.description_id != 0 && description_id_ != 0 &&
          description_id_ != request_.description_id;
@@ -143,7 +132,6 @@ void WorkerGroup::restart_if_mismatched(Duration interval) {
   error_.clear();
   mismatch_time_ = retry_delay_ = {};
   is_reloading_ = true;
-  discard_outdated_library();
 }
 
 std::string WorkerGroup::describe_start_timeout(std::string_view function_name) const {
@@ -155,18 +143,12 @@ std::string WorkerGroup::describe_start_timeout(std::string_view function_name) 
 bool WorkerGroup::load_library() {
   if (library_) return true;
   if (!library_search_.valid()) {
-    is_library_from_own_path_ = request_.uses_own_path;
     library_search_ = std::async(std::launch::async, &LibraryStore::find_library,
                                  &environment_.libraries, request_, environment_.requested_digests);
   }
   if (library_search_.wait_for(1ms) != std::future_status::ready) return false;
   library_ = library_search_.get();
   return true;
-}
-
-// The library's directory decides which dependencies it finds.
-void WorkerGroup::discard_outdated_library() {
-  if (is_library_from_own_path_ != request_.uses_own_path) library_.reset();
 }
 
 size_t WorkerGroup::get_target_process_count() const {
@@ -184,7 +166,8 @@ void WorkerGroup::start_processes() {
       const WorkerSetup setup{.context = {request_.code.parameters, environment_.source_count,
                                           environment_.filter_index, false},
                               .thread_count = settings_.worker_threads,
-                              .unchecked_libraries = settings_.unchecked_libraries};
+                              .unchecked_libraries = settings_.unchecked_libraries,
+                              .files = request_.files};
       Process& process = processes_.emplace_back(
           *library_, setup,
           std::vector{environment_.event_memory_descriptor, scheduler_->get_queue_descriptor(),
@@ -276,20 +259,11 @@ void WorkerGroup::handle_start_report(Process& process) {
         "the first",
         description_.name);
   }
-  if (report.error.empty() &&
-      dependency_checksums_.emplace(description_id, report.dependency_checksum).first->second !=
-          report.dependency_checksum) {
-    report.error =
-        fmt::format("the file of a dependency of plug-in {} has changed, but has kept its build id",
-                    description_.name);
-  }
   if (!report.error.empty()) {
     process.start_error = std::move(report.error);
-    process.has_load_error = report.is_load_error;
     return process.kill_process();
   }
   process.is_ready = true;
-  has_create_error_ = false;
   const SelectionVersion version = parse_selection_version(report.description.version);
   if (description_id != description_id_ && !version.dependencies.empty()) {
     spdlog::info("plug-in {} has the dependencies {}", report.description.name,
@@ -317,7 +291,6 @@ void WorkerGroup::handle_exit(Process& process) {
   environment_.loop.unwatch(process.get_descriptor());
   const WorkerExit exit = process.reap_process();
   if (!process.is_ready) {
-    has_create_error_ = !process.has_load_error;
     handle_start_failure(!process.start_error.empty()
                              ? process.start_error
                              : "the selection worker ended with " + exit.description +
@@ -347,7 +320,6 @@ void WorkerGroup::handle_lost_worker(SlotRange slots, const WorkerExit& exit) {
 }
 
 void WorkerGroup::handle_start_failure(std::string error) {
-  if (get_slot_count() == 0) discard_outdated_library();
   error.resize(std::min(error.size(), kMaxErrorSize));
   if (start_method_ == WorkerStart::kSpawn && !has_filled_slots_ &&
       std::ranges::any_of(processes_, &Process::is_ready)) {

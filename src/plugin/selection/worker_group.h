@@ -45,20 +45,13 @@ class WorkerGroup {
   ~WorkerGroup();
 
   SelectionState get_state() const;
-  /// Takes the members that are not part of the id. Workers that fit the request keep running.
-  void update_request(const RequestedSelection& request);
+  /// See RequestedSelection. Workers that have this description keep running.
+  void set_description_id(uint64_t id) { request_.description_id = id; }
   /// Has no paths before the first worker is ready.
   const SelectionDescription& get_description() const { return description_; }
   uint32_t get_slot_count() const;
   uint64_t get_memory_size() const;
   TaskScheduler& get_scheduler() { return *scheduler_; }
-
-  /// A selection that is safe to fork holds no device.
-  bool may_hold_device() const { return start_method_ != WorkerStart::kFork; }
-  /// True if it has no worker, and the last one failed after its library was loaded.
-  bool has_failed_in_create() const { return has_create_error_ && get_slot_count() == 0; }
-  /// Forgets the failure of the last start, so that the next check repeats it.
-  void retry_start();
 
   /// True while check_workers must be called periodically.
   bool needs_checks() const;
@@ -72,7 +65,6 @@ class WorkerGroup {
     SlotRange slots;  // Empty for a spare, and for the parent of forked workers.
     Duration start_time{};
     std::string start_error;
-    bool has_load_error = false;
     uint64_t memory_size = 0;
   };
 
@@ -85,7 +77,6 @@ class WorkerGroup {
   bool is_mismatched() const;
   void restart_if_mismatched(Duration interval);
   bool load_library();
-  void discard_outdated_library();
   size_t get_target_process_count() const;
   void start_processes();
   void fill_slots();
@@ -106,14 +97,11 @@ class WorkerGroup {
   uint64_t id_;
   std::future<LibraryStore::Library> library_search_;
   LibraryStore::Library library_;
-  bool is_library_from_own_path_ = false;
   std::unique_ptr<TaskScheduler> scheduler_;
   std::list<Process> processes_;
   WorkerStart start_method_;  // kAuto until the first process is ready.
   SelectionDescription description_;
   uint64_t description_id_ = 0;
-  // By description id. Hosts do not compare them, because an installation may relocate a library.
-  std::map<uint64_t, uint64_t> dependency_checksums_;
   Duration mismatch_time_{};
   bool is_reloading_ = false;                // Until the slots are filled again after a mismatch.
   std::vector<SlotIndex> unassigned_slots_;  // The first slot of each missing worker.
@@ -121,7 +109,6 @@ class WorkerGroup {
   size_t remaining_fork_count_;  // Until the next check. It bounds a crash loop.
   bool has_filled_slots_ = false;
   std::string error_;  // Of the last start, if it failed.
-  bool has_create_error_ = false;
   Duration retry_interval_{};
   Duration retry_delay_{};
 };

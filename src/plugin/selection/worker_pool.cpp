@@ -24,7 +24,7 @@ class WorkerPool final : public SelectionPool {
  public:
   WorkerPool(const WorkerPoolSettings& settings, EventLoop& loop)
       : event_memory_(SharedMemory::create_memory("talvik-events", settings.memory_size)),
-        libraries_(settings.file_menu.code.library, settings.cache_directory),
+        libraries_(settings.cache_directory),
         notification_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)),
         environment_{settings.selection,
                      settings.source_count,
@@ -41,12 +41,7 @@ class WorkerPool final : public SelectionPool {
         check_interval_(get_check_interval(settings.selection.timeout)) {
     check_system_call(static_cast<bool>(notification_), "eventfd");
     if (settings.resident_memory_size > 0) event_memory_.populate(settings.resident_memory_size);
-    SelectionCode file_code = settings.file_menu.code;
-    file_code.digest = libraries_.get_own_digest();
-    status_ = {settings.file_menu.compute_settings_hash(),
-               file_code.compute_id(),
-               {},
-               compute_crc64(view_text(file_code.library))};
+    status_.settings_hash = settings.settings_hash;
     // Each write is an edge, so the descriptor does not have to be read.
     loop.watch(notification_.get(), EPOLLIN | EPOLLET,
                [this](uint32_t, Time now) { advance(now); });
@@ -67,16 +62,12 @@ class WorkerPool final : public SelectionPool {
     for (const RequestedSelection& selection : full_request.selections)
       environment_.requested_digests.push_back(selection.code.digest);
     SelectionRequest request = full_request;
-    const bool may_need_device =
-        environment_.has_one_process() && !request.is_run_open && !request.selections.empty();
-    newest_id_ = may_need_device ? request.selections.back().compute_id() : 0;
-    if (newest_id_ != exclusive_id_) exclusive_id_ = 0;
-    if (exclusive_id_ != 0) {
-      request.selections = {full_request.selections.back()};
-      request.retained_id = 0;
-    }
     std::map<uint64_t, WorkerGroup> groups;
-    groups.insert(groups_.extract(request.retained_id));
+    if (environment_.settings.exclusive && !request.is_run_open && !request.selections.empty()) {
+      request.selections = {full_request.selections.back()};
+    } else if (status_.get_state(request.retained_id).phase == SelectionState::kReady) {
+      groups.insert(groups_.extract(request.retained_id));
+    }
     for (const RequestedSelection& selection : request.selections)
       groups.insert(groups_.extract(selection.compute_id()));
     groups_ = std::move(groups);
@@ -86,12 +77,14 @@ class WorkerPool final : public SelectionPool {
       const RequestedSelection& selection = request.selections[index];
       first_group_ =
           &groups_.try_emplace(selection.compute_id(), environment_, selection).first->second;
-      first_group_->update_request(selection);
+      first_group_->set_description_id(selection.description_id);
     }
     stores_unselected_ = request.stores_unselected;
     update_status();
     update_deadline();
   }
+
+  void set_settings_hash(uint64_t hash) override { status_.settings_hash = hash; }
 
   const SelectionStatus& get_status() const override { return status_; }
 
@@ -159,25 +152,7 @@ class WorkerPool final : public SelectionPool {
     return first_group_ != nullptr && first_group_->get_scheduler().has_queued_events();
   }
 
-  // Another worker may hold the device that `create` needs. Ending it is the last resort, because
-  // its files may have changed so that it cannot start again.
-  void release_device_if_needed() {
-    const auto newest = groups_.find(newest_id_);
-    if (newest == groups_.end() || !newest->second.has_failed_in_create()) return;
-    const auto is_other = [this](const auto& entry) { return entry.first != newest_id_; };
-    if (std::ranges::none_of(groups_, [&](const auto& entry) {
-          return is_other(entry) && entry.second.may_hold_device();
-        })) {
-      return;
-    }
-    std::erase_if(groups_, is_other);
-    exclusive_id_ = newest_id_;
-    first_group_ = &newest->second;
-    first_group_->retry_start();
-  }
-
   void update_status() {
-    release_device_if_needed();
     status_.selections.clear();
     usage_ = {.lost_worker_count = environment_.lost_worker_count};
     for (const auto& [id, group] : groups_) {
@@ -208,8 +183,6 @@ class WorkerPool final : public SelectionPool {
   WorkerEnvironment environment_;
   std::map<uint64_t, WorkerGroup> groups_;  // By selection id.
   WorkerGroup* first_group_ = nullptr;
-  uint64_t newest_id_ = 0;     // Of the selection that may end the others, or 0.
-  uint64_t exclusive_id_ = 0;  // Equals `newest_id_` once it has, and is 0 otherwise.
   bool stores_unselected_ = false;
   SelectionStatus status_;
   WorkerUsage usage_;

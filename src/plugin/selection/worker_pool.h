@@ -10,7 +10,7 @@ namespace talvik {
 
 struct WorkerPoolSettings {
   SelectionConfig selection;
-  MenuRequest file_menu;  ///< Its digest is ignored.
+  uint64_t settings_hash = 0;  ///< See SelectionStatus.
   uint32_t source_count = 0;
   uint16_t filter_index = 0;
   uint64_t memory_size = 0;
@@ -19,7 +19,7 @@ struct WorkerPoolSettings {
 };
 
 /// Creates the event memory and a pool without workers, which runs each selection that it is given
-/// in processes of its own. Throws InputError if the library of `file_menu` cannot be read. Call it
+/// in processes of its own. Throws InputError if the built-in library cannot be read. Call it
 /// on the thread that runs `loop`, which must not run after the pool is destroyed.
 std::unique_ptr<SelectionPool> create_selection_pool(const WorkerPoolSettings& settings,
                                                      EventLoop& loop);

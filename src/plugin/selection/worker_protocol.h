@@ -24,17 +24,16 @@ struct WorkerSetup {
   bool only_inspects = false;  ///< It describes the library's table, and does not call `create`.
   int32_t parent_process_id = 0;
   std::vector<std::string> unchecked_libraries;  ///< As in SelectionConfig.
+  std::vector<std::string> files;                ///< Likewise.
   TALVIK_FIELDS(library_path, context, thread_count, only_inspects, parent_process_id,
-                unchecked_libraries)
+                unchecked_libraries, files)
 };
 
 struct StartReport {
   std::string error;  ///< If it is not empty, the next two members are.
   SelectionDescription description;
-  std::string spawn_reason;    ///< Why the process is not safe to fork. Empty if it is.
-  bool is_load_error = false;  ///< With `error`: the library did not load, so `create` has not run.
-  uint64_t dependency_checksum = 0;  ///< See LoadedLibraries::get_checksum.
-  TALVIK_FIELDS(error, description, spawn_reason, is_load_error, dependency_checksum)
+  std::string spawn_reason;  ///< Why the process is not safe to fork. Empty if it is.
+  TALVIK_FIELDS(error, description, spawn_reason)
 };
 
 struct WorkerMessage {

@@ -6,16 +6,21 @@
 #include <link.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 #include <filesystem>
-#include <fstream>
+#include <thread>
 
-#include "base/checksum.h"
+#include "base/random.h"
+#include "ledger/selection_version.h"
 
 namespace talvik {
 namespace {
+
+// Above the resolution of modification times.
+constexpr Duration kTimestampInterval = 20ms;
 
 std::vector<dl_phdr_info> list_libraries() {
   std::vector<dl_phdr_info> libraries;
@@ -52,27 +57,29 @@ ByteView find_build_id(const dl_phdr_info& library) {
   return {};
 }
 
-std::optional<uint64_t> compute_file_checksum(const char* path) {
-  std::ifstream file(path, std::ios::binary);
-  std::string chunk(64 << 10, '\0');
-  uint64_t checksum = 0;
-  while (file.read(chunk.data(), std::ssize(chunk)).gcount() > 0)
-    checksum = compute_crc64(view_text(chunk).first(file.gcount()), checksum);
-  return file.eof() ? std::optional(checksum) : std::nullopt;
+FileDescriptor open_for_reading(const FileDescriptor& file) {
+  return FileDescriptor(
+      open(fmt::format("/proc/self/fd/{}", file.get()).c_str(), O_RDONLY | O_CLOEXEC));
 }
 
-std::string identify_library(const dl_phdr_info& library, std::optional<uint64_t> checksum) {
-  if (const ByteView id = find_build_id(library); !id.empty())
-    return fmt::format("{:02x}", fmt::join(id, ""));
-  if (!checksum) throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
-  return fmt::format("{:016x}", *checksum);
+/// Covers what the loader maps, except the ELF header, so `strip` does not change the result.
+std::optional<uint64_t> compute_segment_checksum(const dl_phdr_info& library, int descriptor) {
+  std::optional<uint64_t> checksum = 0;
+  for (const Elf64_Phdr& segment : std::span(library.dlpi_phdr, library.dlpi_phnum)) {
+    const uint64_t start = std::max<uint64_t>(segment.p_offset, sizeof(Elf64_Ehdr));
+    const uint64_t end = segment.p_offset + segment.p_filesz;
+    if (segment.p_type == PT_LOAD && checksum && start < end)
+      checksum = compute_file_checksum(descriptor, start, end - start, *checksum);
+  }
+  return checksum;
 }
 
-/// Returns nothing if `file` is not open, or if its file server has deleted it.
-std::optional<Duration> read_modification_time(const FileDescriptor& file) {
+/// Returns a number that changes with the file's modification time and inode, or nothing if the
+/// file is gone. An empty `path` means `descriptor` itself.
+std::optional<uint64_t> read_file_stamp(int descriptor, const char* path = "") {
   struct stat status {};
-  if (fstat(file.get(), &status) != 0) return std::nullopt;
-  return status.st_mtim.tv_sec * 1s + status.st_mtim.tv_nsec * 1ns;
+  if (fstatat(descriptor, path, &status, AT_EMPTY_PATH) != 0) return std::nullopt;
+  return combine_seeds(combine_seeds(status.st_ino, status.st_mtim.tv_sec), status.st_mtim.tv_nsec);
 }
 
 /// Returns a zero byte in a private copy of the file's first page, or null if the file is gone.
@@ -87,13 +94,22 @@ const uint8_t* map_canary(const char* path) {
 
 }  // namespace
 
-LoadedLibraries::LoadedLibraries() {
+LoadedLibraries::LoadedLibraries(std::span<const std::string> selection_files) {
+  for (const std::string& path : selection_files) {
+    const std::optional<uint64_t> stamp = read_file_stamp(AT_FDCWD, path.c_str());
+    const std::optional<std::string> identity = identify_selection_file(path);
+    if (!identity)
+      throw InputError(fmt::format("selection.files: {} is not a readable, regular file", path));
+    selection_files_.push_back({path, stamp, *identity});
+  }
   for (const dl_phdr_info& library : list_libraries()) initial_paths_.insert(library.dlpi_name);
 }
 
 std::vector<std::string> LoadedLibraries::list_dependencies(
     const std::string& plugin_path, std::span<const std::string> unchecked_patterns) {
+  if (is_overwritten()) throw InputError("one of selection.files has changed during create");
   std::vector<std::string> dependencies;
+  for (const SelectionFile& file : selection_files_) dependencies.push_back(file.identity);
   for (const dl_phdr_info& library : list_libraries()) {
     if (library.dlpi_name == plugin_path || initial_paths_.contains(library.dlpi_name)) continue;
     const std::string name = std::filesystem::path(library.dlpi_name).filename();
@@ -101,27 +117,51 @@ std::vector<std::string> LoadedLibraries::list_dependencies(
       return fnmatch(pattern.c_str(), name.c_str(), 0) == 0;
     };
     if (std::ranges::any_of(unchecked_patterns, matches_name)) continue;
-    const ByteView id = find_build_id(library);
-    FileDescriptor file(open(library.dlpi_name, O_PATH | O_CLOEXEC));
-    const std::optional<Duration> time = read_modification_time(file);
-    dependencies_.push_back(
-        {id, {id.begin(), id.end()}, map_canary(library.dlpi_name), std::move(file), time});
-    const std::optional<uint64_t> checksum = compute_file_checksum(library.dlpi_name);
-    checksum_ += checksum.value_or(0);
-    dependencies.push_back(name + '=' + identify_library(library, checksum));
+    Dependency& dependency = dependencies_.emplace_back();
+    const ByteView id = dependency.mapped_build_id = find_build_id(library);
+    dependency.build_id.assign(id.begin(), id.end());
+    dependency.file = FileDescriptor(open(library.dlpi_name, O_PATH | O_CLOEXEC));
+    dependency.verified_stamp = read_file_stamp(dependency.file.get()).value_or(0);
+    dependency.canary = map_canary(library.dlpi_name);
+    const FileDescriptor file = open_for_reading(dependency.file);
+    const std::optional<uint64_t> checksum = compute_file_checksum(file.get());
+    const std::optional<uint64_t> segment_checksum = compute_segment_checksum(library, file.get());
+    if (!checksum || !segment_checksum)
+      throw InputError(fmt::format("cannot read the dependency {}", library.dlpi_name));
+    dependency.checksum = *checksum;
+    dependencies.push_back(
+        id.empty() ? fmt::format("{}={:016x}", name, *checksum)
+                   : fmt::format("{}={:02x}+{:016x}", name, fmt::join(id, ""), *segment_checksum));
   }
   std::ranges::sort(dependencies);
   return dependencies;
 }
 
+// Linux sets the modification time before a write changes any page.
+bool LoadedLibraries::Dependency::has_other_contents() const {
+  const std::optional<uint64_t> stamp = read_file_stamp(file.get());
+  if (!stamp || stamp == verified_stamp) return false;  // A file server may have deleted it.
+  // A write that begins after this sets another time. SEEK_DATA takes the lock of the inode, so it
+  // waits for an earlier one.
+  std::this_thread::sleep_for(kTimestampInterval);
+  const FileDescriptor contents = open_for_reading(file);
+  lseek(contents.get(), 0, SEEK_DATA);
+  if (compute_file_checksum(contents.get()) != checksum) return true;
+  verified_stamp = *stamp;
+  return false;
+}
+
 bool LoadedLibraries::is_overwritten() const {
-  return std::ranges::any_of(dependencies_, [](const Dependency& dependency) {
-    // Linux sets this time before a write changes any page.
-    const std::optional<Duration> time = read_modification_time(dependency.file);
-    return (time && time != dependency.modification_time) ||
+  const auto is_file_changed = [](const SelectionFile& file) {
+    return read_file_stamp(AT_FDCWD, file.path.c_str()) != file.stamp;
+  };
+  const auto is_library_changed = [](const Dependency& dependency) {
+    return dependency.has_other_contents() ||
            (dependency.canary != nullptr && *dependency.canary != 0) ||
            !std::ranges::equal(dependency.mapped_build_id, dependency.build_id);
-  });
+  };
+  return std::ranges::any_of(selection_files_, is_file_changed) ||
+         std::ranges::any_of(dependencies_, is_library_changed);
 }
 
 }  // namespace talvik

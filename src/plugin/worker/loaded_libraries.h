@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <list>
 #include <optional>
 #include <set>
 #include <span>
@@ -11,21 +13,22 @@
 
 namespace talvik {
 
-/// Identifies the shared libraries that a plug-in brings into this process.
+/// Identifies, by content, the shared libraries that a plug-in brings into this process, and the
+/// files that it reads.
 class LoadedLibraries {
  public:
-  /// Records what the process has loaded before the plug-in: the C and C++ runtime.
-  LoadedLibraries();
+  /// Records what the process has loaded before the plug-in: the C and C++ runtime. Also
+  /// identifies `selection_files`, and throws InputError if it cannot read one.
+  explicit LoadedLibraries(std::span<const std::string> selection_files);
 
-  /// Returns the libraries loaded since then, as in SelectionVersion::dependencies. It leaves out
-  /// `plugin_path`, and each file name that matches one of the shell patterns `unchecked_patterns`.
-  /// From then on, is_overwritten covers them.
+  /// Returns those files and the libraries loaded since then, as in SelectionVersion::dependencies.
+  /// It leaves out `plugin_path`, and each library whose file name matches one of the shell
+  /// patterns `unchecked_patterns`. From then on, is_overwritten covers them.
   std::vector<std::string> list_dependencies(const std::string& plugin_path,
                                              std::span<const std::string> unchecked_patterns);
-  /// Of the files of list_dependencies. A patched file may have kept its build id.
-  uint64_t get_checksum() const { return checksum_; }
-  /// True if the file of a dependency was written in place, which changes this process's code and
-  /// data. It calls fstat on each file, and raises SIGBUS while such a file is empty.
+  /// True if the file of a library was written in place, which changes this process's code and
+  /// data, or if a selection file was written or replaced. It calls stat on each file, and raises
+  /// SIGBUS while that of a library is empty. It is thread-safe.
   bool is_overwritten() const;
 
  private:
@@ -34,12 +37,21 @@ class LoadedLibraries {
     Bytes build_id;
     const volatile uint8_t* canary = nullptr;
     FileDescriptor file;
-    std::optional<Duration> modification_time;
+    uint64_t checksum = 0;  // Of the whole file.
+    mutable std::atomic<uint64_t> verified_stamp;
+
+    bool has_other_contents() const;
+  };
+
+  struct SelectionFile {
+    std::string path;
+    std::optional<uint64_t> stamp;
+    std::string identity;
   };
 
   std::set<std::string> initial_paths_;
-  std::vector<Dependency> dependencies_;
-  uint64_t checksum_ = 0;
+  std::list<Dependency> dependencies_;
+  std::vector<SelectionFile> selection_files_;
 };
 
 }  // namespace talvik

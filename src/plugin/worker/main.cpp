@@ -21,10 +21,6 @@
 namespace talvik {
 namespace {
 
-struct LoadError : std::runtime_error {
-  using std::runtime_error::runtime_error;
-};
-
 void send_start_report(const StartReport& report) {
   replace_memory_file(kSetupDescriptor, encode(report));
   send_worker_message(kSocketDescriptor, {WorkerMessage::kStartReport});
@@ -47,7 +43,7 @@ SelectionPlugin load_plugin(const std::string& original_path) {
          offset += original_path.size()) {
       message.replace(offset, path.size(), original_path);
     }
-    throw LoadError(message);
+    throw InputError(message);
   }
 }
 
@@ -55,6 +51,7 @@ class Worker {
  public:
   explicit Worker(const WorkerSetup& setup)
       : setup_(setup),
+        libraries_(setup.files),
         runner_(setup.thread_count, libraries_),
         plugin_(load_plugin(setup.library_path)),
         selector_(plugin_, setup.context) {}
@@ -77,8 +74,7 @@ class Worker {
     return {.description = description,
             .spawn_reason = selector_.declares_fork_safety()
                                 ? fork_safety_.find_exclusive_resource()
-                                : "it has no reinitialize_after_fork",
-            .dependency_checksum = libraries_.get_checksum()};
+                                : "it has no reinitialize_after_fork"};
   }
 
   void run_command(const WorkerMessage& command) {
@@ -149,8 +145,6 @@ class Worker {
     send_start_report(setup.only_inspects
                           ? StartReport{.description = load_plugin(setup.library_path).description}
                           : worker.emplace(setup).start_threads());
-  } catch (const LoadError& error) {
-    send_start_report({.error = error.what(), .is_load_error = true});
   } catch (const std::exception& error) {
     send_start_report({.error = error.what()});
   }

@@ -34,8 +34,7 @@ ActiveManager::ActiveManager(const ManagerSettings& settings, Transport& transpo
       storage_(settings_, transport, replica.get_tail(), now),
       scheduler_(settings, settings_.members.filter_count, transport, ledger_, clock,
                  replica.get_head().epoch),
-      menus_(settings.menu, settings.members, ledger_, scheduler_.get_filters(), transport,
-             replica.get_head(), now),
+      menus_(settings, ledger_, scheduler_.get_filters(), transport, replica.get_head().epoch, now),
       commands_(settings_, sources_, ledger_, menus_),
       recovery_(settings_, ledger_, sources_, commands_.get_unmask_handshake(), now),
       bottleneck_(
@@ -215,9 +214,8 @@ void ActiveManager::handle_commit(const LedgerEntry& entry, Time now) {
   quality_.handle_commit(entry);
   recovery_.handle_commit(entry, now);
   storage_.stream_entries();
-  update_menus(now);
-  prescale_deadline_.handle_commit(entry, entry_check_time_, now);
-  if (!prescale_deadline_.is_missed()) commands_.handle_commit();
+  menus_.update(now);
+  commands_.handle_commit();
   update_progress(now);
   // The trigger waits for these commits, and not for the next periodic status.
   if (std::ranges::any_of(entry.records, is_awaited_by_trigger)) {
@@ -266,7 +264,7 @@ void ActiveManager::run_periodic_checks(Time now) {
     sources_.restart_timeouts(now);
     storage_.restart_timeouts(now);
   }
-  update_menus(now);
+  menus_.update(now);
   sources_.update_times(trigger_, now);
   // After a late check, the silence of the other nodes may be this process's own delay.
   if (interval > 3 * kCheckInterval) listening_time_ = now;
@@ -298,10 +296,6 @@ void ActiveManager::run_periodic_checks(Time now) {
   broadcast_status(now);
 }
 
-void ActiveManager::update_menus(Time now) {
-  menus_.update(prescale_deadline_.update_schedule(now), now);
-}
-
 bool ActiveManager::is_isolated(Time now) const {
   const Duration timeout = 3 * settings_.get_failover_timeout() / 2;
   if (now < start_time_ + kMinEpochDuration || now < listening_time_ + timeout) return false;
@@ -314,11 +308,9 @@ void ActiveManager::write_entry(Time now) {
   entry_check_time_ = now;
   LedgerEntry entry;
   std::vector<LedgerRecord>& records = entry.records;
-  if (prescale_deadline_.is_missed()) {
-    records.emplace_back(prescale_deadline_.create_delay(now));
-  } else if (!commands_.collect_records(trigger_.status, records, now) &&
-             !collect_trigger_claim(ledger_, trigger_.status, records) &&
-             !menus_.collect_edit(records)) {
+  if (!commands_.collect_records(trigger_.status, records, now) &&
+      !collect_trigger_claim(ledger_, trigger_.status, records) &&
+      !prescales_.collect_change(records, now)) {
     const Duration run_time = clock_.get_lower_bound(now).value_or(trigger_.status.totals.end_time);
     sources_.collect_records(trigger_.status, records, now);
     if (records.empty()) recovery_.collect_step(trigger_.status, run_time, records, now);

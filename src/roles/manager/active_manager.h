@@ -3,7 +3,7 @@
 #include "roles/manager/diagnosis/bottleneck.h"
 #include "roles/manager/diagnosis/quality_monitor.h"
 #include "roles/manager/leadership/log_replica.h"
-#include "roles/manager/menus/prescale_deadline.h"
+#include "roles/manager/menus/prescale_scheduler.h"
 #include "roles/manager/receive_delay.h"
 #include "roles/manager/run_control/command_queue.h"
 #include "roles/manager/run_control/run_clock.h"
@@ -55,7 +55,6 @@ class ActiveManager {
   void update_progress(Time now);
   bool is_current_run(RunNumber run);
   void run_periodic_checks(Time now);
-  void update_menus(Time now);
   void write_entry(Time now);
   ManagerStatus create_status(Time now) const;
   void broadcast_status(Time now);
@@ -77,7 +76,7 @@ class ActiveManager {
   QualityMonitor quality_{scheduler_.get_filters()};
   MenuController menus_;
   CommandQueue commands_;
-  PrescaleDeadline prescale_deadline_{ledger_, trigger_.status, clock_};
+  PrescaleScheduler prescales_{ledger_, trigger_.status, clock_};
   SourceRecovery recovery_;
   uint64_t other_run_messages_ = 0;
   BottleneckMonitor bottleneck_;

@@ -26,6 +26,8 @@ class Manager final : public Node, public ControlTarget, private LogReplica::Lis
                       Time now) override;
   /// Only the diagnosis depends on `health`.
   void set_etcd_health(EtcdHealth health) { etcd_health_ = std::move(health); }
+  /// See ManagerSettings. Call handle_membership after it.
+  void set_selection_hash(uint64_t hash) { settings_.reloaded_selection_hash = hash; }
 
  private:
   void handle_role_change(Time now) override;

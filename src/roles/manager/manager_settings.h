@@ -41,6 +41,8 @@ struct ManagerSettings : ManagerConfig {
   uint64_t large_fragment_bytes;  ///< See sum_large_fragment_bytes.
   uint64_t nominal_event_bytes;   ///< See estimate_event_bytes.
   MenuRequest menu;  ///< The constructor leaves it empty, because its digest needs a file.
+  /// Replaces the settings hash of `menu`, once the cluster file has been reloaded.
+  std::optional<uint64_t> reloaded_selection_hash;
 };
 
 }  // namespace talvik

@@ -231,6 +231,7 @@ std::string encode_command(const Command& command) {
                  {"user", command.user}, {"comment", command.comment}};
   if (!spec.target_roles.empty()) object["target"] = command.get_target_name();
   if (!spec.argument_name.empty()) object[std::string(spec.argument_name)] = command.argument;
+  if (!command.selection_hash.empty()) object["selection_hash"] = command.selection_hash;
   if (command.from_event) object["from_event"] = *command.from_event;
   if (command.kind == Command::kStart) object["duration_s"] = to_seconds(command.duration);
   if (command.kind == Command::kPruneBlocks) {
@@ -286,6 +287,8 @@ Command decode_command(const std::string& body, const Config& config) {
   if (spec.kind == Command::kMask || spec.kind == Command::kUnmask) {
     command.from_event = reader.take_number<EventNumber>("from_event");
   }
+  if (spec.kind == Command::kApply)
+    command.selection_hash = reader.take_text("selection_hash", kMaxNameLength);
   if (spec.kind == Command::kStart) command.duration = take_duration(reader);
   if (spec.kind == Command::kPruneBlocks) {
     command.pruned_blocks = {command.run, reader.take_number<uint32_t>("block_count").value_or(0),

@@ -75,7 +75,11 @@ NodeDetail parse_node_detail(const std::string& text) {
 /// Returns why the health of the nodes speaks against `command`, or an empty string.
 std::string find_refusal_reason(const Command& command, const ClusterStatus& status) {
   if (command.kind == Command::kStart && !is_run_in_progress(status)) {
-    return fmt::to_string(fmt::join(status.unmet_start_conditions, "; "));
+    std::vector<std::string> reasons = status.unmet_start_conditions;
+    if (const std::optional<std::string> path = find_changed_file(status.menu)) {
+      reasons.push_back(*path + " differs from the menu's; `talvik ctl apply` takes the new file");
+    }
+    return fmt::to_string(fmt::join(reasons, "; "));
   }
   if (command.kind != Command::kUnmask) return {};
   IndexList sources = command.get_target_indices();
@@ -258,6 +262,14 @@ class ControlServer::Implementation {
   void prepare_command(Command& command, const ClusterStatus& status) const {
     if (command.kind == Command::kConfigure) {
       command.menu = load_menu_request(parse_menu_file(config_, command.argument, "menu"));
+    }
+    if (command.kind == Command::kApply) {
+      if (!command.selection_hash.empty() && command.selection_hash != status.menu.selection_hash) {
+        throw HttpError(409, fmt::format("manager:{} has another [selection] than this cluster "
+                                         "file; reload it with this file first",
+                                         manager_));
+      }
+      command.menu = load_applied_request(*members_.load(), status.menu);
     }
     if (command.is_deletion()) {
       command.recorded_blocks = query_recorded_blocks(*members_.load(), status, command);

@@ -146,6 +146,12 @@ void visit_members(Of<MenuReport> auto& menu, auto& visit) {
   visit("sha256", menu.sha256);
   visit("configured", menu.is_configured);
   visit("next_run_error", menu.next_run_error);
+  visit("unapplied_edit", menu.ignores_cluster_file);
+  visit("recorded", menu.is_recorded);
+  visit("selection_hash", menu.selection_hash);
+  visit("next_library", menu.next_library);
+  visit("next_sha256", menu.next_sha256);
+  visit("next_files", menu.next_files);
 }
 
 void visit_members(Of<ClusterStatus> auto& status, auto& visit) {

@@ -73,8 +73,8 @@ talvik_plant_race_bug(lost_live_time roles/trigger/record/synced_record.cpp
   "status.progress.emplace_back(blocks_.open).interval.dead_times = {{kTriggerId, get_open_block().end_time - get_open_block().start_time}}"
   KeepLiveTimeAndBoundariesOnEmptyDisk "wrong dead time")
 # The manager names the luminosity block of a prescale change from the trigger's last status.
-talvik_plant_race_bug(stale_prescale_block roles/manager/menus/prescale_deadline.cpp
-  "clock_.get_upper_bound(now)" "(void(now), std::optional(trigger_.totals.end_time))"
+talvik_plant_race_bug(stale_prescale_block roles/manager/menus/prescale_scheduler.cpp
+  "trigger_.totals.end_time < *run_time" "false"
   CommitPrescalesBeforeTheirBlockWhileTriggerIsStalled "wrong boundary")
 # A restarted trigger continues the record of a disk that was replaced.
 talvik_plant_race_bug(ignored_lineage roles/trigger/record/record_recovery.cpp

@@ -56,6 +56,36 @@ TEST(Prescales, parse_longest_known_name) {
     EXPECT_THROW(check_prescale_syntax(invalid), InputError) << invalid;
 }
 
+TEST(Prescales, parse_names_with_outer_separators) {
+  const std::vector<std::string> names{"odd", ",odd", " odd", "odd ", "\todd\t", ",", " ", "a, "};
+  std::string text;
+  for (const std::string& name : names) {
+    text += name + "=2 ";
+    EXPECT_NO_THROW(check_prescale_syntax(name + "=2")) << name;
+    EXPECT_EQ(parse_prescales(name + "=2", names).at(0).name, name);
+  }
+  std::vector<std::string> parsed_names;
+  for (const MenuPath& path : parse_prescales(text, names)) parsed_names.push_back(path.name);
+  EXPECT_EQ(parsed_names, names);
+}
+
+// One entry at 5 kHz, in which each of 50 events fires a tenth of the paths.
+TEST(PathCounts, take_under_one_byte_for_each_path_of_a_large_menu) {
+  Random random(1);
+  std::vector<PathCount> counts(kMaxPathCount);
+  for (size_t index = 0; index < 5 * counts.size(); ++index)
+    ++counts[random.draw_below(counts.size())].fired;
+  counts.back() = {1, 1};
+  Bytes compressed = compress_path_counts(pack_path_counts(counts));
+  EXPECT_LT(compressed.size(), counts.size());
+  std::vector<PathCount> unpacked;
+  add_path_counts(unpacked, compressed);
+  EXPECT_EQ(unpacked, counts);
+  compressed.resize(compressed.size() / 2);
+  add_path_counts(unpacked, compressed);
+  EXPECT_EQ(unpacked, counts);
+}
+
 TEST(PathCounts, survive_packing) {
   Random random(1);
   std::vector<PathCount> counts(kMaxPathCount);
@@ -65,7 +95,7 @@ TEST(PathCounts, survive_packing) {
   }
   counts.back() = {1, 0};
   std::vector<PathCount> unpacked;
-  add_path_counts(unpacked, pack_path_counts(counts));
+  add_path_counts(unpacked, compress_path_counts(pack_path_counts(counts)));
   EXPECT_EQ(unpacked, counts);
 }
 

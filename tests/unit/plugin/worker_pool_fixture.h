@@ -48,7 +48,7 @@ class WorkerPoolTest : public testing::Test {
     settings.cache_directory = directory_ / "cache";
     pool_.reset();
     pool_ = create_selection_pool(settings, loop_);
-    pool_->set_selections({.selections = {{code_, true}}});
+    pool_->set_selections({.selections = {{code_}}});
   }
 
   SelectionState get_state() const { return pool_->get_status().get_state(code_.compute_id()); }

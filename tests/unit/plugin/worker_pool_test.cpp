@@ -1,6 +1,5 @@
 #include <sys/wait.h>
 
-#include <gtest/gtest-spi.h>
 #include <csignal>
 #include <thread>
 
@@ -272,8 +271,8 @@ TEST_F(WorkerPoolTest, keep_the_only_process_if_the_next_library_does_not_load) 
   library.replace(library.find("libc.so"), 4, "libX");  // A dependency that does not exist.
   config_.selection.plugin = directory_ / "libdefective.so";
   std::ofstream(directory_ / "libdefective.so") << library;
-  const RequestedSelection candidate{load_menu_request(config_).code, false, 1};
-  pool_->set_selections({.selections = {{code_, true}, candidate}});
+  const RequestedSelection candidate{load_menu_request(config_).code, 1};
+  pool_->set_selections({.selections = {{code_}, candidate}});
   wait_until([&] {
     return pool_->get_status().get_state(candidate.compute_id()).phase == SelectionState::kFailed;
   });
@@ -285,38 +284,37 @@ TEST_F(WorkerPoolTest, keep_the_only_forked_worker_if_the_next_create_fails) {
   config_.selection.spare_workers = 0;
   wait_for_start();
   set_parameter("create", "throw");
-  const RequestedSelection candidate{load_menu_request(config_).code, false, 1};
-  pool_->set_selections({.selections = {{code_, true}, candidate}});
+  const RequestedSelection candidate{load_menu_request(config_).code, 1};
+  pool_->set_selections({.selections = {{code_}, candidate}});
   wait_until([&] {
     return pool_->get_status().get_state(candidate.compute_id()).phase == SelectionState::kFailed;
   });
   EXPECT_EQ(get_state().phase, SelectionState::kReady);
 }
 
-// Expected failure: journal/bugs/new-refused-configure-ends-worker.md.
 TEST_F(WorkerPoolTest, keep_the_only_process_without_a_device_if_the_next_create_fails) {
   config_.selection.worker_threads = config_.selection.slots = 2;
   config_.selection.spare_workers = 0;
   set_parameter("create", "log");
   wait_for_start();
   set_parameter("create", "throw");
-  const RequestedSelection candidate{load_menu_request(config_).code, false, 1};
-  pool_->set_selections({.selections = {{code_, true}, candidate}});
+  const RequestedSelection candidate{load_menu_request(config_).code, 1};
+  pool_->set_selections({.selections = {{code_}, candidate}});
   wait_until([&] {
     return pool_->get_status().get_state(candidate.compute_id()).phase == SelectionState::kFailed;
   });
-  const bool is_worker_kept =
-      get_state().phase == SelectionState::kReady && kill(read_creations().at(0), 0) == 0;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_worker_kept), "is_worker_kept");
+  EXPECT_EQ(get_state().phase, SelectionState::kReady);
+  EXPECT_EQ(kill(read_creations().at(0), 0), 0);
 }
 
 TEST_F(WorkerPoolTest, end_the_only_process_if_it_has_locked_an_input_file) {
   config_.selection.slots = 1;
   config_.selection.worker_start = WorkerStart::kSpawn;
   config_.selection.spare_workers = 0;
+  config_.selection.exclusive = true;
   set_parameter("create", "locked_input");
   wait_for_start();
-  pool_->set_selections({.selections = {{code_, true}, {code_, true, 1}}});
+  pool_->set_selections({.selections = {{code_}, {code_, 1}}});
   wait_until([&] {
     return pool_->get_status().get_state(code_.compute_id(1)).phase == SelectionState::kReady;
   });
@@ -326,13 +324,13 @@ TEST_F(WorkerPoolTest, end_the_only_process_if_it_has_locked_an_input_file) {
 TEST_F(WorkerPoolTest, end_the_only_process_before_the_next_starts_unless_a_run_is_open) {
   config_.selection.worker_threads = config_.selection.slots;
   config_.selection.spare_workers = 0;
+  config_.selection.exclusive = true;
   set_parameter("locks_device", true);
   wait_for_start();
   const pid_t old_process = read_creations().at(0);
-  pool_->set_selections({.selections = {{code_, true}, {code_, true, 1}}, .is_run_open = true});
+  pool_->set_selections({.selections = {{code_}, {code_, 1}}, .is_run_open = true});
   EXPECT_EQ(get_state().phase, SelectionState::kReady);
-  pool_->set_selections(
-      {.selections = {{code_, true}, {code_, true, 2}}, .retained_id = code_.compute_id()});
+  pool_->set_selections({.selections = {{code_}, {code_, 2}}, .retained_id = code_.compute_id()});
   wait_until([&] {
     return pool_->get_status().get_state(code_.compute_id(2)).phase == SelectionState::kReady;
   });
@@ -409,7 +407,7 @@ TEST_F(ReplacedLibraryTest, evict_only_copies_that_are_not_requested) {
     install_library("scripted");
     std::ofstream(config_.selection.plugin, std::ios::app) << build;
     const SelectionCode next_code = load_menu_request(config_).code;
-    pool_->set_selections({.selections = {{code_, true}, {next_code}}, .is_run_open = true});
+    pool_->set_selections({.selections = {{code_}, {next_code}}, .is_run_open = true});
     wait_until([&] {
       return pool_->get_status().get_state(next_code.compute_id()).phase == SelectionState::kReady;
     });

@@ -18,6 +18,8 @@ constexpr Duration kHeartbeatInterval = 20ms;
 constexpr int kIdleTimeFactor = 4;
 constexpr Duration kRetryInterval = 5ms;
 constexpr Duration kCheckpointInterval = 1s;
+// A larger checkpoint, as with a large menu, is written less often in proportion.
+constexpr int64_t kCheckpointBytesPerInterval = 32 << 10;
 // A slow read shows that the store is stalled, not that the active manager is.
 constexpr Duration kMaxIdleStep = 35ms;
 // Added for each rank among the standbys, so that they rarely compete.
@@ -230,8 +232,9 @@ void LogReplica::write_entry(LedgerEntry entry, uint64_t trim_sequence, Time now
     return write_.reset();
   }
   if (now >= checkpoint_time_ + kCheckpointInterval) {
-    checkpoint_time_ = now;
     write_->checkpoint = encode(get_state());
+    checkpoint_time_ =
+        now + kCheckpointInterval * (std::ssize(write_->checkpoint) / kCheckpointBytesPerInterval);
     write_->next.first_sequence =
         std::clamp(trim_sequence, head_.first_sequence, get_state().position.sequence + 1);
   }

@@ -101,8 +101,8 @@ class LogReplica {
   Time write_time_;
   Time first_send_time_ = kNever;  // Of `write_`.
   Time confirmation_time_;
-  Time entry_time_;  // The start of the last write with an entry.
-  Time checkpoint_time_;
+  Time entry_time_;       // The start of the last write with an entry.
+  Time checkpoint_time_;  // From which the interval to the next checkpoint counts.
 
   std::optional<Time> read_time_;  // The end of the last successful read.
   bool is_current_ = false;        // The tail had reached the head at that time.

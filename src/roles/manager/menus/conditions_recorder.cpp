@@ -9,10 +9,7 @@ namespace talvik {
 
 void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> reported,
                                         uint16_t filter) {
-  if (std::exchange(run_, ledger_.run) != ledger_.run) {
-    known_.clear();
-    conflict_.clear();
-  }
+  if (std::exchange(run_, ledger_.run) != ledger_.run) known_.clear();
   for (const ReportedConditions& conditions : reported) {
     if (known_.contains(conditions)) continue;
     const uint32_t block = conditions.luminosity_block;
@@ -20,11 +17,8 @@ void ConditionsRecorder::add_conditions(std::span<const ReportedConditions> repo
         std::ranges::count(known_, block, &ReportedConditions::luminosity_block);
     if (version_count >= kMaxVersionsPerBlock) continue;
     if (version_count > 0) {
-      conflict_block_ = block;
-      conflict_ = fmt::format(
-          R"(filter:{} has loaded the conditions "{}" for luminosity block {}, and another worker "{}")",
-          filter, conditions.version, block, known_.lower_bound({block})->version);
-      spdlog::warn("{}", conflict_);
+      spdlog::warn(R"(filter:{} has loaded other conditions, "{}", for luminosity block {})",
+                   filter, conditions.version, block);
     }
     known_.insert(conditions);
     uncollected_.push_back({run_, block, filter, conditions.version});
@@ -43,9 +37,14 @@ void ConditionsRecorder::collect_records(std::vector<LedgerRecord>& records) {
 }
 
 std::string ConditionsRecorder::get_conflict() const {
-  const bool is_recent = run_ == ledger_.run && ledger_.is_run_open() &&
-                         ledger_.luminosity.luminosity_block <= conflict_block_ + 1;
-  return is_recent ? conflict_ : "";
+  const std::vector<ConditionsRecord>& records = ledger_.conditions;
+  const auto last = std::adjacent_find(
+      records.rbegin(), records.rend(),
+      [](auto& next, auto& first) { return next.luminosity_block == first.luminosity_block; });
+  if (last == records.rend() || !ledger_.is_run_open()) return {};
+  return fmt::format(
+      R"(filter:{} has loaded the conditions "{}" for luminosity block {}, and another worker "{}")",
+      last->filter, last->version, last->luminosity_block, std::next(last)->version);
 }
 
 }  // namespace talvik

@@ -21,8 +21,8 @@ class ConditionsRecorder {
   void add_conditions(std::span<const ReportedConditions> reported, uint16_t filter);
   /// Adds the records of the new versions. They must not follow the outcomes of those reports.
   void collect_records(std::vector<LedgerRecord>& records);
-  /// Describes the latest block that has several versions, until the next block is committed.
-  /// Empty if there is none.
+  /// Describes the latest block that has several versions in the ledger, until the next block is
+  /// committed. Empty if there is none.
   std::string get_conflict() const;
 
  private:
@@ -30,8 +30,6 @@ class ConditionsRecorder {
   RunNumber run_ = 0;
   std::set<ReportedConditions> known_;  // Of the blocks of `run_` that are not committed.
   std::vector<ConditionsRecord> uncollected_;
-  std::string conflict_;
-  uint32_t conflict_block_ = 0;
 };
 
 }  // namespace talvik

@@ -1,6 +1,5 @@
 #include "roles/manager/menus/menu_controller.h"
 
-#include <filesystem>
 #include <utility>
 
 #include "base/log.h"
@@ -16,22 +15,18 @@ constexpr Duration kUnrunnableTimeout = 10s;
 
 }  // namespace
 
-MenuController::MenuController(const MenuRequest& file_menu, const Membership& members,
-                               const LedgerState& ledger, FilterPool& filters, Transport& transport,
-                               const LogHead& head, Time now)
-    : file_menu_(file_menu),
-      file_settings_hash_(file_menu.compute_settings_hash()),
-      file_generation_(file_settings_hash_ ^ compute_crc64(view_text(file_menu.code.library))),
-      file_id_(file_menu.code.compute_id(file_settings_hash_)),
-      members_(members),
+MenuController::MenuController(const ManagerSettings& settings, const LedgerState& ledger,
+                               FilterPool& filters, Transport& transport, uint64_t epoch, Time now)
+    : settings_(settings),
+      seed_hash_(settings.menu.compute_settings_hash()),
+      members_(settings.members),
       ledger_(ledger),
       filters_(filters),
-      monitor_(members, filters, transport),
-      epoch_(head.epoch),
-      manager_{Role::kManager, head.manager},
+      monitor_(members_, filters, transport),
+      epoch_(epoch),
       start_time_(now),
       update_time_(now) {
-  update(std::nullopt, now);
+  update(now);
 }
 
 void MenuController::handle_status(uint16_t filter, SelectionStatus status) {
@@ -51,15 +46,18 @@ void MenuController::handle_disconnect(uint16_t filter) {
   is_stale_ = true;
 }
 
-void MenuController::update(std::optional<uint32_t> next_luminosity_block, Time now) {
-  next_luminosity_block_ = next_luminosity_block;
+void MenuController::update(Time now) {
   read_ledger();
   if (!std::exchange(is_stale_, false) && now < update_time_ + kUpdateInterval) return;
   update_time_ = now;
-  uses_file_ = latest_menu_.paths.empty() || (is_file_newer() && has_file_majority());
-  can_extend_baselines_ = !uses_file_ && !ledger_.settings_baselines.empty() &&
-                          create_edit_detector().can_extend_baselines();
-  next_run_ = uses_file_ ? prepare_file_menu(now) : prepare_latest_menu(now);
+  if (has_recorded_menu()) {
+    next_run_ = {latest_menu_, monitor_.summarize_selection(next_selection_.compute_id(),
+                                                            next_selection_.description_id, now)};
+  } else {
+    next_run_ = prepare_request(settings_.menu, seed_hash_, now);
+    next_selection_ = {settings_.menu.code, seed_hash_, next_run_.farm.description_id,
+                       settings_.menu.files};
+  }
   if (candidate_request_)
     candidate_ = prepare_request(*candidate_request_, candidate_generation_, now);
   update_selections(now);
@@ -70,73 +68,13 @@ void MenuController::read_ledger() {
   const std::pair revision(ledger_.menus.revision, ledger_.state);
   if (std::exchange(revision_, revision) == revision) return;
   latest_menu_ = ledger_.menus.get_latest_menu();
-  latest_description_id_ = describe_selection(latest_menu_).compute_id();
+  next_selection_ = {latest_menu_.code, ledger_.latest_menu_generation,
+                     describe_selection(latest_menu_).compute_id(),
+                     list_selection_files(latest_menu_.version)};
   const Menu& run_menu = ledger_.menus.run_menu.menu;
   run_selection_ = {run_menu.code.compute_id(ledger_.run_menu_generation),
                     describe_selection(run_menu).compute_id()};
   is_stale_ = true;
-}
-
-EditDetector MenuController::create_edit_detector() const {
-  std::vector<NodeSettings> baselines = ledger_.settings_baselines;
-  const MenuOrigin& origin = ledger_.menus.origin;
-  // A file's menu from before ledger version 5 shows the settings, but not whose they were.
-  if (baselines.empty() && !latest_menu_.paths.empty() && !origin.is_configured) {
-    baselines = {
-        {kTriggerId, origin.settings_hash ^ compute_crc64(view_text(latest_menu_.code.library))}};
-  }
-  return create_edit_detector(std::move(baselines));
-}
-
-EditDetector MenuController::create_edit_detector(std::vector<NodeSettings> baselines) const {
-  std::erase_if(baselines, [this](NodeSettings entry) { return members_.is_retired(entry.node); });
-  return {baselines, {manager_, file_generation_}, monitor_.list_settings(), filters_.get_size()};
-}
-
-bool MenuController::is_file_newer() const {
-  if (!ledger_.menus.origin.is_configured) {
-    if (has_other_settings() || latest_menu_.code.digest != file_menu_.code.digest) return true;
-  } else if (ledger_.settings_baselines.empty()) {  // From before ledger version 5.
-    return has_other_settings();
-  }
-  return create_edit_detector().is_edited(has_other_settings());
-}
-
-bool MenuController::has_file_majority() const {
-  return monitor_.has_majority(file_settings_hash_, file_menu_.code.compute_id(), update_time_);
-}
-
-// Before ledger version 5, a configured menu did not record the directory of the file's library. So
-// a `configure` to another release and a later edit of the file to one leave the same state.
-bool MenuController::has_ambiguous_release() const {
-  const std::filesystem::path configured = latest_menu_.code.library;
-  const std::filesystem::path from_file = file_menu_.code.library;
-  return ledger_.menus.origin.is_configured && ledger_.settings_baselines.empty() &&
-         !has_other_settings() && configured != from_file &&
-         configured.filename() == from_file.filename();
-}
-
-// The menu takes the version and the dependencies that most filters have, so a library or a
-// calibration can be upgraded between runs.
-MenuController::Preparation MenuController::prepare_latest_menu(Time now) {
-  if (has_ambiguous_release()) {
-    return {.path_error =
-                fmt::format("an earlier build did not record whether the configured library={} or "
-                            "selection.plugin={} came last; choose one with `talvik ctl configure`",
-                            latest_menu_.code.library, file_menu_.code.library)};
-  }
-  const uint64_t selection_id = latest_menu_.code.compute_id(ledger_.latest_menu_generation);
-  Preparation unchanged{latest_menu_,
-                        monitor_.summarize_selection(selection_id, latest_description_id_, now)};
-  if (unchanged.describe_failure().empty()) return unchanged;
-  Preparation changed{.farm = monitor_.summarize_selection(selection_id, std::nullopt, now)};
-  if (!changed.describe_failure().empty()) return unchanged;
-  const SelectionDescription* description =
-      monitor_.fetch_description(selection_id, changed.farm, now);
-  if (description == nullptr) return changed;
-  if (description->path_names != describe_selection(latest_menu_).path_names) return unchanged;
-  changed.menu.emplace(latest_menu_).version = description->version;
-  return changed;
 }
 
 MenuController::Preparation MenuController::prepare_request(const MenuRequest& request,
@@ -161,18 +99,12 @@ std::string MenuController::Preparation::describe_failure() const {
 }
 
 void MenuController::update_selections(Time now) {
-  SelectionRequest request{
-      .epoch = epoch_, .retained_id = latest_menu_.code.compute_id(ledger_.latest_menu_generation)};
-  const auto add_selection = [&](const SelectionCode& code, uint64_t generation,
-                                 uint64_t description_id) {
-    // Menus before ledger version 5 have the generation 0.
-    const bool is_from_file = generation == file_generation_ ||
-                              (generation == 0 && code.library == file_menu_.code.library);
-    request.selections.push_back({code, is_from_file, generation, description_id});
-  };
+  SelectionRequest request{.epoch = epoch_, .retained_id = next_selection_.compute_id()};
   if (has_run_menu()) {
-    add_selection(ledger_.menus.run_menu.menu.code, ledger_.run_menu_generation,
-                  run_selection_.description_id);
+    const Menu& menu = ledger_.menus.run_menu.menu;
+    request.selections.push_back({menu.code, ledger_.run_menu_generation,
+                                  run_selection_.description_id,
+                                  list_selection_files(menu.version)});
     const auto farm = monitor_.summarize_selection(run_selection_.selection_id,
                                                    run_selection_.description_id, now);
     if (ledger_.state != RunState::kDraining || farm.failed_count == 0 ||
@@ -182,9 +114,12 @@ void MenuController::update_selections(Time now) {
       unrunnable_time_ = now;
     }
   }
-  add_selection(uses_file_ ? file_menu_.code : latest_menu_.code, get_next_generation(),
-                next_run_.farm.description_id);
-  if (candidate_request_) add_selection(candidate_request_->code, candidate_generation_, 0);
+  // After a restart with an edit, the filters need no memory for the selection that it replaces.
+  if (!candidate_request_ || !has_unapplied_edit()) request.selections.push_back(next_selection_);
+  if (candidate_request_) {
+    request.selections.push_back(
+        {candidate_request_->code, candidate_generation_, 0, candidate_request_->files});
+  }
   // A run that a release without menus began has no selection that is known to be its own.
   request.stores_unselected = has_run_menu()
                                   ? now >= unrunnable_time_.value_or(now) + kUnrunnableTimeout
@@ -213,25 +148,36 @@ void MenuController::update_exclusion(uint16_t filter) {
 void MenuController::fill_cluster_status(ClusterStatus& status) const {
   const MenuState& menus = ledger_.menus;
   const Menu& run_menu = menus.run_menu.menu;
-  const Menu unresolved{file_menu_.code};
-  const Menu& menu = has_run_menu() ? run_menu : next_run_.menu ? *next_run_.menu : unresolved;
+  const Menu unresolved{next_selection_.code};
+  const Menu& next_menu = next_run_.menu ? *next_run_.menu : unresolved;
+  const Menu& menu = has_run_menu() ? run_menu : next_menu;
+  const auto format_sha256 = [](const SelectionCode& code) {
+    return code.library.empty() ? "" : format_digest(code.digest);
+  };
   status.menu = {.name = menu.name,
                  .version = parse_selection_version(menu.version).plugin_version,
                  .library = menu.code.library,
-                 .sha256 = menu.code.library.empty() ? "" : format_digest(menu.code.digest),
+                 .sha256 = format_sha256(menu.code),
                  .is_configured = get_next_origin().is_configured,
                  .next_run_error = next_run_.describe_failure(),
                  .is_next_run_prepared = next_run_.menu && next_run_.farm.ready_filters.size() >=
                                                                next_run_.farm.preparing_count,
-                 .ignores_cluster_file = !uses_file_ && !has_file_majority() &&
-                                         (has_other_settings() || is_file_newer())};
+                 .ignores_cluster_file = has_unapplied_edit(),
+                 .is_recorded = has_recorded_menu(),
+                 .selection_hash = format_selection_hash(get_file_hash()),
+                 .next_library = next_menu.code.library,
+                 .next_sha256 = format_sha256(next_menu.code),
+                 .next_files = parse_selection_version(next_menu.version).dependencies};
+  if (has_recorded_menu() && !status.menu.next_run_error.empty())
+    status.menu.next_run_error += "; `talvik ctl apply` takes the files as they are now";
+  std::erase_if(status.menu.next_files, [](auto& name) { return !name.starts_with('/'); });
   for (size_t path = 0; path < run_menu.paths.size(); ++path) {
     const PathCount count = path < menus.counts.size() ? menus.counts[path] : PathCount{};
     status.paths.push_back(
         {run_menu.paths[path].name, run_menu.paths[path].prescale, count.fired, count.kept});
   }
   const uint64_t selection_id =
-      menu.code.compute_id(has_run_menu() ? ledger_.run_menu_generation : get_next_generation());
+      has_run_menu() ? run_selection_.selection_id : next_selection_.compute_id();
   const uint64_t description_id =
       has_run_menu() ? run_selection_.description_id : next_run_.farm.description_id;
   for (size_t filter = 0; filter < status.filters.size(); ++filter) {
@@ -242,7 +188,7 @@ void MenuController::fill_cluster_status(ClusterStatus& status) const {
     FilterReport& report = status.filters[filter];
     report.preparing = state.phase == SelectionState::kPreparing;
     report.menu_error = describe_mismatch(state, description_id);
-    report.has_other_settings = reported->settings_hash != file_settings_hash_;
+    report.has_other_settings = reported->settings_hash != get_file_hash();
   }
 }
 

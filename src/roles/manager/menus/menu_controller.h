@@ -2,21 +2,20 @@
 
 #include "ledger/ledger_state.h"
 #include "ledger/outcome_log.h"
-#include "roles/manager/menus/edit_detector.h"
+#include "roles/manager/manager_settings.h"
 #include "roles/manager/menus/selection_monitor.h"
 #include "wire/control.h"
 
 namespace talvik {
 
-/// Decides which menu the next run gets, has the filters prepare it, and excludes the filters that
-/// cannot run the menu of the open run.
+/// Has the filters prepare the menus of the ledger, excludes those that cannot run the menu of the
+/// open run, and carries out the commands that change a menu.
 ///
-/// The next run inherits the latest menu of the ledger. The manager's cluster file replaces that
-/// one only if it has changed since, and most filters have started with the same file and library.
-/// So one host with a stale file changes nothing, even if its manager becomes active.
+/// The next run inherits the latest menu of the ledger, and only a command changes that one. The
+/// manager's cluster file gives the menu only while the ledger has none (journal/menus.md).
 ///
-/// Each `configure` command has a new generation, and a file's follows from its settings. So either
-/// change starts new workers, and a failover or a further run does not.
+/// Each `configure` and `apply` has a new generation, so it starts new workers. A failover or a
+/// further run does not.
 class MenuController {
  public:
   using Records = std::vector<LedgerRecord>;
@@ -24,29 +23,25 @@ class MenuController {
   using Translation = std::variant<Records, std::string>;
 
   /// The references must outlive it.
-  MenuController(const MenuRequest& file_menu, const Membership& members, const LedgerState& ledger,
-                 FilterPool& filters, Transport& transport, const LogHead& head, Time now);
+  MenuController(const ManagerSettings& settings, const LedgerState& ledger, FilterPool& filters,
+                 Transport& transport, uint64_t epoch, Time now);
 
   void handle_status(uint16_t filter, SelectionStatus status);
   [[nodiscard]] bool handle_description(SelectionDescription description);
   void handle_disconnect(uint16_t filter);
   void handle_membership_change() { is_stale_ = true; }
-  /// Call it periodically, and after each commit. `next_luminosity_block` is the first one of the
-  /// open run that has not begun, if the trigger has reported.
-  void update(std::optional<uint32_t> next_luminosity_block, Time now);
+  /// Call it periodically, and after each commit.
+  void update(Time now);
 
   /// Returns false while `command` must wait, as for the filters to prepare its menu.
   bool prepare_command(const Command& command);
-  /// Ends the preparation of a `configure` command. Call it once none is left.
+  /// Ends the preparation of a `configure` or `apply` command. Call it once none is left.
   void clear_candidate();
   /// Follows `start` with the menu of its run, which it also describes in RunStart::plugins.
   Translation translate_start(RunStart start) const;
+  /// Also for `apply`.
   Translation translate_configure(const Command& command) const;
   Translation translate_prescale(const Command& command) const;
-  /// Appends the menu of an edited cluster file, so that the ledger orders edits and commands.
-  /// Else it appends a changed PendingEdit, or the baselines of nodes that have got the last edit
-  /// since. Returns false if there is nothing to record.
-  bool collect_edit(Records& records) const;
 
   /// Needs ClusterStatus::filters.
   void fill_cluster_status(ClusterStatus& status) const;
@@ -66,19 +61,13 @@ class MenuController {
   bool has_run_menu() const {
     return ledger_.is_run_open() && !ledger_.menus.run_menu.menu.paths.empty();
   }
-  EditDetector create_edit_detector() const;
-  EditDetector create_edit_detector(std::vector<NodeSettings> baselines) const;
-  bool has_other_settings() const {
-    return ledger_.menus.origin.settings_hash != file_settings_hash_;
+  bool has_recorded_menu() const { return !latest_menu_.paths.empty(); }
+  uint64_t get_file_hash() const { return settings_.reloaded_selection_hash.value_or(seed_hash_); }
+  MenuOrigin get_next_origin() const {
+    return has_recorded_menu() ? ledger_.menus.origin : MenuOrigin{false, seed_hash_};
   }
-  bool is_file_newer() const;
-  bool has_file_majority() const;
-  bool has_ambiguous_release() const;
-  uint64_t get_next_generation() const {
-    return uses_file_ ? file_generation_ : ledger_.latest_menu_generation;
-  }
+  bool has_unapplied_edit() const { return get_file_hash() != get_next_origin().settings_hash; }
   void read_ledger();
-  Preparation prepare_latest_menu(Time now);
   Preparation prepare_request(const MenuRequest& request, uint64_t generation, Time now);
   void update_selections(Time now);
   void update_exclusion(uint16_t filter);
@@ -87,39 +76,26 @@ class MenuController {
   bool prepare_candidate(const Command& command);
   bool has_filter_reports() const;
   bool is_awaiting_menu(const Preparation& preparation) const;
-  bool has_cluster_majority() const;
-  bool may_have_stale_file() const;
-  Records change_next_prescales(std::span<const MenuPath> paths) const;
-  bool has_file_of_pending_edit() const;
-  PendingEdit create_pending_edit() const;
-  Preparation prepare_file_menu(Time now);
-  MenuOrigin get_next_origin() const;
-  MenuGeneration create_next_generation(RunNumber run) const;
+  bool keeps_settings(const Command& command) const;
 
-  const MenuRequest& file_menu_;
-  uint64_t file_settings_hash_;
-  uint64_t file_generation_;
-  uint64_t file_id_;  // See PendingEdit.
+  const ManagerSettings& settings_;
+  uint64_t seed_hash_;  // Of `settings_.menu`.
   const Membership& members_;
   const LedgerState& ledger_;
   FilterPool& filters_;
   SelectionMonitor monitor_;
   uint64_t epoch_;
-  NodeId manager_;
   Time start_time_;
   Time update_time_;
   bool is_stale_ = true;
-  std::optional<uint32_t> next_luminosity_block_;
 
   std::optional<std::pair<uint64_t, RunState>> revision_;  // Of the ledger, for the next three.
   Menu latest_menu_;
-  uint64_t latest_description_id_ = 0;
+  RequestedSelection next_selection_;
   CompactMenu run_selection_;  // Without prescales.
 
-  bool uses_file_ = false;  // For the next run.
-  bool can_extend_baselines_ = false;
   Preparation next_run_;
-  std::optional<MenuRequest> candidate_request_;  // Of a waiting `configure` command.
+  std::optional<MenuRequest> candidate_request_;  // Of a waiting `configure` or `apply` command.
   uint64_t candidate_generation_ = 0;
   Preparation candidate_;
   bool is_candidate_prepared_ = false;  // Its command has stopped waiting.

@@ -113,7 +113,8 @@ void MenuSchedule::count_unknown_types(EventInterval events) {
 void MenuSchedule::collect_counts(std::vector<LedgerRecord>& records) {
   uncollected_count_ = 0;
   for (const auto& [block, counts] : std::exchange(counts_, {})) {
-    records.emplace_back(PathCounts{ledger_.run, block, pack_path_counts(counts)});
+    records.emplace_back(
+        PathCounts{ledger_.run, block, compress_path_counts(pack_path_counts(counts))});
   }
   for (const auto& [block, event_count] : std::exchange(unknown_type_counts_, {})) {
     records.emplace_back(UnknownTypeCount{ledger_.run, block, event_count});

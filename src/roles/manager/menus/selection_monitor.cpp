@@ -18,7 +18,7 @@ std::string describe_mismatch(const SelectionState& state, uint64_t description_
   if (state.phase == SelectionState::kFailed) return state.error;
   if (state.phase != SelectionState::kReady || state.description_id == description_id) return {};
   return "its plug-in reports another version or other paths than the menu has, or has loaded "
-         "other dependencies, which its log lists";
+         "other dependencies or selection.files, which its log lists";
 }
 
 void SelectionMonitor::handle_status(uint16_t filter, SelectionStatus status) {
@@ -55,46 +55,6 @@ size_t SelectionMonitor::count_filters() const {
 bool SelectionMonitor::is_counted(uint16_t filter, Time now) const {
   return is_in_service(filter) &&
          filters_.get_filter(filter).has_reported_within(kReportTimeout, now);
-}
-
-bool SelectionMonitor::has_majority(uint64_t settings_hash, uint64_t file_id, Time now) const {
-  size_t equal_count = 0;
-  size_t other_count = 0;
-  for (const auto& [filter, peer] : peers_) {
-    if (!is_counted(filter, now)) continue;
-    ++(peer.status.settings_hash == settings_hash && peer.status.file_id == file_id ? equal_count
-                                                                                    : other_count);
-  }
-  return other_count == 0 || equal_count > other_count;
-}
-
-size_t SelectionMonitor::count_equal_files(uint64_t settings_hash, uint64_t file_id) const {
-  return std::ranges::count_if(peers_, [&](const auto& entry) {
-    const SelectionStatus& status = entry.second.status;
-    return is_in_service(entry.first) && status.settings_hash == settings_hash &&
-           status.file_id == file_id;
-  });
-}
-
-std::vector<NodeSettings> SelectionMonitor::list_settings() const {
-  std::vector<NodeSettings> settings;
-  settings.reserve(peers_.size());
-  for (const auto& [filter, peer] : peers_) {
-    if (!is_in_service(filter)) continue;
-    settings.push_back(
-        {{Role::kFilter, filter}, peer.status.settings_hash ^ peer.status.library_path_hash});
-  }
-  return settings;
-}
-
-uint64_t SelectionMonitor::find_common_settings(uint64_t preferred) const {
-  std::map<uint64_t, size_t> counts{{preferred, 0}};
-  for (const auto& [filter, peer] : peers_) {
-    if (is_in_service(filter)) ++counts[peer.status.settings_hash];
-  }
-  const auto common =
-      std::ranges::max_element(counts, {}, [](const auto& entry) { return entry.second; });
-  return common->second > counts[preferred] ? common->first : preferred;
 }
 
 SelectionMonitor::Summary SelectionMonitor::summarize_selection(

@@ -34,13 +34,6 @@ class SelectionMonitor {
   size_t count_filters() const;
   /// Returns null if the filter has not reported.
   const SelectionStatus* find_status(uint16_t filter) const;
-  /// True unless at least half of the filters started with another cluster file or library.
-  bool has_majority(uint64_t settings_hash, uint64_t file_id, Time now) const;
-  /// Returns how many filters started with this cluster file and library.
-  size_t count_equal_files(uint64_t settings_hash, uint64_t file_id) const;
-  std::vector<NodeSettings> list_settings() const;
-  /// Returns the most frequent SelectionStatus::settings_hash; `preferred` wins a tie.
-  uint64_t find_common_settings(uint64_t preferred) const;
   /// Without `description_id`, it takes the most frequent one.
   Summary summarize_selection(uint64_t selection_id, std::optional<uint64_t> description_id,
                               Time now) const;

@@ -42,9 +42,14 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
   for (; !deferred_.empty(); deferred_.pop_back()) pending_.push_front(std::move(deferred_.back()));
   while (!pending_.empty()) {
     const Command& command = pending_.front().command;
-    const auto repeated = std::ranges::find(ledger_.recent_requests, command.request_id,
+    if (command.kind == Command::kPrescale && ledger_.pending_prescales) {
+      defer_first();
+      continue;
+    }
+    const std::vector<CommittedRequest>& requests = ledger_.recent_requests;
+    const auto repeated = std::ranges::find(requests.rbegin(), requests.rend(), command.request_id,
                                             &CommittedRequest::request_id);
-    if (command.request_id != 0 && repeated != ledger_.recent_requests.end()) {
+    if ((command.request_id != 0 || pending_.front().is_committed) && repeated != requests.rend()) {
       answer_first({.run = repeated->run, .event = repeated->event});
       continue;
     }
@@ -90,7 +95,8 @@ bool CommandQueue::collect_records(const TriggerStatus& trigger, std::vector<Led
     return true;
   }
   const auto get_kind = [](const Pending& pending) { return pending.command.kind; };
-  if (std::ranges::count(deferred_, Command::kConfigure, get_kind) == 0) menus_.clear_candidate();
+  if (std::ranges::none_of(deferred_, &Command::sets_menu, &Pending::command))
+    menus_.clear_candidate();
   if (std::ranges::count(deferred_, Command::kUnmask, get_kind) == 0 &&
       std::ranges::count(deferred_, Command::kMask, get_kind) == 0) {
     unmask_.clear_request();
@@ -134,6 +140,10 @@ void CommandQueue::handle_commit() {
   if (!std::exchange(is_first_in_flight_, false)) return;
   if (pending_.front().command.kind == Command::kRecordNotices)
     return answer_first({.run = ledger_.run});
+  if (pending_.front().command.kind == Command::kPrescale && ledger_.pending_prescales) {
+    pending_.front().is_committed = true;
+    return;
+  }
   const CommittedRequest& request = ledger_.recent_requests.back();
   answer_first({.run = request.run, .event = request.event});
 }
@@ -167,6 +177,7 @@ CommandQueue::Translation CommandQueue::translate_command(const Command& command
                                      command.unix_time_ns, command.duration,
                                      settings_.configuration_text, sources_.describe_plugins()});
     case Command::kConfigure:
+    case Command::kApply:
       return menus_.translate_configure(command);
     case Command::kPrescale:
       return menus_.translate_prescale(command);

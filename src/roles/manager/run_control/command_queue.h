@@ -38,6 +38,7 @@ class CommandQueue {
   struct Pending {
     Command command;
     Callback callback;
+    bool is_committed = false;  // A `prescale` that waits for its luminosity block.
   };
   struct Refusal {
     uint64_t request_id = 0;

@@ -32,6 +32,11 @@ std::vector<std::string> find_unmet_start_conditions(const ClusterStatus& status
   const auto in_service_count = std::ranges::count_if(status.filters, [](const auto& filter) {
     return !filter.retired && !filter.draining && filter.menu_error.empty();
   });
+  if (status.menu.ignores_cluster_file) {
+    add_reason(Role::kManager, {status.active_manager},
+               "has a [selection] that is not applied: run `talvik ctl apply`, or reload it with "
+               "the current cluster file if its own is stale");
+  }
   if (!status.menu.next_run_error.empty()) {
     reasons.push_back(status.menu.next_run_error);
   } else if (std::ranges::none_of(status.filters, is_available)) {

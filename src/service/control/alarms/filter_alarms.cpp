@@ -36,13 +36,14 @@ void check_menu(AlarmList& alarms) {
   if (!status.menu.next_run_error.empty()) {
     alarms.findings.push_back({Severity::kWarning, "menu_invalid", std::nullopt,
                                "The next run cannot start: " + status.menu.next_run_error,
-                               "Correct the menu, and set it with `talvik ctl configure`."});
+                               "Correct the files and run `talvik ctl apply`, or set another menu "
+                               "with `talvik ctl configure`."});
   }
   alarms.add_group(Severity::kWarning, "selection_settings_differ", Role::kFilter,
                    find_nodes_if(status.filters, std::mem_fn(&FilterReport::has_other_settings)),
                    "configured with another [selection] than the active manager",
                    "Verdicts follow the menu in the ledger. Give all hosts one cluster file, and "
-                   "restart the nodes that had another.");
+                   "reload the nodes that had another.");
   if (!status.menu.conditions_conflict.empty()) {
     alarms.findings.push_back(
         {Severity::kWarning, "conditions_differ", std::nullopt, status.menu.conditions_conflict,
@@ -50,12 +51,11 @@ void check_menu(AlarmList& alarms) {
          "begun. A block with several versions is not good."});
   }
   if (!status.menu.ignores_cluster_file) return;
-  alarms.add_group(Severity::kWarning, "cluster_file_ignored", Role::kManager,
-                   {status.active_manager},
-                   "configured with a selection or library that most filters did not start with, "
-                   "so the next run keeps the present menu",
-                   "To use it, restart the filters or run `talvik ctl configure`. Otherwise "
-                   "restore this host's files and restart its manager.");
+  alarms.add_group(
+      Severity::kWarning, "cluster_file_ignored", Role::kManager, {status.active_manager},
+      "configured with a [selection] that is not applied, so `start` is refused",
+      "To use it, run `talvik ctl apply`. If this host's cluster file is stale, correct "
+      "it and reload the manager.");
 }
 
 void check_selection_errors(AlarmList& alarms) {
