@@ -78,7 +78,9 @@ void LedgerChecker::check_commit(const LogWrite& write) {
   simulator_.extend_digest(chain_hashes_.back());
   for (const LedgerRecord& record : entry.records) {
     recovery_.check_record(entry, record);
-    events_.check_record(record);
+    const auto* change = std::get_if<SourceChange>(&record);
+    if (change == nullptr || change->kind != SourceChange::kScheduledUnmask)
+      events_.check_record(record);
     storage_.check_record(record);
     if (std::holds_alternative<RunStart>(record)) start_epoch_ = entry.epoch;
     if (const auto* action = std::get_if<OperatorAction>(&record)) {

@@ -68,6 +68,7 @@ TEST_P(MaskScheduleRace, KeepScheduledMaskThroughAutomaticMask) {
   cluster->start_node(kReadout1);
   wait_for("the source is unmasked", [&] { return !is_masked(kDistantEvent - 1); });
   EXPECT_TRUE(is_masked(kDistantEvent));
+  stop_run();
   EXPECT_EQ(is_masked(2 * kDistantEvent), !has_end);
   finish_test();
 }
@@ -87,6 +88,7 @@ TEST_P(MaskScheduleRace, KeepMaskAutomaticThroughChangesOfSchedule) {
   cluster->start_node(kReadout1);
   wait_for("the source is unmasked", [&] { return !is_masked(kDistantEvent - 1); });
   EXPECT_TRUE(is_masked(kDistantEvent));
+  stop_run();
   EXPECT_EQ(is_masked(2 * kDistantEvent), !has_end);
   finish_test();
 }
@@ -157,6 +159,38 @@ TEST_P(MaskScheduleRace, AdvanceOrCancelScheduledUnmask) {
   wait_for_triggers(200);
   EXPECT_EQ(is_masked(get_next_event()), is_cancelled);
   EXPECT_EQ(is_masked(kDistantEvent), is_cancelled);
+  finish_test();
+}
+
+TEST_P(MaskScheduleRace, EndEachScheduledMaskSoonAfterItsEvent) {
+  start_hardware();
+  const EventNumber first_event = get_next_event() + 1000;
+  for (const EventNumber event : {first_event, first_event + 2000}) {
+    execute(Command::kMask, event);
+    execute(Command::kUnmask, event + 1000);
+  }
+  if (GetParam() % 2 == 1) restart_node(cluster->get_leader(), StopMode::kKill);
+  wait_for("both masks are over", [&] { return get_next_event() > first_event + 3600; });
+  for (const EventNumber event : {first_event, first_event + 2000}) {
+    EXPECT_FALSE(is_masked(event - 1));
+    EXPECT_TRUE(is_masked(event));
+    EXPECT_TRUE(is_masked(event + 999));
+    EXPECT_FALSE(is_masked(event + 1600));
+  }
+  finish_test();
+}
+
+TEST_P(MaskScheduleRace, UnmaskNoEventThatHasFired) {
+  start_hardware();
+  for (const uint16_t filter : {0, 1})
+    execute_command(*cluster, {Command::kDrain, {Role::kFilter, filter}});
+  execute(Command::kMask);
+  wait_for_triggers(200);
+  const EventNumber fired_event = get_next_event() - 1;
+  execute(Command::kUnmask, fired_event);
+  EXPECT_TRUE(is_masked(fired_event));
+  for (const uint16_t filter : {0, 1})
+    execute_command(*cluster, {Command::kUndrain, {Role::kFilter, filter}});
   finish_test();
 }
 

@@ -278,7 +278,8 @@ TEST_P(PathFailureRace, MaskOptionalSourceThatIsCutOffWithTemporarilyMaskedSourc
   wait_for_events(300);
   set_blocked({kTriggerId}, {kReadout0, kReadout1}, true);
   simulator.run_for(kOutage);
-  ASSERT_EQ(count_down_records(), 1);
+  ASSERT_EQ(count_down_records(), 2);
+  ASSERT_TRUE(cluster->get_checker().get_recovery().has_automatic_mask(kReadout1.index));
   wait_for_events(300);
   set_blocked({kTriggerId}, {kReadout0, kReadout1}, false);
   finish_test();

@@ -107,10 +107,11 @@ void RecoveryChecker::check_record(const LedgerEntry& entry, const LedgerRecord&
     } else if (change->kind == SourceChange::kMask) {
       check_automatic_mask(change->source);
     } else {
-      check_automatic_unmask(entry, change->source);
+      check_automatic_unmask(entry, *change);
     }
   }
   if (change != nullptr) update_backoff(*change, is_automatic_step);
+  if (change != nullptr) update_schedule(*change, is_automatic_step);
   if (change != nullptr && continues_mask(entry, *change)) {
     Source& source = sources_[change->source];
     simulator_.require(source.had_automatic_mask,
@@ -134,6 +135,16 @@ void RecoveryChecker::check_record(const LedgerEntry& entry, const LedgerRecord&
       sources_[source].has_automatic_mask &=
           !has_command(entry, fmt::format("mask readout:{}", source));
     }
+  }
+}
+
+void RecoveryChecker::update_schedule(const SourceChange& change, bool is_automatic_step) {
+  Source& source = sources_[change.source];
+  const std::pair position(change.run, change.event);
+  if (change.kind == SourceChange::kScheduledUnmask) {
+    source.scheduled_end = std::min(source.scheduled_end.value_or(kOpenEnd), position);
+  } else if (change.kind == SourceChange::kUnmask && is_automatic_step) {
+    source.scheduled_end.reset();
   }
 }
 
@@ -224,13 +235,24 @@ bool RecoveryChecker::has_operator_mask(SourceId source) const {
   return sources_[source].mask_start <= next_trigger && next_trigger < sources_[source].mask_end;
 }
 
-void RecoveryChecker::check_automatic_unmask(const LedgerEntry& entry, SourceId source) const {
+void RecoveryChecker::check_automatic_unmask(const LedgerEntry& entry,
+                                             const SourceChange& unmask) const {
+  const SourceId source = unmask.source;
+  // A scheduled unmask takes effect once the triggers have reached it, or with the run's last one.
+  const RunHistory& run = events_.get_history(events_.get_run());
+  const auto scheduled_end = sources_[source].scheduled_end;
+  const bool is_due =
+      scheduled_end &&
+      (*scheduled_end <= std::pair(unmask.run, unmask.event) || run.state >= RunState::kDraining ||
+       has_record<RunStateChange>(entry, [](const RunStateChange& change) {
+         return change.state == RunState::kDraining;
+       }));
   const bool restores_mask = has_record<SourceChange>(entry, [source](const SourceChange& change) {
     return change.source == source && change.kind == SourceChange::kMask;
   });
-  simulator_.require(
-      has_automatic_mask(source) && (restores_mask || sources_[source].mask_end != kOpenEnd),
-      "unjustified unmask: an operator has masked source={}", source);
+  simulator_.require((has_automatic_mask(source) || is_due) &&
+                         (restores_mask || sources_[source].mask_end != kOpenEnd),
+                     "unjustified unmask: an operator has masked source={}", source);
 }
 
 void RecoveryChecker::check_automatic_mask(SourceId source) const {

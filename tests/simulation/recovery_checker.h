@@ -59,6 +59,7 @@ class RecoveryChecker {
     // The run and event at which an operator's latest mask begins and ends.
     std::pair<RunNumber, EventNumber> mask_start;
     std::pair<RunNumber, EventNumber> mask_end;
+    std::optional<std::pair<RunNumber, EventNumber>> scheduled_end;  // The earliest pending one.
   };
 
   Duration get_recent_outage_time(const Outages& outages) const;
@@ -66,9 +67,10 @@ class RecoveryChecker {
   bool has_outdated_fragments(SourceId source) const;
   bool is_masked_for_granted_events(SourceId source) const;
   FailurePolicy get_policy(SourceId source) const;
-  void check_automatic_unmask(const LedgerEntry& entry, SourceId source) const;
+  void check_automatic_unmask(const LedgerEntry& entry, const SourceChange& unmask) const;
   void check_automatic_mask(SourceId source) const;
   void check_automatic_resync() const;
+  void update_schedule(const SourceChange& change, bool is_automatic_step);
   void update_backoff(const SourceChange& change, bool is_automatic_step);
 
   Simulator& simulator_;

@@ -13,6 +13,8 @@ using Steps = std::vector<std::string>;
 
 constexpr NodeId kReadout2{Role::kReadout, 2};
 constexpr double kRateHz = 2000;
+// Hardware with a busy level fires 4 triggers on average in the 2 ms between two writes.
+constexpr uint64_t kMaxTestCount = 9;
 constexpr const char* kOptionalGroup = R"(fragments.group=[{sources="1-2", required=false}])";
 // The credit then lasts for 5 s, so that it is not what stops the trigger.
 constexpr const char* kLargeBuffers = "readout.buffer_size=4MB";
@@ -97,23 +99,28 @@ class SourceFailureRace : public HardwareFixture {
     };
   }
 
-  /// Lets a scheduled unmask of the silent readout:1 begin a hold, and then repairs the source.
-  /// Returns the number of triggers between the mask's end and the hold.
-  uint64_t unmask_silent_source_with_busy_level() {
-    const size_t step_count = get_steps().size();
+  /// Masks readout:1, and schedules its unmask `event_count` events ahead. Returns that event.
+  EventNumber mask_until(uint64_t event_count) {
     execute_command(*cluster, {Command::kMask, kReadout1});
-    const EventNumber end_event = get_seen_end() + 6003;
-    execute_command(*cluster,
-                    {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
-    silence_source();
-    get_hardware().set_credit_margin(100);
-    wait_for_steps(step_count + 1);
-    simulator.run_for(200ms);
-    const EventNumber held_event = get_next_event();
-    get_faults().on_fragments = nullptr;
-    wait_for_steps(step_count + 2);
-    wait_for_events(200);
-    return held_event - end_event;
+    const EventNumber end_event = get_seen_end() + event_count;
+    schedule_change(Command::kUnmask, end_event);
+    return end_event;
+  }
+
+  /// Returns the event of the last unmask, which must closely follow `scheduled_event`.
+  EventNumber get_mask_end(EventNumber scheduled_event) {
+    EventNumber event = 0;
+    for (const SourceChange& change : get_records<SourceChange>()) {
+      if (change.kind == SourceChange::kUnmask) event = change.event;
+    }
+    EXPECT_GE(event, scheduled_event);
+    EXPECT_LE(event, scheduled_event + 0.3 * kRateHz);
+    return event;
+  }
+
+  auto count_mask_records() const {
+    return std::ranges::count(get_records<SourceChange>(), SourceChange::kMask,
+                              &SourceChange::kind);
   }
 
   void command_filters(Command::Kind kind) {
@@ -464,12 +471,11 @@ TEST_P(SourceFailureRace, FireOnlyTestTriggersWhileSourceDeliversNothingValid) {
   simulator.run_for(20ms);
   const std::vector<int64_t>& times_ns = get_hardware_run().trigger_times_ns;
   const size_t first_index = times_ns.size();
-  require_hold(3s, get_hardware().credit_margin == 0 ? 3 : UINT64_MAX);
-  // With the whole credit, a test lasts until a reading shows it, which may need a confirmation.
+  require_hold(3s, get_hardware().credit_margin == 0 ? 3 : 3 * kMaxTestCount);
   Duration test_time = -1s;
   for (const int64_t time_ns : std::span(times_ns).subspan(first_index)) {
     if (Duration(time_ns) > test_time + 950ms) test_time = Duration(time_ns);
-    EXPECT_LT(Duration(time_ns) - test_time, 40ms);
+    EXPECT_LT(Duration(time_ns) - test_time, 5ms);
   }
   get_faults().on_fragments = nullptr;
   simulator.run_for(1500ms);
@@ -521,36 +527,55 @@ TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentUntilItDelivers) {
 TEST_P(SourceFailureRace, HoldTriggerAtScheduledUnmaskOfDownReadout) {
   GetParam() % 2 == 0 ? start_hardware() : start_cluster({"manager.source_timeout=1s"});
   if (GetParam() % 2 == 0) get_hardware().credit_margin = 0;
-  execute_command(*cluster, {Command::kMask, kReadout1});
-  const EventNumber end_event = get_seen_end() + 2003;
-  execute_command(*cluster,
-                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  const EventNumber end_event = mask_until(2003);
   cluster->stop_node(kReadout1, StopMode::kKill);
-  wait_for_steps(1);
-  simulator.run_for(500ms);
-  EXPECT_EQ(cluster->get_run().decided_below, end_event);
+  wait_for_steps(2);
+  simulator.run_for(1500ms);
+  EXPECT_EQ(cluster->get_run().decided_below, get_mask_end(end_event));
   cluster->start_node(kReadout1);
   wait_for_events(100);
   finish_test();
 }
 
-TEST_P(SourceFailureRace, ReachScheduledUnmaskOfSilentSourceWithBusyLevel) {
-  start_hardware();
-  unmask_silent_source_with_busy_level();
-  finish_test();
-  require_steps({"trigger_held readout:1", "trigger_released readout:1"});
-}
-
-// Expected failure: journal/bugs/new-busy-level-stalls-before-scheduled-unmask.md.
 TEST_P(SourceFailureRace, FireNothingBeyondMaskOfSilentSourceWithBusyLevel) {
   start_hardware();
-  uint64_t excess_count = 0;
+  Steps steps;
   // The hardware may stop at the mask's end by chance.
-  for (int attempt = 0; attempt < 5 && excess_count == 0; ++attempt)
-    excess_count = unmask_silent_source_with_busy_level();
-  EXPECT_LE(excess_count, 100);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(excess_count, 0), "excess_count");
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    const EventNumber end_event = mask_until(6003);
+    silence_source();
+    get_hardware().set_credit_margin(100);
+    steps.insert(steps.end(), {"source_unmasked readout:1", "trigger_held readout:1"});
+    wait_for_steps(steps.size());
+    simulator.run_for(200ms);
+    EXPECT_EQ(get_next_event(), get_mask_end(end_event));
+    get_faults().on_fragments = nullptr;
+    steps.emplace_back("trigger_released readout:1");
+    wait_for_steps(steps.size());
+    wait_for_events(200);
+  }
   finish_test();
+  require_steps(steps);
+}
+
+TEST_P(SourceFailureRace, KeepMaskBeyondScheduledUnmaskWhileNoManagerRuns) {
+  start_hardware({kLargeBuffers});
+  const EventNumber end_event = mask_until(1000);
+  wait_for("the trigger has the schedule", [&] { return get_next_event() + 600 > end_event; });
+  std::vector<NodeId> managers = cluster->get_nodes();
+  std::erase_if(managers, [](NodeId node) { return node.role != Role::kManager; });
+  for (const NodeId manager : managers) cluster->stop_node(manager, StopMode::kKill);
+  wait_for("the triggers pass the event", [&] { return get_next_event() > end_event + 200; });
+  cluster->stop_node(kReadout1, StopMode::kKill);
+  for (const NodeId manager : managers) cluster->start_node(manager);
+  wait_for_steps(2);
+  cluster->start_node(kReadout1);
+  wait_for_events(200);
+  finish_test();
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing)
+      ASSERT_EQ(range.reason, MissingReason::kMasked);
+  }
 }
 
 TEST_P(SourceFailureRace, ReportMaskedSourceAsSilentAfterRestartBetweenRuns) {
@@ -597,49 +622,47 @@ TEST_P(SourceFailureRace, HandleFailedSourceIfBusyLevelStopsBeforeScheduledUnmas
   const bool is_silent = GetParam() % 4 < 2;
   start_hardware({is_required ? "fragments.required=true" : kOptionalGroup, kLargeBuffers,
                   "manager.source_timeout=1s"});
-  execute_command(*cluster, {Command::kMask, kReadout1});
-  const EventNumber end_event = get_seen_end() + 6003;
-  execute_command(*cluster,
-                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  const EventNumber end_event = mask_until(6003);
   is_silent ? silence_source() : cluster->stop_node(kReadout1, StopMode::kKill);
   get_hardware().set_credit_margin(200);
-  wait_for_steps(1);
-  simulator.run_for(500ms);
-  require_steps({is_required ? "trigger_held readout:1" : "source_masked readout:1"});
-  // FireNothingBeyondMaskOfSilentSourceWithBusyLevel has the exact limit, and is expected to fail.
-  EXPECT_EQ(get_next_event() <= end_event + 100, is_required);
+  wait_for("the triggers reach the event", [&] { return get_next_event() >= end_event; });
+  simulator.run_for(700ms);
+  require_steps(is_required ? Steps{"source_unmasked readout:1", "trigger_held readout:1"}
+                            : Steps{});
+  if (is_required) {
+    EXPECT_EQ(get_next_event(), get_mask_end(end_event));
+  } else {
+    EXPECT_GT(get_next_event(), end_event + 0.5 * kRateHz);
+  }
   if (GetParam() >= 4) {
     restart_node(GetParam() < 8 ? kTriggerId : cluster->get_leader(), StopMode::kKill);
     simulator.run_for(3s);
   }
   EXPECT_EQ(get_status().readouts[1].holds_trigger, is_required);
-  // A silent source gets bursts of test triggers: readers/busy_level_fires_test_bursts.
-  if (!is_silent) {
-    EXPECT_EQ(get_next_event() <= end_event + 100, is_required);
+  EXPECT_NE(is_masked(kReadout1), is_required);
+  if (is_required) {
+    EXPECT_LE(get_next_event(), get_mask_end(end_event) + (is_silent ? 4 * kMaxTestCount : 0));
   }
   get_faults().on_fragments = nullptr;
   if (!is_silent) cluster->start_node(kReadout1);
-  wait_for("triggers fire with the source",
-           [&] { return !is_masked(kReadout1) && get_next_event() > end_event + 100; });
+  wait_for("the mask has ended", [&] { return !is_masked(kReadout1); });
+  wait_for_events(200);
   finish_test();
 }
 
 TEST_P(SourceFailureRace, ChargeBusyLevelToUnreachableReadoutBeforeScheduledUnmask) {
   start_hardware({"fragments.required=true", "manager.source_timeout=1s"});
-  execute_command(*cluster, {Command::kMask, kReadout1});
-  const EventNumber end_event = get_seen_end() + 6003;
-  execute_command(*cluster,
-                  {.kind = Command::kUnmask, .target = kReadout1, .from_event = end_event});
+  const EventNumber end_event = mask_until(6003);
   get_hardware().set_credit_margin(200);
   cluster->get_network().block_link(kReadout1, kTriggerId);
-  wait_for("the mask's end is near", [&] { return get_next_event() + 200 >= end_event; });
+  wait_for("the triggers reach the event", [&] { return get_next_event() >= end_event; });
   simulator.run_for(3s);
-  EXPECT_LE(get_next_event(), end_event);
+  EXPECT_EQ(get_next_event(), get_mask_end(end_event));
   EXPECT_EQ(get_trigger_status().device_error, "");
   EXPECT_GT(to_seconds(get_dead_time(kReadout1)), 2.5);
   cluster->get_network().unblock_link(kReadout1, kTriggerId);
   wait_for("triggers fire with the source",
-           [&] { return !is_masked(kReadout1) && get_next_event() > end_event + 100; });
+           [&] { return get_next_event() > get_mask_end(end_event) + 100; });
   finish_test();
 }
 
@@ -736,6 +759,31 @@ TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughTriggerAndManagerFail) {
   finish_test();
 }
 
+TEST_P(SourceFailureRace, BuildBacklogBeforeMaskOnTheOnlyFilterThatReachesTheReadout) {
+  start_hardware({"fragments.required=false", "manager.source_timeout=5s", "cluster.filters=7",
+                  "trigger.rate=500Hz", kLargeBuffers});
+  command_filters(Command::kDrain);
+  simulator.run_for(1500ms);
+  const EventNumber held_end = create_backlog();
+  simulator.run_for(200ms);
+  const Role role = GetParam() % 2 == 0 ? Role::kManager : Role::kTrigger;
+  for (const Role blocked : {role, Role::kFilter}) set_blocked(blocked, true);
+  const NodeId filter{Role::kFilter, static_cast<uint16_t>(GetParam() % 7)};
+  cluster->get_network().unblock_link(filter, kReadout1);
+  cluster->get_network().unblock_link(kReadout1, filter);
+  wait_for("the source is masked", [&] { return is_masked(kReadout1); });
+  command_filters(Command::kUndrain);
+  simulator.run_for(5s);  // A block that a filter took before it knew is hedged after 3 s.
+  EXPECT_GE(cluster->get_run().decided_below, held_end);
+  for (const BlockOutcome& outcome : get_outcomes()) {
+    for (const MissingRange& range : outcome.missing)
+      ASSERT_GE(outcome.first_event + range.first_index, held_end);
+  }
+  for (const Role blocked : {role, Role::kFilter}) set_blocked(blocked, false);
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
+}
+
 TEST_P(SourceFailureRace, MaskAfterHeldFragmentsAlthoughReadoutStalls) {
   start_hardware({"manager.auto_mask_after=1s", "manager.source_timeout=2s"});
   const EventNumber held_end = create_backlog();
@@ -806,6 +854,18 @@ TEST_P(SourceFailureRace, DecideBacklogBeforeMaskWithScheduledUnmask) {
   schedule_change(Command::kMask, first_event);
   schedule_change(Command::kUnmask, first_event + 1'000'000);
   expect_end_of_stall(first_event);
+}
+
+TEST_P(SourceFailureRace, DecideBacklogBeforeShortMask) {
+  stall_run_by_blocking_filters();
+  const EventNumber first_event = get_status().readouts[1].status.resolved_below;
+  schedule_change(Command::kMask, first_event);
+  schedule_change(Command::kUnmask, first_event + 20);
+  wait_for("the backlog is decided",
+           [&] { return cluster->get_run().decided_below > first_event; });
+  set_blocked(Role::kFilter, false);
+  wait_for("the source is unmasked", [&] { return !is_masked(kReadout1); });
+  finish_test();
 }
 
 TEST_P(SourceFailureRace, DecideBacklogBeforeMaskIfOnlyDrainedFilterReachesTheReadout) {

@@ -201,11 +201,11 @@ void Filter::send_held_blocks() {
 }
 
 Time Filter::report_contacts(Time now) {
-  if (std::optional<ReadoutContacts> contacts = puller_.get_prober().advance(now)) {
+  if (std::optional<ReadoutContacts> contacts = puller_.probe_sources(now)) {
     if (writer_.find_blocking_node()) contacts->missed_sources.clear();
     manager_.send(*contacts);
   }
-  return puller_.get_prober().get_deadline();
+  return puller_.get_probe_deadline();
 }
 
 std::optional<NodeId> Filter::find_blocking_node() const {

@@ -7,8 +7,11 @@ namespace {
 
 constexpr Duration kTestInterval = 1s;
 // Hardware with a busy level fires nothing on a credit of one event. After this time it gets the
-// whole credit, until its counter moves.
+// whole credit, in pulses that double in length until its counter moves (journal/mask-rule.md).
 constexpr Duration kSingleCreditTimeout = 200ms;
+constexpr Duration kMinPulseLength = 500us;
+// A checked reading shows the triggers of a pulse within this time.
+constexpr Duration kPulseGap = 100ms;
 
 }  // namespace
 
@@ -21,10 +24,19 @@ EventNumber TestTriggerPacer::update_limit(EventNumber next_event, EventNumber c
                                            Time now) {
   if (test_event_ && next_event > *test_event_) restart_interval(now);
   if (now < due_time_) return 0;
-  if (!test_event_ || credit_limit <= next_event) due_time_ = now;
+  if (!test_event_ || credit_limit <= next_event) {
+    pulse_time_ = now + kSingleCreditTimeout;
+    pulse_length_ = kMinPulseLength;
+    pulse_end_.reset();
+  }
   test_event_ = next_event;
-  return now < due_time_ + kSingleCreditTimeout ? std::min(credit_limit, next_event + 1)
-                                                : credit_limit;
+  if (pulse_end_ && now >= *pulse_end_) {
+    pulse_time_ = now + kPulseGap;
+    pulse_length_ = std::min(2 * pulse_length_, kTestInterval);
+    pulse_end_.reset();
+  }
+  if (!pulse_end_ && now >= pulse_time_) pulse_end_ = now + pulse_length_;
+  return pulse_end_ ? credit_limit : std::min(credit_limit, next_event + 1);
 }
 
 }  // namespace talvik

@@ -24,6 +24,9 @@ class TestTriggerPacer {
  private:
   Time due_time_;
   std::optional<EventNumber> test_event_;  // Set from `due_time_` on.
+  Time pulse_time_;                        // At which the next pulse of the whole credit begins.
+  Duration pulse_length_{};
+  std::optional<Time> pulse_end_;  // Set during a pulse.
 };
 
 }  // namespace talvik

@@ -33,19 +33,36 @@ class ContactProberTest : public testing::Test, public Transport {
 TEST_F(ContactProberTest, count_echo_and_datagram_of_closed_connection_as_contact) {
   for (const SourceId source : {0, 1, 3}) puller.handle_connect(source);
   puller.handle_status({.source_count = 4, .probed_sources = {0, 1, 2}});
-  ContactProber& prober = puller.get_prober();
-  EXPECT_FALSE(prober.advance(now));
+  EXPECT_FALSE(puller.probe_sources(now));
   EXPECT_THAT(probed_sources, ElementsAre(0, 1));
 
   stale_time = now + 1ms;
   ASSERT_TRUE(puller.handle_response({{Role::kReadout, 0}, PullEcho::kType, encode(PullEcho{})},
                                      stale_time));
-  ReadoutContacts contacts = prober.advance(prober.get_deadline()).value_or(ReadoutContacts{});
+  ReadoutContacts contacts =
+      puller.probe_sources(puller.get_probe_deadline()).value_or(ReadoutContacts{});
   EXPECT_THAT(contacts.reached_sources, ElementsAre(0, 2));
   EXPECT_THAT(contacts.missed_sources, ElementsAre(1));
 
-  contacts = prober.advance(prober.get_deadline()).value_or(ReadoutContacts{});
+  contacts = puller.probe_sources(puller.get_probe_deadline()).value_or(ReadoutContacts{});
   EXPECT_THAT(contacts.missed_sources, ElementsAre(0, 1, 2));
+}
+
+TEST_F(ContactProberTest, block_on_missed_source_while_events_before_its_mask_need_it) {
+  puller.handle_connect(0);
+  ManagerStatus status{.source_count = 4,
+                       .masked_sources = {0, 1, 2, 3},
+                       .unneeded_sources = {1, 2, 3},
+                       .probed_sources = {0}};
+  puller.handle_status(status);
+  puller.probe_sources(now);
+  puller.probe_sources(puller.get_probe_deadline());
+  EXPECT_EQ(puller.find_blocking_source(), std::nullopt);
+  puller.probe_sources(puller.get_probe_deadline());
+  EXPECT_EQ(puller.find_blocking_source(), 0);
+  status.unneeded_sources = status.masked_sources;
+  puller.handle_status(status);
+  EXPECT_EQ(puller.find_blocking_source(), std::nullopt);
 }
 
 }  // namespace

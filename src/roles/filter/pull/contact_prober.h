@@ -17,10 +17,16 @@ class ContactProber {
 
   void set_filter_count(uint16_t count) { interval_ = get_contact_probe_interval(count); }
   /// `sources` is sorted.
-  void set_sources(std::vector<SourceId> sources) { sources_ = std::move(sources); }
+  void set_sources(std::vector<SourceId> sources);
   /// Call it for each message of `source`.
   void handle_contact(SourceId source) {
-    if (const auto entry = answers_.find(source); entry != answers_.end()) entry->second = true;
+    if (const auto entry = probes_.find(source); entry != probes_.end())
+      entry->second.is_answered = true;
+  }
+  /// True if `source` has answered neither the last datagram nor the last probe on its connection.
+  bool is_missed(SourceId source) const {
+    const auto entry = probes_.find(source);
+    return entry != probes_.end() && entry->second.miss_count >= 2;
   }
 
   /// If an interval has ended, returns its result and sends the probes of the next one.
@@ -28,11 +34,16 @@ class ContactProber {
   Time get_deadline() const { return sources_.empty() ? kNever : probe_time_; }
 
  private:
+  struct Probe {
+    bool is_answered = false;  // In this interval.
+    uint64_t miss_count = 0;   // Of the consecutive intervals before it.
+  };
+
   const Transport& transport_;
   RequestTracker& tracker_;
   Duration interval_ = get_contact_probe_interval(1);
   std::vector<SourceId> sources_;
-  std::map<SourceId, bool> answers_;  // Of the sources that were probed in this interval.
+  std::map<SourceId, Probe> probes_;  // Of the sources that were probed in this interval.
   Time probe_time_;
   bool prefers_datagram_ = false;
 };

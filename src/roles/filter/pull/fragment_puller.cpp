@@ -132,7 +132,7 @@ void FragmentPuller::handle_status(const ManagerStatus& status) {
                               std::back_inserter(down_sources_));
   for (size_t source = 0; source < sources_.size(); ++source) {
     sources_[source].is_down = std::ranges::binary_search(down_sources_, source);
-    sources_[source].is_masked = std::ranges::binary_search(status.masked_sources, source);
+    sources_[source].is_unneeded = std::ranges::binary_search(status.unneeded_sources, source);
     sources_[source].serves_only_backlog =
         std::ranges::binary_search(status.serving_sources, source) &&
         std::ranges::binary_search(status.probed_sources, source);
@@ -163,8 +163,8 @@ void FragmentPuller::handle_reachability_change() {
   blocking_source_.reset();
   blocking_source_count_ = 0;
   for (size_t source = 0; source < sources_.size(); ++source) {
-    if (!sources_[source].is_down && !sources_[source].is_masked &&
-        !tracker_.is_reachable(source)) {
+    if (!sources_[source].is_down && !sources_[source].is_unneeded &&
+        (!tracker_.is_reachable(source) || prober_.is_missed(source))) {
       if (blocking_source_count_++ == 0) blocking_source_ = source;
     }
   }

@@ -48,7 +48,13 @@ class FragmentPuller final : private RequestTracker::Listener {
   uint16_t get_blocking_source_count() const { return blocking_source_count_; }
   /// The attempts that wait for a slow source.
   uint32_t count_waiting_attempts() const { return waiting_count_; }
-  ContactProber& get_prober() { return prober_; }
+  /// See ContactProber::advance.
+  std::optional<ReadoutContacts> probe_sources(Time now) {
+    std::optional<ReadoutContacts> contacts = prober_.advance(now);
+    if (contacts) handle_reachability_change();
+    return contacts;
+  }
+  Time get_probe_deadline() const { return prober_.get_deadline(); }
   const PullWindow& get_window() const { return window_; }
   const SourceLatency& get_latency() const { return latency_; }
   const PullCounters& get_counters() const { return pull_counters_; }
@@ -56,7 +62,7 @@ class FragmentPuller final : private RequestTracker::Listener {
  private:
   struct Source {
     bool is_down = false;
-    bool is_masked = false;
+    bool is_unneeded = false;
     bool serves_only_backlog = false;
     MovingAverage mean_fragment_bytes{16};
   };

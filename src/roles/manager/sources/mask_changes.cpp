@@ -7,60 +7,75 @@ namespace {
 
 using Records = std::vector<LedgerRecord>;
 
-using Masks = std::vector<EventInterval>;
+using Masks = std::vector<SourceMask>;
 
 Masks list_masks(const LedgerState& ledger, SourceId source) {
   Masks masks;
-  for (const SourceMask& mask : ledger.masks) {
-    if (mask.source == source) masks.push_back(mask.events);
-  }
+  std::ranges::copy_if(ledger.masks, std::back_inserter(masks),
+                       [source](const SourceMask& mask) { return mask.source == source; });
   return masks;
 }
 
-/// Returns the event from which on `masks` have no gap and no end, or SourceMask::kOpen. Their ends
-/// do not decrease, so one pass joins them.
+/// Returns the masks of `source` that the manager must not end before their `scheduled_end`.
+Masks list_operator_masks(const LedgerState& ledger, SourceId source) {
+  Masks masks = list_masks(ledger, source);
+  // Any later mask would have replaced the SourceFailure, so the automatic one is the last.
+  if (!masks.empty() && ledger.get_source_failure(source).response == SourceFailure::kMask)
+    masks.pop_back();
+  return masks;
+}
+
+/// Returns the event from which on `masks` have no gap and no scheduled end, or SourceMask::kOpen.
+/// Their ends do not decrease, so one pass joins them.
 EventNumber find_open_mask(const Masks& masks) {
   EventNumber first_event = SourceMask::kOpen;
   for (size_t index = masks.size(); index-- > 0;) {
-    if (masks[index].end >= first_event) first_event = std::min(first_event, masks[index].first);
+    if (masks[index].scheduled_end >= first_event)
+      first_event = std::min(first_event, masks[index].events.first);
   }
   return first_event;
 }
 
 bool has_mask_from(const Masks& masks, EventNumber event) {
-  return std::ranges::any_of(masks, [event](EventInterval mask) { return mask.end > event; });
+  return std::ranges::any_of(masks, [&](const auto& mask) { return mask.events.end > event; });
 }
 
 /// True if `command` postpones one of `masks` that has not begun.
-bool postpones_mask(const LedgerState& ledger, const Command& command, const Masks& masks,
-                    EventNumber triggered_end) {
+bool postpones_mask(const Command& command, const Masks& masks, EventNumber triggered_end) {
   const EventNumber first_event = find_open_mask(masks);
-  return command.from_event > first_event &&
-         first_event > std::max(triggered_end, ledger.get_decided_end());
+  return command.from_event > first_event && first_event > triggered_end;
 }
 
 /// Returns the records that apply `command` to the `masks` of `source` from `event` on.
 Records create_changes(const LedgerState& ledger, const Command& command, SourceId source,
                        const Masks& masks, EventNumber event, EventNumber triggered_end) {
-  const auto create_change = [&](SourceChange::Kind kind, EventNumber first_event) {
-    return SourceChange{ledger.run, source, kind, first_event};
+  // The source may have failed by `from_event`, so only the manager can tell when the mask may end.
+  const auto create_unmask = [&](EventNumber end_event) {
+    const bool ends_mask = std::ranges::any_of(masks, [&](const SourceMask& mask) {
+      return mask.events.first < end_event && end_event < mask.events.end;
+    });
+    const auto kind =
+        ends_mask && command.from_event ? SourceChange::kScheduledUnmask : SourceChange::kUnmask;
+    return SourceChange{ledger.run, source, kind, end_event};
   };
   if (command.kind == Command::kUnmask) {
-    if (has_mask_from(masks, event)) return {create_change(SourceChange::kUnmask, event)};
-  } else if (postpones_mask(ledger, command, masks, triggered_end)) {
-    return {create_change(SourceChange::kUnmask, find_open_mask(masks)),
-            create_change(SourceChange::kMask, event)};
-  } else if (event < find_open_mask(masks)) {
-    return {create_change(SourceChange::kMask, event)};
+    const SourceChange unmask = create_unmask(event);
+    const bool has_effect = unmask.kind == SourceChange::kUnmask
+                                ? has_mask_from(masks, event)
+                                : masks.back().scheduled_end > event;
+    return has_effect ? Records{unmask} : Records{};
   }
-  return {};
+  const SourceChange mask{ledger.run, source, SourceChange::kMask, event};
+  if (postpones_mask(command, masks, triggered_end))
+    return {create_unmask(find_open_mask(masks)), mask};
+  return event < find_open_mask(masks) ? Records{mask} : Records{};
 }
 
 Records create_records(const LedgerState& ledger, const Command& command, EventNumber event,
                        EventNumber triggered_end) {
   Records records;
   Records takeovers;
-  const EventNumber earliest = ledger.get_decided_end();
+  const bool is_scheduled = event > triggered_end;
   for (const SourceId source : command.get_target_indices()) {
     const SourceFailure failure = ledger.get_source_failure(source);
     const bool has_automatic_mask = failure.response == SourceFailure::kMask;
@@ -69,15 +84,14 @@ Records create_records(const LedgerState& ledger, const Command& command, EventN
     };
     const Masks operator_masks = list_operator_masks(ledger, source);
     Records changes = change_masks(operator_masks);
-    const bool is_scheduled = event > std::max(earliest, triggered_end);
     // A repetition of the schedule takes over no automatic mask.
-    if (is_scheduled && changes.empty() &&
-        has_mask_from(operator_masks, std::max(earliest, triggered_end)))
-      continue;
+    if (is_scheduled && changes.empty() && has_mask_from(operator_masks, triggered_end)) continue;
     if (has_automatic_mask && is_scheduled && !changes.empty()) {
       // A change of the schedule leaves the automatic mask in place, which must remain the last.
+      const EventNumber earliest = ledger.get_decided_end();
       collect_automatic_unmask(ledger, source, earliest, records);
-      const EventNumber first_event = std::max(earliest, list_masks(ledger, source).back().first);
+      const EventNumber first_event =
+          std::max(earliest, list_masks(ledger, source).back().events.first);
       changes.emplace_back(SourceChange{ledger.run, source, SourceChange::kMask, first_event});
       changes.emplace_back(SourceFailure{ledger.run, source, failure.response, failure.cause});
     } else if (failure.response == SourceFailure::kHold && !changes.empty() &&
@@ -104,29 +118,18 @@ SourceFailure create_unhandled_failure(const LedgerState& ledger, SourceId sourc
           is_silent ? SourceFailure::kSilent : SourceFailure::kDown};
 }
 
-EventNumber find_next_trigger(const LedgerState& ledger, const TriggerStatus& trigger) {
-  if (!ledger.is_run_open()) return SourceMask::kOpen - 1;
-  EventNumber event = std::max(trigger.totals.end_event, ledger.get_decided_end());
-  // `trigger` lags after a failover or a restart, but an automatic mask is never scheduled.
-  for (const SourceFailure& failure : ledger.source_failures) {
-    if (failure.response != SourceFailure::kMask) continue;
-    const Masks masks = list_masks(ledger, failure.source);
-    if (!masks.empty()) event = std::max(event, masks.back().first);
-  }
-  return event;
+EventNumber find_triggered_end(const LedgerState& ledger, const TriggerStatus& trigger) {
+  return std::max({ledger.get_decided_end(), ledger.reservation.issued_end,
+                   trigger.totals.end_event, trigger.unmask_event});
 }
 
-std::vector<EventInterval> list_operator_masks(const LedgerState& ledger, SourceId source) {
-  Masks masks = list_masks(ledger, source);
-  // Any later mask would have replaced the SourceFailure, so the automatic one is the last.
-  if (!masks.empty() && ledger.get_source_failure(source).response == SourceFailure::kMask)
-    masks.pop_back();
-  return masks;
+EventNumber find_next_trigger(const LedgerState& ledger, const TriggerStatus& trigger) {
+  return ledger.is_run_open() ? find_triggered_end(ledger, trigger) : SourceMask::kOpen - 1;
 }
 
 bool has_operator_mask(const LedgerState& ledger, SourceId source, EventNumber event) {
-  return std::ranges::any_of(list_operator_masks(ledger, source), [event](EventInterval mask) {
-    return mask.first <= event && event < mask.end;
+  return std::ranges::any_of(list_operator_masks(ledger, source), [event](const SourceMask& mask) {
+    return mask.events.first <= event && event < mask.scheduled_end;
   });
 }
 
@@ -138,10 +141,12 @@ void collect_automatic_unmask(const LedgerState& ledger, SourceId source, EventN
     records.emplace_back(SourceChange{ledger.run, source, kind, first_event});
   };
   add_change(SourceChange::kUnmask, event);
-  for (const EventInterval mask : list_operator_masks(ledger, source)) {
-    if (mask.end <= event) continue;
-    add_change(SourceChange::kMask, std::max(mask.first, event));
-    if (mask.end != SourceMask::kOpen) add_change(SourceChange::kUnmask, mask.end);
+  for (const SourceMask& mask : list_operator_masks(ledger, source)) {
+    const EventNumber first_event = std::max(mask.events.first, event);
+    if (mask.scheduled_end <= first_event) continue;
+    add_change(SourceChange::kMask, first_event);
+    if (mask.scheduled_end != SourceMask::kOpen)
+      add_change(SourceChange::kScheduledUnmask, mask.scheduled_end);
   }
 }
 
@@ -151,7 +156,7 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
   std::vector<SourceId> sources = command.get_target_indices();
   std::erase_if(sources, [&](SourceId source) {
     const Masks masks = list_masks(ledger, source);
-    return command.kind == Command::kMask ? !postpones_mask(ledger, command, masks, triggered_end)
+    return command.kind == Command::kMask ? !postpones_mask(command, masks, triggered_end)
                                           : !has_mask_from(masks, triggered_end);
   });
   return sources;
@@ -159,21 +164,25 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
 
 std::variant<Records, std::string> translate_mask_command(const LedgerState& ledger,
                                                           const Command& command,
-                                                          EventNumber triggered_end) {
+                                                          EventNumber triggered_end,
+                                                          EventNumber default_event) {
   if (command.from_event && !ledger.is_run_open())
     return "from_event needs a run in progress; between runs, the command applies to the whole run";
   const bool is_mask = command.kind == Command::kMask;
   const EventNumber earliest = ledger.get_decided_end();
-  // A masked readout may have missed the triggers so far.
-  const EventNumber event =
-      command.from_event.value_or(is_mask ? earliest : std::max(earliest, triggered_end));
+  EventNumber event = command.from_event.value_or(std::max(earliest, default_event));
+  triggered_end = std::max({triggered_end, earliest, ledger.reservation.issued_end});
   if (event < earliest || event == SourceMask::kOpen) {
     return fmt::format("from_event={} is out of range: the earliest possible event is {}", event,
                        earliest);
   }
+  // A masked readout may have missed the triggers so far.
+  if (!is_mask) event = std::max(event, triggered_end);
   Records records = create_records(ledger, command, event, triggered_end);
-  if (records.empty()) return is_mask ? "it is already masked" : "it is not masked";
-  return records;
+  if (!records.empty()) return records;
+  if (is_mask) return "it is already masked";
+  return event > triggered_end ? "it is not masked, or its unmask is scheduled no later"
+                               : "it is not masked";
 }
 
 }  // namespace talvik

@@ -1,4 +1,4 @@
-// The records that begin, move and end the masks of sources.
+// The records that begin, schedule and end the masks of sources.
 #pragma once
 
 #include "ledger/ledger_state.h"
@@ -7,15 +7,17 @@
 
 namespace talvik {
 
+/// Returns the end of the events that are known to have fired. `trigger` lags after a failover or a
+/// restart, but the ledger's count never falls.
+EventNumber find_triggered_end(const LedgerState& ledger, const TriggerStatus& trigger);
 /// Returns the event whose masks apply to the triggers that fire from now on. Between runs it has
 /// the masks that the next run inherits.
 EventNumber find_next_trigger(const LedgerState& ledger, const TriggerStatus& trigger);
 
-/// Returns the masks of `source` that the manager must not end, in the ledger's order.
-std::vector<EventInterval> list_operator_masks(const LedgerState& ledger, SourceId source);
+/// True if an operator has masked `source` for `event`, and scheduled no unmask up to `event`.
 bool has_operator_mask(const LedgerState& ledger, SourceId source, EventNumber event);
 
-/// Ends the automatic mask of `source` at `event`, and keeps the operator's masks.
+/// Ends the masks of `source` at `event`, except the operator's that are scheduled beyond it.
 void collect_automatic_unmask(const LedgerState& ledger, SourceId source, EventNumber event,
                               std::vector<LedgerRecord>& records);
 
@@ -26,8 +28,10 @@ std::vector<SourceId> find_sources_to_unmask(const LedgerState& ledger, const Co
 
 /// Returns the records of a mask or unmask `command`, or the reason for its refusal. The events
 /// from `triggered_end` on fire within the credit of the sources of find_sources_to_unmask.
+/// `default_event` applies without `command.from_event`; see SourceMonitor::find_mask_start.
 std::variant<std::vector<LedgerRecord>, std::string> translate_mask_command(
-    const LedgerState& ledger, const Command& command, EventNumber triggered_end);
+    const LedgerState& ledger, const Command& command, EventNumber triggered_end,
+    EventNumber default_event = 0);
 
 /// Returns the record that ends the manager's hold or mask of `source`. With `is_silent`, the
 /// source must still deliver a valid fragment.

@@ -26,6 +26,9 @@ class SourceContacts {
   Duration get_manager_silence(Time now) const { return now - manager_time_; }
   Duration get_trigger_silence(Time now) const { return now - trigger_time_; }
   bool has_filter_contact_since_status() const { return filter_time_ > manager_time_; }
+  bool has_filter_contact_within(Duration interval, Time now) const {
+    return has_filter_contact_since_status() && now - filter_time_ <= interval;
+  }
   /// True if no filter has reached the readout for `timeout`, and they have tried for half of it.
   bool is_missed_by_filters(Duration timeout, Time now) const;
   /// True if neither the manager nor any filter has reached the readout for `timeout`, or if it has

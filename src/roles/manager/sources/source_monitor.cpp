@@ -20,10 +20,10 @@ constexpr int kProbeUpdateDivisor = 10;
 
 }  // namespace
 
-std::vector<SourceId> list_unneeded_sources(const LedgerState& ledger) {
-  std::vector<SourceId> sources = ledger.get_masked_sources(ledger.decided_below);
+std::vector<SourceId> list_open_masks(const LedgerState& ledger, EventNumber event) {
+  std::vector<SourceId> sources = ledger.get_masked_sources(event);
   std::erase_if(sources, [&](SourceId source) {
-    return ledger.find_mask_end(source, ledger.decided_below) != SourceMask::kOpen;
+    return ledger.find_mask_end(source, event) != SourceMask::kOpen;
   });
   return sources;
 }
@@ -106,8 +106,13 @@ void SourceMonitor::restart_timeouts(Time now) {
 }
 
 bool SourceMonitor::has_recent_status(SourceId source, Time now) const {
-  return sources_[source].has_reported_within(
-      get_readout_status_interval(sources_.size()) + kOverdueMargin, now);
+  return sources_[source].has_reported_within(get_overdue_time(), now) ||
+         sources_[source].contacts.has_filter_contact_within(
+             2 * get_contact_probe_interval(settings_.members.filter_count), now);
+}
+
+Duration SourceMonitor::get_overdue_time() const {
+  return get_readout_status_interval(sources_.size()) + kOverdueMargin;
 }
 
 Duration SourceMonitor::get_contact_timeout() const {
@@ -136,7 +141,7 @@ EventNumber SourceMonitor::get_resolved_below(SourceId source) const {
 
 EventNumber SourceMonitor::estimate_resolved_below(SourceId source, Time now) const {
   const Source& state = sources_[source];
-  if (state.status.run != ledger_.run || !has_recent_status(source, now))
+  if (state.status.run != ledger_.run || !state.has_reported_within(get_overdue_time(), now))
     return get_resolved_below(source);
   return get_resolved_below(source) + fired_end_ - std::min(fired_end_, state.fired_end);
 }
@@ -165,6 +170,18 @@ EventNumber SourceMonitor::get_held_end(SourceId source, Time now) const {
   // Without a report, only the readout's answers to the filters show what it holds.
   if (state.status.run != ledger_.run) return is_reached ? fired_end_ : 0;
   return state.connected || is_reached ? state.held_end : 0;
+}
+
+EventNumber SourceMonitor::find_mask_start(const IndexList& sources, Time now) const {
+  const EventNumber earliest = ledger_.get_decided_end();
+  const EventNumber latest = std::max(earliest, ledger_.reservation.issued_end);
+  EventNumber event = earliest;
+  for (const SourceId id : sources) {
+    if (ledger_.is_masked(id, latest)) return latest;
+    if (report_times_.contains(id) || sources_[id].contacts.has_filter_contact_since_status())
+      event = std::max(event, get_held_end(id, now));
+  }
+  return std::min(event, latest);
 }
 
 // Events wait in the buffers, and not in the filters, for a readout that is out of contact.
@@ -257,30 +274,23 @@ void SourceMonitor::update_blocking_times(Time now) {
 }
 
 // While the run waits for one readout, the mask of another would only discard its backlog. After
-// that wait, the readouts of the same outage need time to reconnect. The run does not wait for a
-// source whose mask includes the next trigger, even if that mask has an end.
+// that wait, the readouts of the same outage need time to reconnect.
 bool SourceMonitor::was_run_recently_blocked(Time now) const {
-  const EventNumber decided_end = ledger_.get_decided_end();
-  const EventNumber next_trigger = get_next_trigger();
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     const std::optional<Time> time = sources_[id].blocking_time;
-    if (time && now - *time <= settings_.source_timeout && !ledger_.is_down(id) &&
-        ledger_.find_mask_end(id, decided_end) <= next_trigger) {
+    if (time && now - *time <= settings_.source_timeout && !ledger_.is_down(id) && !is_masked(id))
       return true;
-    }
   }
   return false;
 }
 
-// The events before a mask wait for the readout, and no filter reports that as its own problem.
+// The events before a mask wait for the readout only while some filter reaches it.
 void SourceMonitor::update_probed_sources(Time now) {
   probe_update_time_ = now;
   const std::vector<SourceId> previous_sources = std::exchange(probed_sources_, {});
-  const std::vector<SourceId> unneeded_sources = list_unneeded_sources(ledger_);
   for (SourceId id = 0; id < ledger_.source_count; ++id) {
     SourceContacts& contacts = sources_[id].contacts;
-    const bool may_serve =
-        !ledger_.is_down(id) || !std::ranges::binary_search(unneeded_sources, id);
+    const bool may_serve = !ledger_.is_down(id) || is_needed(id);
     const bool is_probed = has_backlog_before_mask(id) ||
                            (may_serve && contacts.get_manager_silence(now) > get_probe_delay());
     if (is_probed) probed_sources_.push_back(id);
@@ -289,26 +299,25 @@ void SourceMonitor::update_probed_sources(Time now) {
   }
 }
 
-EventNumber SourceMonitor::get_next_trigger() const {
-  return std::max({fired_end_, triggered_end_, ledger_.get_decided_end()});
-}
-
-// True if a mask has begun, and has no end.
+// True if a mask has begun, and has not ended.
 bool SourceMonitor::is_masked(SourceId source) const {
-  return ledger_.find_mask_end(source, get_next_trigger()) == SourceMask::kOpen;
+  const EventNumber next_trigger = std::max(
+      {fired_end_, triggered_end_, ledger_.reservation.issued_end, ledger_.get_decided_end()});
+  return ledger_.find_mask_end(source, next_trigger) == SourceMask::kOpen;
 }
 
-// True if a mask, with or without an end, has begun, and earlier events still need `source`.
+bool SourceMonitor::is_needed(SourceId source) const {
+  return ledger_.find_mask_end(source, ledger_.decided_below) != SourceMask::kOpen;
+}
+
 bool SourceMonitor::has_backlog_before_mask(SourceId source) const {
-  const EventNumber next_trigger = get_next_trigger();
-  return ledger_.is_run_open() && ledger_.is_masked(source, next_trigger) &&
-         ledger_.find_mask_end(source, ledger_.decided_below) <= next_trigger;
+  return ledger_.is_run_open() && is_masked(source) && is_needed(source);
 }
 
 // True if the run goes on without `source`: it is masked, or its group has room for its mask and
 // for those of the others that are out of contact.
 bool SourceMonitor::is_dispensable(SourceId source) const {
-  if (is_masked(source) || has_backlog_before_mask(source)) return true;
+  if (is_masked(source)) return true;
   const ManagerSettings::SourceGroup group = settings_.get_source_group(source);
   if (group.policy.required) return false;
   size_t absent_count = 0;
@@ -339,10 +348,8 @@ bool SourceMonitor::may_serve_backlog(SourceId source, Time now) const {
 
 std::vector<SourceId> SourceMonitor::list_serving_sources(Time now) const {
   std::vector<SourceId> sources;
-  const std::vector<SourceId> unneeded_sources = list_unneeded_sources(ledger_);
   for (const SourceId id : ledger_.down_sources) {
-    if (!std::ranges::binary_search(unneeded_sources, id) && may_serve_backlog(id, now))
-      sources.push_back(id);
+    if (is_needed(id) && may_serve_backlog(id, now)) sources.push_back(id);
   }
   return sources;
 }

@@ -13,8 +13,12 @@ inline uint64_t count_decided_events(const LedgerState& ledger) {
   return ledger.counts.accepted + ledger.counts.rejected + ledger.counts.incomplete;
 }
 
+/// Returns the sources that are masked for `event` and every later one, sorted.
+std::vector<SourceId> list_open_masks(const LedgerState& ledger, EventNumber event);
 /// Returns the sources that are masked for every undecided and future event, sorted.
-std::vector<SourceId> list_unneeded_sources(const LedgerState& ledger);
+inline std::vector<SourceId> list_unneeded_sources(const LedgerState& ledger) {
+  return list_open_masks(ledger, ledger.decided_below);
+}
 
 /// Tracks the progress of the readouts, and decides when a source is down or up again.
 ///
@@ -69,7 +73,12 @@ class SourceMonitor {
   /// Returns the event below which the readout of the failed `source` still serves the fragments
   /// that arrived before the failure, or 0. It is an upper bound if only the filters reach it.
   EventNumber get_held_end(SourceId source, Time now) const;
-  /// False once a report of `source` is overdue.
+  /// Returns the default first event of an operator's mask of `sources`. It moves no mask that has
+  /// begun, and covers no fragment that a responding readout holds.
+  EventNumber find_mask_start(const IndexList& sources, Time now) const;
+  /// True if a mask of `source` has begun, and earlier events still need that source.
+  bool has_backlog_before_mask(SourceId source) const;
+  /// False once a report of `source` is overdue, unless a filter reaches its readout.
   bool has_recent_status(SourceId source, Time now) const;
   EventNumber get_resolved_below(SourceId source) const;
   /// The same, advanced by the events that have fired since its report, if that is recent.
@@ -96,6 +105,7 @@ class SourceMonitor {
     bool operator==(const ProgressInputs&) const = default;
   };
 
+  Duration get_overdue_time() const;
   Duration get_contact_timeout() const;
   Duration get_probe_delay() const;
   void mark_silent(SourceId source);
@@ -104,9 +114,8 @@ class SourceMonitor {
   void update_probed_sources(Time now);
   void update_blocking_times(Time now);
   bool was_run_recently_blocked(Time now) const;
-  EventNumber get_next_trigger() const;
   bool is_masked(SourceId source) const;
-  bool has_backlog_before_mask(SourceId source) const;
+  bool is_needed(SourceId source) const;
   bool is_dispensable(SourceId source) const;
   bool is_abandoned_by_filters(SourceId source, Time now) const;
   bool may_serve_backlog(SourceId source, Time now) const;

@@ -51,6 +51,8 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
                                   Time now) {
   const Step step{trigger, run_time, records, now, find_next_trigger(ledger_, trigger)};
   const IndexList recovered_sources = find_recovered_sources(step);
+  if ((!ledger_.is_run_open() || trigger.finished) && collect_final_unmasks(step))
+    return unmask_.clear_request();
   if (!ledger_.is_run_open()) {
     collect_silent_sources(step);
     return unmask_.clear_request();
@@ -67,7 +69,7 @@ void SourceRecovery::collect_step(const TriggerStatus& trigger, Duration run_tim
                               collect_masks(failures, step) || collect_holds(failures, step) ||
                               collect_releases(failures, step) || operator_unmask_.has_request();
   if (has_other_step || !collect_unmasks(recovered_sources, step)) unmask_.clear_request();
-  if (!has_other_step) collect_silent_sources(step);
+  if (!has_other_step && records.empty()) collect_silent_sources(step);
 }
 
 void SourceRecovery::collect_reset(const TriggerStatus& trigger, Duration run_time,
@@ -133,7 +135,7 @@ SourceRecovery::Failures SourceRecovery::find_failures(const Step& step) const {
 }
 
 // Until the trigger reports its count, `next_trigger` may precede the backlog of a failed source.
-// A new mask would cover that backlog, and an existing one would seem not to have begun.
+// A new mask would cover that backlog.
 bool SourceRecovery::needs_trigger_count(const Failures& failures, const Step& step) const {
   if (step.trigger.run == ledger_.run && (step.trigger.run_time || step.trigger.finished))
     return false;
@@ -141,6 +143,27 @@ bool SourceRecovery::needs_trigger_count(const Failures& failures, const Step& s
     return sources_.is_awaiting_first_status(failure.first, step.now) ||
            sources_.get_held_end(failure.first, step.now) > step.next_trigger;
   });
+}
+
+// Returns the sources whose operator's mask is scheduled to end by `event`, and has not ended.
+IndexList SourceRecovery::list_due_unmasks(EventNumber event) const {
+  IndexList sources = list_open_masks(ledger_, event);
+  std::erase_if(sources, [&](SourceId source) {
+    return source >= ledger_.source_count || has_operator_mask(ledger_, source, event) ||
+           ledger_.get_source_failure(source).response == SourceFailure::kMask;
+  });
+  return sources;
+}
+
+// A source that may not be masked automatically cannot stay masked either. The handshake holds the
+// trigger for it, so its mask ends with the last event that has fired.
+bool SourceRecovery::may_end_scheduled_mask(SourceId source, const Step& step) const {
+  // An unmask would revoke the deadline of the events that wait for an unreachable readout.
+  if (sources_.has_backlog_before_mask(source)) return false;
+  IndexList other_sources = ledger_.get_masked_sources(step.next_trigger);
+  std::erase(other_sources, source);
+  return (!ledger_.is_down(source) && sources_.is_in_contact(source, step.trigger, step.now)) ||
+         !may_mask(source, other_sources, step.now);
 }
 
 bool SourceRecovery::are_all_sources_masked(const Step& step) const {
@@ -235,16 +258,19 @@ bool SourceRecovery::collect_masks(const Failures& failures, const Step& step) c
         !may_mask(source, masked_sources, step.now)) {
       continue;
     }
-    // Only its report shows which fragments the readout holds.
-    if (sources_.is_awaiting_first_status(source, step.now)) {
+    // The backlog keeps the fragments that the readout holds, which only its report shows. The mask
+    // begins within the ledger's count, so that every later manager knows that it has begun.
+    const EventNumber held_end =
+        std::min(sources_.get_held_end(source, step.now), step.next_trigger);
+    const EventNumber issued_end = ledger_.reservation.issued_end;
+    if (sources_.is_awaiting_first_status(source, step.now) ||
+        (ledger_.is_down(source) && held_end > std::max(issued_end, ledger_.get_decided_end()))) {
       if (sources.empty()) return true;
       break;
     }
     masked_sources.push_back(source);
     sources.push_back(source);
-    // The backlog keeps the fragments that the readout holds.
-    const EventNumber event = std::clamp(sources_.get_held_end(source, step.now),
-                                         ledger_.get_decided_end(), step.next_trigger);
+    const EventNumber event = std::max(std::min(held_end, issued_end), ledger_.get_decided_end());
     first_event = std::min(first_event, event);
     step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kMask, event});
     // `auto_mask_after` masks a required source until an operator unmasks it.
@@ -308,20 +334,37 @@ void SourceRecovery::collect_silent_sources(const Step& step) const {
   }
 }
 
-bool SourceRecovery::collect_unmasks(const IndexList& sources, const Step& step) {
+bool SourceRecovery::collect_unmasks(IndexList sources, const Step& step) {
+  const char* reason =
+      are_all_sources_masked(step) ? "needed, because every source is masked" : "proved healthy";
+  if (sources.empty()) {
+    sources = list_due_unmasks(step.next_trigger);
+    std::erase_if(sources, [&](SourceId source) { return !may_end_scheduled_mask(source, step); });
+    reason = "reached its scheduled unmask";
+  }
   if (sources.empty()) return false;
   if (unmask_.request_credit(sources, step.trigger, step.now) != UnmaskHandshake::State::kConfirmed)
     return true;
-  const EventNumber event = std::max(
-      {ledger_.get_decided_end(), step.trigger.totals.end_event, step.trigger.unmask_event});
   for (const SourceId source : sources) {
-    collect_automatic_unmask(ledger_, source, event, step.records);
+    collect_automatic_unmask(ledger_, source, step.next_trigger, step.records);
+    if (ledger_.is_down(source) && is_silent(source))
+      step.records.emplace_back(create_unhandled_failure(ledger_, source, true));
   }
   add_notice(step, Severity::kNotice, "source_unmasked", sources,
-             fmt::format("{}; unmasked from event {}",
-                         are_all_sources_masked(step) ? "needed, because every source is masked"
-                                                      : "proved healthy",
-                         event));
+             fmt::format("{}; unmasked from event {}", reason, step.next_trigger));
+  return true;
+}
+
+// A mask with a scheduled end does not last into the next run.
+bool SourceRecovery::collect_final_unmasks(const Step& step) const {
+  IndexList sources = list_due_unmasks(SourceMask::kOpen - 1);
+  std::erase_if(sources, [this](SourceId id) { return sources_.has_backlog_before_mask(id); });
+  if (sources.empty()) return false;
+  const EventNumber event = find_triggered_end(ledger_, step.trigger);
+  for (const SourceId source : sources)
+    step.records.emplace_back(SourceChange{ledger_.run, source, SourceChange::kUnmask, event});
+  add_notice(step, Severity::kNotice, "source_unmasked", sources,
+             "unmasked, because the run has ended before its scheduled unmask");
   return true;
 }
 

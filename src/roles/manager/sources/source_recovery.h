@@ -8,7 +8,8 @@
 namespace talvik {
 
 /// Responds to failed sources without an operator: it resynchronizes them, holds the trigger, or
-/// masks and later unmasks them (journal/failed-sources.md). A source has failed while it is down,
+/// masks and later unmasks them (journal/failed-sources.md). It also carries out the scheduled
+/// unmasks (journal/mask-rule.md). A source has failed while it is down,
 /// or desynchronized with no resync due. Each step follows from the committed state, so a new
 /// manager continues the recovery; only the timers start again.
 class SourceRecovery {
@@ -45,6 +46,8 @@ class SourceRecovery {
   IndexList find_recovered_sources(const Step& step);
   SampleResult get_sample_result(SourceId source, const Step& step) const;
   bool needs_trigger_count(const Failures& failures, const Step& step) const;
+  IndexList list_due_unmasks(EventNumber event) const;
+  bool may_end_scheduled_mask(SourceId source, const Step& step) const;
   bool are_all_sources_masked(const Step& step) const;
   bool is_silent(SourceId source) const;
   bool is_verified(SourceId source) const;
@@ -56,7 +59,8 @@ class SourceRecovery {
   bool collect_holds(const Failures& failures, const Step& step) const;
   bool collect_releases(const Failures& failures, const Step& step) const;
   void collect_silent_sources(const Step& step) const;
-  bool collect_unmasks(const IndexList& sources, const Step& step);
+  bool collect_unmasks(IndexList sources, const Step& step);
+  bool collect_final_unmasks(const Step& step) const;
   void add_notice(const Step& step, Severity severity, std::string code, const IndexList& sources,
                   std::string_view text) const;
 
