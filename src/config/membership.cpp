@@ -3,6 +3,8 @@
 #include <fmt/core.h>
 #include <toml++/toml.h>
 
+#include "config/scenario/reader.h"
+
 namespace talvik {
 namespace {
 
@@ -143,8 +145,7 @@ void adopt_members(Config& config, const Config& next) {
     if (is_moved_control_node(config, next, node)) settings = next.nodes.at(node);
   }
   config.retired_nodes = next.retired_nodes;
-  config.selection = next.selection;
-  config.scenario.selection = next.scenario.selection;
+  copy_selection(config, next);
 }
 
 std::optional<std::string> find_changed_setting(const Config& current, const Config& next) {

@@ -135,6 +135,11 @@ double get_sustained_rate(const GeneratorConfig& trigger) {
   return rate;
 }
 
+void copy_selection(Config& config, const Config& source) {
+  config.selection = source.selection;
+  config.scenario.selection = source.scenario.selection;
+}
+
 void read_builtin_selection(TableReader& table, Config& config) {
   BuiltinSelectionConfig& selection = config.scenario.selection = {};
   table.read_duration("create_time", selection.create_time);
